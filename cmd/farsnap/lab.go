@@ -87,6 +87,7 @@ func newLabUp() *cobra.Command {
 		Example: "  farsnap lab up /tmp/lab --source synthetic:1M\n  farsnap run --config /tmp/lab/worker-0.toml --at /mnt -- ls /mnt",
 		Args:    cobra.ExactArgs(1),
 	}
+	cmd.Annotations = map[string]string{overridable: ""}
 	flags := cmd.Flags()
 	source := flags.String("source", "", "the file system to replicate")
 	seed := flags.Uint64("seed", 0, "of a synthetic source (default: a new one)")

@@ -49,6 +49,7 @@ func main() {
 
 	root.InitDefaultCompletionCmd()
 	markFailures(root)
+	refuseRepeats(root)
 	hideZeroDefaults(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	if end, ok := errors.AsType[jobEnd](err); ok {

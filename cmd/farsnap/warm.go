@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -44,15 +43,13 @@ func init() {
 // the function that does the verb with progress.
 func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.Report, error) {
 	pin := cmd.Flags().String("pin", "", "use the snapshot of the live pin of this `name` (default: the newest)")
-	lists := cmd.Flags().StringArray("from", nil, "read paths from this `file`, one to a line or NUL-separated; - is standard input")
+	from := cmd.Flags().String("from", "", "read paths from this `file`, one to a line or NUL-separated; - is standard input")
 	sourcePath := cmd.Flags().String("source-path", "", "the `directory` at which the source has the tree (default: what the source says)")
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		switch {
-		case len(*lists) > 1:
-			return errors.New("--from takes one list; join several with cat, and give --from -")
-		case slices.Contains(*lists, ""):
+		case *from == "" && cmd.Flags().Changed("from"):
 			return errors.New("--from is empty; check the variable that it comes from")
-		case len(args) == 0 && len(*lists) == 0:
+		case len(args) == 0 && *from == "":
 			return errors.New("give at least one path, or a list with --from")
 		}
 		return nil
@@ -63,10 +60,10 @@ func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.
 			return result, err
 		}
 		var list io.Reader
-		if slices.Contains(*lists, "-") {
+		if *from == "-" {
 			list = cmd.InOrStdin()
-		} else if len(*lists) > 0 {
-			file, err := os.Open((*lists)[0])
+		} else if *from != "" {
+			file, err := os.Open(*from)
 			if err != nil {
 				return result, err
 			}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestNoListIsDroppedInSilence(t *testing.T) {
-	for flags, good := range map[string]bool{"": true, "--from a,b": true, "--from a --from b": false, "--from=": false} {
+	for flags, good := range map[string]bool{"": true, "--from a,b": true, "--from=": false} {
 		cmd := &cobra.Command{}
 		takesPaths(cmd, pb.WarmVerb_WARM_VERB_WARM)
 		require.NoError(t, cmd.ParseFlags(strings.Fields(flags)))

@@ -78,6 +78,42 @@ static void forget_replayed_flags(void)
 	}
 }
 
+static struct spank_option flags[FLAGS];
+static char **arguments;
+static char *given[2][FLAGS]; /* to this component: by #SBATCH lines, and by the command line */
+
+/* glibc gives a library's constructors the arguments of main. */
+__attribute__((constructor)) static void note_arguments(int, char **argv)
+{
+	arguments = argv;
+}
+
+/* getopt returns a pointer into the argument that it has read. */
+static int on_command_line(const char *value)
+{
+	for (char **argument = arguments; *argument; argument++)
+		if (strchr(*argument, 0) == strchr(value, 0))
+			return 1;
+	return 0;
+}
+
+/* The command line overrides a script, as with Slurm's own options. Two values in one place are an error. */
+static int refuse_repeat(int which, const char *value)
+{
+	int typed = on_command_line(value);
+	const char *earlier = given[typed][which], *scripts = given[0][which];
+
+	if (earlier && strcmp(earlier, value)) {
+		slurm_error("farsnap: --%s takes one value, but got \"%s\" and \"%s\"; give it once", flags[which].name, earlier, value);
+		return -1;
+	}
+	if (!earlier && scripts && strcmp(scripts, value))
+		slurm_info("farsnap: --%s is \"%s\", in place of the script's \"%s\"", flags[which].name, value, scripts);
+	if (!earlier)
+		given[typed][which] = strdup(value);
+	return 0;
+}
+
 static int take_flag(int which, const char *value, int remote)
 {
 	if (remote)
@@ -85,10 +121,10 @@ static int take_flag(int which, const char *value, int remote)
 	forget_replayed_flags(); /* An earlier component's would beat this one's #SBATCH line too. */
 	if (which == LOOK_AHEAD)
 		value = "1";
-	return *value ? setenv(variables[which], value, 1) : -1;
+	return *value && !refuse_repeat(which, value) ? setenv(variables[which], value, 1) : -1;
 }
 
-static struct spank_option flags[] = {
+static struct spank_option flags[FLAGS] = {
 	{ "farsnap-pin", "NAME", "Run on the snapshot of this farsnap pin.", 1, PIN, take_flag },
 	{ "farsnap-subtree", "DIR", "Show and pin only this directory of the tree.", 1, SUBTREE, take_flag },
 	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, LOOK_AHEAD, take_flag },
@@ -316,6 +352,7 @@ static int submit_flags(spank_t sp)
 	static char *first[FLAGS], submission[24];
 	struct timespec now;
 
+	memset(given, 0, sizeof(given));
 	for (int i = 0; i < FLAGS; i++) {
 		const char *value = getenv(variables[i]) ?: "";
 
