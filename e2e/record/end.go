@@ -32,18 +32,27 @@ func (s *site) readOffline(w *machine, limit time.Duration) {
 	s.rec.add(outage.ended(nil))
 }
 
+// eachLongPin runs do for all long pins at once, and reports whether that ended in time.
+func (r *run) eachLongPin(what string, do func(*site, *lease)) bool {
+	var jobs sync.WaitGroup
+	for _, s := range r.sites {
+		for _, l := range s.longLeases() {
+			jobs.Go(func() { do(s, l) })
+		}
+	}
+	return r.step("recovers", what, 3*time.Minute, finished(&jobs))
+}
+
+// readWholeTrees also ends a run that has failed to recover, so that its record shows whether anything was lost.
+func (r *run) readWholeTrees() bool {
+	return r.eachLongPin("reads of whole trees", func(s *site, l *lease) {
+		s.open(view{task: task{Whole: true}, worker: s.workers[2], uid: ada, lease: l})
+	})
+}
+
 // lastReads has the long pins read again what they have read, without the source, and then without each store as well.
 // They then read all of their trees, after all that can be evicted has been, with one store down.
 func (r *run) lastReads() {
-	each := func(what string, do func(*site, *lease)) bool {
-		var jobs sync.WaitGroup
-		for _, s := range r.sites {
-			for _, l := range s.longLeases() {
-				jobs.Go(func() { do(s, l) })
-			}
-		}
-		return r.step("recovers", what, 3*time.Minute, finished(&jobs))
-	}
 	if !r.tight && r.copies > 1 {
 		down := event{Kind: "down", Who: r.source.name, Start: now()}
 		r.source.stop(kill)
@@ -62,6 +71,7 @@ func (r *run) lastReads() {
 		r.rec.add(down.ended(nil))
 	}
 	if !r.step("recovers", "all is well again", 2*time.Minute, r.healthy) || !r.step("recovers", "all reads return", time.Minute, finished(&r.stragglers)) {
+		r.readWholeTrees()
 		return
 	}
 	r.step("verifies", "the source is sound", 0, func() error { return r.source.verifies(nil, "--listing") })
@@ -93,13 +103,11 @@ func (r *run) lastReads() {
 		r.rec.add(outage.ended(nil))
 	})
 	late := time.AfterFunc(time.Minute, up)
-	ok := each("reads of whole trees", func(s *site, l *lease) {
-		s.open(view{task: task{Whole: true}, worker: s.workers[2], uid: ada, lease: l})
-	})
+	ok := r.readWholeTrees()
 	if up(); !late.Stop() {
 		r.rec.add(event{Kind: "lacked", Start: outage.Start, End: now()})
 	}
-	if !ok || !each("the last pins end", func(s *site, l *lease) { s.end(r.random(l.id), l) }) || !r.leaks {
+	if !ok || !r.eachLongPin("the last pins end", func(s *site, l *lease) { s.end(r.random(l.id), l) }) || !r.leaks {
 		return
 	}
 	// A pin whose agent was killed, and the holds after a restore, last for one lifetime.

@@ -161,6 +161,8 @@ func (r *run) all() {
 	changes.Wait()
 	if sound {
 		r.lastReads()
+	} else {
+		r.readWholeTrees()
 	}
 	r.rec.add(event{Kind: "end"})
 	r.lastWords()
