@@ -142,9 +142,6 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		s.Register(server)
 		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
-		run = append(run, replica.NewReserve(cfg, id, server, w.Custody, s.Charge, s.Catalogs, s.Stuck).Run)
-	} else {
-		run = append(run, func(context.Context) error { replica.DropReserve(cfg.Node.Dir); return nil })
 	}
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -104,15 +104,9 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	unseeded := err == nil && head.Head.GetNumber() == 0
 	var catalogs []Result
 	stores := make([]Result, len(members.Stores))
-	reserves := make([][]Result, len(members.Stores))
 	var running sync.WaitGroup
 	for i, m := range members.Stores {
-		running.Go(func() {
-			stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress)
-			if stores[i].State != Unchecked {
-				reserves[i] = auditReserve(ctx, s, m, request, progress)
-			}
-		})
+		running.Go(func() { stores[i] = auditStore(ctx, m.Name, s.Store(m.Address), request.Contents, progress) })
 	}
 	var sound []*pb.Member
 	for _, m := range slices.Concat(members.Catalogs, members.Mirrors) {
@@ -128,26 +122,7 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 	if len(stores) == 0 {
 		stores = []Result{{Name: "-", Role: "store", State: Unchecked, Detail: "no catalog node names any store; see `farsnap status`"}}
 	}
-	return slices.Concat(catalogs, stores, slices.Concat(reserves...), auditPins(ctx, s, sound)), nil
-}
-
-// auditReserve has a result only for a store that should keep the trees in place of the source's copy.
-func auditReserve(ctx context.Context, s *site.Site, store *pb.Member, request *pb.AuditRequest, progress *Progress) []Result {
-	r := Result{Name: store.Name, Role: "reserve"}
-	conn, err := s.Identity().Dial(store.Address, pki.Store, wire.ToReserve()...)
-	if err != nil {
-		r.State, r.Detail = Unchecked, err.Error()
-		return []Result{r}
-	}
-	defer conn.Close()
-	audit, err := askAuditor(ctx, r.Name, conn, request, progress)
-	if code := status.Code(err); code == codes.NotFound || code == codes.Unimplemented {
-		return nil
-	}
-	if r = judgeCatalog(ctx, r, request, audit, err); r.State == Sound && r.Snapshots == 0 {
-		r.State, r.Detail = Unchecked, noTreeYet
-	}
-	return []Result{r}
+	return slices.Concat(catalogs, stores, auditPins(ctx, s, sound)), nil
 }
 
 // auditPins asks the first catalog node that answers, and has a result only if something is wrong or none does.

@@ -38,9 +38,6 @@ const (
 	smallTransfer, diskReserve = 4 << 20, 64 << 20
 )
 
-// ErrTooLarge is an answer of Receiver.Fits.
-var ErrTooLarge = errors.New("the trees are too large")
-
 // Progress describes the running pull, or else the last one.
 type Progress struct {
 	Active       bool
@@ -52,10 +49,6 @@ type Progress struct {
 
 // Receiver brings snapshots into a catalog, one at a time.
 type Receiver struct {
-	// Fits, if set before the first pull, is asked before each segment is stored or applied, by many
-	// goroutines, and before the commit. After an ErrTooLarge, nothing of that pull stays on disk.
-	Fits func() error
-
 	catalog *catalog.Catalog
 	dir     string
 
@@ -173,14 +166,11 @@ func (p *pull) run(ctx context.Context) (err error) {
 	var fetching context.Context
 	p.group, fetching = errgroup.WithContext(ctx)
 	p.start(fetching, p.whole)
-	if err = p.group.Wait(); err == nil && p.Fits != nil {
-		err = p.Fits()
-	}
-	if err == nil {
+	if err = p.group.Wait(); err == nil {
 		err = p.batch.Commit(ctx, p.whole.to)
 	}
 	// Segments that are wrong under a right checksum would fail every later attempt.
-	if err == nil || errors.Is(err, catalog.ErrDigest) || errors.Is(err, catalog.ErrRecord) || errors.Is(err, ErrTooLarge) {
+	if err == nil || errors.Is(err, catalog.ErrDigest) || errors.Is(err, catalog.ErrRecord) {
 		p.spool.clear()
 	}
 	return err
@@ -252,11 +242,6 @@ func (p *pull) ask(ctx context.Context, client pb.TransferClient, q request) (*p
 }
 
 func (p *pull) checkRoom() error {
-	if p.Fits != nil {
-		if err := p.Fits(); err != nil {
-			return err
-		}
-	}
 	if progress := p.Progress(); progress.Bytes+progress.ResumedBytes < smallTransfer {
 		return nil
 	}

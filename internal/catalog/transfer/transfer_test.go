@@ -296,25 +296,6 @@ func TestALargeTransferLeavesRoomOnTheDisk(t *testing.T) {
 	require.False(t, transfer.SendersFault(err))
 }
 
-func TestATransferThatDoesNotFitLeavesNothing(t *testing.T) {
-	t.Parallel()
-	site, disk := wiretest.NewSite(t), vfs.NewMem()
-	from, to := memoryNode(t, site), newNode(t, site, disk, "")
-	head := catalogtest.New(1).Fold(t, from.Catalog, catalog.Full).Snapshot
-	to.Fits = func() error {
-		if to.Progress().Bytes > 0 {
-			return transfer.ErrTooLarge
-		}
-		return nil
-	}
-	require.ErrorIs(t, to.Pull(ctx, from.conns, head), transfer.ErrTooLarge)
-	require.Empty(t, to.Snapshots())
-
-	to.Fits = nil
-	require.NoError(t, to.Pull(ctx, from.conns, head))
-	require.Zero(t, to.Progress().ResumedBytes)
-}
-
 func TestASilentSenderIsNoticed(t *testing.T) {
 	t.Parallel()
 	site := wiretest.NewSite(t)

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -31,13 +29,9 @@ func (r *Replica) ownWantsLocked() tree.History {
 	// Nor may any tree replace one that is on its way to be the head, which nobody might then have.
 	wanted := tree.History{r.state.Head, r.state.Next, r.publishing}
 	var unknown []tree.Snapshot
-	var reserved []tree.Snapshot // A source that began alone may have given their numbers again.
-	loan := r.grantedLocked()
 	for _, pin := range r.state.Pins {
 		if s := pin.Snapshot.Tree(); r.numberedLocked(s.Number).Same(s) {
 			wanted = append(wanted, s)
-		} else if loan.lost.Has(s) {
-			reserved = append(reserved, s)
 		} else {
 			unknown = append(unknown, s)
 		}
@@ -48,7 +42,7 @@ func (r *Replica) ownWantsLocked() tree.History {
 			wanted = append(wanted, r.numberedLocked(pin.NextHold))
 		}
 	}
-	return wanted.With(r.lastSync.offer()).With(reserved...).With(r.lastSync.path()...).With(loan.lost...).With(unknown...)
+	return wanted.With(r.lastSync.offer()).With(r.lastSync.path()...).With(unknown...)
 }
 
 // numberedLocked finds the snapshot behind a hold, which a pin gives only by number.
@@ -94,24 +88,12 @@ func (r *Replica) nextStepLocked() step {
 	if r.lastSync != nil {
 		o.baseUnknown = r.lastSync.reply.BaseUnknown && r.lastSync.newest.Same(r.history.Newest())
 	}
-	s := o.next()
-	if r.reserve != nil && restoring(live) && (s.rewind || s.drop) {
-		return step{} // It may have the last copy.
-	}
-	// A reserve that fails is asked again only while there is nothing else to do.
-	if loan := r.grantedLocked(); len(loan.lost) > 0 && (s == step{} || r.senderFailures[loan.name] < triesInTurn) {
-		o.neighbours = append(o.neighbours, holdings{name: loan.name, snapshots: loan.all})
-		return o.next()
-	}
-	return s
+	return o.next()
 }
 
 // follow is the only task that adds to the catalog.
 func (r *Replica) follow(ctx context.Context) {
 	task := "bring the catalog of node " + r.cfg.Node.Name + " up to date"
-	if r.reserve != nil {
-		task = "keep the pinned trees on store " + r.cfg.Node.Name
-	}
 	const remedy = "check the sender, and the room in node.dir; the node keeps trying"
 	for failures := 0; ctx.Err() == nil; {
 		var s step
@@ -143,11 +125,6 @@ func (r *Replica) take(ctx context.Context, s step) error {
 		return r.catalog.Reclaim(ctx, func(own tree.Snapshot) bool { return own.Number != s.fetch.Number })
 	case s.fetch.Number == 0:
 		return nil
-	}
-	if r.reserve != nil { // It may have been opened on a full disk.
-		if err := errors.Join(r.reserve.checkRoom(s.fetch), r.catalog.Mend()); err != nil {
-			return err
-		}
 	}
 	err := r.fetch(ctx, s)
 	if errors.Is(err, transfer.ErrNoBase) && s.sender == "" {
@@ -183,7 +160,7 @@ func (r *Replica) dropDamaged(damage error) error {
 func (r *Replica) fetch(ctx context.Context, s step) error {
 	r.mu.Lock()
 	from, lost := r.source, func() bool { return !r.lastSync.path().Has(s.fetch) }
-	if n := cmp.Or(r.neighbours[s.sender], r.reserves[strings.TrimPrefix(s.sender, lenderPrefix)]); n != nil {
+	if n := r.neighbours[s.sender]; n != nil {
 		from, lost = n.remote, func() bool { return !n.up }
 	} else if s.sender != "" {
 		r.mu.Unlock()

@@ -36,7 +36,6 @@ type syncResult struct {
 	state     *control.State
 	newest    tree.Snapshot
 	snapshots tree.History // reply.Path
-	reserved  tree.History // as asked
 }
 
 func (o *syncResult) path() tree.History {
@@ -59,7 +58,7 @@ func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
 	defer r.mu.Update(func() { r.leading, r.lastSync = false, nil })
-	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall, r.appointReserves)
+	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
 }
 
 // sync keeps one call to the source open, and replaces it whenever the
@@ -116,7 +115,7 @@ func (r *Replica) sync(ctx context.Context) {
 		}
 		r.source.connect()
 		r.mu.Update(func() {
-			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path), reserved: pb.History(sent.Reserved)}
+			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
 		})
 		if !agreed && len(request.Site) > 0 && reply.Conflict == nil && !reply.Lend {
 			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
@@ -148,10 +147,7 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 
 func (r *Replica) syncRequestLocked() *pb.SyncRequest {
 	request := r.syncRequest(r.state, r.history)
-	request.Reserved, request.Stuck = pb.FromHistory(r.loanLocked().all), r.stuckLocked()
-	request.Unvouched = request.Unvouched || r.borrowingLocked()
-	kept, keeping := r.keptLocked(r.control.CanReserve)
-	request.Keeping, request.Kept = keeping, pb.FromHistory(kept)
+	request.Stuck = r.stuckLocked()
 	return request
 }
 
@@ -209,7 +205,6 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 // node lists a snapshot only when it is durable and its digest has been checked.
 func (r *Replica) publish(ctx context.Context) {
 	var head, offer tree.Snapshot
-	var reservesLag, unrecorded bool
 	defer r.mu.Update(func() { r.publishing = tree.Snapshot{} })
 	for r.mu.Await(ctx, func() bool {
 		if r.publishing = (tree.Snapshot{}); r.lastSync == nil {
@@ -217,15 +212,10 @@ func (r *Replica) publish(ctx context.Context) {
 		}
 		head, offer = r.state.Head, r.lastSync.reply.Offer.Tree()
 		if head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer) {
-			r.publishing, unrecorded = offer, r.lastSync.catalogCopy() == pb.CatalogCopy_CATALOG_COPY_LACKING && (head.Number == 0 || r.state.Unvouched)
+			r.publishing = offer
 		}
 		return r.publishing.Number > 0
 	}) {
-		if unrecorded && r.control.DoubtNumbers(ctx) != nil {
-			monitor.Sleep(ctx, retryDelay)
-			continue
-		}
-		reservesLag = r.awaitReserves(ctx, head, offer, reservesLag)
 		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
 			monitor.Sleep(ctx, retryDelay)
 			continue

@@ -7,14 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -23,7 +21,7 @@ const (
 	neighbourTimeout = 3 * time.Second
 )
 
-// neighbour is another catalog node, or a reserve.
+// neighbour is another catalog node.
 type neighbour struct {
 	*remote
 	address string
@@ -32,11 +30,8 @@ type neighbour struct {
 	// The rest is guarded by Replica.mu.
 	holdings  // as last heard
 	asked, up bool
-	heard     bool      // it has answered since this node started
-	lastUp    time.Time // or when the watch began
+	heard     bool // it has answered since this node started
 	problems  []*pb.Problem
-	// Likewise, when it last had the head or wasn't failing, and when it last had the head or gained a tree.
-	lastWell, lastAbreast time.Time
 }
 
 // holdings is what a supplier of snapshots has.
@@ -62,18 +57,6 @@ func (h *holdings) hear(now *pb.NodeHoldings) {
 	}
 }
 
-// noteProgress comes before hear.
-func (n *neighbour) noteProgress(now *pb.NodeHoldings, head tree.Snapshot) {
-	trees := pb.History(now.Snapshots)
-	current := trees.Has(head) && !now.Damaged
-	if current || !now.Failing {
-		n.lastWell = time.Now()
-	}
-	if current || !now.Damaged && !trees.Newest().Same(n.snapshots.Newest()) {
-		n.lastAbreast = time.Now()
-	}
-}
-
 // Holdings implements pb.ReplicaServer.
 func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.NodeHoldings, error) {
 	now := last
@@ -84,13 +67,9 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 		now = &pb.NodeHoldings{
 			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
 			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(), Stalled: r.stalled,
-			Failing: len(r.failures.List()) > 0 || r.reserve != nil && r.reserve.stuck(),
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete
-			if r.state != nil {
-				now.Reserves = r.state.Reserves
-			}
 		}
 		return !proto.Equal(now, last)
 	})
@@ -106,38 +85,33 @@ func (r *Replica) watchMembers(ctx context.Context) {
 		if r.state == nil {
 			return false
 		}
-		r.watchLocked(ctx, &watchers, r.neighbours, slices.Concat(r.state.Catalogs, r.state.Mirrors), pki.Catalog)
-		r.watchLocked(ctx, &watchers, r.reserves, listedReserves(r.state), pki.Store, wire.ToReserve()...)
+		r.watchLocked(ctx, &watchers, slices.Concat(r.state.Catalogs, r.state.Mirrors))
 		return false
 	})
 }
 
-// is is false of the catalog node with which a reserve shares its name.
-func (r *Replica) is(node *pb.Member) bool { return r.reserve == nil && node.Name == r.cfg.Node.Name }
-
 // watchLocked makes those members the ones that are watched.
-func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, watched map[string]*neighbour, members []*pb.Member, role pki.Role, options ...grpc.DialOption) {
-	for name, n := range watched {
+func (r *Replica) watchLocked(ctx context.Context, watchers *sync.WaitGroup, members []*pb.Member) {
+	for name, n := range r.neighbours {
 		if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && m.Address == n.address }) {
 			n.stop()
 			n.up = false
-			delete(watched, name)
+			delete(r.neighbours, name)
 			r.mu.NotifyLocked()
 		}
 	}
 	for _, m := range members {
-		if role == pki.Catalog && r.is(m) || watched[m.Name] != nil {
+		if m.Name == r.cfg.Node.Name || r.neighbours[m.Name] != nil {
 			continue
 		}
-		conns, err := dial(r.id, m.Address, role, neighbourConnections, options...)
+		conns, err := dial(r.id, m.Address, pki.Catalog, neighbourConnections)
 		r.failures.Note("dial node "+m.Name, "mend its node.advertise", err)
 		if err != nil {
 			continue
 		}
 		ctx, stop := context.WithCancel(ctx)
-		n := &neighbour{remote: conns, address: m.Address, stop: stop, holdings: holdings{name: m.Name}, lastUp: time.Now()}
-		n.lastWell, n.lastAbreast = n.lastUp, n.lastUp
-		watched[m.Name] = n
+		n := &neighbour{remote: conns, address: m.Address, stop: stop, holdings: holdings{name: m.Name}}
+		r.neighbours[m.Name] = n
 		watchers.Go(func() { r.watchNeighbour(ctx, n) })
 	}
 }
@@ -153,12 +127,8 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 		cancel()
 		r.mu.Update(func() {
 			if n.asked, n.up = true, err == nil && ctx.Err() == nil; n.up {
-				n.noteProgress(now, r.state.Head)
 				n.hear(now)
-				n.heard, n.lastUp, n.problems = true, time.Now(), now.Problems
-				if r.reserve != nil && !slices.Contains(now.Reserves, r.cfg.Node.Name) {
-					n.wanted = nil // It may have been wiped, and not know of the pins yet.
-				}
+				n.heard, n.problems = true, now.Problems
 			}
 		})
 		last = now
@@ -180,7 +150,7 @@ func (r *Replica) liveLocked() (live []holdings, known bool) {
 	}
 	for _, m := range r.state.Catalogs {
 		switch n := r.neighbours[m.Name]; {
-		case r.is(m):
+		case m.Name == r.cfg.Node.Name:
 		case n == nil || !n.asked:
 			return nil, false
 		case n.up:

@@ -70,9 +70,6 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 			spared = spared.With(r.inherited...)
 		}
 	}
-	for _, n := range r.reserves {
-		spared = spared.With(n.snapshots.Newest(), n.fetching)
-	}
 	// A round of evacuation goes through the trees of all its pins, and would fail for all.
 	moving := map[uint64]bool{}
 	for _, pin := range r.moving {

@@ -36,7 +36,7 @@ func (r *Replica) treelessLocked() (pins []*pb.Pin) {
 	for _, pin := range answer.state.Pins {
 		want := pin.Snapshot.Tree()
 		if want.Number <= answer.snapshots.Newest().Number && !answer.snapshots.Has(want) && !r.history.Has(want) &&
-			!slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(want) }) && !r.mayBeReservedLocked(pin) {
+			!slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(want) }) {
 			pins = append(pins, pin)
 		}
 	}

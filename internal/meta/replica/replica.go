@@ -45,7 +45,6 @@ type Replica struct {
 	control  *control.Node // nil on a mirror, as stores and source are
 	mirrored *site.Site    // on a mirror only
 	site     *site.Site    // on a voter only
-	reserve  *Reserve      // if the mirror is one
 	stores   evacuate.Stores
 	auditing sync.Mutex
 	receiver *transfer.Receiver
@@ -60,7 +59,6 @@ type Replica struct {
 	history    tree.History   // the catalog's snapshots
 	state      *control.State // the last read; nil before the first
 	neighbours map[string]*neighbour
-	reserves   map[string]*neighbour
 	leading    bool
 	lastSync   *syncResult   // nil unless leading
 	publishing tree.Snapshot // the offer that the leader is making the head, if any
@@ -90,11 +88,11 @@ type remote struct {
 	arrivals []*arrivals
 }
 
-func dial(id *wire.Identity, address string, role pki.Role, bulk int, options ...grpc.DialOption) (*remote, error) {
+func dial(id *wire.Identity, address string, role pki.Role, bulk int) (*remote, error) {
 	r := &remote{}
 	for range 1 + bulk {
 		a := &arrivals{}
-		conn, err := id.Dial(address, role, append(options, a.dialer(address))...)
+		conn, err := id.Dial(address, role, a.dialer(address))
 		if err != nil {
 			r.close()
 			return nil, err
@@ -138,7 +136,7 @@ func newReplica(cfg *config.Config, id *wire.Identity, c *catalog.Catalog) *Repl
 	return &Replica{
 		cfg: cfg, id: id, catalog: c,
 		receiver: transfer.NewReceiver(c, filepath.Join(cfg.Node.Dir, incomingDir)),
-		history:  c.Snapshots(), neighbours: map[string]*neighbour{}, reserves: map[string]*neighbour{},
+		history:  c.Snapshots(), neighbours: map[string]*neighbour{},
 		inherited: c.Snapshots(), target: loadTarget(cfg.Node.Dir), senderFailures: map[string]int{},
 	}
 }

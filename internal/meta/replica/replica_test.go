@@ -227,3 +227,11 @@ func TestALeaderGivesWayOnlyToANodeWithoutItsFault(t *testing.T) {
 	r.neighbours["c"].up = false
 	assert.Empty(t, r.successorsLocked())
 }
+
+func TestAFailedEvacuationIsAProblemOnlyWhileItIsWanted(t *testing.T) {
+	r := leader("3", "3", "3", "3", pinOn("1", 1, 0))
+	r.stuck.Note(evacuationTask(1), "", assert.AnError)
+	assert.Nil(t, r.syncRequestLocked().Stuck)
+	r.lastSync.reply.Evacuate = []uint64{1}
+	assert.NotNil(t, r.syncRequestLocked().Stuck)
+}

@@ -169,7 +169,6 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	if report.Source != nil {
 		report.SourceAgeSeconds = time.Since(r.report.asked).Seconds()
 	}
-	report.Problems = append(report.Problems, r.reserveProblemsLocked()...)
 	for _, n := range r.neighbours {
 		report.Catalogs = append(report.Catalogs, describeNode(n.holdings, n.address, n.up))
 		if n.up {
@@ -202,16 +201,12 @@ func describeNode(h holdings, address string, up bool) *pb.CatalogNodeReport {
 // that no other has.
 func (r *Replica) missingLocked() (problems []*pb.Problem) {
 	live, known := r.liveLocked()
-	keepers := "catalog nodes"
-	if known && len(r.state.Reserves) > 0 {
-		keepers = "catalog nodes and stores"
-	}
 	for _, want := range r.ownWantsLocked() {
 		has := func(n holdings) bool { return n.snapshots.Has(want) }
 		if known && want.Number < r.history.Newest().Number && !r.history.Has(want) && !slices.ContainsFunc(live, has) {
 			problems = append(problems, &pb.Problem{
 				What:   fmt.Sprintf("no catalog node that is up has snapshot %d, which is pinned", want.Number),
-				Remedy: "start the " + keepers + " that are down; failing that, end its pins and restart their jobs",
+				Remedy: "start the catalog nodes that are down; failing that, end its pins and restart their jobs",
 			})
 		}
 	}

@@ -77,8 +77,6 @@ type NodeHoldings struct {
 	Restoring bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
 	// The leader's only: what it has long asked the source for in vain. Meanwhile, only a node that gets these can lead.
 	Stalled       []*SegmentRequest `protobuf:"bytes,9,rep,name=stalled,proto3" json:"stalled,omitempty"`
-	Reserves      []string          `protobuf:"bytes,10,rep,name=reserves,proto3" json:"reserves,omitempty"` // the leader's only: the stores for which `wanted` is meant too
-	Failing       bool              `protobuf:"varint,11,opt,name=failing,proto3" json:"failing,omitempty"`  // one of its tasks keeps failing, such as the transfer of a tree
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,20 +172,6 @@ func (x *NodeHoldings) GetStalled() []*SegmentRequest {
 		return x.Stalled
 	}
 	return nil
-}
-
-func (x *NodeHoldings) GetReserves() []string {
-	if x != nil {
-		return x.Reserves
-	}
-	return nil
-}
-
-func (x *NodeHoldings) GetFailing() bool {
-	if x != nil {
-		return x.Failing
-	}
-	return false
 }
 
 type ReplicaReport struct {
@@ -567,7 +551,7 @@ const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\x18farsnap/v2/replica.proto\x12\n" +
 	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/source.proto\x1a\x19farsnap/v2/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
-	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xc6\x03\n" +
+	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\x9c\x03\n" +
 	"\fNodeHoldings\x122\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v2.SnapshotR\tsnapshots\x12,\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x06wanted\x122\n" +
@@ -577,10 +561,8 @@ const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\adamaged\x18\x06 \x01(\bR\adamaged\x12\x19\n" +
 	"\bcan_lead\x18\a \x01(\bR\acanLead\x12\x1c\n" +
 	"\trestoring\x18\b \x01(\bR\trestoring\x124\n" +
-	"\astalled\x18\t \x03(\v2\x1a.farsnap.v2.SegmentRequestR\astalled\x12\x1a\n" +
-	"\breserves\x18\n" +
-	" \x03(\tR\breserves\x12\x18\n" +
-	"\afailing\x18\v \x01(\bR\afailing\"\xf9\x04\n" +
+	"\astalled\x18\t \x03(\v2\x1a.farsnap.v2.SegmentRequestR\astalledJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xf9\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +

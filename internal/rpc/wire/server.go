@@ -56,9 +56,8 @@ func (id *Identity) NewServer() *Server {
 		experimental.BufferPool(&buffers),
 		grpc.WaitForHandlers(true),
 		grpc.ForceServerCodecV2(codec{}),
-		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-			method, _ := grpc.Method(ctx) // The info has the generated name, even for a service that OfReserve has renamed.
-			if err := s.authorize(ctx, method); err != nil {
+		grpc.UnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+			if err := s.authorize(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return next(ctx, req)

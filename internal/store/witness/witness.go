@@ -57,9 +57,6 @@ func (s *Service) current() *stored {
 	return s.stored
 }
 
-// Custody returns what the copy says of the stores, or nil if there is no copy.
-func (s *Service) Custody() *pb.Custody { return s.current().Header.GetCustody() }
-
 // at returns the copy if it has that revision.
 func (s *Service) at(revision int64) (*stored, error) {
 	stored := s.current()
