@@ -145,7 +145,7 @@ func TestHugeXattrsCostOnlyTheirFiles(t *testing.T) {
 // A 32-bit program's listing ends with EOVERFLOW at the first larger inode number.
 func TestNestedSubvolumesHaveInodeNumbersOf32Bits(t *testing.T) {
 	s := newSite(t)
-	shell(t, `cd "$1"; seq 50 | xargs touch; for name in a b c; do btrfs subvolume create $name; done`, s.btrfs.Subvolume)
+	shell(t, `cd "$1"; seq 50 | xargs touch; for name in .snapshots b c; do btrfs subvolume create $name; done`, s.btrfs.Subvolume)
 	s.up()
 	view := s.mount("worker-0")
 	listed := func(dir string) map[string]uint64 {
@@ -176,5 +176,5 @@ func TestNestedSubvolumesHaveInodeNumbersOf32Bits(t *testing.T) {
 		distinct[ino] = true
 	}
 	assert.Len(t, distinct, len(top))
-	assert.Equal(t, map[string]uint64{".": top["a"], "..": top["."]}, listed(view+"/a"))
+	assert.Equal(t, map[string]uint64{".": top[".snapshots"], "..": top["."]}, listed(view+"/.snapshots"))
 }

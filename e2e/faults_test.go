@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -117,7 +118,7 @@ func TestAWorkerThatCanReachOnlyALaggingNodeWaits(t *testing.T) {
 }
 
 // In a btrfs snapshot they all have inode 2.
-func TestNestedSubvolumesAreDistinctEmptyDirectories(t *testing.T) {
+func TestNestedSubvolumesAreDistinctDirectoriesThatGiveErrors(t *testing.T) {
 	s := newSite(t)
 	for _, name := range []string{"one", "two"} {
 		s.btrfs.Btrfs("subvolume", "create", s.live(name))
@@ -125,7 +126,11 @@ func TestNestedSubvolumesAreDistinctEmptyDirectories(t *testing.T) {
 	}
 	s.up()
 	mount := s.mount("worker-0")
-	assert.Equal(t, "d .\nd ./one\nd ./two\n", shell(t, `cd "$1"; find . -printf '%y %p\n' | sort`, mount))
+	assert.Equal(t, "d .\nd ./one\nd ./two\n", shell(t, `cd "$1"; find . -maxdepth 1 -printf '%y %p\n' | sort`, mount))
+	_, err := os.ReadDir(mount + "/one")
+	assert.ErrorIs(t, err, syscall.EIO)
+	_, err = os.Stat(mount + "/two/hidden")
+	assert.ErrorIs(t, err, syscall.EIO)
 	assert.Equal(t, "3\n", shell(t, `cd "$1"; stat -c %i . one two | sort -u | wc -l`, mount))
 }
 

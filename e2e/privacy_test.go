@@ -52,7 +52,7 @@ func TestReportsNameNothingInAnotherUsersDirectory(t *testing.T) {
 			require.NoError(t, err)
 			defer response.Body.Close()
 			page, _ := io.ReadAll(response.Body)
-			assert.Contains(t, string(page), "Nested subvolumes")
+			assert.Contains(t, string(page), "nested subvolumes")
 			assert.NotContains(t, string(page), "secret")
 		}, 30*time.Second, 500*time.Millisecond, daemon)
 	}

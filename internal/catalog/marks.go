@@ -16,7 +16,7 @@ type mark struct {
 
 var (
 	omittedMark  = &mark{omittedSpace, []byte(tree.OmittedXattr), (*tree.Attr).XattrsOmitted}
-	unlistedMark = &mark{unlistedSpace, []byte(tree.UnreadableXattr), (*tree.Attr).IsUnlisted}
+	unlistedMark = &mark{unlistedSpace, []byte(tree.UnreadableXattr), func(a *tree.Attr) bool { return a.IsUnlisted() || a.IsGap() }}
 )
 
 // in reports whether a stored value has the mark.
@@ -46,7 +46,14 @@ func (w *writer) noteMark(m *mark, index *table, key, old, value []byte) error {
 func (r *Reader) Omitted(fn func(tree.Entry) bool) error { return r.marked(omittedMark, fn) }
 
 // Unlisted is Omitted for the directories that the source couldn't list.
-func (r *Reader) Unlisted(fn func(tree.Entry) bool) error { return r.marked(unlistedMark, fn) }
+func (r *Reader) Unlisted(fn func(tree.Entry) bool) error {
+	return r.marked(unlistedMark, func(e tree.Entry) bool { return e.IsGap() || fn(e) })
+}
+
+// Gaps is Omitted for the directories that stand for nested subvolumes and mounts.
+func (r *Reader) Gaps(fn func(tree.Entry) bool) error {
+	return r.marked(unlistedMark, func(e tree.Entry) bool { return !e.IsGap() || fn(e) })
+}
 
 func (r *Reader) marked(m *mark, fn func(tree.Entry) bool) (err error) {
 	index, err := r.points.clone()

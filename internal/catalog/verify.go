@@ -121,9 +121,10 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 
 // agree allows for what may differ with no change to the file: deduplication alters
 // its count of blocks and its holes, and an earlier release stored no holes, and xattrs
-// that are now omitted.
+// that are now omitted. Gaps are marked by the source, and not by its driver.
 func agree(stored tree.Attr, scanned *tree.Attr) bool {
 	stored.Blocks, stored.Holes = scanned.Blocks, scanned.Holes
+	stored.SetGap(scanned.IsGap())
 	if scanned.XattrsOmitted() {
 		stored.LimitXattrs(int(stored.Nlink))
 	}

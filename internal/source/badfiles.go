@@ -29,6 +29,8 @@ const (
 	waitShown = 3 * time.Second
 	// namedFiles is how many files one problem names.
 	namedFiles = 3
+	// namedBytes keeps a user's deep path from making the report too large to send.
+	namedBytes = 4096
 )
 
 // badFiles has the files that give jobs errors though their snapshot is held, so that
@@ -41,6 +43,7 @@ type badFiles struct {
 	waitingAt  time.Time
 	omitted    []string // paths in the newest snapshot: one more than namedFiles at most
 	unlisted   []string // likewise
+	gaps       []string // likewise
 }
 
 // readFailure is the driver's refusal of a file that the catalog says is there.
@@ -135,10 +138,11 @@ func (s *daemon) reviewBadFiles(ctx context.Context) error {
 	}
 	omitted, err := s.findMarked((*catalog.Reader).Omitted)
 	unlisted, failed := s.findMarked((*catalog.Reader).Unlisted)
-	if err = errors.Join(err, failed); err == nil {
+	gaps, gapsErr := s.findMarked((*catalog.Reader).Gaps)
+	if err = errors.Join(err, failed, gapsErr); err == nil {
 		s.bad.mu.Lock()
 		defer s.bad.mu.Unlock()
-		s.bad.omitted, s.bad.unlisted = omitted, unlisted
+		s.bad.omitted, s.bad.unlisted, s.bad.gaps = omitted, unlisted, gaps
 	}
 	return err
 }
@@ -174,7 +178,11 @@ func (s *daemon) findMarked(each func(*catalog.Reader, func(tree.Entry) bool) er
 		return len(links) <= namedFiles && names < maxOmittedNames
 	})
 	r.Close()
-	return s.pathsOf(newest, links), err
+	paths := s.pathsOf(newest, links)
+	for i, path := range paths {
+		paths[i] = path[:min(len(path), namedBytes)]
+	}
+	return paths, err
 }
 
 func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
@@ -217,6 +225,9 @@ func (b *badFiles) problems(held tree.History) (problems []*pb.Problem) {
 			Public: what,
 			Remedy: "at the source, repair or restore them, or let the source read them; each new snapshot tries them again",
 		})
+	}
+	if len(b.gaps) > 0 {
+		problems = append(problems, &pb.Problem{What: driver.GapProblem + ": " + namePaths(b.gaps), Public: driver.GapProblem, Remedy: driver.GapRemedy})
 	}
 	return problems
 }

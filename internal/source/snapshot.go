@@ -257,7 +257,7 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	if mode == catalog.Full {
 		total, metric, last = &s.scanned, filesScannedTotal, &s.loop.lastScan
 	}
-	produce, err := s.guarded(ctx, next, mode, produce)
+	produce, err := s.guarded(ctx, next, mode, s.withGaps(ctx, next, mode, produce))
 	if err != nil {
 		return err
 	}

@@ -63,8 +63,14 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 		} else {
 			r.ok(check, "%q has %d matches, and each new one is walked in full", d.Follow, len(matches))
 			last := matches[len(matches)-1]
-			ways, err := directory.WaysTo(d.Follow, last)
+			open := *d
+			open.IgnoreFolderMode = true
+			ways, err := directory.WaysTo(open, last)
 			above(last, ways, err)
+			if guarded, err := directory.WaysTo(*d, last); err == nil && guarded.Encode() != ways.Encode() {
+				r.add(check, Warning, "if they may read the live tree, open that folder, or set source.directory.ignore_folder_mode = true",
+					"the folder that has %s keeps some users out of it, and so out of every view", last)
+			}
 		}
 		for _, command := range [][]string{d.Hold, d.Release} {
 			if len(command) == 0 {
@@ -75,6 +81,7 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 			}
 		}
 	}
+	r.gaps(ctx, s)
 }
 
 // directory checks one that a daemon will make if need be, and in which a store

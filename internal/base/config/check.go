@@ -2,7 +2,9 @@ package config
 
 import (
 	"fmt"
+	"io/fs"
 	"net"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -107,6 +109,11 @@ func (s *Source) check(k *checker) {
 	k.unit("source.read_rate", s.ReadRate)
 	k.unit("source.hold_budget", s.HoldBudget)
 	k.unit("source.free_floor", s.FreeFloor)
+	for _, pattern := range s.ExcludeNested {
+		_, err := path.Match(pattern, "")
+		k.that(err == nil && fs.ValidPath(pattern) && pattern != "." && !strings.Contains(pattern, "**"),
+			`source.exclude_nested: %q is not a glob of paths from the top of the tree; write it like "scratch" or "home/*/.cache", without ** or a slash at either end`, pattern)
+	}
 	drivers := 0
 	if s.Btrfs != nil {
 		drivers++

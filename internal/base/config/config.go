@@ -39,6 +39,8 @@ type Source struct {
 	ReadRate   Rate     `toml:"read_rate,omitempty"`   // zero: no cap
 	HoldBudget Size     `toml:"hold_budget,omitempty"` // zero: the source works it out
 	FreeFloor  Size     `toml:"free_floor,omitempty"`  // zero: none
+	// ExcludeNested has globs of the nested subvolumes and mounts that show as empty, and give no errors.
+	ExcludeNested []string `toml:"exclude_nested,omitempty"`
 
 	Btrfs     *Btrfs     `toml:"btrfs,omitempty"`
 	ZFS       *ZFS       `toml:"zfs,omitempty"`
@@ -68,6 +70,8 @@ type ZFS struct {
 type Directory struct {
 	// Follow is a glob of the snapshots' top directories.
 	Follow string `toml:"follow"`
+	// IgnoreFolderMode admits to views the users who can't enter the folder that has the snapshots.
+	IgnoreFolderMode bool `toml:"ignore_folder_mode,omitempty"`
 	// Hold and Release are commands, which get the snapshot's path as their last
 	// argument.
 	Hold    []string `toml:"hold,omitempty"`

@@ -69,7 +69,9 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 		w.visited[start.Tree()] = false
 	}
 	for i, start := range req.Starts {
-		w.visit(start.Tree())
+		if at := start.Tree(); !w.visited[at] && w.mayStart(at.Dir) {
+			w.visit(at)
+		}
 		if i == 0 && len(w.pages) == 0 && w.err == nil {
 			return nil, errUnreadable
 		}
@@ -156,14 +158,6 @@ func (w *walk) add(start tree.PageStart) *page {
 			return nil
 		}
 	}
-	if p.entries == 0 {
-		// A directory that the source couldn't read has no names either, and no reply has it.
-		// Only its own entry tells, which its version doesn't cover.
-		var unreadable bool
-		if unreadable, w.err = w.service.unreadable.get(subtree{w.snapshot, start.Dir}, w.loadUnreadable); unreadable || w.err != nil {
-			return nil
-		}
-	}
 	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
 		return nil
 	}
@@ -179,11 +173,20 @@ func (w *walk) open() (err error) {
 	return err
 }
 
-func (w *walk) loadUnreadable(at subtree) (unreadable bool, size int, err error) {
-	if err = w.open(); err == nil {
-		unreadable, err = isUnreadable(w.reader, at.dir)
+// mayStart is false for a directory that the source couldn't read. Only its own entry tells, which its
+// version doesn't cover. A walk needn't ask about those below, since pages leave them out of their dirs.
+func (w *walk) mayStart(dir tree.Ino) bool {
+	if w.done() {
+		return false
 	}
-	return unreadable, 0, err
+	var unreadable bool
+	unreadable, w.err = w.service.unreadable.get(subtree{w.snapshot, dir}, func(at subtree) (bool, int, error) {
+		if err := w.open(); err != nil {
+			return false, 0, err
+		}
+		return isUnreadable(w.reader, at)
+	})
+	return !unreadable
 }
 
 func (w *walk) load(key pageKey) (p *page, size int, err error) {
@@ -201,7 +204,7 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 			return false
 		}
 		b.Add(name, a)
-		if a.IsDir() {
+		if a.IsDir() && !a.IsUnreadable() {
 			p.dirs = append(p.dirs, a.Ino)
 		}
 		return true

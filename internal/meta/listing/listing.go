@@ -43,7 +43,7 @@ type Service struct {
 	pages      *cache[pageKey, *page]
 	packs      *cache[string, []byte] // of small pages, by their ids
 	measures   *cache[subtree, *pb.MeasureReply]
-	unreadable *cache[subtree, bool] // of empty directories
+	unreadable *cache[subtree, bool]
 	pageIDs    atomic.Uint64
 	loading    chan struct{} // see walk.admit
 }
@@ -75,28 +75,25 @@ func (s *Service) Register(server *wire.Server) {
 // better disk.
 func unavailable(err error) error { return status.Error(codes.Unavailable, err.Error()) }
 
-var errUnreadable = status.Error(codes.DataLoss, "the source couldn't read this directory; see `farsnap status`")
+var errUnreadable = status.Error(codes.DataLoss, "the source couldn't read this directory, or it is a nested subvolume or a mount; see `farsnap status`")
 
-// isUnreadable tells why a directory has no names.
-func isUnreadable(r *catalog.Reader, dir tree.Ino) (bool, error) {
-	e, err := r.Stat(dir)
+// isUnreadable loads an item of Service.unreadable.
+func isUnreadable(r *catalog.Reader, at subtree) (unreadable bool, size int, err error) {
+	e, err := r.Stat(at.dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return false, 0, nil
 	}
-	return len(e.Xattrs) > 0 && e.Xattrs[0].Name == tree.UnreadableXattr, err
+	return e.IsUnreadable(), 0, err
 }
 
 // Lookup implements pb.CatalogServer.
 func (s *Service) Lookup(_ context.Context, req *pb.LookupRequest) (*pb.EntryReply, error) {
 	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) {
-		dir := tree.Ino(req.GetDir())
-		e, err := r.Lookup(dir, string(req.GetName()))
-		if errors.Is(err, fs.ErrNotExist) {
-			if unreadable, failed := isUnreadable(r, dir); unreadable || failed != nil {
-				err = cmp.Or(failed, errUnreadable)
-			}
+		at := subtree{req.GetSnapshot().Tree(), tree.Ino(req.GetDir())}
+		if unreadable, err := s.unreadable.get(at, func(at subtree) (bool, int, error) { return isUnreadable(r, at) }); unreadable || err != nil {
+			return tree.Entry{}, cmp.Or(err, errUnreadable)
 		}
-		return e, err
+		return r.Lookup(at.dir, string(req.GetName()))
 	})
 }
 

@@ -443,3 +443,26 @@ func TestADirectoryThatTheSourceCouldNotReadIsNotEmpty(t *testing.T) {
 	}
 	assert.Equal(t, []tree.Ino{tree.Root, empty}, dirs)
 }
+
+func TestWhatAMountHidesIsNotServedFromAnEarlierSnapshotsPages(t *testing.T) {
+	c, worker, _ := serve(t)
+	m := catalogtest.New(1)
+	point := m.Add(tree.Root, "point", syscall.S_IFDIR)
+	m.Add(point, "hidden", syscall.S_IFREG)
+	before := m.Fold(t, c, catalog.Full)
+	gap := tree.Attr{Mode: syscall.S_IFDIR, Xattrs: []tree.Xattr{{Name: "btrfs.compression", Value: "zstd"}}}
+	gap.SetGap(true)
+	m.SetXattrs(point, gap.Xattrs...)
+	after := m.Fold(t, c, catalog.Changes)
+
+	for _, detail := range []tree.Detail{tree.WithAttrs, tree.NamesOnly} {
+		reply, err := worker.List(ctx, request(before, detail, 100, tree.Root))
+		assert.Len(t, unpack(t, reply, err), 2)
+		reply, err = worker.List(ctx, request(after, detail, 100, tree.Root, point))
+		assert.Len(t, unpack(t, reply, err), 1)
+		_, err = worker.List(ctx, request(after, detail, 100, point))
+		assert.Equal(t, codes.DataLoss, status.Code(err))
+	}
+	_, err := worker.Lookup(ctx, &pb.LookupRequest{Snapshot: version(after), Dir: uint64(point), Name: []byte("hidden")})
+	assert.Equal(t, codes.DataLoss, status.Code(err))
+}

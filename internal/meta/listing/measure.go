@@ -41,7 +41,7 @@ func (s *Service) measure(at subtree) (*pb.MeasureReply, int, error) {
 	reply := &pb.MeasureReply{}
 	for dirs := []tree.Ino{at.dir}; len(dirs) > 0; dirs = dirs[1:] {
 		err := r.List(dirs[0], "", func(_ []byte, a *tree.Attr) bool {
-			if a.IsDir() {
+			if a.IsDir() && !a.IsUnreadable() {
 				dirs = append(dirs, a.Ino)
 			} else if a.IsRegular() {
 				class := bits.Len64(uint64(a.Size))

@@ -16,6 +16,9 @@ type Ino uint64
 // empty name.
 const Root Ino = 1
 
+// LastIno is the highest that a file can have.
+const LastIno Ino = 1<<63 - 1
+
 // FirstMadeUp begins the inode numbers that a driver makes up, by hashing, for empty
 // directories that have none of their own, such as btrfs's nested subvolumes.
 const FirstMadeUp Ino = 1 << 62

@@ -20,9 +20,9 @@ const (
 	omittedSome  = "some"
 	omittedAll   = "all"
 
-	// UnreadableXattr is the only xattr of a directory that stands for one which the source
-	// can't read. It has no names. Listing it, or looking up a name in it, is an error. Its value
-	// is unlisted if the directory is a real one, and empty if it stands for a whole file system.
+	// UnreadableXattr marks a directory that stands for one which the source can't read. Its value
+	// is unlisted if the directory is a real one, and empty if it stands for a whole dataset.
+	// Those have no names, and no other xattr. For the third kind, see SetGap.
 	UnreadableXattr = "farsnap.unreadable"
 	unlisted        = "unlisted"
 )
@@ -30,7 +30,7 @@ const (
 // AccessXattrs decide who may use a file, so they are the last to be omitted.
 var AccessXattrs = []string{
 	"security.capability", "security.selinux", "system.nfs4_acl", "system.posix_acl_access", "system.posix_acl_default",
-	"system.nfs4_dacl", "system.nfs4_acl_xdr", "system.nfs4acl", "system.gpfs_nfs4_acl", "system.richacl", WaysXattr,
+	"system.nfs4_dacl", "system.nfs4_acl_xdr", "system.nfs4acl", "system.gpfs_nfs4_acl", "system.richacl", WaysXattr, UnreadableXattr,
 }
 
 // ErrXattrsOmitted answers a question about xattrs that the snapshot doesn't carry.

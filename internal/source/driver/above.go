@@ -44,19 +44,11 @@ type WayKeeper interface {
 // If it is missing, those to its parent lead through that too. Each entry's name is its path.
 func WaysTo(top string) (tree.Ways, error) { return route{}.waysTo(cmp.Or(top, "/")) }
 
-// WaysToCopy is WaysTo for a snapshot that a tool keeps in a folder, apart from the live tree. If
-// only root or this process's user may enter that folder, it is no part of the users' way.
-func WaysToCopy(top, folder string) (tree.Ways, error) {
+// WaysPast is WaysTo without one directory above the top.
+func WaysPast(top, folder string) (tree.Ways, error) {
 	folder, err := filepath.EvalSymlinks(folder)
 	if err != nil {
 		return nil, err
-	}
-	dir, err := guardAt(folder)
-	if err != nil {
-		return nil, err
-	}
-	if dir.Mode&0o011 != 0 || dir.UID != 0 && int(dir.UID) != os.Geteuid() {
-		folder = ""
 	}
 	return route{ignored: folder}.waysTo(top)
 }

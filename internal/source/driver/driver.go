@@ -155,7 +155,7 @@ type Driver interface {
 	// Space reports what the held snapshots cost.
 	Space(ctx context.Context) (Space, error)
 	// Notes returns what an operator should know about this source, a sentence
-	// each, such as nested subvolumes that show as empty.
+	// each, such as datasets that are left out.
 	Notes() []string
 	// Close ends the driver's use. Holds stay.
 	Close() error

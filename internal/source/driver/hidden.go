@@ -27,9 +27,41 @@ func LiveTree(snapshot string) (live string, known bool) {
 	return parts[1] + parts[3], true
 }
 
-// WaysToHidden is WaysTo for a path whose LiveTree is known. The hidden folder is no part of the
-// users' way. Its parent is, and so are the snapshot's own directories above top.
-func WaysToHidden(top string) (tree.Ways, error) {
+// SplitHidden returns the parent of the hidden folder that a path is in, and the top of its snapshot.
+func SplitHidden(path string) (parent, snapshot string, hidden bool) {
+	parts := inHiddenFolder.FindStringSubmatch(path)
+	if parts == nil {
+		return "", "", false
+	}
+	return parts[1], parts[1] + parts[2], true
+}
+
+// WaysToHidden is WaysTo for a path whose LiveTree is known. They lead through the hidden folder's
+// parent and the snapshot's own directories above top, and through the folder if that guards.
+func WaysToHidden(top string, folderGuards bool) (tree.Ways, error) {
+	ways, err := waysAroundHidden(top)
+	if err != nil || !folderGuards {
+		return ways, err
+	}
+	parent, snapshot, _ := SplitHidden(top)
+	for folder := filepath.Dir(snapshot); len(folder) > len(parent)+1; folder = filepath.Dir(folder) {
+		dir, err := guardAt(folder + "/")
+		if err != nil {
+			return nil, err
+		} else if access.OpenToAll(&dir.Attr, access.Search) {
+			continue
+		}
+		if dir.Name = folder; len(ways) == 0 {
+			ways = tree.Ways{nil}
+		}
+		for i := range ways {
+			ways[i] = append(ways[i], dir)
+		}
+	}
+	return ways, nil
+}
+
+func waysAroundHidden(top string) (tree.Ways, error) {
 	parts := inHiddenFolder.FindStringSubmatch(top)
 	parent, parentErr := filepath.EvalSymlinks(parts[1] + "/")
 	snapshot, snapshotErr := filepath.EvalSymlinks(parts[1] + parts[2])

@@ -30,7 +30,13 @@ type brokenLink struct{ error }
 
 func (b brokenLink) Unwrap() error { return b.error }
 
-var errDenied = &deadEnd{errors.New("permission denied; ask its owner at the source")}
+// These dead ends are counted when a walk passes over them.
+var (
+	errDenied = &deadEnd{errors.New("permission denied; ask its owner at the source")}
+	errGap    = &deadEnd{errors.New("the snapshot lacks the files of that nested subvolume or mount; see `farsnap status`")}
+)
+
+func isBarred(err error) bool { return errors.Is(err, errDenied) || errors.Is(err, errGap) }
 
 // chain is an entry and the directories above it, up to the view's top. Chains share
 // those, so a chain of directories costs memory in proportion to its length.
@@ -56,8 +62,15 @@ func lastSlash(path string) string {
 	return ""
 }
 
-func mayList(may func(*tree.Attr, access.Bit) bool, dir *tree.Attr) bool {
-	return may(dir, access.Read) && may(dir, access.Search)
+// checkList returns why a directory can't be listed, if it can't.
+func checkList(may func(*tree.Attr, access.Bit) bool, dir *tree.Attr) error {
+	switch {
+	case !may(dir, access.Read) || !may(dir, access.Search):
+		return errDenied
+	case dir.IsGap():
+		return errGap
+	}
+	return nil
 }
 
 // matcher finds what one path or glob names, as far as the user may look. A name
@@ -66,7 +79,7 @@ type matcher struct {
 	view   *view.View
 	may    func(*tree.Attr, access.Bit) bool
 	found  func(*chain) error
-	denied func()
+	denied func(why error)
 	// unfollowed counts the links that a glob matches and that lead nowhere in the view.
 	// If it is nil, a glob follows no link.
 	unfollowed func(links int64)
@@ -170,7 +183,7 @@ func (m *matcher) matchBelow(ctx context.Context, top *chain, names []string) er
 		at := &stack[len(stack)-1]
 		if at.done == 0 && len(names) > 0 {
 			// The listing below counts a directory that is denied.
-			if err := m.match(ctx, at.dir, names); !errors.Is(err, errDenied) && m.passOver(err) != nil {
+			if err := m.match(ctx, at.dir, names); !isBarred(err) && m.passOver(err) != nil {
 				return err
 			}
 		}
@@ -217,7 +230,7 @@ func (m *matcher) matchLinked(ctx context.Context, at *chain, link *tree.Entry, 
 	if err != nil || !end.IsDir() {
 		return m.passOver(err)
 	}
-	if err := m.match(ctx, end, names); !errors.Is(err, errDenied) && m.passOver(err) != nil {
+	if err := m.match(ctx, end, names); !isBarred(err) && m.passOver(err) != nil {
 		return err
 	}
 	err = m.list(ctx, end, 0, func(e *tree.Entry) error {
@@ -242,8 +255,8 @@ func (m *matcher) matchEntry(ctx context.Context, at *chain, e *tree.Entry, rest
 }
 
 func (m *matcher) passOver(err error) error {
-	if errors.Is(err, errDenied) {
-		m.denied()
+	if isBarred(err) {
+		m.denied(err)
 	} else if errors.As(err, &brokenLink{}) {
 		m.unfollowed(1)
 	}
@@ -254,8 +267,8 @@ func (m *matcher) passOver(err error) error {
 }
 
 func (m *matcher) list(ctx context.Context, at *chain, offset int64, each func(*tree.Entry) error) (failure error) {
-	if !mayList(m.may, &at.Attr) {
-		return errDenied
+	if err := checkList(m.may, &at.Attr); err != nil {
+		return err
 	}
 	m.globbed = true
 	err := m.view.ReadDir(ctx, at.Ino, offset, func(e *tree.Entry) bool {
@@ -279,6 +292,8 @@ func (m *matcher) step(ctx context.Context, at *chain, name string, links *int) 
 		return nil, &deadEnd{errors.New("it leads above the top of the snapshot; check the path")}
 	case name == "..":
 		return at.above, nil
+	case dir.IsGap():
+		return nil, errGap
 	}
 	e, err := m.view.Lookup(ctx, at.Ino, name)
 	if err != nil {

@@ -24,6 +24,8 @@ type Report struct {
 	Counted bool  `json:"counted"`
 	// Denied counts the files and directories that the user may not read.
 	Denied int64 `json:"denied"`
+	// Nested counts the nested subvolumes and mounts, whose files the snapshot lacks.
+	Nested int64 `json:"nested"`
 	// UnfollowedLinks counts the symbolic links below directories that were left out.
 	UnfollowedLinks int64 `json:"unfollowed_links"`
 	// BadLines counts the lines of a list that name nothing, and FirstBadLines says why.
@@ -64,7 +66,15 @@ func (t *tally) update(change func(*Report)) {
 	change(&t.sums)
 }
 
-func (t *tally) deny() { t.update(func(r *Report) { r.Denied++ }) }
+func (t *tally) deny(why error) {
+	t.update(func(r *Report) {
+		if errors.Is(why, errGap) {
+			r.Nested++
+		} else {
+			r.Denied++
+		}
+	})
+}
 
 func (t *tally) unfollowed(links int64) {
 	t.update(func(r *Report) { r.UnfollowedLinks += links })
@@ -147,6 +157,9 @@ func (r Report) Warnings() (lines []string) {
 	if r.ExceedsStores {
 		lines = append(lines, fmt.Sprintf("this is more than the stores hold (%s), so unless it compresses, its end pushes out its start; warm a part at a time",
 			size(r.RoomBytes)))
+	}
+	if r.Nested > 0 {
+		lines = append(lines, fmt.Sprintf("left out %d nested subvolumes or mounts, in which jobs get errors; see `farsnap status`", r.Nested))
 	}
 	if r.Denied > 0 {
 		lines = append(lines, fmt.Sprintf("left out %d files or directories that you may not read", r.Denied))

@@ -115,7 +115,7 @@ func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (sel
 func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (selection, error) {
 	s := selection{view: v, path: path}
 	errFound := errors.New("found")
-	m := matcher{view: v, may: t.May, denied: func() {}, unfollowed: func(int64) {}, sourcePath: t.sourcePath}
+	m := matcher{view: v, may: t.May, denied: func(error) {}, unfollowed: func(int64) {}, sourcePath: t.sourcePath}
 	m.found = func(at *chain) error {
 		if e := &at.Entry; e.IsRegular() && !m.globbed {
 			if !t.May(&e.Attr, access.Read) {
@@ -123,8 +123,8 @@ func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (sel
 			}
 			s.file = new(fileOf(&e.Attr))
 		}
-		if e := &at.Entry; e.IsDir() && !m.globbed && !mayList(t.May, &e.Attr) {
-			return errDenied
+		if e := &at.Entry; e.IsDir() && !m.globbed {
+			return cmp.Or(checkList(t.May, &e.Attr), errFound)
 		}
 		return errFound
 	}

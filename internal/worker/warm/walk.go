@@ -61,7 +61,7 @@ func (s seen) add(ino tree.Ino) (isNew bool) {
 // walker visits once each file that some selections name and the user may read.
 type walker struct {
 	may        func(*tree.Attr, access.Bit) bool
-	denied     func()
+	denied     func(why error)
 	sourcePath sourcePath
 	// unfollowed counts the symbolic links that are left out. It is nil for an evict, which
 	// follows only those that the user has named.
@@ -117,7 +117,7 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 
 func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr, sum *contents) error {
 	s := view.Sweeper{
-		Enter: func(dir *tree.Attr) bool { return mayList(w.may, dir) },
+		Enter: func(dir *tree.Attr) bool { return checkList(w.may, dir) == nil },
 		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files, sum)) },
 	}
 	if top.IsDir() && s.Enter(top) {
@@ -132,8 +132,12 @@ func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file
 		switch {
 		case e.IsRegular() && w.may(e, access.Read):
 			files = append(files, fileOf(e))
-		case e.IsRegular() || e.IsDir() && !mayList(w.may, e):
-			w.denied()
+		case e.IsRegular():
+			w.denied(errDenied)
+		case e.IsDir():
+			if why := checkList(w.may, e); why != nil {
+				w.denied(why)
+			}
 		case e.IsSymlink():
 			sum.links.Add(1)
 		}

@@ -167,7 +167,7 @@ func (t *Task) work(ctx context.Context, verb pb.WarmVerb, totals *tally, parts 
 	var flush func()
 	if verb == pb.WarmVerb_WARM_VERB_WARM {
 		b := &batcher{callPool: c, totals: totals}
-		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func() {}, func(int64) {}, b.flush
+		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func(error) {}, func(int64) {}, b.flush
 		c.calls.SetLimit(batchesOut)
 	} else {
 		a := &auditor{callPool: c, site: t.Site, totals: totals, evicting: verb == pb.WarmVerb_WARM_VERB_EVICT}

@@ -241,7 +241,9 @@ func TestNestedSubvolumes(t *testing.T) {
 			h.Changes(older, newer)
 		}
 		if taken = append(taken, newer); len(taken) == 1 {
-			require.Contains(t, h.Driver.Notes()[0], `(2: "d/one", "two")`)
+			gaps, err := LiveGaps(fs.Config())
+			require.NoError(t, err)
+			require.Equal(t, []string{"d/one", "two"}, gaps)
 			require.NotContains(t, newer.Inos, "d/one/hidden")
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	kindExtraRef    = 13
 	kindXattr       = 24
 	kindOrphan      = 48
+	kindName        = 84 // DIR_ITEM
 	kindEntry       = 96 // DIR_INDEX
 	kindExtent      = 108
 	kindRoot        = 132

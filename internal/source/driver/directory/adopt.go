@@ -256,7 +256,7 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	copy(h.UUID[:], slices.Concat(place(s.key()), found.uuidPart()))
 	return h, r.state.update(func(s *state) {
 		edit(h, func(recorded *hold) { *recorded = *h })(s)
-		s.LastIno, s.Newest, s.Last, s.Empty = found.lastIno, h.Path, h.Age, found.empty
+		s.LastIno, s.Newest, s.Last = found.lastIno, h.Path, h.Age
 		s.Looked = keys(slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool { return r.waiting[m.path] }))
 	})
 }

@@ -231,7 +231,7 @@ func TestDatesInNames(t *testing.T) {
 	}
 }
 
-func TestMountPointsAreEmptyAndNamed(t *testing.T) {
+func TestMountPointsAreGaps(t *testing.T) {
 	t.Parallel()
 	s := mounting(t)
 	h := drivertest.New(t, s.subject(""))
@@ -239,7 +239,9 @@ func TestMountPointsAreEmptyAndNamed(t *testing.T) {
 	taken, err := h.Driver.Take(t.Context())
 	require.NoError(t, err)
 	require.Len(t, h.Scan(&drivertest.Taken{Snapshot: taken}), 2)
-	require.Contains(t, fmt.Sprint(h.Driver.Notes()), `"scratch"`)
+	gaps, err := h.Driver.(driver.Gapped).Gaps(t.Context(), taken.UUID)
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(gaps.Paths), ":scratch]")
 }
 
 func TestALinksSizeIsThatOfItsTarget(t *testing.T) {

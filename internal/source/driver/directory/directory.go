@@ -100,9 +100,6 @@ func (d *Driver) Notes() []string {
 	if len(d.config.Hold) == 0 {
 		notes = append(notes, "No hold command is set, so deleting a snapshot breaks the jobs that use it.")
 	}
-	if empty := d.state.get().Empty; len(empty) > 0 {
-		notes = append(notes, fmt.Sprintf("Mount points, child datasets and nested subvolumes show as empty directories: %s. Replicate each as a source of its own.", quoteSome(empty)))
-	}
 	if d.unsheltered.Load() {
 		notes = append(notes, "The source can't write beside the snapshots, so pins outlast the loss of source.dir and all catalog nodes only if a store that keeps their trees keeps its disk. Set source.directory.catalog_copy to a directory on another disk than source.dir.")
 	}

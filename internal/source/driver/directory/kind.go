@@ -149,21 +149,3 @@ func (t *top) awaitWrites(ctx context.Context, k kind) (err error) {
 	}
 	return nil
 }
-
-// childDatasets returns where the live tree of a ZFS snapshot has other file systems mounted.
-// The snapshot has ordinary directories there.
-func childDatasets(path string) (dirs []string) {
-	live, rest, ok := strings.Cut(path, "/.zfs/snapshot/")
-	if !ok {
-		return nil
-	}
-	_, subtree, _ := strings.Cut(rest, "/")
-	prefix := strings.TrimSuffix(live+"/"+subtree, "/") + "/"
-	mounts, _ := mounttable.Read(nil) // It is only for a note.
-	for _, m := range mounts {
-		if dir, below := strings.CutPrefix(m.Mountpoint, prefix); below && !under("/"+dir, ".zfs") {
-			dirs = append(dirs, dir)
-		}
-	}
-	return dirs
-}

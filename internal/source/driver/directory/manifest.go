@@ -19,6 +19,7 @@ import (
 // A manifest's keys are its UUID, one of these, and a number.
 const (
 	byIno   = 'f' // ino: its record; ino, parent, name: one of its links
+	gapPath = 'g' // ino: the path of a directory that stands for another file system
 	byInode = 'i' // the file system's inode number: ino
 	byName  = 'n' // parent, name: ino
 	sums    = 's' // ino: the checksum of its contents; ino, block number: that block's, unless it is all zeros
@@ -37,7 +38,7 @@ type record struct {
 	tree.Attr
 	inode uint64
 	birth int64 // in nanoseconds, or zero if the file system doesn't say
-	// foreign says, during a walk, that it is the top of another file system, which shows as empty.
+	// foreign says, during a walk, that it is the top of another file system, which isn't entered.
 	foreign bool
 }
 

@@ -59,7 +59,6 @@ type findings struct {
 	digest  tree.Digest // of the names, numbers, sizes, times and checksums
 	// marks is a digest of what shows any change to a file.
 	marks    tree.Digest
-	empty    []string // some of the directories that show as empty
 	asListed bool
 	unread   error // why a file lacks checksums, if one does
 }
@@ -136,14 +135,15 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 	}
 	dates := d.newDater(s, guard)
 	var newestData time.Time
-	found.empty, h.Unlisted = childDatasets(s.path), nil
+	gaps, err := newGapFinder(s.path)
+	if err != nil {
+		return found, err
+	}
+	h.Unlisted = nil
 	err = walk(ctx, s.top, func(e entry) error {
 		s.noteListed(e)
 		if s.markUnlisted(e); e.IsUnlisted() && len(h.Unlisted) < maxRetried {
 			h.Unlisted = append(h.Unlisted, []byte(e.path()))
-		}
-		if e.foreign && len(found.empty) <= namedPaths {
-			found.empty = append(found.empty, e.path())
 		}
 		if s.finish != nil && !e.foreign && !s.finish.allows(e.Ctime.Time(), e.Parent == 0) {
 			return errNotRenamed
@@ -166,7 +166,9 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 			}
 		}
 		err := w.add(e.Link, &recorded)
-		e.Ino = recorded.Ino
+		if e.Ino = recorded.Ino; err == nil && gaps.finds(e) {
+			err = batch.Set(w.next.key(gapPath, uint64(e.Ino), ""), []byte(e.path()), nil)
+		}
 		found.digest = found.digest.Add(mark(e.Link, &recorded))
 		found.digest = found.digest.Add(tree.DigestOf(be.AppendUint64(be.AppendUint64(nil, uint64(e.Parent)), uint64(e.Ino)), []byte(e.Name)))
 		return err

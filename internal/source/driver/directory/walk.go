@@ -65,11 +65,15 @@ func walk(ctx context.Context, t *top, visit visit) error {
 // walkPast is walk from some directory. It goes on past one below that which can't be listed,
 // if spare returns nil. The error that spare gets is an errUnlistable.
 func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(inode uint64, err error) error) error {
+	fuse, err := fuseNames()
+	if err != nil {
+		return err
+	}
 	dir, err := t.Open(from + "/.")
 	if err != nil {
 		return err
 	}
-	w := &walker{dir: dir, device: t.device, btrfs: t.Subvolume != none, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
+	w := &walker{dir: dir, device: t.device, btrfs: t.Subvolume != none, fuse: fuse, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
 	defer func() { w.dir.Close() }()
 	r, err := w.stat(".")
 	if err == nil {
@@ -101,6 +105,7 @@ func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(
 type walker struct {
 	device  uint64
 	btrfs   bool
+	fuse    map[string]bool // see fuseNames
 	visit   visit
 	way     []subdir // from the top down to dir
 	dir     *os.File
@@ -216,6 +221,9 @@ func (w *walker) stat(name string) (r record, err error) {
 		}
 	}()
 	fd := int(w.dir.Fd())
+	if w.fuse[name] && isMountPoint(fd, name) {
+		return record{Attr: tree.Attr{Mode: unix.S_IFDIR | 0o755, Nlink: 2}, foreign: true}, nil
+	}
 	var st unix.Statx_t
 	if err := unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st); err != nil {
 		return r, err

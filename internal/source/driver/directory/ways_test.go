@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv"
+	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
 
 func TestOnlyTheUsersWayGuards(t *testing.T) {
@@ -22,11 +24,14 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 		live           string
 		link           string // to an open directory
 		bind           [2]string
+		ignored        bool // the config says that the folder doesn't count
 		guards         bool
 	}{
 		"above the live tree":             {follow: "a/data/.snapshots/*", closed: "a", mode: 0o700, guards: true},
-		"its hidden folder":               {follow: "a/data/.snapshots/*", closed: "a/data/.snapshots", mode: 0o750},
-		"snapper's folder":                {follow: "a/.snapshots/*/snapshot", closed: "a/.snapshots", mode: 0o750},
+		"its hidden folder":               {follow: "a/data/.snapshots/*", closed: "a/data/.snapshots", mode: 0o750, guards: true},
+		"an ignored hidden folder":        {follow: "a/data/.snapshots/*", closed: "a/data/.snapshots", mode: 0o750, ignored: true},
+		"one that looks like snapper's":   {follow: "a/.snapshots/*/snapshot", closed: "a/.snapshots", mode: 0o750, guards: true},
+		"a number in such a folder":       {follow: "a/.snapshots/*/snapshot", closed: "a/.snapshots/1", mode: 0o700, guards: true},
 		"above a part of the tree":        {follow: "a/.zfs/snapshot/*/b/c", live: "a/b/c", closed: "a/b", mode: 0o750, guards: true},
 		"above a part that has gone":      {follow: "a/.zfs/snapshot/*/b/c", live: "a/b", closed: "a/b", mode: 0o750, guards: true},
 		"a folder beside the tree":        {follow: "a/.snapshots/data.*", closed: "a", mode: 0o750, guards: true},
@@ -36,7 +41,9 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 		"a link in place of a part":       {follow: "a/data/.snap/*/b", link: "a/data/b", closed: "a", mode: 0o750, guards: true},
 		"a closed one named snapshot":     {follow: "a/.snapshots/*/snapshot/b", live: "a/snapshot/b", closed: "a/snapshot", mode: 0o700},
 		"the part mounted in the open":    {follow: "a/.snap/*/b", live: "a/b", closed: "a/.snap/1", mode: 0o700, bind: [2]string{"a/b", "open"}},
-		"root's folder of copies":         {follow: "a/copies/*", closed: "a/copies", mode: 0o700},
+		"root's folder of copies":         {follow: "a/copies/*", closed: "a/copies", mode: 0o700, guards: true},
+		"an ignored folder of copies":     {follow: "a/copies/*", closed: "a/copies", mode: 0o700, ignored: true},
+		"above an ignored folder":         {follow: "a/copies/*", closed: "a", mode: 0o700, ignored: true, guards: true},
 		"a user's folder of copies":       {follow: "a/copies/*", closed: "a/copies", mode: 0o700, owner: 7, guards: true},
 		"a group's folder of copies":      {follow: "a/copies/*", closed: "a/copies", mode: 0o750, guards: true},
 		"above the folder":                {follow: "a/copies/*", closed: "a", mode: 0o700, guards: true},
@@ -62,7 +69,7 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 				testenv.Need(t, "a bind mount", unix.Mount(top+c.bind[0], top+c.bind[1], "", unix.MS_BIND, ""))
 				defer func() { require.NoError(t, unix.Unmount(top+c.bind[1], unix.MNT_DETACH)) }()
 			}
-			ways, err := WaysTo(top+c.follow, match)
+			ways, err := WaysTo(config.Directory{Follow: top + c.follow, IgnoreFolderMode: c.ignored}, match)
 			require.NoError(t, err)
 			if !c.guards {
 				assert.Empty(t, ways)
@@ -70,5 +77,21 @@ func TestOnlyTheUsersWayGuards(t *testing.T) {
 				assert.Equal(t, top+c.closed, ways[0][0].Name)
 			}
 		})
+	}
+}
+
+func TestSnappersFolderGuardsOnlySnapshotsOfAnotherTree(t *testing.T) {
+	fs := btrfstest.New(t, 256<<20)
+	folder := fs.Subvolume + "/.snapshots"
+	fs.Btrfs("subvolume", "create", folder)
+	fs.Btrfs("subvolume", "create", fs.Mount+"/other")
+	require.NoError(t, os.Chmod(folder, 0o750))
+	for number, of := range map[string]string{"/1": fs.Subvolume, "/2": fs.Mount + "/other"} {
+		require.NoError(t, os.Mkdir(folder+number, 0o755))
+		fs.Btrfs("subvolume", "snapshot", "-r", of, folder+number+"/snapshot")
+		ways, err := WaysTo(config.Directory{Follow: folder + "/*/snapshot"}, folder+number+"/snapshot")
+		require.NoError(t, err)
+		guards := len(ways) > 0 && ways[0][len(ways[0])-1].Name == folder
+		assert.Equal(t, of != fs.Subvolume, guards, of)
 	}
 }

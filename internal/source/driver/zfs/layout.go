@@ -32,6 +32,7 @@ type dataset struct {
 type layout struct {
 	datasets []dataset
 	points   []point
+	foreign  []foreignMount
 	notes    []string
 }
 
@@ -131,6 +132,7 @@ func (s survey) arrange() layout {
 		}
 	}
 	a.placeAll(inSight)
+	a.findForeignMounts(inSight)
 	a.findWays()
 	for why, names := range a.leftOut {
 		const named = 3

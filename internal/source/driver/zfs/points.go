@@ -78,7 +78,8 @@ func directoryOf(m *mountinfo.Info) handle {
 	defer unix.Close(dir)
 	var st unix.Statx_t
 	_, err = pastACL(dir, func() (int, error) {
-		return 0, unix.Statx(dir, path.Base(m.Mountpoint), unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &st)
+		// The mount's id comes unasked. A user's FUSE mount refuses a call that asks for anything.
+		return 0, unix.Statx(dir, path.Base(m.Mountpoint), unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_DONT_SYNC, 0, &st)
 	})
 	if err != nil || st.Mnt_id != uint64(m.ID) {
 		return handle{}

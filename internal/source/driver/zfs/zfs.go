@@ -70,6 +70,7 @@ type Driver struct {
 	strays   map[snapshot]*leftover // made by the driver, and not held
 	suspects map[tree.FileID]suspect
 	notes    []string
+	foreign  []foreignMount // as of the last Take
 	problems []driver.Problem
 	unseen   []driver.Problem // above the top, as of the last look
 	cost     driver.Space
@@ -84,6 +85,7 @@ var _ interface {
 	driver.Troubled
 	driver.Follower
 	driver.Nested
+	driver.Gapped
 	driver.WayKeeper
 	driver.Sheltering
 } = (*Driver)(nil)

@@ -1,0 +1,65 @@
+# shellcheck shell=bash
+# Takes nested subvolumes and mounts through their lives. Source it after ../lib.sh, and define `next`, which gets a
+# snapshot of $DATA applied.
+
+# shows PATH=WORD...: in a new view, each directory gives EIO, or lists that name, or nothing.
+shows() {
+	local want got
+	for want; do
+		got=$(on worker-0 run --at "$W/at" -- ls -A "$W/at/${want%=*}" 2>&1 | head -n 1 | sed 's/.*Input\/output error/EIO/')
+		[ "$got" = "${want#*=}" ] || bug "$STEP: ${want%=*} gave '$got', not '${want#*=}'"
+	done
+}
+step() { STEP=$1 && { next >"$W/said" 2>&1 || bug "$STEP: no snapshot: $(tail -n 1 "$W/said")"; } && shows "${@:2}"; }
+exclude() {
+	must lab kill source
+	sed -i "/^ *exclude_nested/d; /^\[source\]/a exclude_nested = [$1]" "$LAB/source.toml"
+	must lab start source
+}
+names() { on source "$1" 2>&1 | grep 'nested subvolumes and mounts, so' | grep -qF "$2"; }
+
+make_tree() {
+	btrfs_source 300M
+	mkdir -p "$DATA"/{team/point,plain,self}
+	echo text | tee "$DATA"/{team/point/under,plain/file,self/file} >/dev/null
+	must btrfs -q subvolume create "$DATA/.snapshots"
+	control || { must btrfs -q subvolume create "$DATA/team/sub" && touch "$DATA/team/sub/inner"; }
+}
+
+live_through_gaps() {
+	STEP="at first"
+	if control; then
+		shows team/point=under .snapshots=
+		! names status '"' && ! names doctor '"' || bug "a gap is named"
+		held "without gaps, nothing gives an error"
+	fi
+	shows team/sub=EIO team/point=under .snapshots=
+	names status '"team/sub"' && names doctor '"team/sub"' || bug "status or doctor doesn't name the subvolume"
+	must view old 0
+
+	must mount -t tmpfs tmpfs "$DATA/team/point"
+	must mount --bind "$DATA/self" "$DATA/self"
+	step mounted team/point=EIO team/point/under=EIO self=file
+	[ "$(ls "$W/old/team/point")" = under ] || bug "an older view changed"
+	for path in / '**' '**/file'; do
+		on worker-0 warm --json "$path" 2>"$W/said" | jq -e '.files == 2 and .nested == 2' >/dev/null || bug "warm $path: $(cat "$W/said")"
+	done
+	on source verify --listing >"$W/said" 2>&1 && ! grep -q differs "$W/said" || bug "verify: $(cat "$W/said")"
+
+	exclude '"moved/*"'
+	step "excluded elsewhere" team/sub=EIO team/point=EIO
+	must mv "$DATA/team" "$DATA/moved"
+	step "moved to an excluded path" moved/sub= moved/point=under
+	! names status '"' && ! names doctor '"' || bug "an excluded path is named"
+	exclude ''
+	step "no longer excluded" moved/sub=EIO moved/point=EIO
+
+	must umount "$DATA/moved/point"
+	must mv "$DATA/moved/sub" "$DATA/sub"
+	step "unmounted and moved" moved/point=under sub=EIO
+	must btrfs -q subvolume delete "$DATA/sub"
+	mkdir "$DATA/sub" && touch "$DATA/sub/real"
+	step "made plain" sub=real
+	! names status '"' || bug "status still names a gap"
+	held "each gap gave errors for just as long as it was there and not excluded"
+}

@@ -1,0 +1,59 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/directory"
+	"farsnap/internal/source/driver/zfs"
+)
+
+const (
+	namedGaps   = 20
+	gapWalkTime = 10 * time.Second
+)
+
+// gaps names the nested subvolumes and mounts in which jobs would get errors.
+func (r *Report) gaps(ctx context.Context, s *config.Source) {
+	const check = "file system"
+	paths, err := liveGaps(ctx, s)
+	if errors.Is(err, context.DeadlineExceeded) {
+		r.ok(check, "only a part of the tree was searched for nested subvolumes and mounts; `farsnap status` names any others")
+	} else if err != nil {
+		r.add(check, Warning, "mend that, or run as the source's user", "can't look for nested subvolumes and mounts: %v", err)
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return driver.IsExcluded(s.ExcludeNested, path) })
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
+	var named []string
+	for _, path := range paths[:min(len(paths), namedGaps)] {
+		named = append(named, fmt.Sprintf("%.300q", path))
+	}
+	if len(paths) > 0 {
+		r.add(check, Warning, driver.GapRemedy, "%s (%d: %s)", driver.GapProblem, len(paths), strings.Join(named, ", "))
+	}
+}
+
+func liveGaps(ctx context.Context, s *config.Source) ([]string, error) {
+	switch {
+	case s.Btrfs != nil:
+		return btrfs.LiveGaps(*s.Btrfs)
+	case s.ZFS != nil:
+		return zfs.LiveGaps(ctx, *s.ZFS)
+	case s.Directory != nil:
+		if matches, _ := filepath.Glob(s.Directory.Follow); len(matches) > 0 {
+			ctx, cancel := context.WithTimeout(ctx, gapWalkTime)
+			defer cancel()
+			return directory.LiveGaps(ctx, matches[len(matches)-1])
+		}
+	}
+	return nil, nil
+}

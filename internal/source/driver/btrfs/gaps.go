@@ -1,0 +1,120 @@
+package btrfs
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// Gaps implements driver.Gapped. Nested subvolumes are the directories with made-up numbers.
+func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
+	gaps := driver.Gaps{Paths: map[tree.Ino]string{}, MadeUp: func(l tree.Link) (string, bool) {
+		s, err := d.find(id)
+		if err != nil {
+			return "", true
+		}
+		defer s.top.Close()
+		path := pathIn(s.top, max(uint64(l.Parent), topInode), l.Name)
+		return path, !slices.ContainsFunc(*d.dirs.Load(), func(dir *os.File) bool { return isAt(d.config, path, dir.Name()) })
+	}}
+	points, err := driver.MountPointsIn(d.config.Subvolume)
+	if len(points) == 0 {
+		return gaps, err
+	}
+	// A directory has one number in the live subvolume and its snapshots, wherever it has been moved since.
+	live, err := openSubvolume(d.config.Subvolume)
+	if err != nil {
+		return gaps, err
+	}
+	defer live.Close()
+	for _, point := range points {
+		object, err := lookUp(live, point)
+		if err != nil {
+			return gaps, err
+		} else if object != 0 {
+			gaps.Paths[inoOf(object)] = point
+		}
+	}
+	return gaps, nil
+}
+
+// LiveGaps returns the paths at which a snapshot would have gaps. It changes nothing.
+func LiveGaps(cfg config.Btrfs) ([]string, error) {
+	live, err := openSubvolume(cfg.Subvolume)
+	if err != nil {
+		return nil, err
+	}
+	defer live.Close()
+	info, err := infoOf(live)
+	paths, mountsErr := driver.MountPointsIn(cfg.Subvolume)
+	if err := errors.Join(err, mountsErr); err != nil {
+		return nil, err
+	}
+	c := newCursor(live, rootTree, endOf(info.id), 0)
+	defer c.close()
+	err = c.each(info.id, kindRootRef, func() error {
+		const nameStart = 18 // in struct btrfs_root_ref, which begins with the directory
+		if len(c.data) < nameStart {
+			return errMalformed
+		}
+		if path := pathIn(live, le.Uint64(c.data), string(c.data[nameStart:])); !isAt(cfg, path, cfg.Snapshots) {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths, err
+}
+
+// isAt reports whether a path in the subvolume is that of a directory.
+func isAt(cfg config.Btrfs, path, dir string) bool {
+	return filepath.Join(cfg.Subvolume, path) == filepath.Clean(dir)
+}
+
+// pathIn returns the path of a name. If that is too long for the kernel, "..." stands for its directory.
+func pathIn(top *os.File, dir uint64, name string) string {
+	above, err := pathOf(top, dir)
+	if err != nil {
+		above = ".../"
+	}
+	return above + name
+}
+
+// lookUp returns the inode at a path, or zero if the subvolume itself has none there. It reads
+// the tree's items, and so sees what mounts hide.
+func lookUp(top *os.File, path string) (object uint64, err error) {
+	object = topInode
+	for name := range strings.SplitSeq(path, "/") {
+		if object, err = lookUpName(top, object, name); object == 0 {
+			break
+		}
+	}
+	return object, err
+}
+
+func lookUpName(top *os.File, dir uint64, name string) (uint64, error) {
+	hash := ^crc32.Update(1, crc32.MakeTable(crc32.Castagnoli), []byte(name)) // btrfs_name_hash
+	k := key{dir, kindName, uint64(hash)}
+	c := newCursor(top, 0, k, 0)
+	defer c.close()
+	if !c.at(k) {
+		return 0, c.err
+	}
+	for data := c.data; len(data) > 0; {
+		e, rest, err := decodeEntry(data)
+		if err != nil || string(e.name) == name && !e.subvolume {
+			return e.child, err
+		}
+		data = rest
+	}
+	return 0, nil
+}

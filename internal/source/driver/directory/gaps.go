@@ -1,0 +1,102 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/uuid"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/mounttable"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// gapFinder tells, during a walk, which directories stand for another file system. It has the
+// live tree's mount points, which a snapshot shows as ordinary directories.
+type gapFinder map[string]bool
+
+// newGapFinder finds no mount points if the match doesn't say where the live tree is.
+func newGapFinder(match string) (gapFinder, error) {
+	live, known := driver.LiveTree(match)
+	if !known {
+		return nil, nil
+	}
+	points, err := driver.MountPointsIn(cmp.Or(live, "/"))
+	finder := gapFinder{}
+	for _, point := range points {
+		finder[point] = true
+	}
+	// If the match is a part of a snapshot, users may own the live names on the way to it. What they do
+	// with those must stop no snapshot.
+	if _, snapshot, _ := driver.SplitHidden(match); snapshot != match {
+		err = nil
+	}
+	return finder, err
+}
+
+func (f gapFinder) finds(e entry) bool { return e.foreign || len(f) > 0 && e.IsDir() && f[e.path()] }
+
+// Gaps implements driver.Gapped, from what the walk found.
+func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
+	h, err := d.find(id)
+	if err != nil {
+		return driver.Gaps{}, err
+	}
+	done, err := d.manifests.use(h)
+	if err != nil {
+		return driver.Gaps{}, err
+	}
+	defer done()
+	m, paths := d.manifests.of(h), map[tree.Ino]string{}
+	it, err := m.from.NewIter(&pebble.IterOptions{LowerBound: m.key(gapPath, 0, ""), UpperBound: m.key(gapPath+1, 0, "")})
+	if err != nil {
+		return driver.Gaps{}, m.fail(err)
+	}
+	defer it.Close()
+	for it.First(); it.Valid(); it.Next() {
+		paths[tree.Ino(be.Uint64(it.Key()[len(m.id)+1:]))] = string(it.Value())
+	}
+	return driver.Gaps{Paths: paths}, m.fail(it.Error())
+}
+
+// LiveGaps walks a match for the paths of its gaps. If ctx ends, it returns those found so far with the error.
+func LiveGaps(ctx context.Context, match string) (paths []string, err error) {
+	finder, err := newGapFinder(match)
+	if err != nil {
+		return nil, err
+	}
+	t, err := openTop(match)
+	if err != nil {
+		return nil, err
+	}
+	defer t.Close()
+	err = walkPast(ctx, t, ".", func(e entry) error {
+		if finder.finds(e) {
+			paths = append(paths, e.path())
+		}
+		return visitNothing(e)
+	}, func(uint64, error) error { return nil })
+	return paths, err
+}
+
+// fuseNames returns the last names of the FUSE mounts' points. Any user can make such a mount,
+// and it may refuse even root, fail or hang, so a walk asks it nothing.
+func fuseNames() (map[string]bool, error) {
+	table, err := mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) { return !strings.HasPrefix(m.FSType, "fuse"), false })
+	names := map[string]bool{}
+	for _, m := range table {
+		names[path.Base(m.Mountpoint)] = true
+	}
+	return names, err
+}
+
+// isMountPoint asks for no attribute, which FUSE answers for any user and without its server.
+func isMountPoint(dir int, name string) bool {
+	var st unix.Statx_t
+	return unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_DONT_SYNC, 0, &st) == nil && isMountRoot(&st)
+}

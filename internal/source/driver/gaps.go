@@ -1,0 +1,94 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/mounttable"
+	"farsnap/internal/model/tree"
+)
+
+// What `status` and `doctor` say of the gaps that the config doesn't exclude.
+const (
+	GapProblem = "snapshots lack the files of nested subvolumes and mounts, so jobs get errors in them"
+	GapRemedy  = "make each a plain directory, or replicate it as a source of its own; to show one as empty, add its path to source.exclude_nested, restart the source and take a snapshot"
+)
+
+// Gaps are the directories of a snapshot where the live tree has a nested subvolume or a mount.
+// All paths are relative to the top.
+type Gaps struct {
+	// Paths has those with inode numbers below tree.FirstMadeUp. It may have numbers that aren't in use.
+	Paths map[tree.Ino]string
+	// MadeUp, if set, is asked about each directory with a higher number, from several goroutines.
+	MadeUp func(tree.Link) (path string, isGap bool)
+}
+
+// Gapped is a Driver whose snapshots can have gaps.
+type Gapped interface {
+	// Gaps follows a Take, and goes by the mounts as they are then. It makes no call to a mounted
+	// file system, since that may be a user's, and hang.
+	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)
+}
+
+// IsExcluded reports whether a gap should show as the snapshot has it, and give no errors. Snapper's folder and
+// farsnap's own do, and so does any at or below a match of the patterns.
+func IsExcluded(patterns []string, gap string) bool {
+	if gap == ".snapshots" || strings.HasPrefix(path.Base(gap)+"-", ".farsnap-") {
+		return true
+	}
+	names := strings.Split(gap, "/")
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		depth := min(strings.Count(pattern, "/")+1, len(names))
+		matches, _ := path.Match(pattern, strings.Join(names[:depth], "/")) // The config has checked the pattern.
+		return matches
+	})
+}
+
+// MountsOn returns the mounts whose points are in the file system that host shows. A directory
+// that is bound onto itself counts as a part of the host.
+func MountsOn(table []*mountinfo.Info, host *mountinfo.Info) (mounts []*mountinfo.Info) {
+	for _, m := range table {
+		if m.Parent != host.ID || len(m.Mountpoint) <= len(host.Mountpoint) {
+			continue
+		}
+		if own, _ := moved(m.Mountpoint, host.Mountpoint, host.Root); m.Root == own && m.Major == host.Major && m.Minor == host.Minor {
+			mounts = append(mounts, MountsOn(table, m)...)
+		} else {
+			mounts = append(mounts, m)
+		}
+	}
+	return mounts
+}
+
+// MountPointsIn returns the paths, relative to a directory, at which mounts hide a part of it.
+func MountPointsIn(dir string) (points []string, err error) {
+	if dir, err = filepath.EvalSymlinks(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var st unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_MNT_ID, &st); err != nil {
+		return nil, &fs.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	table, err := mounttable.Read(nil)
+	own := slices.IndexFunc(table, func(m *mountinfo.Info) bool { return uint64(m.ID) == st.Mnt_id })
+	if own < 0 { // as in a chroot
+		return nil, err
+	}
+	for _, m := range MountsOn(table, table[own]) {
+		if point, within := moved(m.Mountpoint, dir, ""); within && point != "" {
+			points = append(points, point)
+		}
+	}
+	return points, nil
+}

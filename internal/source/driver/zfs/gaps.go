@@ -1,0 +1,121 @@
+package zfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// foreignMount is a mount on one of the tree's datasets that the tree lacks, and that nobody has excluded.
+type foreignMount struct {
+	host   string // the dataset that has its point
+	path   string // in the tree
+	within string // from the host's top
+	mount  *mountinfo.Info
+}
+
+// findForeignMounts comes once the datasets are placed.
+func (a *arranger) findForeignMounts(inSight []*mountinfo.Info) {
+	excluded, placed, onHost := map[string]bool{}, map[string]bool{}, map[int]bool{}
+	for _, r := range a.rows[1:] {
+		excluded[r["name"]] = r.excluded()
+	}
+	for _, ds := range a.datasets {
+		placed[ds.path] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(inSight), func(m *mountinfo.Info) bool {
+		at, ok := inside(m.Mountpoint, a.base)
+		return !ok || placed[at] || excluded[datasetIn(m)]
+	})
+	for _, m := range others {
+		onHost[m.Parent] = true
+	}
+	for _, ds := range a.datasets {
+		if ds.mount == nil || !onHost[ds.mount.ID] {
+			continue
+		}
+		for _, m := range driver.MountsOn(others, ds.mount) {
+			if within, _ := inside(m.Mountpoint, ds.mount.Mountpoint); !strings.HasPrefix(within, ".zfs/") {
+				a.foreign = append(a.foreign, foreignMount{ds.name, path.Join(ds.path, within), within, m})
+			}
+		}
+	}
+}
+
+// Gaps implements driver.Gapped.
+func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
+	d.mu.Lock()
+	foreign := d.foreign
+	d.mu.Unlock()
+	gaps := driver.Gaps{Paths: map[tree.Ino]string{}}
+	if len(foreign) == 0 {
+		return gaps, nil
+	}
+	h, err := d.resolve(id)
+	if err != nil {
+		return gaps, err
+	}
+	for _, f := range foreign {
+		i := slices.IndexFunc(h.members, func(m *member) bool { return m.role == readable && datasetOf(m.name) == f.host })
+		if i < 0 {
+			continue
+		}
+		mounted, err := d.mounts.get(h.members[i].snapshot)
+		if err != nil {
+			return gaps, err
+		}
+		ino, err := volume{h.members[i], mounted}.pointOf(f)
+		d.mounts.put(mounted)
+		// The snapshot may be older than the directory. One that is damaged gives errors by itself.
+		if err != nil && !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR) && !isDamage(err) {
+			return gaps, fmt.Errorf("find the mount point %.300q: %w", f.path, err)
+		} else if ino != 0 {
+			gaps.Paths[ino] = f.path
+		}
+	}
+	return gaps, nil
+}
+
+// pointOf returns the directory that a mount covers, even if one above it has been renamed since the snapshot.
+func (v volume) pointOf(f foreignMount) (tree.Ino, error) {
+	above := path.Dir(f.within)
+	if h := directoryOf(f.mount); h != (handle{}) {
+		var err error
+		if above, err = v.pathOf(h, above); err != nil {
+			return 0, err
+		}
+	}
+	dir, err := descend(int(v.top.Fd()), strings.Split(path.Clean(above), "/"))
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(dir)
+	fd, ino, err := v.enter(dir, path.Base(f.within))
+	if ino != 0 {
+		unix.Close(fd)
+	}
+	return ino, err
+}
+
+// LiveGaps returns the paths at which a snapshot would have gaps. It changes nothing.
+func LiveGaps(ctx context.Context, cfg config.ZFS) (paths []string, err error) {
+	s, err := (&Driver{config: cfg}).survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range s.arrange().foreign {
+		paths = append(paths, f.path)
+	}
+	return paths, nil
+}

@@ -1,0 +1,104 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// A snapshot lacks the files of a nested subvolume or a mount, and an empty directory there would be a
+// wrong answer. So the source marks those directories as gaps, which give errors. Mounting, renaming a
+// directory above, or editing the config changes no inode, so each snapshot judges all of them again.
+
+// withGaps marks the gaps in what produce says of the next snapshot.
+func (s *daemon) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) producer {
+	gapped, ok := s.driver.(driver.Gapped)
+	if !ok {
+		return produce
+	}
+	return func(emit driver.Emit) error {
+		gaps, err := gapped.Gaps(ctx, next.UUID)
+		if err != nil {
+			return fmt.Errorf("look for nested subvolumes and mounts: %w", err)
+		}
+		isGap := func(f *driver.File) bool {
+			path, found := gaps.Paths[f.Attr.Ino]
+			if f.Attr.Ino >= tree.FirstMadeUp && gaps.MadeUp != nil {
+				path, found = gaps.MadeUp(f.Links[0])
+			}
+			return found && !driver.IsExcluded(s.cfg.ExcludeNested, path)
+		}
+		if mode == catalog.Full {
+			return produce(marking(isGap, emit))
+		}
+		base, err := s.catalog.At(s.catalog.Before(next.Number).Version())
+		if err != nil {
+			return err
+		}
+		defer base.Close()
+		return markChanges(ctx, base, gaps, isGap, produce, emit)
+	}
+}
+
+// marking gives each directory the mark that isGap says it should have.
+func marking(isGap func(*driver.File) bool, emit driver.Emit) driver.Emit {
+	return func(files []driver.File) error {
+		own := false
+		for i := range files {
+			if f := &files[i]; f.Attr.IsDir() && isGap(f) != f.Attr.IsGap() {
+				if !own {
+					files, own = slices.Clone(files), true
+				}
+				files[i].Attr.SetGap(!f.Attr.IsGap())
+			}
+		}
+		return emit(files)
+	}
+}
+
+// markChanges also emits, from the base, the directories of which only the mark changes.
+func markChanges(ctx context.Context, base *catalog.Reader, gaps driver.Gaps, isGap func(*driver.File) bool, produce producer, emit driver.Emit) error {
+	unchanged := map[tree.Ino]bool{} // those that are or were gaps, until produce emits them
+	note := func(ino tree.Ino) bool {
+		unchanged[ino] = true
+		return true
+	}
+	for ino := range gaps.Paths {
+		note(ino)
+	}
+	if err := errors.Join(base.Inos(tree.FirstMadeUp, tree.LastIno, note), base.Gaps(func(e tree.Entry) bool { return note(e.Ino) })); err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	err := produce(marking(isGap, func(files []driver.File) error {
+		mu.Lock()
+		for i := range files {
+			delete(unchanged, files[i].Attr.Ino)
+		}
+		mu.Unlock()
+		return emit(files)
+	}))
+	if err != nil {
+		return err
+	}
+	batch := driver.NewBatch(ctx, emit)
+	for ino := range unchanged {
+		e, err := base.Stat(ino)
+		if f := (driver.File{Attr: e.Attr, Links: []tree.Link{e.Link}}); err == nil {
+			if f.Attr.SetGap(isGap(&f)); f.Attr.IsGap() != e.IsGap() {
+				err = batch.Add(f)
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return batch.Flush()
+}
