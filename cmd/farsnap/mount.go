@@ -64,11 +64,11 @@ func maxAgeFlag(cmd *cobra.Command) *config.Duration {
 	return &maxAge
 }
 
-// sayIfWaiting explains a long silence, unless done is called first.
+// sayIfWaiting gives each cause of a long silence once, until done is called.
 func sayIfWaiting(cmd *cobra.Command) (done func()) {
 	ctx, done := context.WithCancel(cmd.Context())
 	go func() {
-		for monitor.Sleep(ctx, 5*time.Second) {
+		for said := map[string]bool{}; monitor.Sleep(ctx, 5*time.Second); {
 			why := "`farsnap status` may say why"
 			if cfg, err := loadConfig(); err == nil && cfg.Agent != nil {
 				if agent.Restarting(cfg) { // The command soon goes on, or fails and says so.
@@ -76,10 +76,10 @@ func sayIfWaiting(cmd *cobra.Command) (done func()) {
 				}
 				why = agent.WhyWaiting(ctx, cfg)
 			}
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && !said[why] {
+				said[why] = true
 				cmd.PrintErrln("farsnap: still waiting for the destination:", why)
 			}
-			return
 		}
 	}()
 	return done

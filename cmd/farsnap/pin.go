@@ -17,12 +17,19 @@ func init() {
 		Long: `Pin the newest snapshot under a name, for jobs to join with --pin. A name that
 has ended starts afresh. A live one stays on its snapshot.
 
-Each user has their own names. After --share, others can join with --pin @USER/NAME.`,
+Each user has their own names. After --share, others can join with --pin @USER/NAME.
+
+After a restore that the stores can't vouch for, the destination doesn't know which names
+were made or ended since the backup. Take a pin back with --claim, or start the name on
+the newest snapshot with --afresh.`,
 		Example: "  farsnap pin job-42 --subtree projects/vision",
 		Args:    cobra.ExactArgs(1),
 	}
 	subtree := cmd.Flags().String("subtree", "", "pin only this `directory` of the tree")
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
+	claim := cmd.Flags().Bool("claim", false, "take back a pin that a restore has left unclaimed, and make none")
+	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin")
+	cmd.MarkFlagsMutuallyExclusive("claim", "afresh")
 	maxAge, report := maxAgeFlag(cmd), reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := loadConfigOnceServed()
@@ -30,7 +37,7 @@ Each user has their own names. After --share, others can join with --pin @USER/N
 			return err
 		}
 		defer sayIfWaiting(cmd)()
-		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(*subtree), MaxAgeNanos: int64(*maxAge)}
+		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(*subtree), MaxAgeNanos: int64(*maxAge), Claim: *claim, DespiteRestore: *afresh}
 		if *share {
 			request.Sharing = pb.Sharing_SHARING_SHARED
 		} else if cmd.Flags().Changed("share") {

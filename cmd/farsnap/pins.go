@@ -47,15 +47,26 @@ func init() {
 
 func printPins(w io.Writer, pins []agent.PinReport) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	defer table.Flush()
-	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID\tSHARED")
+	unclaimed := false
+	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID\tSHARED\tSTATE")
 	for _, p := range pins {
 		subtree := strconv.Quote("/" + p.Subtree)
 		if p.SubtreeHidden {
 			subtree = "(hidden)"
 		}
-		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%s\t%s\t%t\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
-			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, subtree, p.ID, p.Shared)
+		state := "live"
+		if p.Unclaimed {
+			state, unclaimed = "unclaimed", true
+		} else if p.Overdue {
+			state = "overdue"
+		}
+		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%s\t%s\t%t\t%s\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
+			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, subtree, p.ID, p.Shared, state)
+	}
+	table.Flush()
+	if unclaimed {
+		fmt.Fprintln(w, "\nUnclaimed pins are from before a restore. Take one back with `farsnap pin --claim NAME`,\n"+
+			"or start its name on the newest snapshot with `farsnap pin --afresh NAME`.")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/job"
 )
 
@@ -35,7 +36,9 @@ outlives the shell, so a job that is given that name runs on the very same tree.
 			}()
 		}
 		r := request(*at)
-		r.Pin, r.Shell = cmp.Or(r.Pin, "shell-"+uuid.NewString()[24:]), true
+		if r.Shell = true; r.Pin == "" {
+			r.Pin, r.FirstUseUnix = "shell-"+uuid.NewString()[24:], pb.JustNow
+		}
 		if j, err = prepareJob(cmd, r); err != nil {
 			return err
 		}

@@ -167,7 +167,7 @@ static void describe(spank_t sp, const char *hook, int fd)
 	while (count--)
 		dprintf(fd, "gid=%u%c", groups[count], 0);
 	for (; env && *env; env++)
-		if (!strncmp(*env, "SLURM_FARSNAP_", 14))
+		if (!strncmp(*env, "SLURM_FARSNAP_", 14) || !strncmp(*env, "SLURM_ARRAY_TASK_COUNT=", 23))
 			dprintf(fd, "%s%c", *env, 0);
 }
 

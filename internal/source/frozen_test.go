@@ -42,7 +42,6 @@ func TestFrozen(t *testing.T) {
 	ways := tree.Ways{{{Attr: tree.Attr{Mode: 0o40750, UID: 7, GID: 8}}}}
 	// These came with the fifth.
 	later.Destinations["west"].Unserved = true
-	names := pinNames{"east": {{Job: "job", Uid: 1000, Snapshot: 2, Id: "the pin's id", Revision: 1<<53 + 1}}}
 	moved := homes{"btrfs", map[uuid.UUID]string{broken: "the directory driver"}} // the seventh
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
@@ -53,7 +52,7 @@ func TestFrozen(t *testing.T) {
 			saveMostFree(dir, mostFree)
 			require.NoError(t, moved.save(dir))
 			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
-			require.NoError(t, errors.Join(markWaysStale(dir), names.save(dir)))
+			require.NoError(t, markWaysStale(dir))
 			s.driver = shelterIn{dir: dir}
 			s.keepUnserved(t.Context(), func([]string) []string { return []string{"west"} })
 			s.setYoungLocked(true)
@@ -89,9 +88,6 @@ func TestFrozen(t *testing.T) {
 			}
 			if fifth {
 				require.Equal(t, tree.RootOnly, tree.DecodeWays(kept[uuid.Nil]), "the record is stale")
-				keptNames, err := loadNames(dir)
-				require.NoError(t, err)
-				require.True(t, names.equal(keptNames), "%v", keptNames)
 				s.loadYoung()
 				require.True(t, s.loop.young)
 				wiped := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: &pb.SourceLedger{}, driver: shelterIn{dir: dir}}

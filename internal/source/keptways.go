@@ -69,9 +69,12 @@ func removeWays(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, waysFile)), os.RemoveAll(filepath.Join(dir, staleWaysFile)))
 }
 
+// oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
+const oldNamesFile = ".farsnap-names.json"
+
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error {
-	return errors.Join(backup.Remove(dir), removeWays(dir), pinNames{}.save(dir))
+	return errors.Join(backup.Remove(dir), removeWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
 }
 
 // guards reports whether any hold has ways.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
@@ -84,15 +83,12 @@ func TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything(t *testing.T) {
 	a.Run(lab.Source, "snapshot", "--wait")
 	a.pin("job", 0)
 	a.Run(lab.Source, "snapshot", "--wait")
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		assert.FileExists(t, filepath.Join(a.fs.Config().Snapshots, ".farsnap-names.json"))
-	}, hang, 20*time.Millisecond)
 	require.NoError(t, a.Wipe("store-0"))
 	restore()
 	require.NoError(t, a.Start(t.Context(), "store-0"))
 	a.pin("other", 0)
 	_, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: "job"})
-	require.ErrorContains(t, err, "ended")
+	require.ErrorContains(t, err, pb.NamesUnknown)
 }
 
 // Another destination may be away with the snapshots that the backup lacks.

@@ -89,7 +89,7 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 	d := s.ledger.Destinations[req.Destination]
 	reply := &pb.SyncReply{
 		Claimed: s.claimedLocked(req.Destination), Roll: req.Roll,
-		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: s.pinMarkLocked(req.Destination),
+		Acknowledged: d.GetAcknowledged().GetNumber(), NewestPin: d.GetNewestPin(),
 	}
 	if reply.Acknowledged > 0 && !d.Retired && s.history.Has(d.Acknowledged.Tree()) {
 		reply.Offer, reply.BaseUnknown = d.Acknowledged, !s.history.Has(pb.History(req.Catalog).Newest())

@@ -91,7 +91,6 @@ type daemon struct {
 	space     spaceState
 	backup    backupState
 	keptRoll  keptRollState
-	keptNames keptNamesState
 
 	keptUnserved keptUnservedState
 }
@@ -175,10 +174,8 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
-	awaitNames := s.recallNames(ctx)
 	s.recallRoll(ctx)
 	s.findUnserved(ctx)
-	awaitNames()
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID
 	}

@@ -118,7 +118,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		reply.Claimed, reply.Given = s.claimedLocked(name), max(s.givenToLocked(name), s.ledger.MaybeGiven)
 		reply.CatalogCopy, reply.OwnsReserved = s.catalogCopyForLocked(c), ownsReserved
 		if !req.Checked {
-			reply.NewestPin = s.pinMarkLocked(s.predecessorLocked(name, c))
+			reply.NewestPin = s.ledger.Destinations[s.predecessorLocked(name, c)].GetNewestPin()
 		}
 		return !proto.Equal(reply, req.Last)
 	})
@@ -269,14 +269,11 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 			if req.Checked {
 				d.NewestPin = req.NewestPin
 			}
-			if contested && len(d.NewestPin.GetLineage()) > 0 { // Without it, the list ends none of the other leader's pins.
+			if contested && d.NewestPin != nil { // The other leader would take itself for restored.
 				d.NewestPin = proto.CloneOf(d.NewestPin)
-				d.NewestPin.Lineage = nil
+				d.NewestPin.Confirmed = 0
 			}
 		}))
-		if req.Checked {
-			s.hearNamesLocked(name)
-		}
 		s.noteSparedLocked()
 	}
 	s.hearGapsLocked()

@@ -230,8 +230,9 @@ func (s *Store) releaseUnneeded(ctx context.Context) (released bool) {
 
 // pinSet is the pins that the catalog nodes have.
 type pinSet struct {
-	byID     map[string]*pb.Pin
-	complete bool // that proves the others to have ended
+	allStores bool // see pb.PinsReply
+	byID      map[string]*pb.Pin
+	complete  bool // that proves the others to have ended
 }
 
 type need int
@@ -259,7 +260,7 @@ func (s *Store) livePins(ctx context.Context) pinSet {
 	defer cancel()
 	reply, _ := s.site.Control().Pins(ctx, &pb.Empty{})
 	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
-	live := pinSet{byID: map[string]*pb.Pin{}, complete: reply.GetComplete() && reply.Head.GetNumber() != 0}
+	live := pinSet{byID: map[string]*pb.Pin{}, complete: reply.GetComplete() && reply.Head.GetNumber() != 0, allStores: reply.GetAllStores()}
 	for _, pin := range reply.GetPins() {
 		live.byID[pin.Id] = pin
 	}

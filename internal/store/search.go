@@ -273,7 +273,7 @@ func (s *Store) noteUncheckedRoster(ctx context.Context, why error) {
 func (s *Store) noteDoubt(ctx context.Context, why error) {
 	remedy := "start the stores that are down, or run `farsnap retire --dead` on those that can't be"
 	if errors.Is(why, errSiteUnknown) { // Nobody knows the names to retire.
-		remedy = "start any store that still has its disk; if none has, unpin the jobs that wait and restart them on new pins, or their reads fail after one pin lifetime"
+		remedy = "start any store that still has its disk; if none has, run `farsnap dismiss --stores` on a catalog node, which fails those reads, and restart their jobs on new pins"
 	}
 	s.setTrouble(ctx, "tell whether any store has some blocks that the source no longer has, so their reads wait", remedy, why)
 }

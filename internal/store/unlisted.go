@@ -26,7 +26,7 @@ import (
 // until it enrols again or the site names it as retired.
 //
 // A store that was wiped as well has no list, and can't tell the site from a part of it. It calls
-// no block gone, and saves no list, until the catalog nodes or a store with one vouch for the site.
+// no block gone, and saves no list, until the catalog nodes, a store with one or the operator vouch for the site.
 const (
 	knownFile   = "stores.json"
 	knownFormat = 1
@@ -100,7 +100,7 @@ func (k *knownStores) save() error {
 // rememberStores is apart from followSite, which mustn't wait for a disk.
 func (s *Store) rememberStores(ctx context.Context) {
 	for rest := s.timing.tick; !s.knowsAll.Load(); rest = min(2*rest, s.timing.release) {
-		if s.livePins(ctx).complete {
+		if live := s.livePins(ctx); live.complete || live.allStores {
 			s.knowsAll.Store(true)
 		} else if !monitor.Sleep(ctx, rest) {
 			return

@@ -26,7 +26,7 @@ rm -r "$W"/var/n? && must tar -C "$W/var" -xf "$W/backup.tar"
 control || start source
 start n1 n2 n3
 must at w1 wait >/dev/null 2>&1
-said=$(at w1 pin nightly) || broken "pin"
+said=$(pin_as_told at w1 pin nightly) || broken "pin"
 got=$(job --pin nightly)
 [ "$got" = 2 ] || bug "after \`unpin\`, and a job that has seen snapshot 2, $said, and its file gives: $got"
 held "the name starts afresh on the newest snapshot"

@@ -24,7 +24,7 @@ must within 40 released
 
 control || { restore monday && must snapshot; }
 restore tuesday
-said=$(at w1 pin nightly) || broken "pin"
+said=$(pin_as_told at w1 pin nightly) || broken "pin"
 got=$(job version --pin nightly)
 [ "$got" = 2 ] || bug "after a job has seen snapshot 2, $said, and its file gives: $got"
 held "the name starts afresh on the newest snapshot"

@@ -23,6 +23,6 @@ publish 3
 sleep 2
 restore_all
 publish 4
-said=$(on worker-1 pin nightly) || broken "pin"
+said=$(pin_as_told on worker-1 pin nightly) || broken "pin"
 [ "$(shown 1 --pin nightly)" = 4 ] || bug "after a job has seen snapshot 3, $said"
 held "the name starts afresh on the newest snapshot"

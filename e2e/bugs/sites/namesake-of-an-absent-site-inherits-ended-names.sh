@@ -12,5 +12,7 @@ must lab kill catalog-0
 if control; then second_site other; else second_site ""; fi
 job() { LIMIT=20 on worker-b run --at "$W/at" "$@" -- cat "$W/at/version" 2>&1; }
 must within 90 job >/dev/null
+# Nothing tells this site from the first with its disks lost, so it takes the operator's word, once.
+if ! control && on catalog-b status | grep -q 'dismiss --names'; then must on catalog-b dismiss --names; fi
 said=$(job --pin train) || bug "a name that is new to the second site gives: $said"
 held "the job started"

@@ -14,12 +14,13 @@ import (
 
 // The faults that the judge has to know.
 const (
-	kill       = "kill"
-	wipeWorker = "wipe-worker"
-	movePool   = "move-pool"
-	unmount    = "unmount"
-	wipeSite   = "wipe-catalogs"
-	badParents = "bad-parents"
+	kill        = "kill"
+	wipeWorker  = "wipe-worker"
+	restoreSite = "restore-site"
+	movePool    = "move-pool"
+	unmount     = "unmount"
+	wipeSite    = "wipe-catalogs"
+	badParents  = "bad-parents"
 )
 
 // A tiny store soon evicts, and a roomy one seldom does.
@@ -91,7 +92,7 @@ var faults = []fault{
 	{name: "read-errors", targets: []string{"all stores"}, needs: tracing, alone: true, do: (*rig).failReads},
 	{name: unmount, targets: []string{lab.Source}, alone: true, do: (*rig).unmountSnapshots},
 	{name: "slow-way", targets: []string{"catalog"}, extra: 2, do: (*rig).slowWay},
-	{name: "restore-site", targets: []string{lab.Destination}, alone: true, do: (*rig).restoreSite},
+	{name: restoreSite, targets: []string{lab.Destination}, alone: true, do: (*rig).restoreSite},
 }
 
 // FaultNames lists the kinds of fault.

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/lab"
+	"farsnap/internal/rpc/pb"
 )
 
 // afterFault is how long after a fault has healed its errors may still arrive.
@@ -54,7 +55,7 @@ var promises = []struct {
 		return t.faultless(func(v *viewEntry) bool { return v.Offline })
 	}},
 	{"pinned-stays", "a live pin's calls fail only where a fault allows it", (*trial).pinnedStays},
-	{"jobs-start", "a view opens or waits, unless its pin was ended or its agent is dead", (*trial).jobsStart},
+	{"jobs-start", "a view opens or waits, unless its pin was ended, its agent is dead or its name awaits a word after a restore", (*trial).jobsStart},
 	{"hints-only", "a bad front, parent or reading list costs a crowd only a little time", (*trial).hintsOnly},
 	{"users-apart", "no user stops another, or joins or ends another's private pin", func(t *trial) findings {
 		f := t.noted(intruded)
@@ -226,7 +227,11 @@ func (t *trial) jobsStart() (f findings) {
 		noAgent := v.Mount && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
 			return (e.What == kill || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
 		})
-		if !t.unpinned(v, v.Opened) && !noAgent {
+		awaitsWord := v.Pin != "" && (strings.Contains(v.Err, pb.NamesUnknown) || strings.Contains(v.Err, pb.IsUnclaimed)) &&
+			slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
+				return e.What == restoreSite && e.At.Before(v.Opened) && v.Began.Before(e.Until)
+			})
+		if !t.unpinned(v, v.Opened) && !noAgent && !awaitsWord {
 			f.add("%s couldn't open pin %q at %s: %s", v.Client, v.Pin, clock(v.Opened), v.Err)
 		}
 	}

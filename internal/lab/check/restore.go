@@ -1,13 +1,21 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 
+	"github.com/google/uuid"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/lab"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
 )
 
 // restoreCatalogs takes all catalog nodes back to before a pin that has since been evacuated.
@@ -82,9 +90,29 @@ func (r *rig) restoreSite(ctx context.Context, _ string) (func() error, error) {
 		return nil, err
 	}
 	healLink, err := r.cutLink(ctx)
-	return healLink, errors.Join(err, each(func(who, backup string) error {
+	heal := func() error { return cmp.Or(healLink(), r.settle(ctx), r.reclaimPins(ctx)) }
+	return heal, errors.Join(err, each(func(who, backup string) error {
 		return errors.Join(r.lab.Wipe(who), r.copyDisk(r.lab.Data(who), backup), r.sync(who), os.RemoveAll(backup))
 	}), r.start(ctx, lab.All))
+}
+
+// reclaimPins checks that a restored site makes no name unasked, and then does what its status advises.
+func (r *rig) reclaimPins(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
+	defer cancel()
+	if _, err := r.pinAs(ctx, bystander, uuid.NewString(), pb.Sharing_SHARING_UNSET); err == nil || !strings.Contains(err.Error(), pb.NamesUnknown) {
+		return notRecovered{errors.Join(errors.New("the restored site didn't refuse a new name"), err)}
+	}
+	pins, err := lease.List(ctx, r.site.Control())
+	for _, pin := range pins {
+		if pin.Unclaimed {
+			_, failed := r.site.Control().Pin(ctx, &pb.PinRequest{Id: uuid.NewString(), Name: pin.Name, Owner: pin.Owner, Claim: true})
+			if status.Code(failed) != codes.NotFound { // Its client may have ended it meanwhile.
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return errors.Join(err, r.lab.Program().Run(ctx, r.lab.Config("catalog-0"), nil, "dismiss", "--names"))
 }
 
 func (r *rig) eachCatalog(do func(who string) error) (err error) {

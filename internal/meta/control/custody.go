@@ -31,6 +31,7 @@ const maxSpans = 64
 func getCustody(tx *quorum.Tx) *pb.Custody {
 	custody := &pb.Custody{}
 	tx.Get(custodyKey, custody)
+	custody.ProtoReflect().SetUnknown(nil) // A leader's first record thus clears the fields of earlier releases.
 	return custody
 }
 
@@ -115,19 +116,21 @@ func nextVoters(voters, listed []string, well func(string) bool) []string {
 // dropVoter follows the word that nothing more will come from a store.
 func dropVoter(tx *quorum.Tx, name string) {
 	custody := getCustody(tx)
+	if unvouched(tx) && slices.Contains(custody.Voters, name) {
+		putInt(tx, droppedKey, getInt(tx, droppedKey)+1) // Most of those that are left needn't have all that was confirmed.
+	}
 	retired := func(voter string) bool { return voter == name }
 	custody.Voters, custody.NextVoters = slices.DeleteFunc(custody.Voters, retired), slices.DeleteFunc(custody.NextVoters, retired)
-	custody.Reserves = slices.DeleteFunc(custody.Reserves, retired)
 	tx.Put(custodyKey, custody)
 }
 
 // awaitHandedOver holds a retiring store's last word until the voters have gone on without it. Its
-// copy stays intact, and would otherwise help to vouch for a state that still counts it. A reserve also waits to be dismissed.
+// copy stays intact, and would otherwise help to vouch for a state that still counts it.
 func (n *Node) awaitHandedOver(ctx context.Context, name string) error {
 	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
 		site, custody := n.storedSite(tx), getCustody(tx)
 		i, listed := findStore(site, name)
-		return !listed || !site.Stores[i].Retiring || !slices.Contains(slices.Concat(custody.Voters, custody.NextVoters, custody.Reserves), name), nil
+		return !listed || !site.Stores[i].Retiring || !slices.Contains(slices.Concat(custody.Voters, custody.NextVoters), name), nil
 	})
 }
 

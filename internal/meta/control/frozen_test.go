@@ -40,6 +40,7 @@ func TestFrozen(t *testing.T) {
 			_, err = retry(n.c.ctx, n.as(pki.Store).Enrol, store)
 			require.NoError(t, err)
 			n.c.eventually(func(t *assert.CollectT) { assert.Len(t, n.Site().GetStores(), 1) })
+			n.tell(&pb.DismissRequest{Witnesses: true})
 			n.stop()
 		},
 		Read: func(t *testing.T, dir string) error {
@@ -60,15 +61,17 @@ func TestFrozen(t *testing.T) {
 			require.True(t, proto.Equal(pin, &pb.Pin{
 				Id: "live-id", Name: "live", Snapshot: pb.FromSnapshot(snapshot(1)), Subtree: []byte("projects/\xff"), Owner: alice,
 				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing, Site: pin.Site, Changed: pin.Changed,
+				Unclaimed: true,
 			}), "%v", pin)
 			require.Greater(t, state.Revision, pin.Revision)
-			require.Equal(t, "live-id", n.pin("live").Id)
+			require.Equal(t, "live-id", n.granted(&pb.PinRequest{Name: "live", Claim: true}).Id)
 			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may have begun on it, so he gets neither it nor another tree.
 				_, err = n.pinAs(bob, "live", asItIs)
 				requireRefusal(t, err, codes.FailedPrecondition, "is now its owner's")
 			}
 			_, err = n.pinAs(bob, "@1001/live", asItIs)
 			requireRefusal(t, err, codes.PermissionDenied, "isn't shared")
+			n.tell(&pb.DismissRequest{Names: true})
 			_, err = n.tryPin(&pb.PinRequest{Name: "ended"})
 			requireRefusal(t, err, codes.FailedPrecondition, "was ended")
 			_, err = retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Snapshot: 3})

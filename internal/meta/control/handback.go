@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/meta/quorum"
@@ -45,6 +44,9 @@ func (n *Node) hearStore(ctx context.Context, from *testimony) (news bool, err e
 		if news = !known && !dismissed(tx, header.Head); news && from.ours {
 			passRevision(tx, header.Revision)
 		}
+		if news && (from.newest || len(custody.Lineage) == 0) {
+			takeInAmnesia(tx, header.Amnesia)
+		}
 		if seen := header.Head; news {
 			if seen <= getNext(tx).Number {
 				seen = 0
@@ -69,7 +71,6 @@ func (n *Node) takeIn(ctx context.Context, from *testimony) error {
 		return err
 	}
 	for _, step := range []func() error{
-		func() error { return n.takeInReserves(ctx, from.header.Custody.GetReserves()) },
 		func() error { return inBatches(ctx, n, from.ended(state.Pins), from.drop) },
 		func() error { return n.putBackAll(ctx, from) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Names)), from.endName) },
@@ -163,6 +164,10 @@ func (n *Node) putBackAll(ctx context.Context, from *testimony) error {
 // pin with a better claim has is left to its agents, and a pin that loses its name here lapses.
 func (t *testimony) putBack(tx *quorum.Tx, pin *pb.Pin) (lost bool) {
 	if live := getPin(tx, pin.Id); live != nil {
+		if pin.Claimed > live.Claimed && t.prevails(tx) {
+			live.Claimed = pin.Claimed
+			tx.Put(pinPrefix+live.Id, live)
+		}
 		if pin.Changed > live.Changed && (t.prevails(tx) || !pin.Shared()) {
 			live.Sharing, live.Changed = pin.Sharing, pin.Changed
 			addPin(tx, live, lastOfName(tx, live) == live.Id)
@@ -215,26 +220,6 @@ func (t *testimony) tieAgain(tx *quorum.Tx, job string) {
 	}
 }
 
-// closeLostName takes the name of a pin that the source knows of, and a wiped or restored state doesn't,
-// for ended. If no store or agent hands that pin back, its job then gets an error, and not a second tree.
-func closeLostName(tx *quorum.Tx, claim *pb.Claim) {
-	if checkName(claim.Job) != nil || getPin(tx, claim.Id) != nil || hasEnded(tx, claim.Id, claim.Revision) {
-		return
-	}
-	key, id := nameKey(claim.Uid, claim.Job), uuid.NewString()
-	if last := idAt(tx, key); last != "" {
-		// The name has started afresh since the backup, so the pin that it had then has ended.
-		if old := getPin(tx, last); old != nil && isOwn(tx, old) && old.Revision < claim.Revision && old.Snapshot.GetNumber() < claim.Snapshot {
-			end(tx, old, false)
-		}
-		return
-	}
-	putNamed(tx, key, &pb.NamedPin{Id: id, Revision: 1})
-	if isSlurmName(claim.Job) { // It is free to a later job with that id once this record has gone.
-		tx.Put(endedPrefix+id, &pb.EndedPin{Name: claim.Job, Uid: claim.Uid, UptimeNanos: int64(uptime(tx))})
-	}
-}
-
 // nameOutlived reports that a pin which isn't live has ended, by what has become of its name.
 func nameOutlived(tx *quorum.Tx, pin *pb.Pin) bool {
 	if pin.Name == "" {
@@ -249,7 +234,7 @@ func nameOutlived(tx *quorum.Tx, pin *pb.Pin) bool {
 func atOwnHold(pin *pb.Pin) *pb.Pin {
 	pin = proto.CloneOf(pin)
 	pin.Hold, pin.NextHold, pin.IdleSeconds, pin.Use, pin.Joined = pin.Snapshot.Number, 0, 0, 0, len(pin.Subtree) > 0
-	pin.Move, pin.Moved, pin.Abandoned = 0, 0, nil
+	pin.Move, pin.Moved, pin.Abandoned, pin.Unclaimed, pin.Overdue = 0, 0, nil, false, false
 	return pin
 }
 
@@ -262,12 +247,12 @@ const handedBack = -1
 // If another pin has its name, only one tree stays under it. A pin of an earlier state, which
 // may be another set-up's, gives way. Otherwise the older pin goes if it had ended before the
 // newer was made; and if not, the newer was made only for want of it, and goes unless it has
-// the same snapshot.
+// the same snapshot, or its owner has asked for it despite the restore.
 func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 	if pin = atOwnHold(pin); pin.Shared() {
 		pin.Sharing = pb.Sharing_SHARING_PRIVATE
 	}
-	pin.Changed = handedBack
+	pin.Changed, pin.Claimed = handedBack, revision(tx)
 	rival := getPin(tx, lastOfName(tx, pin))
 	if rival == nil {
 		addPin(tx, pin, true)
@@ -283,6 +268,8 @@ func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 	case pin.Snapshot.Tree().Same(rival.Snapshot.Tree()):
 		addPin(tx, pin, false)
 		return
+	case madeOnItsOwnersWord(tx, rival):
+		winner, loser = rival, pin
 	case !same && !isOwn(tx, winner): // The other is this state's, or that of a later one.
 		winner, loser = loser, winner
 	}

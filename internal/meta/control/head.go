@@ -25,12 +25,11 @@ type State struct {
 	Catalogs []*pb.Member  // those that vote
 	Mirrors  []*pb.Member
 	Stores   int
-	// Reserves keep the trees too. One that isn't among Eligible has yet to enrol again, or has changed.
-	Reserves []string
-	Eligible []*pb.Member
 	Revision int64
-	Lineage  []*pb.Span // see pb.Custody
-	Epoch    int64      // changes whenever the cluster starts from its nodes' disks
+	// Confirmed is the revision of the last change to a name or the head that most stores have.
+	Confirmed int64
+	AllStores bool  // see pb.PinsReply
+	Epoch     int64 // changes whenever the cluster starts from its nodes' disks
 	// Unvouched says that the state may be an old one, and Unanswered that stores are yet to say.
 	Unvouched, Unanswered bool
 	// Unwitnessed says that too few stores know of the head yet, so a restore could still undo it.
@@ -54,15 +53,16 @@ func (n *Node) State(ctx context.Context) (State, error) {
 			Stores: len(site.Stores), Unvouched: namesInDoubt(tx), Unanswered: doubt && !inEpoch(tx, answeredKey) && !newToSource(tx),
 			Complete: restore.UntilUptimeNanos == 0 && restore.Shorthanded == roster.Shorthanded && !tx.Fresh() && !doubt && !replaced(tx),
 		}
-		state.Next, state.Reserves = getNext(tx), getCustody(tx).Reserves
-		state.Unwitnessed, state.Lineage = unwitnessed(tx, headKey), getCustody(tx).Lineage
-		state.Eligible = eligible(site, state.Reserves)
+		state.Next = getNext(tx)
+		state.Unwitnessed, state.Confirmed, state.AllStores = unwitnessed(tx, headKey), getInt(tx, confirmedKey), inEpoch(tx, allStoresKey)
 		state.Replaced, state.CatalogSet, state.Epoch = replaced(tx), getCatalogSet(tx), tx.Founded().UnixMicro()
 		if restore.Seen > state.Head.Number {
 			state.Seen = restore.Seen
 		}
 		uses, lost := maps.Collect(quorum.List[wrapperspb.UInt64Value](tx, usePrefix)), n.lostUntil(tx)
+		amnesia := getAmnesia(tx)
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+			applyAmnesia(pin, amnesia)
 			pin.IdleSeconds, pin.Use = int64(n.idle(now, max(renewed(tx, id), lost))/time.Second), uses[id].GetValue()
 			state.Pins = append(state.Pins, pin)
 		}
@@ -104,6 +104,11 @@ func advanceHead(tx *quorum.Tx, number uint64) bool {
 	tx.Delete(nextKey)
 	pinNextInDoubt(tx, next)
 	return true
+}
+
+// headInDoubt reports that the head may not be shown yet.
+func headInDoubt(tx *quorum.Tx) bool {
+	return unvouched(tx) || unwitnessed(tx, headKey) || numbersInDoubt(tx)
 }
 
 func getNext(tx *quorum.Tx) tree.Snapshot {

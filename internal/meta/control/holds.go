@@ -14,6 +14,10 @@ import (
 // Pins that have ended, or whose hold is the head, are left out. A move keeps its number
 // until it arrives or is abandoned, so any leader's next try finds what the last has kept.
 func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin, err error) {
+	// The source needs the room of a pin's own snapshot. An evacuated pin only follows the head.
+	if err := n.EndOverdue(ctx, slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return pin.Hold != pin.Snapshot.GetNumber() })); err != nil {
+		return nil, err
+	}
 	for some := range slices.Chunk(pins, batch) {
 		before := len(moving)
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {

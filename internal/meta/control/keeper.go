@@ -109,7 +109,6 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		stores[name] = s.standing
 	}
 	k.mu.Unlock()
-	k.n.standings.Store(&stores)
 	var members []*pb.Member
 	if err := do(func(tx *quorum.Tx) { members = k.n.storedSite(tx).Stores; k.decide(tx, members, stores) }); err != nil {
 		return err
@@ -133,6 +132,7 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		span = thisSpan(tx)
 		next, custody := getNext(tx).Number, getCustody(tx)
 		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody, Writers: getCatalogSet(tx)}
+		header.Amnesia = getAmnesia(tx)
 		if seen = k.pager.read(tx); next != 0 {
 			seen.marks[nextKey] = next
 		}
@@ -258,7 +258,11 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 		doubt = "the catalog nodes are empty, and too few stores %s to show whether they were wiped; new jobs wait"
 	}
 	switch {
-	case inEpoch(tx, vouchedKey) || getNext(tx).Number != 0:
+	case inEpoch(tx, vouchedKey):
+		if brokePromise(tx, custody) {
+			k.n.beginAmnesia(tx)
+		}
+	case getNext(tx).Number != 0:
 	case !answered && len(silent) > 0:
 		return &pb.Problem{
 			What:   fmt.Sprintf(doubt, "answer") + " for " + some(silent),
@@ -276,11 +280,12 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 				"and may show an older snapshot than jobs have seen",
 		}
 	default:
-		// A store without a copy may never have had one, so that takes a sign from the source too.
-		if !proven && unvouched(tx) && (slices.ContainsFunc(listed, stores.restored) || inEpoch(tx, passedKey)) {
+		if brokePromise(tx, custody) || unvouched(tx) && nothingVouches(tx, proven, listed, stores) {
+			k.n.beginAmnesia(tx)
+		} else if !proven && unvouched(tx) && (slices.ContainsFunc(listed, stores.restored) || inEpoch(tx, passedKey)) {
 			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
-		setInEpoch(tx, vouchedKey, true)
+		setVouched(tx)
 	}
 	return nil
 }
@@ -290,19 +295,25 @@ func (k *keeper) confirm(tx *quorum.Tx, custody *pb.Custody, staying []string, s
 	confirmed := func(p pending) bool {
 		return confirms(custody, func(name string) bool { return stores[name].has >= p.revision })
 	}
-	cleared := 0
+	cleared, newest := 0, int64(0)
 	for key, p := range k.pending {
 		mark := &wrapperspb.UInt64Value{}
 		switch {
 		case key == custodyKey || !confirmed(p):
 		case key == nextKey:
 			advanceHead(tx, p.mark)
+			newest = max(newest, p.revision)
 		case cleared == 5*batch:
 			monitor.Signal(k.wake)
 		case tx.Get(unwitnessedPrefix+key, mark) && mark.Value == p.mark:
 			tx.Delete(unwitnessedPrefix + key)
-			cleared++
+			if cleared++; isNameKey(key) || key == headKey {
+				newest = max(newest, p.revision)
+			}
 		}
+	}
+	if newest > getInt(tx, confirmedKey) {
+		putInt(tx, confirmedKey, newest)
 	}
 	if p, known := k.pending[custodyKey]; known && p.mark == votersMark(custody) && confirmed(p) {
 		custody.Voters = custody.NextVoters

@@ -74,7 +74,7 @@ func (n *Node) lostUntil(tx *quorum.Tx) time.Duration {
 		return uptime(tx)
 	}
 	lifetime := n.lifetime(tx)
-	return max(time.Duration(getRestore(tx).UntilUptimeNanos)-lifetime-tick(lifetime), 0)
+	return max(time.Duration(getRestore(tx).UntilUptimeNanos)-lifetime-tick(lifetime), time.Duration(getAmnesia(tx).GetUptimeNanos()))
 }
 
 // idle is the least time that has passed since a renewal, whose stamp may have been a tick old.
@@ -94,8 +94,8 @@ func (n *Node) renew(tx *quorum.Tx, pin *pb.Pin) {
 	if last != now {
 		putInt(tx, renewPrefix+pin.Id, int64(now))
 	}
-	if now-last > tick(time.Duration(n.settings.PinLifetime)) {
-		pin.Resumed = revision(tx)
+	if pin.Overdue || now-last > tick(time.Duration(n.settings.PinLifetime)) {
+		pin.Resumed, pin.Overdue = revision(tx), false
 		tx.Put(pinPrefix+pin.Id, pin)
 		markUnwitnessed(tx, pinPrefix+pin.Id)
 	}
@@ -124,6 +124,7 @@ func (n *Node) keepTime(ctx context.Context) {
 			takeOrigin(tx)
 			n.editSite(tx, n.applySettings)
 			n.tendRestore(tx)
+			n.tendAmnesia(tx)
 			return nil
 		})
 		if err != nil {
@@ -147,7 +148,7 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 		now, due = uptime(tx), nil
 		stamps, lost := maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix)), n.lostUntil(tx)
 		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-			if tooOld(pin, max(time.Duration(stamps[id].GetValue()), lost)) {
+			if tooOld(pin, max(time.Duration(stamps[id].GetValue()), lost)) && (!pin.Overdue || lapseIsSeen(tx, pin)) {
 				due = append(due, pin)
 			}
 		}
@@ -166,21 +167,30 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 			lost := n.lostUntil(tx)
 			for _, was := range some {
 				// A renewal or an unpin that has come meanwhile wins.
-				if pin := getPin(tx, was.Id); pin != nil && tooOld(pin, max(renewed(tx, pin.Id), lost)) {
+				switch pin := getPin(tx, was.Id); {
+				case pin == nil || !tooOld(pin, max(renewed(tx, pin.Id), lost)):
+				case lapseIsSeen(tx, pin):
 					end(tx, pin, true)
 					lapsed = append(lapsed, pin)
+				default:
+					pin.Overdue = true
+					tx.Put(pinPrefix+pin.Id, pin)
 				}
 			}
 			return nil
 		}); err != nil {
 			return err
 		}
-		pinsLapsed.Add(float64(len(lapsed)))
-		for _, pin := range lapsed {
-			slog.Info("a pin lapsed", "id", pin.Id, "name", pin.Name, "user", pin.Owner.GetUser(), "snapshot", pin.Snapshot.GetNumber())
-		}
+		logLapsed(lapsed)
 	}
 	return nil
+}
+
+func logLapsed(pins []*pb.Pin) {
+	pinsLapsed.Add(float64(len(pins)))
+	for _, pin := range pins {
+		slog.Info("a pin lapsed", "id", pin.Id, "name", pin.Name, "user", pin.Owner.GetUser(), "snapshot", pin.Snapshot.GetNumber())
+	}
 }
 
 // forget drops the oldest records of ended pins, and with them the names of site-wide pins.

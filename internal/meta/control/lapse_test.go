@@ -103,6 +103,7 @@ func TestDowntimeDoesNotAgeAPin(t *testing.T) {
 
 	c.start(c.nodes[1], c.nodes[2])
 	require.Equal(t, ids(pin), ids(c.nodes[0].pins().Pins...))
+	c.nodes[0].renew() // Only a lapse that a worker could have seen ends a pin.
 	idle := int64(0)
 	c.eventually(func(t *assert.CollectT) {
 		for _, pin := range c.nodes[0].pins().Pins {
@@ -246,6 +247,7 @@ func TestAfterARestoreEachPinHasAWholeLifetime(t *testing.T) {
 	}
 	n.awaitProblem("has seen 2")
 	n.c.eventually(func(t *assert.CollectT) { assert.False(t, n.state().Unvouched) })
+	n.renew() // Only a lapse that a worker could have seen ends a pin.
 	require.Contains(t, liveAt(100*time.Minute), pin.Id)
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Ids: ids(pin), Caller: alice, UnrenewedNanos: int64(55 * time.Minute)}))
 	require.Contains(t, ids(n.pins().Pins...), pin.Id)

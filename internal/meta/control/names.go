@@ -80,7 +80,7 @@ func findNamed(tx *quorum.Tx, full string, caller uint32) (id string, live *pb.P
 // namesInDoubt reports that a name may have a pin which the state lacks. Wiped nodes can't tell that they
 // were until somebody has answered, and a source that knows nothing of them may have been wiped too.
 func namesInDoubt(tx *quorum.Tx) bool {
-	return unvouched(tx) || getHead(tx).Number == 0 && getInt(tx, heardKey) == 0 || getInt(tx, untoldKey) != 0
+	return unvouched(tx) || getHead(tx).Number == 0 && getInt(tx, heardKey) == 0 || getInt(tx, untoldKey) != 0 || promisePending(tx)
 }
 
 func (s service) Find(ctx context.Context, request *pb.FindRequest) (*pb.NameState, error) {

@@ -33,7 +33,7 @@ func TestAfterARestoreANameWaitsForTheAgents(t *testing.T) {
 			require.Empty(t, n.renew(lost))
 			n.sourceAgrees()
 
-			n.pin("other")
+			n.granted(&pb.PinRequest{Name: "other", DespiteRestore: true})
 			require.GreaterOrEqual(t, time.Since(started), 5*time.Second, "a name was given out before the agents could call")
 			require.Equal(t, lost.Id, n.pin("job").Id)
 		})
@@ -76,38 +76,4 @@ func TestAHandBackLeavesOneTreeUnderAName(t *testing.T) {
 		assert.Equal(t, pin.Id, n.pin(pin.Name).Id, pin.Name)
 	}
 	assert.ElementsMatch(t, ids(split, successor, second, late, same, twin), ids(n.pins().Pins...))
-}
-
-func claimOf(pin *pb.Pin) *pb.Claim {
-	return &pb.Claim{Job: pin.Name, Uid: pin.Owner.Uid, Snapshot: pin.Snapshot.Number, Id: pin.Id, Revision: pin.Revision}
-}
-
-// No store has a newer copy, and only the source knows what was pinned since the backup.
-func TestARestoreGivesNoSecondTreeToANameThatTheSourceKnows(t *testing.T) {
-	t.Parallel()
-	n := newCluster(t, 1, time.Hour).nodes[0]
-	kept, withdrawn, replaced := n.pin("kept"), n.pin("withdrawn"), n.pin("again")
-	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: withdrawn.Id, Caller: alice, Withdraw: true}))
-	n.stop()
-	restore := n.backUp()
-	n.c.start(n)
-	n.publish(1, 2)
-	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: replaced.Id, Caller: alice}))
-	again, err := n.tryPin(&pb.PinRequest{Name: "again", Afresh: true})
-	require.NoError(t, err)
-	late := n.pin("late")
-	restore()
-	n.c.start(n)
-	known := &pb.PinMark{Pins: []*pb.Claim{claimOf(kept), claimOf(withdrawn), claimOf(again.Pin), claimOf(late)}}
-	require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 2, known) }))
-	n.publish(1, 3)
-	n.sourceAgrees()
-	n.enrolAll(n.c.newStores(1)...)
-
-	n.requireEnded(alice, "late", "again")
-	n.pin("withdrawn")
-	require.Empty(t, n.renew(late, again.Pin))
-	for _, pin := range []*pb.Pin{kept, late, again.Pin} {
-		require.Equal(t, pin.Id, n.pin(pin.Name).Id)
-	}
 }

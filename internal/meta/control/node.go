@@ -34,6 +34,12 @@ const (
 	pinPrefix     = "pin/"
 	answeredKey   = "answered"
 	untoldKey     = "untold"
+	amnesiaKey    = "amnesia"
+	confirmedKey  = quorum.Quiet + "confirmed"
+	droppedKey    = quorum.Quiet + "dropped"
+	lossKey       = quorum.Quiet + "loss"
+	calledKey     = quorum.Quiet + "called"
+	allStoresKey  = quorum.Quiet + "allstores"
 	custodyKey    = quorum.Quiet + "custody"
 	catalogSetKey = quorum.Quiet + "catalogset"
 	keeperKey     = quorum.Quiet + "keeper"
@@ -54,6 +60,7 @@ const (
 	commonNamePrefix  = quorum.Quiet + "name/"
 	userNamePrefix    = quorum.Quiet + "username/"
 	spentPrefix       = quorum.Quiet + "spent/"
+	promisedPrefix    = "promised/"
 	ownedPrefix       = quorum.Quiet + "owned/"
 )
 
@@ -64,18 +71,17 @@ var ErrConflict = errors.New("the destination's state has changed")
 // Node is a catalog node's access to the state. Its calls that need a majority
 // give up after quorum.CallTimeout, with the gRPC code UNAVAILABLE.
 type Node struct {
-	id        *wire.Identity
-	member    *quorum.Member
-	settings  *config.Destination
-	site      *siteCopy
-	granting  *semaphore.Weighted
-	source    atomic.Pointer[pb.SourceNews]
-	pinMark   atomic.Pointer[pb.PinMark] // the source's, when this node last led
-	standings atomic.Pointer[standings]  // of the stores, when this node last led
-	trees     atomic.Pointer[Trees]
-	workers   workers
-	cancel    context.CancelFunc
-	done      sync.WaitGroup
+	id       *wire.Identity
+	member   *quorum.Member
+	settings *config.Destination
+	site     *siteCopy
+	granting *semaphore.Weighted
+	source   atomic.Pointer[pb.SourceNews]
+	trees    atomic.Pointer[Trees]
+	workers  workers
+	news     news
+	cancel   context.CancelFunc
+	done     sync.WaitGroup
 }
 
 // Start returns at once, and joins the other catalog nodes in the background.
@@ -110,7 +116,7 @@ func (n *Node) Register(server *wire.Server) {
 		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site, "ReadSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},
 		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
-		"Moved": {pki.Worker, pki.Catalog},
+		"WatchNews": site, "Moved": {pki.Worker, pki.Catalog},
 	})
 }
 

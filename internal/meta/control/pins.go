@@ -29,7 +29,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	if err := checkPinRequest(request); err != nil {
 		return nil, err
 	}
-	onlyJoins := request.JoinOnly && request.Job == "" && request.Sharing == pb.Sharing_SHARING_UNSET
+	onlyJoins := request.JoinOnly && !request.Claim && request.Job == "" && request.Sharing == pb.Sharing_SHARING_UNSET
 	if storeOf(ctx) != "" && request.Name != "" && !onlyJoins {
 		return nil, errStore
 	}
@@ -42,6 +42,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 		if replaced(tx) {
 			return false, errReplaced
 		}
+		noteCaller(ctx, tx)
 		if request.Name != "" && namesInDoubt(tx) {
 			return false, nil
 		}
@@ -93,18 +94,26 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 		return nil, status.Errorf(codes.FailedPrecondition, "pin %s has ended; start the job again", request.Id)
 	}
 	id, pin := findNamed(tx, request.Name, caller)
-	if pin != nil {
-		return pin, nil
-	}
 	// Root may make the pin of another user's Slurm job, so that the job can be requeued.
 	mayMake := owner == caller || caller == 0 && isSlurmName(name)
 	switch {
+	case pin != nil && request.DespiteRestore && !request.JoinOnly && mayMake && isUnclaimed(pin, getAmnesia(tx)):
+		end(tx, pin, false)
+		return nil, nil
+	case pin != nil:
+		return pin, nil
+	case request.Claim:
+		return nil, status.Errorf(codes.NotFound, "no pin named %q is left to claim; see `farsnap pins`, "+
+			"or start the name on the newest snapshot with `farsnap pin --afresh %s`", request.Name, name)
 	case !mayMake:
 		return nil, status.Errorf(codes.PermissionDenied, "permission denied: uid %d has no live pin named %q, and only they can make it; see `farsnap pins`", owner, name)
 	case request.JoinOnly:
 		return nil, status.Errorf(codes.NotFound, "no live pin is named %q; make it with `farsnap pin`, or see `farsnap pins`", request.Name)
 	case id != "" && request.Afresh && request.Seen != nil && (request.Seen.Live || request.Seen.Id != id):
 		return nil, errLate
+	case name != "" && mayBeLost(request, getAmnesia(tx)):
+		return nil, status.Errorf(codes.FailedPrecondition, "%s; if no job still uses %q, run `farsnap pin --afresh %[2]s` to start it on the newest snapshot",
+			pb.NamesUnknown, name)
 	case request.Afresh || isFree(tx, request, id):
 		return nil, nil
 	}
@@ -141,6 +150,9 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 	caller := request.Owner.GetUid()
 	owner, _ := pb.SplitName(pin.Name, pin.Owner.GetUid())
 	privileged, tied := caller == owner || caller == 0, tieOf(tx, request.Job) == pin.Id
+	if err := claimFor(tx, pin, request, privileged); err != nil {
+		return false, err
+	}
 	switch {
 	case !privileged && !pin.Shared() && !tied:
 		return false, status.Errorf(codes.PermissionDenied,
@@ -196,8 +208,7 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
 			"stop the agent, delete pins/high-water.json from agent.dir, and start it again", request.AtLeast)
 	}
-	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 ||
-		unvouched(tx) || unwitnessed(tx, headKey) || numbersInDoubt(tx) {
+	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 || headInDoubt(tx) {
 		return nil, nil
 	}
 	if err := checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why"); err != nil {
@@ -229,7 +240,7 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 	for pins, first := request.Pins, true; first || len(pins) > 0; first = false {
 		some := pins[:min(batch, len(pins))]
 		pins = pins[len(some):]
-		ended, err := s.n.renewPins(ctx, some, request.HighWater)
+		ended, err := s.n.renewPins(ctx, some, request.HighWater, !request.Listed && storeOf(ctx) == "")
 		if err != nil {
 			return nil, err
 		}
@@ -242,17 +253,22 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 // it knows nothing of, and that are too recent to have ended and been forgotten.
 // That may end other pins, and a transaction doesn't see its own writes, so each takes
 // back one pin of a name, and the answer comes from one that takes back none.
-func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64) (ended []string, err error) {
+func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64, claims bool) (ended []string, err error) {
 	for lost := true; lost && err == nil; {
 		err = n.member.Do(ctx, func(tx *quorum.Tx) error {
 			if ended, lost = nil, false; replaced(tx) {
 				return errReplaced
 			}
+			noteCaller(ctx, tx)
 			changed := map[string]bool{} // names
 			for _, pin := range pins {
 				switch live := getPin(tx, pin.Id); {
 				case changed[pin.Name]:
 				case live != nil:
+					if claims && live.Name != "" && !knownSince(live, thisSpan(tx).Epoch) {
+						live.Claimed = revision(tx)
+						tx.Put(pinPrefix+live.Id, live)
+					}
 					n.renew(tx, live)
 				case hasEnded(tx, pin.Id, pin.Revision):
 					ended = append(ended, pin.Id)
@@ -278,7 +294,10 @@ func (s service) Pins(ctx context.Context, _ *pb.Empty) (*pb.PinsReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pb.PinsReply{Pins: state.Pins, Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Unvouched: state.Unvouched}, nil
+	return &pb.PinsReply{
+		Pins: state.Pins, Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Unvouched: state.Unvouched,
+		AllStores: state.AllStores,
+	}, nil
 }
 
 func getPin(tx *quorum.Tx, id string) *pb.Pin {

@@ -38,13 +38,18 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 				Remedy: "wait a few seconds; if this lasts, start the stores and the source",
 			}
 		}
+		var unclaimed []*pb.Pin
+		amnesia := getAmnesia(tx)
 		lossy = nil
 		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
 			if pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber() { // The source names the others.
 				lossy = append(lossy, pin.Job())
 			}
+			if isUnclaimed(pin, amnesia) {
+				unclaimed = append(unclaimed, pin)
+			}
 		}
-		refusals = quotaProblems(tx)
+		refusals = append(quotaProblems(tx), n.amnesiaProblems(tx, unclaimed)...)
 		return nil
 	})
 	report := <-surveyed
@@ -77,7 +82,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	} else if restore.UntilUptimeNanos != 0 {
 		problem(fmt.Sprintf("the destination may have lost pins, so the source keeps every held snapshot for another %s",
 			max(0, time.Duration(restore.UntilUptimeNanos)-now).Round(time.Second)),
-			"start any worker that has a view; run `farsnap pin NAME` again for pins that no worker uses")
+			"start every worker that has a view, so that its agent hands its pins back")
 	}
 	return report
 }

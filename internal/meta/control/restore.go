@@ -23,20 +23,12 @@ const (
 // destination has been restored: no new pin is granted until the head is that new
 // again, and the State is not Complete for one pin lifetime.
 func (n *Node) Hear(ctx context.Context, number uint64, pin *pb.PinMark) error {
-	if err := inBatches(ctx, n, pin.GetPins(), closeLostName); err != nil {
-		return err
-	}
-	if pin != nil {
-		n.pinMark.Store(pin)
-	}
-	if err := n.followList(ctx, pin); err != nil {
-		return err
-	}
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
 		n.witness(tx, number, theSource, pin.GetId() != "" && getPin(tx, pin.Id) == nil && !hasEnded(tx, pin.Id, pin.Revision))
 		if len(getCustody(tx).Lineage) == 0 && getInt(tx, heardKey) == 0 && pin.GetStores() > 0 {
 			putInt(tx, expectedKey, int64(pin.Stores))
 		}
+		notePromise(tx, pin.GetSite(), pin.GetConfirmed())
 		setInEpoch(tx, heardKey, true)
 		return nil
 	})
@@ -83,8 +75,13 @@ func dismissed(tx *quorum.Tx, mark uint64) bool {
 // Dismiss leaves the grace running. Any true evidence that the false mark has
 // hidden comes again with the next renewal or word from the source.
 func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.Empty, error) {
-	if request.Witnesses {
+	switch {
+	case request.Witnesses:
 		return &pb.Empty{}, s.n.dismissWitnesses(ctx)
+	case request.Names:
+		return &pb.Empty{}, s.n.dismissOnceVouched(ctx, "names", knowNames)
+	case request.Stores:
+		return &pb.Empty{}, s.n.dismissOnceVouched(ctx, "stores", func(tx *quorum.Tx) { setInEpoch(tx, allStoresKey, true) })
 	}
 	err := s.n.member.Do(ctx, func(tx *quorum.Tx) error {
 		switch restore := getRestore(tx); {
@@ -114,23 +111,36 @@ func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.E
 	return &pb.Empty{}, s.n.Repair(ctx, pins, func(*pb.Pin) *pb.Snapshot { return nil })
 }
 
-// dismissWitnesses ends the doubt on the operator's word. The stores that are listed now become the voters.
+// dismissOnceVouched takes the operator's word once the witnesses have been heard, so that they can't undo it.
+func (n *Node) dismissOnceVouched(ctx context.Context, what string, change func(*quorum.Tx)) error {
+	slog.Warn("the operator dismissed what a restore may have lost", "what", what, "by", wire.Asker(ctx), "certificate", certificateName(ctx))
+	if err := n.await(ctx, func(tx *quorum.Tx) (bool, error) {
+		if namesInDoubt(tx) {
+			return false, nil
+		}
+		change(tx)
+		return true, checkReplaced(tx)
+	}); err != nil {
+		return err
+	}
+	return n.awaitWitnessed(ctx, amnesiaKey)
+}
+
+// dismissWitnesses ends the wait on the operator's word. The stores that are listed now become the voters.
 func (n *Node) dismissWitnesses(ctx context.Context) error {
 	slog.Warn("the operator dismissed the witnesses", "by", wire.Asker(ctx), "certificate", certificateName(ctx))
 	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
-		if getInt(tx, untoldKey) != 0 {
-			tx.Delete(untoldKey)
-		}
-		if !unvouched(tx) {
+		if !unvouched(tx) && getInt(tx, untoldKey) == 0 {
 			return true, nil
-		} else if tx.Young() || getNext(tx).Number != 0 {
+		} else if tx.Young() || unvouched(tx) && getNext(tx).Number != 0 {
 			return false, nil
 		}
+		tx.Delete(untoldKey)
 		custody := getCustody(tx)
 		custody.Voters, custody.NextVoters = nil, nil
 		tx.Put(custodyKey, custody)
-		n.startGrace(tx, getRestore(tx))
-		setInEpoch(tx, vouchedKey, true)
+		n.beginAmnesia(tx)
+		setVouched(tx)
 		return true, nil
 	})
 }
@@ -141,6 +151,9 @@ func (n *Node) startGrace(tx *quorum.Tx, restore *pb.Restore) {
 	lifetime := n.lifetime(tx)
 	restore.UntilUptimeNanos = int64(uptime(tx) + lifetime + tick(lifetime))
 	tx.Put(restoreKey, restore)
+	if !inEpoch(tx, vouchedKey) {
+		putInt(tx, lossKey, 1)
+	}
 }
 
 // tendRestore starts the grace after a founding that may have lost pins, and

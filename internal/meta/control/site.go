@@ -104,12 +104,15 @@ func (n *Node) followSite(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.Changed()
 		var site *pb.Site
+		var news *pb.News
 		var speaks, waiting bool
 		if n.member.Do(ctx, func(tx *quorum.Tx) error {
 			site, speaks, waiting = n.getSite(tx), !replaced(tx), tx.Get(waitKey, &pb.Problem{})
+			news = getNews(tx)
 			return nil
 		}) == nil {
 			n.site.set(site, speaks, waiting)
+			n.news.set(news)
 			pause(ctx, nil, followInterval)
 			pause(ctx, changed, time.Second) // These reads also show that the node is in touch.
 		}

@@ -101,6 +101,7 @@ func TestAPinThatWasEndedWhileLostKeepsItsNameEnded(t *testing.T) {
 	n.enrolAll(stores...)
 	n.sourceAgrees()
 	n.c.eventually(func(t *assert.CollectT) { assert.EqualValues(t, 2, stores[0].header().GetHead()) })
+	n.tell(&pb.DismissRequest{Names: true})
 	_, err = n.tryPin(&pb.PinRequest{Name: "job"})
 	requireRefusal(t, err, codes.FailedPrecondition, "was ended")
 }

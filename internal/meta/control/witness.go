@@ -44,6 +44,7 @@ type standing struct {
 	heard     bool  // the state has taken it in
 	intact    bool  // it is this site's, and the last that the store synced
 	restored  bool  // it came from a backup
+	kept      bool  // it is the last that the store synced, whichever site's
 	outdated  bool  // it runs a release without this protocol
 	estranged bool  // it follows other catalog nodes
 	failing   bool  // the last call failed, or is slow
@@ -54,6 +55,7 @@ type standings map[string]standing
 
 func (s standings) heard(name string) bool    { return s[name].heard }
 func (s standings) intact(name string) bool   { return s[name].intact }
+func (s standings) kept(name string) bool     { return s[name].kept }
 func (s standings) restored(name string) bool { return s[name].restored }
 
 // well takes a store that is yet to be asked for well, so that a new leader doesn't change the voters.
@@ -151,6 +153,7 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	k.note(s, func(s *standing) {
 		// A copy of format 1 has no custody, and can't show either.
 		s.heard, s.intact, s.restored = true, intact, !summary.Intact && summary.Header.GetCustody() != nil
+		s.kept = summary.Intact
 		if !intact || summary.Header.Revision < s.has {
 			s.has = 0
 		}
@@ -170,7 +173,7 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 			return err
 		}
 		sent, revision = latest, latest.header.Revision
-		k.note(s, func(s *standing) { *s = standing{heard: true, intact: true, has: revision} })
+		k.note(s, func(s *standing) { *s = standing{heard: true, intact: true, kept: true, has: revision} })
 	}
 	return ctx.Err()
 }
@@ -191,9 +194,6 @@ func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, who string
 	}
 	defer k.mu.Update(func() { k.reread = true })
 	if err := k.n.takeIn(ctx, from); err != nil {
-		return false, err
-	}
-	if err := k.n.followList(ctx, k.n.pinMark.Load()); err != nil { // The copy may be from a backup too.
 		return false, err
 	}
 	if header.Custody == nil {

@@ -398,7 +398,8 @@ func TestAStoreThatWasRestoredTooIsNoWitness(t *testing.T) {
 				_, err := retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Witnesses: true})
 				require.NoError(t, err)
 			}
-			n.pin("next")
+			n.pin("")
+			n.requireRefused(&pb.PinRequest{Name: "lost"}, pb.NamesUnknown)
 			require.False(t, n.pins().Complete, "the lost pin's snapshot stays until its agents have called")
 		})
 	}
@@ -418,7 +419,8 @@ func TestARestoreThatWipedStoresHideReleasesNothing(t *testing.T) {
 	n.awaitProblem("for the source")
 	require.NoError(t, settle(func() error { return n.HearGiven(n.c.ctx, 3) }))
 	n.sourceAgrees()
-	n.pin("next")
+	n.pin("")
+	n.requireRefused(&pb.PinRequest{Name: "lost"}, pb.NamesUnknown)
 	require.False(t, n.pins().Complete, "the lost pin's snapshot stays until its agents have called")
 }
 
@@ -444,18 +446,19 @@ func TestWipedNodesWaitForAsManyStoresAsTheSourceRemembers(t *testing.T) {
 func TestWithEveryDiskLostALivePinsNameGivesNoSecondTree(t *testing.T) {
 	t.Parallel()
 	n, _ := witnessed(t, 1)
-	queued, running := n.pin("queued"), n.pin("running")
+	n.pin("queued")
+	running := n.pin("running")
 	n.wipe()
 	n.c.start(n)
 	require.NoError(t, settle(func() error { return n.Identify(n.c.ctx, true) }))
-	known := &pb.PinMark{Stores: 1, Pins: []*pb.Claim{claimOf(queued), claimOf(running)}}
+	known := &pb.PinMark{Stores: 1}
 	require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 1, known) }))
 	n.publish(0, 2)
 	n.sourceAgrees()
 	n.enrolAll(n.c.newStores(1)...)
 	for _, name := range []string{"queued", "running"} {
 		_, err := n.tryPin(&pb.PinRequest{Name: name})
-		requireRefusal(t, err, codes.FailedPrecondition, "before a restore")
+		requireRefusal(t, err, codes.FailedPrecondition, pb.NamesUnknown)
 	}
 	require.Empty(t, n.renew(running))
 	require.Equal(t, running.Id, n.pin("running").Id)

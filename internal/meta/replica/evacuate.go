@@ -147,6 +147,9 @@ func (v *evacuation) Ended(pins []*pb.Pin, err error) {
 	for _, pin := range pins {
 		ids[pin.Id] = pin.Hold
 	}
+	if store.LacksRoom(err) {
+		_ = v.control.EndOverdue(v.ctx, pins) // If this fails, the next try comes here again.
+	}
 	if err == nil { // The next round must be planned on a state that shows this one.
 		v.mu.AwaitFor(v.ctx, heartbeat, func() bool {
 			return !slices.ContainsFunc(v.state.Pins, func(pin *pb.Pin) bool { return ids[pin.Id] == pin.Hold })

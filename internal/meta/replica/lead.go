@@ -163,12 +163,11 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 		pinned = append(pinned, pin.Snapshot.Tree())
 	}
 	numbered := history.With(pinned...)
-	newest := &pb.PinMark{Stores: uint32(state.Stores), Lineage: state.Lineage}
+	newest := &pb.PinMark{Stores: uint32(state.Stores), Confirmed: state.Confirmed, Site: state.Site}
 	for _, pin := range state.Pins {
 		if pin.Revision > newest.Revision {
 			newest.Id, newest.Revision = pin.Id, pin.Revision
 		}
-		newest.List(pin)
 		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
 		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
 			if hold == 0 {

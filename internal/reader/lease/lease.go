@@ -57,6 +57,7 @@ type Manager struct {
 	ending  int             // calls to end a pin that are under way
 	slow    map[*wait]bool  // the calls that have waited for slowCall
 	source  *pb.SourceNews  // from the last renewal
+	news    *pb.News        // nil while no catalog node gives any
 }
 
 // NewManager keeps its high-water mark in dir, or only in memory if dir is empty.
@@ -72,6 +73,10 @@ func NewManager(s *site.Site, dir string) (*Manager, error) {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	go m.renewAll()
 	go m.logStalls()
+	if dir != "" {
+		go m.followNews()
+		go m.keepHeads()
+	}
 	go site.AnnounceMove(m.ctx, s.Identity(), func() *pb.Move { return mark.hearMove(s.Latest().GetMove()) })
 	return m, nil
 }
@@ -110,6 +115,10 @@ type Request struct {
 	Shell    bool          // the pin is a shell's own
 	JoinOnly bool          // make no pin
 	MaxAge   time.Duration // of the snapshot; zero for any
+
+	// These matter only after a restore: see pb.PinRequest.
+	Claim, DespiteRestore bool
+	FirstUseUnix          int64
 }
 
 // ErrTooOld reports a snapshot that is older than Request.MaxAge.
@@ -140,6 +149,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
 		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell, Shown: m.highWater.shown().named(name),
+		Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix,
 	}
 	if r.Name == "" {
 		m.unnamed.add(request.Id)

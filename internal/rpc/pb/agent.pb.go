@@ -27,12 +27,15 @@ type ViewRequest struct {
 	Subtree          []byte                 `protobuf:"bytes,2,opt,name=subtree,proto3" json:"subtree,omitempty"`
 	LookAhead        bool                   `protobuf:"varint,3,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	ReadTimeoutNanos int64                  `protobuf:"varint,4,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
-	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                      // where the view will show, for reports only
-	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                                   // the site's idle limit applies
-	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                              // for Borrow, by root only: whom to take for the caller
-	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                        // for Mount: a UUID by which a repeated call finds the mount that it has made
-	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`      // for Pin
-	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"` // as in PinRequest
+	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                             // where the view will show, for reports only
+	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                                          // the site's idle limit applies
+	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                                     // for Borrow, by root only: whom to take for the caller
+	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                               // for Mount: a UUID by which a repeated call finds the mount that it has made
+	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`             // for Pin
+	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
+	Claim            bool                   `protobuf:"varint,61,opt,name=claim,proto3" json:"claim,omitempty"`                                         // likewise
+	DespiteRestore   bool                   `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // likewise
+	FirstUseUnix     int64                  `protobuf:"varint,63,opt,name=first_use_unix,json=firstUseUnix,proto3" json:"first_use_unix,omitempty"`     // likewise
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -133,6 +136,27 @@ func (x *ViewRequest) GetSharing() Sharing {
 func (x *ViewRequest) GetMaxAgeNanos() int64 {
 	if x != nil {
 		return x.MaxAgeNanos
+	}
+	return 0
+}
+
+func (x *ViewRequest) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
+}
+
+func (x *ViewRequest) GetDespiteRestore() bool {
+	if x != nil {
+		return x.DespiteRestore
+	}
+	return false
+}
+
+func (x *ViewRequest) GetFirstUseUnix() int64 {
+	if x != nil {
+		return x.FirstUseUnix
 	}
 	return 0
 }
@@ -335,6 +359,7 @@ type AgentStatus struct {
 	SlowDisk      bool                   `protobuf:"varint,3,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`     // a write there has waited for some seconds
 	DeadViews     int32                  `protobuf:"varint,4,opt,name=dead_views,json=deadViews,proto3" json:"dead_views,omitempty"`  // that are still mounted
 	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"` // no catalog node answers this agent
+	Waiting       *Problem               `protobuf:"bytes,61,opt,name=waiting,proto3" json:"waiting,omitempty"`                       // as in News
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +427,13 @@ func (x *AgentStatus) GetNoCatalog() bool {
 		return x.NoCatalog
 	}
 	return false
+}
+
+func (x *AgentStatus) GetWaiting() *Problem {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
 }
 
 // AgentView is one FUSE mount: one `mount`, or one user's jobs with the same pin and options.
@@ -555,7 +587,7 @@ var File_farsnap_v2_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/agent.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xc7\x02\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xac\x03\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -567,7 +599,10 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12\x10\n" +
 	"\x03use\x18\b \x01(\tR\x03use\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
-	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\"Z\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
+	"\x05claim\x18= \x01(\bR\x05claim\x12'\n" +
+	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
+	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"Z\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
@@ -580,7 +615,7 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\"\xbe\x01\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\"\xed\x01\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\x04disk\x12\x1b\n" +
@@ -588,7 +623,8 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
 	"dead_views\x18\x04 \x01(\x05R\tdeadViews\x12\x1d\n" +
 	"\n" +
-	"no_catalog\x182 \x01(\bR\tnoCatalog\"\xc6\x01\n" +
+	"no_catalog\x182 \x01(\bR\tnoCatalog\x12-\n" +
+	"\awaiting\x18= \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xc6\x01\n" +
 	"\tAgentView\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12,\n" +
 	"\x12read_timeout_nanos\x18\x02 \x01(\x03R\x10readTimeoutNanos\x12\x14\n" +
@@ -645,33 +681,34 @@ var file_farsnap_v2_agent_proto_depIdxs = []int32{
 	5,  // 2: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
 	5,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
 	8,  // 4: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
-	9,  // 5: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
-	6,  // 6: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	8,  // 7: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
-	10, // 8: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
-	0,  // 9: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	11, // 10: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
-	0,  // 11: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
-	3,  // 12: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
-	3,  // 13: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	3,  // 14: farsnap.v2.Agent.Advise:input_type -> farsnap.v2.ReturnRequest
-	0,  // 15: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	11, // 16: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	11, // 17: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 18: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	11, // 19: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 20: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	5,  // 21: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	5,  // 22: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	11, // 23: farsnap.v2.Agent.Advise:output_type -> farsnap.v2.Empty
-	2,  // 24: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	4,  // 25: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	11, // 26: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 5: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
+	9,  // 6: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	6,  // 7: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	8,  // 8: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	10, // 9: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 10: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	11, // 11: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 12: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 13: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	3,  // 14: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
+	3,  // 15: farsnap.v2.Agent.Advise:input_type -> farsnap.v2.ReturnRequest
+	0,  // 16: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	11, // 17: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	11, // 18: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 19: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	11, // 20: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 21: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	5,  // 22: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	5,  // 23: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	11, // 24: farsnap.v2.Agent.Advise:output_type -> farsnap.v2.Empty
+	2,  // 25: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	4,  // 26: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	11, // 27: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_agent_proto_init() }

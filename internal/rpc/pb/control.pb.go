@@ -107,6 +107,11 @@ type Pin struct {
 	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`
 	Store         string  `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
 	SubtreeHidden bool    `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
+	// When an agent or its owner last vouched for it, on the scale of `revision`. That is noted once in an epoch.
+	Claimed   int64 `protobuf:"varint,40,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Unclaimed bool  `protobuf:"varint,41,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"` // only in a list of pins: see Amnesia
+	// It has gone unrenewed for its lifetime, but no worker has called since all catalog nodes restarted.
+	Overdue       bool `protobuf:"varint,42,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +314,27 @@ func (x *Pin) GetSubtreeHidden() bool {
 	return false
 }
 
+func (x *Pin) GetClaimed() int64 {
+	if x != nil {
+		return x.Claimed
+	}
+	return 0
+}
+
+func (x *Pin) GetUnclaimed() bool {
+	if x != nil {
+		return x.Unclaimed
+	}
+	return false
+}
+
+func (x *Pin) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 // Moves is a range of the numbers of moves.
 type Moves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,10 +468,14 @@ type PinRequest struct {
 	// Starting afresh and setting the sharing fail with ABORTED if the name is no longer so.
 	Seen *NameState `protobuf:"bytes,23,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Unless zero, an older snapshot is refused with OUT_OF_RANGE. A tied job keeps its pin.
-	MaxAgeNanos   int64  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
-	Shown         []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"` // as in RenewRequest, but only under this name
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxAgeNanos int64  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	Shown       []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"` // as in RenewRequest, but only under this name
+	// These three matter only after an Amnesia.
+	Claim          bool  `protobuf:"varint,61,opt,name=claim,proto3" json:"claim,omitempty"`                                         // the owner's word that an unclaimed pin is still theirs
+	DespiteRestore bool  `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // the owner's word that the name may get a new tree
+	FirstUseUnix   int64 `protobuf:"varint,63,opt,name=first_use_unix,json=firstUseUnix,proto3" json:"first_use_unix,omitempty"`     // unless zero, nobody had a view under this name before then
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
@@ -567,6 +597,27 @@ func (x *PinRequest) GetShown() []*Pin {
 		return x.Shown
 	}
 	return nil
+}
+
+func (x *PinRequest) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
+}
+
+func (x *PinRequest) GetDespiteRestore() bool {
+	if x != nil {
+		return x.DespiteRestore
+	}
+	return false
+}
+
+func (x *PinRequest) GetFirstUseUnix() int64 {
+	if x != nil {
+		return x.FirstUseUnix
+	}
+	return 0
 }
 
 type FindRequest struct {
@@ -938,6 +989,7 @@ type RenewRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Pins      []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
 	HighWater uint64                 `protobuf:"varint,2,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	Listed    bool                   `protobuf:"varint,3,opt,name=listed,proto3" json:"listed,omitempty"` // the caller has the pins only from a list, so it claims none
 	// Named pins that the caller has had, live or not. A restored state that lacks one closes its name.
 	Shown         []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -986,6 +1038,13 @@ func (x *RenewRequest) GetHighWater() uint64 {
 		return x.HighWater
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
 }
 
 func (x *RenewRequest) GetShown() []*Pin {
@@ -1211,7 +1270,8 @@ type PinsReply struct {
 	// Whether absence from `pins` proves that a pin has ended. It is false while a
 	// restored destination waits for agents to reassert theirs.
 	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
-	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"` // the stores may yet hand back pins
+	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`                  // the stores may yet hand back pins
+	AllStores     bool `protobuf:"varint,6,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"` // the operator has said that the site lists every store that has its disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1337,13 @@ func (x *PinsReply) GetComplete() bool {
 func (x *PinsReply) GetUnvouched() bool {
 	if x != nil {
 		return x.Unvouched
+	}
+	return false
+}
+
+func (x *PinsReply) GetAllStores() bool {
+	if x != nil {
+		return x.AllStores
 	}
 	return false
 }
@@ -1457,6 +1524,59 @@ func (x *HeadReply) GetHead() *Snapshot {
 	return nil
 }
 
+// News is what every agent is told. It is apart from the Site, which is large and seldom changes.
+type News struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`      // the number that a new pin would get, or 0
+	Waiting       *Problem               `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"` // what new pins or new names wait for
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *News) Reset() {
+	*x = News{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *News) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*News) ProtoMessage() {}
+
+func (x *News) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use News.ProtoReflect.Descriptor instead.
+func (*News) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *News) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *News) GetWaiting() *Problem {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
 // Site is what every reader needs to know of the destination.
 type Site struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1479,7 +1599,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1611,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1624,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1602,7 +1722,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1734,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1747,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetSite() []byte {
@@ -1659,7 +1779,7 @@ type CatalogSet struct {
 
 func (x *CatalogSet) Reset() {
 	*x = CatalogSet{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1791,7 @@ func (x *CatalogSet) String() string {
 func (*CatalogSet) ProtoMessage() {}
 
 func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1804,7 @@ func (x *CatalogSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
 func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CatalogSet) GetAddresses() []string {
@@ -1735,7 +1855,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1867,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1880,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetName() string {
@@ -1803,7 +1923,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1935,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1948,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -1849,13 +1969,15 @@ type DismissRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`   // the number that new pins are waiting for
 	Witnesses     bool                   `protobuf:"varint,2,opt,name=witnesses,proto3" json:"witnesses,omitempty"` // instead: nobody else will say whether the state is an old one
+	Names         bool                   `protobuf:"varint,3,opt,name=names,proto3" json:"names,omitempty"`         // no job is left that uses a name which a restore has lost
+	Stores        bool                   `protobuf:"varint,4,opt,name=stores,proto3" json:"stores,omitempty"`       // the site lists every store that has its disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1989,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2002,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -1893,6 +2015,20 @@ func (x *DismissRequest) GetSnapshot() uint64 {
 func (x *DismissRequest) GetWitnesses() bool {
 	if x != nil {
 		return x.Witnesses
+	}
+	return false
+}
+
+func (x *DismissRequest) GetNames() bool {
+	if x != nil {
+		return x.Names
+	}
+	return false
+}
+
+func (x *DismissRequest) GetStores() bool {
+	if x != nil {
+		return x.Stores
 	}
 	return false
 }
@@ -1912,7 +2048,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2060,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2073,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -1993,7 +2129,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2141,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2154,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -2053,7 +2189,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2201,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2214,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamedPin) GetId() string {
@@ -2106,7 +2242,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2254,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2267,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2162,7 +2298,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[29]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2310,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[29]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2323,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2239,7 +2375,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[30]
+	mi := &file_farsnap_v2_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2387,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[30]
+	mi := &file_farsnap_v2_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2400,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2302,12 +2438,90 @@ func (x *Restore) GetDismissed() []uint64 {
 	return nil
 }
 
+// Amnesia is the last restore or wipe that nothing vouched for. A named pin from before it is
+// unclaimed until Pin.claimed passes `epoch`, and private until Pin.changed does.
+type Amnesia struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                                   // the first revision after the restore
+	Unix          int64                  `protobuf:"varint,2,opt,name=unix,proto3" json:"unix,omitempty"`                                     // the time of that revision
+	Found         int64                  `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`                                   // the revision at which this was recorded
+	UptimeNanos   int64                  `protobuf:"varint,4,opt,name=uptime_nanos,json=uptimeNanos,proto3" json:"uptime_nanos,omitempty"`    // the destination's, then
+	NamesUnknown  bool                   `protobuf:"varint,5,opt,name=names_unknown,json=namesUnknown,proto3" json:"names_unknown,omitempty"` // a name is made only on its owner's word
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amnesia) Reset() {
+	*x = Amnesia{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amnesia) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amnesia) ProtoMessage() {}
+
+func (x *Amnesia) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amnesia.ProtoReflect.Descriptor instead.
+func (*Amnesia) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Amnesia) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Amnesia) GetUnix() int64 {
+	if x != nil {
+		return x.Unix
+	}
+	return 0
+}
+
+func (x *Amnesia) GetFound() int64 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *Amnesia) GetUptimeNanos() int64 {
+	if x != nil {
+		return x.UptimeNanos
+	}
+	return 0
+}
+
+func (x *Amnesia) GetNamesUnknown() bool {
+	if x != nil {
+		return x.NamesUnknown
+	}
+	return false
+}
+
 var File_farsnap_v2_control_proto protoreflect.FileDescriptor
 
 const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/control.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xbb\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\x8d\x06\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2334,14 +2548,17 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x03use\x18\x10 \x01(\x06R\x03use\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
-	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\"1\n" +
+	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\x12\x18\n" +
+	"\aclaimed\x18( \x01(\x03R\aclaimed\x12\x1c\n" +
+	"\tunclaimed\x18) \x01(\bR\tunclaimed\x12\x18\n" +
+	"\aoverdue\x18* \x01(\bR\aoverdue\"1\n" +
 	"\x05Moves\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\"A\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\x90\x03\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xf5\x03\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -2356,7 +2573,10 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05shell\x18\x16 \x01(\bR\x05shell\x12)\n" +
 	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v2.NameStateR\x04seen\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12%\n" +
-	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\"3\n" +
+	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\x12\x14\n" +
+	"\x05claim\x18= \x01(\bR\x05claim\x12'\n" +
+	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
+	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"3\n" +
 	"\vFindRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\"I\n" +
@@ -2382,11 +2602,12 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\vcertificate\x18\x05 \x01(\tR\vcertificate\x12\x1d\n" +
 	"\n" +
 	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\x12\x1a\n" +
-	"\bfollower\x18\a \x01(\tR\bfollower\"y\n" +
+	"\bfollower\x18\a \x01(\tR\bfollower\"\x91\x01\n" +
 	"\fRenewRequest\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1d\n" +
 	"\n" +
-	"high_water\x18\x02 \x01(\x04R\thighWater\x12%\n" +
+	"high_water\x18\x02 \x01(\x04R\thighWater\x12\x16\n" +
+	"\x06listed\x18\x03 \x01(\bR\x06listed\x12%\n" +
 	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\"R\n" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
@@ -2407,13 +2628,15 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"$\n" +
 	"\n" +
 	"UnpinReply\x12\x16\n" +
-	"\x06spared\x18\x01 \x03(\tR\x06spared\"\xb0\x01\n" +
+	"\x06spared\x18\x01 \x03(\tR\x06spared\"\xcf\x01\n" +
 	"\tPinsReply\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
 	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x1c\n" +
-	"\tunvouched\x18\x05 \x01(\bR\tunvouched\"\x82\x01\n" +
+	"\tunvouched\x18\x05 \x01(\bR\tunvouched\x12\x1d\n" +
+	"\n" +
+	"all_stores\x18\x06 \x01(\bR\tallStores\"\x82\x01\n" +
 	"\tJobsReply\x12:\n" +
 	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v2.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
 	"\vPinIdsEntry\x12\x10\n" +
@@ -2424,7 +2647,10 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"\xb7\x03\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"I\n" +
+	"\x04News\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
+	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xb7\x03\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v2.MemberR\bcatalogs\x12,\n" +
@@ -2456,10 +2682,12 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\fR\x02id\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04gone\x18\x02 \x01(\bR\x04gone\"J\n" +
+	"\x04gone\x18\x02 \x01(\bR\x04gone\"x\n" +
 	"\x0eDismissRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x1c\n" +
-	"\twitnesses\x18\x02 \x01(\bR\twitnesses\"\xeb\x01\n" +
+	"\twitnesses\x18\x02 \x01(\bR\twitnesses\x12\x14\n" +
+	"\x05names\x18\x03 \x01(\bR\x05names\x12\x16\n" +
+	"\x06stores\x18\x04 \x01(\bR\x06stores\"\xeb\x01\n" +
 	"\rControlReport\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v2.CatalogHealthR\bcatalogs\x12\x1c\n" +
@@ -2489,11 +2717,17 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x12,\n" +
 	"\x12until_uptime_nanos\x18\x03 \x01(\x03R\x10untilUptimeNanos\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
-	"\tdismissed\x18\x05 \x03(\x04R\tdismissed*E\n" +
+	"\tdismissed\x18\x05 \x03(\x04R\tdismissed\"\x91\x01\n" +
+	"\aAmnesia\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x12\n" +
+	"\x04unix\x18\x02 \x01(\x03R\x04unix\x12\x14\n" +
+	"\x05found\x18\x03 \x01(\x03R\x05found\x12!\n" +
+	"\fuptime_nanos\x18\x04 \x01(\x03R\vuptimeNanos\x12#\n" +
+	"\rnames_unknown\x18\x05 \x01(\bR\fnamesUnknown*E\n" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\xe0\x06\n" +
+	"\x0eSHARING_SHARED\x10\x022\x94\a\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x129\n" +
@@ -2503,7 +2737,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x04Jobs\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.JobsReply\x124\n" +
 	"\x05Untie\x12\x18.farsnap.v2.UntieRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\x04Head\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReply\x122\n" +
-	"\tWatchSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site0\x01\x12/\n" +
+	"\tWatchSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site0\x01\x122\n" +
+	"\tWatchNews\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.News0\x01\x12/\n" +
 	"\bReadSite\x12\x11.farsnap.v2.Empty\x1a\x10.farsnap.v2.Site\x12-\n" +
 	"\x05Enrol\x12\x12.farsnap.v2.Member\x1a\x10.farsnap.v2.Site\x124\n" +
 	"\vEnrolMirror\x12\x12.farsnap.v2.Member\x1a\x11.farsnap.v2.Empty\x126\n" +
@@ -2525,7 +2760,7 @@ func file_farsnap_v2_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v2_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_farsnap_v2_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
@@ -2547,26 +2782,28 @@ var file_farsnap_v2_control_proto_goTypes = []any{
 	(*UntieRequest)(nil),   // 17: farsnap.v2.UntieRequest
 	(*HeadRequest)(nil),    // 18: farsnap.v2.HeadRequest
 	(*HeadReply)(nil),      // 19: farsnap.v2.HeadReply
-	(*Site)(nil),           // 20: farsnap.v2.Site
-	(*Move)(nil),           // 21: farsnap.v2.Move
-	(*CatalogSet)(nil),     // 22: farsnap.v2.CatalogSet
-	(*Member)(nil),         // 23: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 24: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 25: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 26: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 27: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 28: farsnap.v2.NamedPin
-	(*SpentNames)(nil),     // 29: farsnap.v2.SpentNames
-	(*EndedPin)(nil),       // 30: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 31: farsnap.v2.Restore
-	nil,                    // 32: farsnap.v2.UnpinRequest.UsesEntry
-	nil,                    // 33: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 34: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 35: farsnap.v2.Problem
-	(*Empty)(nil),          // 36: farsnap.v2.Empty
+	(*News)(nil),           // 20: farsnap.v2.News
+	(*Site)(nil),           // 21: farsnap.v2.Site
+	(*Move)(nil),           // 22: farsnap.v2.Move
+	(*CatalogSet)(nil),     // 23: farsnap.v2.CatalogSet
+	(*Member)(nil),         // 24: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 25: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 26: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 27: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 28: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 29: farsnap.v2.NamedPin
+	(*SpentNames)(nil),     // 30: farsnap.v2.SpentNames
+	(*EndedPin)(nil),       // 31: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 32: farsnap.v2.Restore
+	(*Amnesia)(nil),        // 33: farsnap.v2.Amnesia
+	nil,                    // 34: farsnap.v2.UnpinRequest.UsesEntry
+	nil,                    // 35: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 36: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 37: farsnap.v2.Problem
+	(*Empty)(nil),          // 38: farsnap.v2.Empty
 }
 var file_farsnap_v2_control_proto_depIdxs = []int32{
-	34, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	36, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
 	3,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
 	2,  // 2: farsnap.v2.Pin.abandoned:type_name -> farsnap.v2.Moves
 	0,  // 3: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
@@ -2576,64 +2813,67 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	1,  // 7: farsnap.v2.PinRequest.shown:type_name -> farsnap.v2.Pin
 	1,  // 8: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
 	8,  // 9: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	34, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	36, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
 	10, // 11: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
 	1,  // 12: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
 	1,  // 13: farsnap.v2.RenewRequest.shown:type_name -> farsnap.v2.Pin
 	8,  // 14: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
 	3,  // 15: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
 	6,  // 16: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
-	32, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	34, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
 	1,  // 18: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	34, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	33, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	34, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	23, // 22: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	23, // 23: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	23, // 24: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	21, // 25: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
-	22, // 26: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
-	22, // 27: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
-	27, // 28: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	34, // 29: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	35, // 30: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	4,  // 31: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	11, // 32: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	13, // 33: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	5,  // 34: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	36, // 35: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	36, // 36: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	17, // 37: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	18, // 38: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	36, // 39: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	36, // 40: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
-	23, // 41: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	23, // 42: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	24, // 43: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	25, // 44: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	21, // 45: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
-	36, // 46: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	7,  // 47: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	12, // 48: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	14, // 49: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	6,  // 50: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	15, // 51: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	16, // 52: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	36, // 53: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	19, // 54: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	20, // 55: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	20, // 56: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
-	20, // 57: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	36, // 58: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	36, // 59: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	36, // 60: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	36, // 61: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
-	9,  // 62: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	47, // [47:63] is the sub-list for method output_type
-	31, // [31:47] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	36, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	35, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	36, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	37, // 22: farsnap.v2.News.waiting:type_name -> farsnap.v2.Problem
+	24, // 23: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	24, // 24: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	24, // 25: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	22, // 26: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
+	23, // 27: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
+	23, // 28: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
+	28, // 29: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	36, // 30: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	37, // 31: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	4,  // 32: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	11, // 33: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	13, // 34: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	5,  // 35: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	38, // 36: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
+	38, // 37: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	17, // 38: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	18, // 39: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	38, // 40: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	38, // 41: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
+	38, // 42: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
+	24, // 43: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	24, // 44: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	25, // 45: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	26, // 46: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	22, // 47: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
+	38, // 48: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 49: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	12, // 50: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	14, // 51: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 52: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	15, // 53: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	16, // 54: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	38, // 55: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	19, // 56: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	21, // 57: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	20, // 58: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
+	21, // 59: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
+	21, // 60: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	38, // 61: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	38, // 62: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	38, // 63: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	38, // 64: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
+	9,  // 65: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	49, // [49:66] is the sub-list for method output_type
+	32, // [32:49] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_control_proto_init() }
@@ -2648,7 +2888,7 @@ func file_farsnap_v2_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Control_Untie_FullMethodName       = "/farsnap.v2.Control/Untie"
 	Control_Head_FullMethodName        = "/farsnap.v2.Control/Head"
 	Control_WatchSite_FullMethodName   = "/farsnap.v2.Control/WatchSite"
+	Control_WatchNews_FullMethodName   = "/farsnap.v2.Control/WatchNews"
 	Control_ReadSite_FullMethodName    = "/farsnap.v2.Control/ReadSite"
 	Control_Enrol_FullMethodName       = "/farsnap.v2.Control/Enrol"
 	Control_EnrolMirror_FullMethodName = "/farsnap.v2.Control/EnrolMirror"
@@ -62,6 +63,9 @@ type ControlClient interface {
 	// WatchSite sends the site now and whenever it changes. It answers from the
 	// node's own copy, so that it works while the majority is lost.
 	WatchSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Site], error)
+	// WatchNews sends the news now and whenever it changes, from the node's memory. It ends while
+	// that node can't reach a majority.
+	WatchNews(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[News], error)
 	// ReadSite needs a majority, and so has every change that was made before the call.
 	ReadSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Site, error)
 	// Enrol adds a store to the site, or updates its address.
@@ -185,6 +189,25 @@ func (c *controlClient) WatchSite(ctx context.Context, in *Empty, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_WatchSiteClient = grpc.ServerStreamingClient[Site]
 
+func (c *controlClient) WatchNews(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[News], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Control_ServiceDesc.Streams[1], Control_WatchNews_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Empty, News]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Control_WatchNewsClient = grpc.ServerStreamingClient[News]
+
 func (c *controlClient) ReadSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Site, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Site)
@@ -280,6 +303,9 @@ type ControlServer interface {
 	// WatchSite sends the site now and whenever it changes. It answers from the
 	// node's own copy, so that it works while the majority is lost.
 	WatchSite(*Empty, grpc.ServerStreamingServer[Site]) error
+	// WatchNews sends the news now and whenever it changes, from the node's memory. It ends while
+	// that node can't reach a majority.
+	WatchNews(*Empty, grpc.ServerStreamingServer[News]) error
 	// ReadSite needs a majority, and so has every change that was made before the call.
 	ReadSite(context.Context, *Empty) (*Site, error)
 	// Enrol adds a store to the site, or updates its address.
@@ -330,6 +356,9 @@ func (UnimplementedControlServer) Head(context.Context, *HeadRequest) (*HeadRepl
 }
 func (UnimplementedControlServer) WatchSite(*Empty, grpc.ServerStreamingServer[Site]) error {
 	return status.Error(codes.Unimplemented, "method WatchSite not implemented")
+}
+func (UnimplementedControlServer) WatchNews(*Empty, grpc.ServerStreamingServer[News]) error {
+	return status.Error(codes.Unimplemented, "method WatchNews not implemented")
 }
 func (UnimplementedControlServer) ReadSite(context.Context, *Empty) (*Site, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSite not implemented")
@@ -527,6 +556,17 @@ func _Control_WatchSite_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_WatchSiteServer = grpc.ServerStreamingServer[Site]
+
+func _Control_WatchNews_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ControlServer).WatchNews(m, &grpc.GenericServerStream[Empty, News]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Control_WatchNewsServer = grpc.ServerStreamingServer[News]
 
 func _Control_ReadSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
@@ -726,6 +766,11 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WatchSite",
 			Handler:       _Control_WatchSite_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "WatchNews",
+			Handler:       _Control_WatchNews_Handler,
 			ServerStreams: true,
 		},
 	},

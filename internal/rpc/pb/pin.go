@@ -3,6 +3,7 @@ package pb
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,6 +17,15 @@ const SlurmPrefix = "slurm/"
 
 // SlurmPrefixOf begins the names of the pins of one user's Slurm jobs.
 func SlurmPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", SlurmPrefix, uid) }
+
+// JustNow is the time of first use of a name that nobody has asked for yet. It needs no clock.
+const JustNow = math.MaxInt64
+
+// NamesUnknown is in the refusal of a name that may have had a pin before a restore.
+const NamesUnknown = "the destination was restored, and can't tell which names have had pins"
+
+// IsUnclaimed is in the refusal of a pin that nobody has claimed since a restore.
+const IsUnclaimed = "is unclaimed"
 
 // shellName is the form of the names that shells choose for their own pins.
 var shellName = regexp.MustCompile(`^shell-[0-9a-f]{12}$`)
@@ -73,26 +83,7 @@ func (p *Pin) NameFor(caller uint32) string {
 // Job returns the name by which reports know a pin's job. Two users' jobs may have the same.
 func (p *Pin) Job() string { return cmp.Or(p.Name, p.Id) }
 
-// NameClaim returns what a site that has lost the pin needs in order to close its name.
-func (p *Pin) NameClaim() *Claim {
-	return &Claim{Job: p.Name, Uid: p.Owner.GetUid(), Snapshot: p.Snapshot.GetNumber(), Id: p.Id, Revision: p.Revision}
-}
-
 // HasAbandoned reports whether the pin will never rely on what was kept for that move. One without a number is never abandoned.
 func (p *Pin) HasAbandoned(move int64) bool {
 	return p.Abandoned.GetAfter() < move && move <= p.Abandoned.GetLast()
-}
-
-// List adds what the source remembers of a pin, if that has a name.
-func (m *PinMark) List(pin *Pin) {
-	if pin.Name == "" {
-		return
-	}
-	m.Pins = append(m.Pins, pin.NameClaim())
-	if !pin.Shared() && pin.Changed > pin.Revision {
-		if m.Closed == nil {
-			m.Closed = map[string]int64{}
-		}
-		m.Closed[pin.Id] = pin.Changed
-	}
 }

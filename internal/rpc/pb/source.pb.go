@@ -274,13 +274,13 @@ func (x *SyncRequest) GetEpoch() int64 {
 
 // PinMark identifies a pin. A destination that lacks it was restored from before it.
 type PinMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Stores        uint32                 `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"`                                                                           // how many the destination has, for which it waits after a wipe; id may then be empty
-	Pins          []*Claim               `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`                                                                                // those that have names, in case a site loses its stores' copies too
-	Lineage       []*Span                `protobuf:"bytes,5,rep,name=lineage,proto3" json:"lineage,omitempty"`                                                                          // of the state that had those pins; see Custody
-	Closed        map[string]int64       `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the Pin.changed of those that have been made private, by id
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Revision int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Stores   uint32                 `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // how many the destination has, for which it waits after a wipe; id may then be empty
+	// The revision of the last change to a name or the head that most stores had, and that site's id.
+	Confirmed     int64  `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Site          []byte `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,23 +336,16 @@ func (x *PinMark) GetStores() uint32 {
 	return 0
 }
 
-func (x *PinMark) GetPins() []*Claim {
+func (x *PinMark) GetConfirmed() int64 {
 	if x != nil {
-		return x.Pins
+		return x.Confirmed
 	}
-	return nil
+	return 0
 }
 
-func (x *PinMark) GetLineage() []*Span {
+func (x *PinMark) GetSite() []byte {
 	if x != nil {
-		return x.Lineage
-	}
-	return nil
-}
-
-func (x *PinMark) GetClosed() map[string]int64 {
-	if x != nil {
-		return x.Closed
+		return x.Site
 	}
 	return nil
 }
@@ -420,15 +413,12 @@ func (x *Need) GetUuid() []byte {
 
 // Claim is what the source knows of a pin.
 type Claim struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Job       string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"` // the pin's name, or else its id
-	User      string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Uid       uint32                 `protobuf:"varint,20,opt,name=uid,proto3" json:"uid,omitempty"`
-	Snapshot  uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                     // below the hold once the pin is evacuated
-	LostFiles bool                   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // see Pin
-	// Only in a PinMark.
-	Id            string `protobuf:"bytes,31,opt,name=id,proto3" json:"id,omitempty"`
-	Revision      int64  `protobuf:"varint,32,opt,name=revision,proto3" json:"revision,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"` // the pin's name, or else its id
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Uid           uint32                 `protobuf:"varint,20,opt,name=uid,proto3" json:"uid,omitempty"`
+	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                     // below the hold once the pin is evacuated
+	LostFiles     bool                   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // see Pin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,20 +486,6 @@ func (x *Claim) GetLostFiles() bool {
 		return x.LostFiles
 	}
 	return false
-}
-
-func (x *Claim) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Claim) GetRevision() int64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 type SyncReply struct {
@@ -1666,7 +1642,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\x1a\x18farsnap/v2/witness.proto\"\xc6\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xc6\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1690,30 +1666,24 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12 \n" +
 	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
-	"\x05epoch\x18G \x01(\x03R\x05epoch\"\x94\x02\n" +
+	"\x05epoch\x18G \x01(\x03R\x05epoch\"\x85\x01\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
-	"\x06stores\x18\x03 \x01(\rR\x06stores\x12%\n" +
-	"\x04pins\x18\x04 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12*\n" +
-	"\alineage\x18\x05 \x03(\v2\x10.farsnap.v2.SpanR\alineage\x127\n" +
-	"\x06closed\x18\x06 \x03(\v2\x1f.farsnap.v2.PinMark.ClosedEntryR\x06closed\x1a9\n" +
-	"\vClosedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"U\n" +
+	"\x06stores\x18\x03 \x01(\rR\x06stores\x12\x1c\n" +
+	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\x12\x12\n" +
+	"\x04site\x18\b \x01(\fR\x04siteJ\x04\b\x04\x10\a\"U\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x12\n" +
-	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\xa6\x01\n" +
+	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\x86\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\rR\x03uid\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x0e\n" +
-	"\x02id\x18\x1f \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18  \x01(\x03R\brevision\"\xe5\x04\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFilesJ\x04\b\x1f\x10 J\x04\b \x10!\"\xe5\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
@@ -1854,7 +1824,7 @@ func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v2_source_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_farsnap_v2_source_proto_goTypes = []any{
 	(CatalogCopy)(0),           // 0: farsnap.v2.CatalogCopy
 	(*SyncRequest)(nil),        // 1: farsnap.v2.SyncRequest
@@ -1874,77 +1844,72 @@ var file_farsnap_v2_source_proto_goTypes = []any{
 	(*DestinationReport)(nil),  // 15: farsnap.v2.DestinationReport
 	(*SourceLedger)(nil),       // 16: farsnap.v2.SourceLedger
 	(*DestinationLedger)(nil),  // 17: farsnap.v2.DestinationLedger
-	nil,                        // 18: farsnap.v2.PinMark.ClosedEntry
-	nil,                        // 19: farsnap.v2.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),           // 20: farsnap.v2.Snapshot
-	(*Problem)(nil),            // 21: farsnap.v2.Problem
-	(*CatalogSet)(nil),         // 22: farsnap.v2.CatalogSet
-	(*Span)(nil),               // 23: farsnap.v2.Span
-	(*LinkReport)(nil),         // 24: farsnap.v2.LinkReport
-	(*Empty)(nil),              // 25: farsnap.v2.Empty
+	nil,                        // 18: farsnap.v2.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),           // 19: farsnap.v2.Snapshot
+	(*Problem)(nil),            // 20: farsnap.v2.Problem
+	(*CatalogSet)(nil),         // 21: farsnap.v2.CatalogSet
+	(*LinkReport)(nil),         // 22: farsnap.v2.LinkReport
+	(*Empty)(nil),              // 23: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
-	20, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
+	19, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
 	3,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
-	20, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
+	19, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
 	5,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
-	21, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
+	20, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
 	2,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	20, // 6: farsnap.v2.SyncRequest.reserved:type_name -> farsnap.v2.Snapshot
-	20, // 7: farsnap.v2.SyncRequest.kept:type_name -> farsnap.v2.Snapshot
-	22, // 8: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
-	4,  // 9: farsnap.v2.PinMark.pins:type_name -> farsnap.v2.Claim
-	23, // 10: farsnap.v2.PinMark.lineage:type_name -> farsnap.v2.Span
-	18, // 11: farsnap.v2.PinMark.closed:type_name -> farsnap.v2.PinMark.ClosedEntry
-	4,  // 12: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	20, // 13: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	20, // 14: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	21, // 15: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	2,  // 16: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	0,  // 17: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
-	20, // 18: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	12, // 19: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	4,  // 20: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	20, // 21: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	15, // 22: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	14, // 23: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	14, // 24: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	24, // 25: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	21, // 26: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	12, // 27: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	20, // 28: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	20, // 29: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	21, // 30: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	19, // 31: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	3,  // 32: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	20, // 33: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	20, // 34: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	3,  // 35: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	20, // 36: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	2,  // 37: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	22, // 38: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	17, // 39: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	1,  // 40: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	6,  // 41: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	25, // 42: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	7,  // 43: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	25, // 44: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	10, // 45: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	9,  // 46: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	9,  // 47: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	5,  // 48: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	6,  // 49: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	13, // 50: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	8,  // 51: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 52: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	11, // 53: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	11, // 54: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	25, // 55: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	19, // 6: farsnap.v2.SyncRequest.reserved:type_name -> farsnap.v2.Snapshot
+	19, // 7: farsnap.v2.SyncRequest.kept:type_name -> farsnap.v2.Snapshot
+	21, // 8: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
+	4,  // 9: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	19, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	19, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	20, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	2,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	0,  // 14: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
+	19, // 15: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	12, // 16: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	4,  // 17: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	19, // 18: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	15, // 19: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	14, // 20: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	14, // 21: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	22, // 22: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	20, // 23: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	12, // 24: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	19, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	20, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	18, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	3,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	19, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	19, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	3,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	19, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	2,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	21, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	17, // 36: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	1,  // 37: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	6,  // 38: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	23, // 39: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	7,  // 40: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	23, // 41: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	10, // 42: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	9,  // 43: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	9,  // 44: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	5,  // 45: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	6,  // 46: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	13, // 47: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	8,  // 48: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	11, // 49: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	11, // 50: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	11, // 51: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	23, // 52: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	45, // [45:53] is the sub-list for method output_type
+	37, // [37:45] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
@@ -1955,14 +1920,13 @@ func file_farsnap_v2_source_proto_init() {
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_link_proto_init()
 	file_farsnap_v2_control_proto_init()
-	file_farsnap_v2_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ type WitnessHeader struct {
 	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`         // no newer snapshot has been shown
 	Custody       *Custody               `protobuf:"bytes,3,opt,name=custody,proto3" json:"custody,omitempty"`    // absent in a copy of format 1
 	Writers       *CatalogSet            `protobuf:"bytes,4,opt,name=writers,proto3" json:"writers,omitempty"`
+	Amnesia       *Amnesia               `protobuf:"bytes,5,opt,name=amnesia,proto3" json:"amnesia,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +86,13 @@ func (x *WitnessHeader) GetCustody() *Custody {
 func (x *WitnessHeader) GetWriters() *CatalogSet {
 	if x != nil {
 		return x.Writers
+	}
+	return nil
+}
+
+func (x *WitnessHeader) GetAmnesia() *Amnesia {
+	if x != nil {
+		return x.Amnesia
 	}
 	return nil
 }
@@ -357,8 +365,7 @@ type Custody struct {
 	NextVoters []string `protobuf:"bytes,3,rep,name=next_voters,json=nextVoters,proto3" json:"next_voters,omitempty"` // while they are being changed
 	// The copies whose contents the state includes, oldest first. A copy with any other
 	// revision shows that the state has lost something.
-	Lineage       []*Span  `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	Reserves      []string `protobuf:"bytes,5,rep,name=reserves,proto3" json:"reserves,omitempty"` // the stores that keep the trees, for a source that has no copy of its catalog
+	Lineage       []*Span `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,13 +428,6 @@ func (x *Custody) GetLineage() []*Span {
 	return nil
 }
 
-func (x *Custody) GetReserves() []string {
-	if x != nil {
-		return x.Reserves
-	}
-	return nil
-}
-
 // Span is some revisions of one epoch.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -486,12 +486,13 @@ var File_farsnap_v2_witness_proto protoreflect.FileDescriptor
 const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/witness.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xa0\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xcf\x01\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
 	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\x120\n" +
-	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v2.CatalogSetR\awriters\"\x80\x02\n" +
+	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v2.CatalogSetR\awriters\x12-\n" +
+	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v2.AmnesiaR\aamnesia\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v2.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
@@ -523,14 +524,13 @@ const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\n" +
 	"SpentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v2.SpentNamesR\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v2.SpentNamesR\x05value:\x028\x01\"\x8f\x01\n" +
 	"\aCustody\x12\x19\n" +
 	"\bknown_as\x18\x01 \x01(\fR\aknownAs\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vnext_voters\x18\x03 \x03(\tR\n" +
 	"nextVoters\x12*\n" +
-	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v2.SpanR\alineage\x12\x1a\n" +
-	"\breserves\x18\x05 \x03(\tR\breserves\"0\n" +
+	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v2.SpanR\alineageJ\x04\b\x05\x10\x06\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last2\xbb\x01\n" +
@@ -565,35 +565,37 @@ var file_farsnap_v2_witness_proto_goTypes = []any{
 	nil,                     // 9: farsnap.v2.WitnessPage.NamesEntry
 	nil,                     // 10: farsnap.v2.WitnessPage.SpentEntry
 	(*CatalogSet)(nil),      // 11: farsnap.v2.CatalogSet
-	(*Pin)(nil),             // 12: farsnap.v2.Pin
-	(*NamedPin)(nil),        // 13: farsnap.v2.NamedPin
-	(*SpentNames)(nil),      // 14: farsnap.v2.SpentNames
-	(*Empty)(nil),           // 15: farsnap.v2.Empty
+	(*Amnesia)(nil),         // 12: farsnap.v2.Amnesia
+	(*Pin)(nil),             // 13: farsnap.v2.Pin
+	(*NamedPin)(nil),        // 14: farsnap.v2.NamedPin
+	(*SpentNames)(nil),      // 15: farsnap.v2.SpentNames
+	(*Empty)(nil),           // 16: farsnap.v2.Empty
 }
 var file_farsnap_v2_witness_proto_depIdxs = []int32{
 	5,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
 	11, // 1: farsnap.v2.WitnessHeader.writers:type_name -> farsnap.v2.CatalogSet
-	0,  // 2: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
-	7,  // 3: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
-	0,  // 4: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
-	12, // 5: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
-	8,  // 6: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
-	9,  // 7: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
-	10, // 8: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
-	6,  // 9: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
-	13, // 10: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
-	14, // 11: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
-	15, // 12: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
-	2,  // 13: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
-	3,  // 14: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
-	1,  // 15: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
-	3,  // 16: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
-	15, // 17: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 2: farsnap.v2.WitnessHeader.amnesia:type_name -> farsnap.v2.Amnesia
+	0,  // 3: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
+	7,  // 4: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
+	0,  // 5: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
+	13, // 6: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
+	8,  // 7: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
+	9,  // 8: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
+	10, // 9: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
+	6,  // 10: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
+	14, // 11: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
+	15, // 12: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
+	16, // 13: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
+	2,  // 14: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
+	3,  // 15: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
+	1,  // 16: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
+	3,  // 17: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
+	16, // 18: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_witness_proto_init() }

@@ -161,8 +161,10 @@ func WhyWaiting(ctx context.Context, cfg *config.Config) string {
 		return "this worker's agent waits for its own disk; " + diskRemedy
 	case reply.NoCatalog:
 		return "no catalog node answers; the wait ends when the operator has started them, or mended the network"
+	case reply.Waiting != nil:
+		return reply.Waiting.What + "; the operator can " + reply.Waiting.Remedy
 	}
-	return "the catalog nodes are busy, or lack a majority or a new enough snapshot; `farsnap status` says which"
+	return "it is busy, or lacks most of its stores, most of its catalog nodes or a new enough snapshot; `farsnap status` says which"
 }
 
 // Views lists the agent's views.

@@ -75,6 +75,8 @@ type PinReport struct {
 	AgeSeconds    int64  `json:"age_seconds"`
 	IdleSeconds   int64  `json:"idle_seconds"` // since the last renewal
 	Hold          uint64 `json:"hold"`
+	Unclaimed     bool   `json:"unclaimed,omitzero"` // it is from before a restore, and nobody can join it
+	Overdue       bool   `json:"overdue,omitzero"`   // it lapses once a worker calls, or its room is needed
 }
 
 // ReportPin converts a pin, which may be nil.
@@ -84,6 +86,7 @@ func ReportPin(pin *pb.Pin) PinReport {
 		ID: pin.GetId(), Name: pin.GetName(), Subtree: string(pin.GetSubtree()), SubtreeHidden: pin.GetSubtreeHidden(), Shared: pin != nil && pin.Shared(),
 		UID: owner.GetUid(), User: owner.GetUser(), Host: owner.GetHost(),
 		AgeSeconds: max(time.Now().Unix()-pin.GetCreatedUnix(), 0), IdleSeconds: pin.GetIdleSeconds(), Hold: pin.GetHold(),
+		Unclaimed: pin.GetUnclaimed(), Overdue: pin.GetOverdue(),
 	}
 	r.Snapshot.Number, r.Snapshot.UUID, r.Snapshot.Taken = snapshot.Number, snapshot.UUID, snapshot.Taken.UTC()
 	return r

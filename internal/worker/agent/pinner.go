@@ -43,7 +43,7 @@ func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
 	return lease.Request{
 		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Afresh: r.Borrower.GetAfresh(),
 		Sharing: r.Sharing, MaxAge: time.Duration(r.MaxAgeNanos),
-		Shell: r.Shell && pb.IsShellName(r.Pin),
+		Shell: r.Shell && pb.IsShellName(r.Pin), Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix,
 	}
 }
 

@@ -152,11 +152,21 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 	// An earlier run, or an earlier job with this id, may have ended the name. No later step may
 	// start it again, since that would be a second tree.
 	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own
-	grant, tree, err := client.BorrowFor(ctx, stepd, &pb.ViewRequest{
+	request := &pb.ViewRequest{
 		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
 		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge),
-	})
+	}
+	grant, tree, err := client.BorrowFor(ctx, stepd, request)
+	if nameMayBeLost(err) && r.pinName() == r.Own {
+		var pending bool
+		if request.FirstUseUnix, pending, err = s.firstUse(ctx, r.Own); err != nil {
+			return nil, nil, outageError{err}
+		}
+		if grant, tree, err = client.BorrowFor(ctx, stepd, request); pending && nameMayBeLost(err) {
+			return nil, nil, outageError{err}
+		}
+	}
 	if err == nil {
 		if err := s.checkAge(grant.View.Pin.Snapshot, time.Duration(maxAge)); err != nil {
 			tree.Close()
@@ -218,6 +228,7 @@ func (s *step) requeue(ctx context.Context) error {
 	defer cancel()
 	found, err := findJob(ctx, s.job)
 	if err == nil {
+		_ = noteUnstarted(ctx, s.job, found) // Without the note, a job is refused only after a restore.
 		_, err = command(ctx, "scontrol", "requeue", "incomplete", found.handle)
 	}
 	if err == nil {

@@ -106,16 +106,22 @@ func parseQueue(output string) (map[string]queued, error) {
 	return queue, nil
 }
 
-// addComment adds a mark to a job's AdminComment. With `+=`, Slurm 22.05 would replace the comment.
+// endOfComment follows a comment in squeue's output, since one may have several lines.
+const endOfComment = "\x1e"
+
+// addComment adds NAME=NUMBER to a job's AdminComment, in place of any earlier number. With `+=`, Slurm 22.05 would replace the comment.
 func addComment(ctx context.Context, id string, job queued, mark string) error {
-	const end = "\x1e" // A comment may have several lines.
-	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=JobID: ,admin_comment:"+end)
+	name, _, _ := strings.Cut(mark, "=")
+	earlier := regexp.MustCompile(name + `=\d+`)
+	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=JobID: ,admin_comment:"+endOfComment)
 	if err != nil {
 		return err
 	}
-	for listed := range strings.SplitSeq(output, end+"\n") {
-		if comment, found := strings.CutPrefix(listed, id+" "); found && strings.Contains(comment, mark) {
+	for listed := range strings.SplitSeq(output, endOfComment+"\n") {
+		if comment, found := strings.CutPrefix(listed, id+" "); found && earlier.FindString(comment) == mark {
 			return nil
+		} else if found && earlier.MatchString(comment) {
+			mark = earlier.ReplaceAllLiteralString(comment, mark)
 		} else if found && comment != "" && comment != "(null)" {
 			mark = comment + "," + mark
 		}

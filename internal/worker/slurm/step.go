@@ -19,6 +19,7 @@ const (
 	subtreeVariable   = "SLURM_FARSNAP_SUBTREE"
 	maxAgeVariable    = "SLURM_FARSNAP_MAX_AGE"
 	lookAheadVariable = "SLURM_FARSNAP_LOOK_AHEAD"
+	taskCountVariable = "SLURM_ARRAY_TASK_COUNT"
 )
 
 // seenVariable is in the environment of a job whose pinVariable, if it had one, is there too.
@@ -62,7 +63,7 @@ func readStep(r io.Reader) (*step, error) {
 	for item := range strings.SplitSeq(string(text), "\x00") {
 		name, value, _ := strings.Cut(item, "=")
 		switch number, err := strconv.ParseUint(value, 10, 32); {
-		case strings.HasPrefix(name, "SLURM_FARSNAP_"):
+		case strings.HasPrefix(name, "SLURM_FARSNAP_") || name == taskCountVariable:
 			s.env[name] = value
 		case name == "hook":
 			s.hook = value

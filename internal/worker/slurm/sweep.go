@@ -88,7 +88,7 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
 	inherited := h.of(time.Now(), stateDir, listed, func(pin *pb.Pin) bool { return !over(pin.Name) || tied[pin.Id] || named[pin.Id] }, untied)
 	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
-	renew, unpin := &pb.RenewRequest{}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
+	renew, unpin := &pb.RenewRequest{Listed: true}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
 	for _, pin := range listed {
 		switch {
 		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || over(pin.Name) && inherited(pin):

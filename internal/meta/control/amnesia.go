@@ -1,0 +1,196 @@
+package control
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+)
+
+// If the stores' copies were lost or restored along with the state, nobody knows which names were
+// made, ended or closed since. The site doesn't try to work that out. It follows two rules:
+//
+//	A named pin from before is unclaimed. Nobody joins it until an agent with a view of it, or its
+//	owner, has claimed it, and it is then private. It keeps its hold until it lapses.
+//
+//	For a pin lifetime, a name is made only on its owner's word, or if it is known to be new.
+//
+// One record says so for all pins, so beginning an amnesia changes none of them.
+
+// getAmnesia returns nil if the site has never had one.
+func getAmnesia(tx *quorum.Tx) *pb.Amnesia {
+	if amnesia := (&pb.Amnesia{}); tx.Get(amnesiaKey, amnesia) {
+		return amnesia
+	}
+	return nil
+}
+
+// nothingVouches is asked once the stores have said all that they can. Intact copies on most of them are proof. One is
+// enough while nobody has shown a loss, so that a blackout which costs a disk needs no operator.
+func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standings) bool {
+	custody := getCustody(tx)
+	voters, dropped := custody.Voters, int(getInt(tx, droppedKey))
+	switch {
+	case proven && (dropped == 0 || tally(voters, stores.intact) > dropped):
+		return false
+	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && tally(listed, stores.kept) > 0:
+		return false // A state that was wiped along with the source has another id than its copies.
+	}
+	hadCopies := len(voters)+dropped > 0
+	return getInt(tx, lossKey) != 0 || hadCopies && !slices.ContainsFunc(listed, stores.intact)
+}
+
+// setVouched ends the wait for this epoch's witnesses, and drops what was noted for nothingVouches.
+func setVouched(tx *quorum.Tx) {
+	tx.Delete(droppedKey)
+	tx.Delete(lossKey)
+	setInEpoch(tx, vouchedKey, true)
+}
+
+func promiseKey(site []byte) string { return promisedPrefix + hex.EncodeToString(site) }
+
+// notePromise records the word of the source or an agent that most stores of a site once had a
+// revision. If the state lacks it, names wait until brokePromise has judged that.
+func notePromise(tx *quorum.Tx, site []byte, confirmed int64) {
+	if confirmed > getInt(tx, promiseKey(site)) && !covers(getCustody(tx).Lineage, confirmed) {
+		putInt(tx, promiseKey(site), confirmed)
+	}
+}
+
+func promisePending(tx *quorum.Tx) bool {
+	for range quorum.List[wrapperspb.Int64Value](tx, promisedPrefix) {
+		return true
+	}
+	return false
+}
+
+// brokePromise is asked once the stores' copies have been taken in, and forgets the promises. It reports
+// that those copies lack what was confirmed, however intact they look. Images of whole disks do that.
+func brokePromise(tx *quorum.Tx, custody *pb.Custody) bool {
+	for site := range quorum.List[wrapperspb.Int64Value](tx, promisedPrefix) {
+		tx.Delete(promisedPrefix + site)
+	}
+	confirmed := getInt(tx, promiseKey(custody.KnownAs))
+	return confirmed != 0 && !covers(custody.Lineage, confirmed)
+}
+
+// beginAmnesia does nothing a second time in an epoch, since only a restart can bring another restore.
+func (n *Node) beginAmnesia(tx *quorum.Tx) {
+	epoch := thisSpan(tx).Epoch
+	if getAmnesia(tx).GetEpoch() == epoch {
+		return
+	}
+	n.startGrace(tx, getRestore(tx))
+	tx.Put(amnesiaKey, &pb.Amnesia{
+		Epoch: epoch, Unix: min(tx.Founded().Unix(), time.Now().Unix()), Found: revision(tx), UptimeNanos: int64(uptime(tx)), NamesUnknown: true,
+	})
+}
+
+// takeInAmnesia takes a store's record, if that is later than the state's. Its uptime is another state's, so its time starts again.
+func takeInAmnesia(tx *quorum.Tx, theirs *pb.Amnesia) {
+	switch ours := getAmnesia(tx); {
+	case theirs == nil:
+	case theirs.Epoch > ours.GetEpoch():
+		ours = proto.CloneOf(theirs)
+		ours.UptimeNanos = int64(uptime(tx))
+		tx.Put(amnesiaKey, ours)
+	case theirs.Epoch == ours.GetEpoch() && !theirs.NamesUnknown:
+		knowNames(tx)
+	}
+}
+
+// namesUnknownFor is how long a pin that the restore has lost could still be live.
+func (n *Node) namesUnknownFor(tx *quorum.Tx) time.Duration {
+	lifetime := n.lifetime(tx)
+	return time.Duration(getAmnesia(tx).GetUptimeNanos()) + lifetime + tick(lifetime) - uptime(tx)
+}
+
+func (n *Node) tendAmnesia(tx *quorum.Tx) {
+	if n.namesUnknownFor(tx) <= 0 {
+		knowNames(tx)
+	}
+}
+
+// knowNames lets jobs make names again. Unclaimed pins stay so.
+func knowNames(tx *quorum.Tx) {
+	if amnesia := getAmnesia(tx); amnesia.GetNamesUnknown() {
+		amnesia.NamesUnknown = false
+		tx.Put(amnesiaKey, amnesia)
+		markUnwitnessed(tx, amnesiaKey)
+	}
+}
+
+// mayBeLost reports whether the name that a request would make may have a pin that the site has forgotten.
+// A Slurm job's own name was unused before the job was submitted.
+func mayBeLost(request *pb.PinRequest, amnesia *pb.Amnesia) bool {
+	firstUse := request.FirstUseUnix
+	if own, submitted := pb.SplitJob(request.Job); own == request.Name {
+		firstUse = max(firstUse, int64(submitted))
+	}
+	return amnesia.GetNamesUnknown() && !request.DespiteRestore && firstUse <= amnesia.Unix
+}
+
+// knownSince reports whether a pin was made or claimed at that revision or later.
+func knownSince(pin *pb.Pin, revision int64) bool { return max(pin.Revision, pin.Claimed) >= revision }
+
+// isUnclaimed is false of a pin without a name, which only its own agent can ask for anyway.
+func isUnclaimed(pin *pb.Pin, amnesia *pb.Amnesia) bool {
+	return pin.Name != "" && !knownSince(pin, amnesia.GetEpoch())
+}
+
+// madeOnItsOwnersWord reports that a pin was made knowing that its name might have a lost one.
+func madeOnItsOwnersWord(tx *quorum.Tx, pin *pb.Pin) bool {
+	amnesia := getAmnesia(tx)
+	return amnesia != nil && isOwn(tx, pin) && pin.Revision >= amnesia.Found
+}
+
+// applyAmnesia turns a pin as it is stored into the pin as it counts.
+func applyAmnesia(pin *pb.Pin, amnesia *pb.Amnesia) {
+	pin.Unclaimed = isUnclaimed(pin, amnesia)
+	if pin.Shared() && pin.Changed < amnesia.GetEpoch() {
+		pin.Sharing = pb.Sharing_SHARING_PRIVATE
+	}
+}
+
+// claimFor comes before a request joins a pin, and fails if that must stay unclaimed. A Slurm job
+// that asks for its own pin speaks for its owner, since no other job can have started that name afresh.
+func claimFor(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest, privileged bool) error {
+	if applyAmnesia(pin, getAmnesia(tx)); !pin.Unclaimed {
+		return nil
+	}
+	if own, _ := pb.SplitJob(request.Job); !privileged || !request.Claim && own != pin.Name {
+		return status.Errorf(codes.FailedPrecondition, "pin %q "+pb.IsUnclaimed+": the destination was restored, and can't tell whether it had ended; "+
+			"its owner can keep snapshot %d with `farsnap pin --claim %[1]s`, or take the newest with `farsnap pin --afresh %[1]s`",
+			pin.Name, pin.Snapshot.GetNumber())
+	}
+	pin.Unclaimed, pin.Claimed = false, revision(tx)
+	addPin(tx, pin, lastOfName(tx, pin) == pin.Id)
+	return nil
+}
+
+func (n *Node) amnesiaProblems(tx *quorum.Tx, unclaimed []*pb.Pin) (problems []*pb.Problem) {
+	if len(unclaimed) > 0 {
+		problems = append(problems, &pb.Problem{
+			What: fmt.Sprintf("%d pins from before a restore are unclaimed, such as %q of user %q; nobody can join them, and they keep their holds until they lapse",
+				len(unclaimed), unclaimed[0].Name, unclaimed[0].Owner.GetUser()),
+			Remedy: "`farsnap pins` lists them; their owners or root can run `farsnap pin --claim NAME`, or `farsnap unpin NAME`",
+		})
+	}
+	if getAmnesia(tx).GetNamesUnknown() {
+		problems = append(problems, &pb.Problem{
+			What: fmt.Sprintf("%s; for another %s, a name is made only with `farsnap pin --afresh NAME`",
+				pb.NamesUnknown, max(0, n.namesUnknownFor(tx)).Round(time.Second)),
+			Remedy: "once no job from before the restore will ask for its name again, run `farsnap dismiss --names` on a catalog node",
+		})
+	}
+	return problems
+}

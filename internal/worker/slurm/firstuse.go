@@ -1,0 +1,91 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"farsnap/internal/rpc/pb"
+)
+
+// After a restore the destination may have forgotten a job's pin, and then makes one only for a job that
+// had no view before. Slurm's controller knows that, and is asked only once the destination has refused.
+
+// unstartedNote, in a job's AdminComment, comes before its number of restarts if farsnap made all of them for want of a view.
+const unstartedNote = "farsnap:unstarted="
+
+var notedUnstarted = regexp.MustCompile(unstartedNote + `(\d+)`)
+
+func nameMayBeLost(err error) bool {
+	return err != nil && strings.Contains(err.Error(), pb.NamesUnknown)
+}
+
+// task is a job, or one task of an array.
+type task struct {
+	id, state string
+	started   int64 // its latest run, in Unix seconds
+	ranBefore bool  // an earlier run may have had a view
+}
+
+// readTasks lists a job or all tasks of an array. The controller soon forgets those that have finished.
+func readTasks(ctx context.Context, id string) ([]task, error) {
+	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--array", "--jobs="+id,
+		"--Format=JobID: ,State: ,RestartCnt: ,StartTime: ,admin_comment:"+endOfComment)
+	var tasks []task
+	for line := range strings.SplitSeq(output, endOfComment+"\n") {
+		var t task
+		var restarts, started string
+		if _, err := fmt.Sscan(line, &t.id, &t.state, &restarts, &started); err == nil {
+			note := notedUnstarted.FindStringSubmatch(line)
+			t.ranBefore = restarts != "0" && (note == nil || note[1] != restarts)
+			t.started, _ = strconv.ParseInt(started, 10, 64) // One that waits has "N/A".
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks, err
+}
+
+// noteUnstarted comes before a job is requeued without having had a view.
+func noteUnstarted(ctx context.Context, id string, job queued) error {
+	tasks, err := readTasks(ctx, job.handle)
+	for _, t := range tasks {
+		if t.id == id && !t.ranBefore {
+			return addComment(ctx, id, job, fmt.Sprint(unstartedNote, job.restarts+1))
+		}
+	}
+	return err
+}
+
+// firstUse returns a time before which the job had no view, or 0 if it may have had one at any time.
+// It is pending if that rests only on other tasks which are running, and may be waiting for a view too.
+func (s *step) firstUse(ctx context.Context, own string) (unix int64, pending bool, err error) {
+	job, err := findJob(ctx, s.job)
+	if err != nil {
+		return 0, false, err
+	}
+	inArray, id, missing := job.handle != s.job, s.job, 1
+	if inArray {
+		id = fmt.Sprint(job.leader)
+		missing, _ = strconv.Atoi(s.env[taskCountVariable]) // Without it, no list is known to be whole.
+	}
+	tasks, err := readTasks(ctx, id)
+	unix, finished := pb.JustNow, false
+	for _, t := range tasks {
+		if !inArray && t.id != s.job { // Other components of a heterogeneous job start with this one.
+			continue
+		}
+		switch missing--; {
+		case t.ranBefore && own == job.pin: // Each run of a scrontab entry has a pin of its own.
+			return 0, false, nil
+		case t.state == "PENDING" || t.id == s.job && s.batch:
+		default:
+			unix, finished = min(unix, t.started), finished || t.state != "RUNNING" && t.state != "COMPLETING"
+		}
+	}
+	if missing != 0 {
+		return 0, false, err
+	}
+	return unix, s.batch && !finished, err
+}

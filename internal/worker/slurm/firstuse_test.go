@@ -1,0 +1,52 @@
+package slurm_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/lab"
+	"farsnap/internal/rpc/pb"
+)
+
+func TestOnlyJobsThatHadNoViewStartAfterAWipe(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	const script = `cat $DATA/version`
+	release := func(id string) { ok(t, r.as(t, alice, "scontrol", "release", id)) }
+	waiting, array, begun := r.submit(t, script, "--hold"), r.submit(t, script, "--hold", "--array=1-3"), r.submit(t, script, "--hold", "--array=1-2")
+	release(begun.id + "_1")
+	begun.awaitLines("v1")
+	rerun := r.submit(t, script+"; GATE")
+	rerun.awaitLines("v1")
+	ok(t, r.as(t, root, "scontrol", "requeuehold", rerun.id))
+	r.awaitIdle(t)
+	r.snapshot(t)
+
+	r.setTimeouts(t, time.Second, soon)
+	require.NoError(t, r.Wipe("catalog-0"))
+	require.NoError(t, r.Wipe("store-0"))
+	patient := r.submit(t, script)
+	await(t, "a requeue", func() bool { return strings.Contains(patient.log(), "the job has been requeued") })
+	r.setTimeouts(t, soon, soon)
+	require.NoError(t, r.Start(t.Context(), lab.All))
+
+	for _, id := range []string{waiting.id, array.id, begun.id + "_2"} {
+		release(id)
+	}
+	ok(t, r.as(t, root, "scontrol", "release", rerun.id))
+	assert.Equal(t, "v2", ok(t, r.as(t, alice, "srun", "cat", r.at+"/version")))
+	waiting.awaitLines("v2")
+	array.awaitLines("v2", "v2", "v2")
+	for _, j := range []*job{begun, rerun} {
+		await(t, "a refusal", func() bool { return strings.Contains(j.log(), pb.NamesUnknown) })
+		assert.NotContains(t, j.log(), "v2")
+	}
+	patient.awaitState("COMPLETED")
+	assert.True(t, strings.HasSuffix(patient.log(), "v2\n"), patient.log())
+}
