@@ -48,7 +48,7 @@ func viewFlags(cmd *cobra.Command) func(path string) *pb.ViewRequest {
 	subtree := flags.String("subtree", "", "show only this `directory` of the tree; fixed when the pin is made")
 	lookAhead := flags.Bool("look-ahead", false, "fetch files near those that the job opens, before it asks")
 	var readTimeout config.Duration
-	flags.Var(&readTimeout, "read-timeout", "fail a read with EIO after waiting this long; 0s waits for ever")
+	flags.Var(&readTimeout, "read-timeout", "fail a read after waiting this long, and leave failed reads to the program; 0s waits for ever")
 	maxAge := maxAgeFlag(cmd)
 	return func(path string) *pb.ViewRequest {
 		return &pb.ViewRequest{

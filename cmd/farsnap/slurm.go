@@ -32,7 +32,7 @@ func slurmAttachCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&options.At, "at", "", "the `directory` at which jobs see the tree")
 	cmd.Flags().DurationVar(&options.StartTimeout, "start-timeout", time.Minute, "how long a step waits for its view")
-	cmd.Flags().DurationVar(&options.ReadTimeout, "read-timeout", 30*time.Minute, "how long a read waits before it fails; 0 is for ever")
+	cmd.Flags().DurationVar(&options.ReadTimeout, "read-timeout", 30*time.Minute, "how long a read waits before it ends its job; 0 is for ever")
 	return cmd
 }
 

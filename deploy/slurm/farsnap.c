@@ -521,7 +521,7 @@ int slurm_spank_exit(spank_t, int, char **)
 {
 	for (int i = 0; i < MAX_COMPONENTS && launched[i]; i++)
 		if (lost_view(launched[i])) {
-			slurm_error("farsnap: job %u has lost its view; discard its results", launched[i]);
+			slurm_error("farsnap: job %u has lost its view, or a read of it has failed; discard its results", launched[i]);
 			_exit(1);
 		}
 	return 0;

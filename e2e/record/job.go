@@ -219,7 +219,16 @@ func stride(size int64) int64 {
 
 // ways all act like ReadAt.
 var ways = map[string]func(*os.File, []byte, int64) (int, error){
-	"": (*os.File).ReadAt, "direct": (*os.File).ReadAt, "mapped": readMapped, "sparse": readSparse,
+	"": readPages, "direct": (*os.File).ReadAt, "mapped": readMapped, "sparse": readSparse,
+}
+
+// readPages reads a page at a time, since a read that fails after its first page would end the job unrecorded.
+func readPages(f *os.File, buffer []byte, offset int64) (done int, err error) {
+	for n, page := 0, int64(os.Getpagesize()); done < len(buffer) && err == nil; done += n {
+		at := offset + int64(done)
+		n, err = f.ReadAt(buffer[done:min(done+int(page-at%page), len(buffer))], at)
+	}
+	return done, err
 }
 
 func readMapped(f *os.File, buffer []byte, offset int64) (n int, err error) {
@@ -254,7 +263,7 @@ func readSparse(f *os.File, buffer []byte, offset int64) (int, error) {
 	}
 	hole := int(min(data-offset, chunk))
 	clear(buffer[:hole])
-	n, err := f.ReadAt(buffer[hole:], data)
+	n, err := readPages(f, buffer[hole:], data)
 	return hole + n, err
 }
 

@@ -390,8 +390,16 @@ func (j *judge) checkViews() {
 			j.fail("one-tree-a-job", e, "lease %s changed from pin %s to %s", e.Lease, pin.PinID, e.PinID)
 		}
 	}
+	failed := map[int64]bool{} // Each of those reads needs an excuse of its own.
+	for _, e := range j.kinds["read"] {
+		failed[e.View] = failed[e.View] || e.Err != ""
+	}
 	for _, e := range j.kinds["closed"] {
-		if v := j.views[e.View]; e.Err != "" && !j.mayHaveEnded(v.Lease, e.End) {
+		if v := j.views[e.View]; e.Name == strictJob && failed[e.View] {
+			if e.Err == "" {
+				j.fail("pinned-stays", e, "the job succeeded after a failed read")
+			}
+		} else if e.Err != "" && !j.mayHaveEnded(v.Lease, e.End) {
 			j.fail("pinned-stays", e, "the job was ended:")
 		}
 	}

@@ -247,11 +247,16 @@ func (r *run) mountPoint(id int64) string {
 	return at
 }
 
+// strictJob names the end of a job that must fail if a call of its own has.
+const strictJob = "strict"
+
 // open runs one job, and records its view and its calls.
 func (s *site) open(v view) {
 	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check, Timeout: v.timeout.Milliseconds()}
 	if v.timeout > 0 {
 		v.flags = append(v.flags, "--read-timeout", v.timeout.String())
+	} else if v.Whole || v.Pieces != nil { // These must go on to their other files after a failed read.
+		v.flags = append(v.flags, "--read-timeout", forever.String())
 	}
 	v.Root = s.mountPoint(e.View)
 	must(os.Chown(v.Root, v.uid, v.uid))
@@ -316,6 +321,9 @@ func (s *site) open(v view) {
 	}
 	if e.End != 0 {
 		e = event{Kind: "closed", View: e.View, Start: e.End}
+		if !v.mount && !v.library && !slices.Contains(v.flags, "--read-timeout") {
+			e.Name = strictJob
+		}
 	}
 	s.rec.add(e.ended(err))
 }

@@ -15,9 +15,9 @@ program='
 import mmap, os, sys
 flags = mmap.MAP_SHARED | (mmap.MAP_POPULATE if sys.argv[2] == "populate" else 0)
 mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, flags, mmap.PROT_READ)[0]'
-{ timeout -s KILL 30 python3 -c "$program" "$W/job/f0" "$(control || echo populate)"; } 2>/dev/null
+{ timeout 30 python3 -c "$program" "$W/job/f0" "$(control || echo populate)"; } 2>/dev/null
 case $? in
-135) held "the job got SIGBUS" ;;
-137) bug "with a timeout of 500 ms, the job still waited after 30 s" ;;
+135 | 137) held "the job was ended by a signal" ;;
+124) bug "with a timeout of 500 ms, the job still waited after 30 s" ;;
 *) broken "the job ended in another way" ;;
 esac

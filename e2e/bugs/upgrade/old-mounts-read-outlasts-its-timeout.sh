@@ -21,7 +21,7 @@ must within 60 dd if="$W/job/shard" of=/dev/null bs=4k skip=5 count=1 status=non
 stop source
 timeout -s KILL 20 dd if="$W/job/shard" of="$W/part" bs=4M count=1 status=none
 case $? in
-1) held "the read failed" ;;
+1 | 135) held "the read failed, or its reader got SIGBUS" ;;
 137) bug "with a timeout of 2 s, the read still waited after 20 s" ;;
 *) bug "dd copied $(stat -c %s "$W/part") bytes, and didn't fail" ;;
 esac

@@ -15,7 +15,7 @@ lab kill worker-0
 must lab start worker-0
 timeout -s KILL 20 dd if="$W/job/file" of="$W/part" bs=200K count=1 status=none
 case $? in
-1) held "the read failed" ;;
+1 | 135) held "the read failed, or its reader got SIGBUS" ;;
 137) bug "with a timeout of 2 s, the read still waited after 20 s" ;;
 *) bug "dd copied $(stat -c %s "$W/part") bytes, and didn't fail" ;;
 esac

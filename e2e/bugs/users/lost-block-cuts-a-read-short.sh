@@ -11,6 +11,6 @@ rm "$DATA/shard"
 must snap >/dev/null
 must on source holds break 1 >/dev/null
 timeout 120 dd if="$W/job/shard" of="$W/part" bs=4M skip=2 count=1 status=none && status=0 || status=$?
-size=$(stat -c %s "$W/part") && [ $status -le 1 ] || broken "dd exited with $status"
+size=$(stat -c %s "$W/part") && { [ $status -le 1 ] || [ $status = 135 ]; } || broken "dd exited with $status"
 [ $status != 0 ] || [ "$size" = 4194304 ] || bug "dd copied $size of 4194304 bytes, and exited with 0"
 held "dd exited with $status, after $size bytes"

@@ -10,7 +10,7 @@ must view job 0 --read-timeout 2s
 must lab link cut
 timeout -s KILL 20 dd if="$W/job/image" of="$W/part" bs=256K skip=16 count=1 status=none
 case $? in
-1) held "the read failed" ;;
+1 | 135) held "the read failed, or its reader got SIGBUS" ;;
 137) bug "with a timeout of 2 s, the read still waited after 20 s" ;;
 *) bug "dd copied $(stat -c %s "$W/part") bytes, and didn't fail" ;;
 esac

@@ -1,5 +1,5 @@
 #!/bin/bash
-# With the link cut, one process reads a file up to its first cold block, and tries again after each EIO. Another then reads
+# With the link cut, one process reads a file up to its first cold block, and tries again after each failure. Another then reads
 # from that block, and waits past --read-timeout for as long as the first keeps trying. In the control the first gives up. Breaks MOUNT7.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source
@@ -11,13 +11,15 @@ must view job 0 --read-timeout 2s
 must lab link cut
 
 cat >"$W/loader.py" <<'END'
-import sys, time
-shard = open(sys.argv[1], 'rb', buffering=0)
+import os, sys, time
+shard = os.open(sys.argv[1], os.O_RDONLY)
 for attempt in range(int(sys.argv[2])):
-    try:
-        while shard.read(100000):
+    if os.fork() == 0:  # A read that fails after its first page ends its process.
+        for offset in range(200000 if attempt else 0, 1 << 24, 100000):
+            os.pread(shard, 100000, offset)
             time.sleep(0.7)
-    except OSError:
+        os._exit(0)
+    if os.wait()[1]:
         print('failed', flush=True)
         time.sleep(0.01)
 END

@@ -19,6 +19,6 @@ must on source holds break 1 >/dev/null
 timeout -s KILL 120 dd if="$W/job/shard" of="$W/part" bs=4M count=1 status=none
 case $? in
 0) bug "dd copied $(stat -c %s "$W/part") of 4194304 bytes, and exited with 0" ;;
-1) held "the read failed" ;;
+1 | 135) held "the read failed, or its reader got SIGBUS" ;;
 *) broken "the read didn't end" ;;
 esac

@@ -115,6 +115,9 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 		if stall := view.Stall; stall != nil {
 			report.problem(stall.Remedy, "a view on this worker is waiting: %s", stall.What)
 		}
+		if failed := view.FailedReads; failed != nil {
+			report.problem(failed.Remedy, "%s", failed.What)
+		}
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()

@@ -138,6 +138,23 @@ func (d directory) read(path string, p []byte, offset int64) (int, error) {
 	return f.ReadAt(p, offset)
 }
 
+// mounted is a view's directory. It is read a page at a time, since a read that
+// fails after its first page would end this process, with all its clients.
+type mounted struct{ directory }
+
+func (m mounted) read(path string, p []byte, offset int64) (done int, err error) {
+	f, err := os.Open(string(m.directory) + "/" + path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	for n, page := 0, int64(os.Getpagesize()); done < len(p) && err == nil; done += n {
+		at := offset + int64(done)
+		n, err = f.ReadAt(p[done:min(done+int(page-at%page), len(p))], at)
+	}
+	return done, err
+}
+
 // library is a view through package client.
 type library struct{ fs *client.FS }
 

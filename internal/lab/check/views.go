@@ -83,7 +83,7 @@ func openMount(ctx context.Context, cfg *config.Config, v *viewEntry) (subject, 
 	if err = unix.Fstatfs(int(top.Fd()), &system); err == nil && system.Type != unix.FUSE_SUPER_MAGIC {
 		err = errors.New("the mount has gone")
 	}
-	return directory(fmt.Sprintf("/proc/self/fd/%d", top.Fd())), func() { top.Close(); unmount() }, err
+	return mounted{directory(fmt.Sprintf("/proc/self/fd/%d", top.Fd()))}, func() { top.Close(); unmount() }, err
 }
 
 // statsOf returns the counters of an open view. A mount must be its agent's only one.

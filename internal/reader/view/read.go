@@ -62,9 +62,7 @@ type demand struct {
 	identity identity
 	dir      tree.Ino
 	part     tree.Range
-	into     []byte // nil for Prepare; its spare capacity is the caller's too
-	kept     bool   // its blocks are to stay in the cache, for a read that follows
-	again    bool   // it prepares a second reading, which only ReadAt tells prefetch of
+	into     []byte // Its spare capacity is the caller's too.
 	class    pb.Class
 	first    bool // no read has touched its first block before
 }
@@ -79,7 +77,7 @@ func (r *demand) run(ctx context.Context) error {
 	v.stats.read.Add(int64(len(r.into)))
 	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.part.Start, r.part.End)
 	r.class = pb.Class_CLASS_WAITED
-	listed := !r.again && !v.obtained.prepared(ids) && r.announce(ctx, ids)
+	listed := r.announce(ctx, ids)
 	var lacking []block.ID
 	for _, id := range ids {
 		if found, err := r.fromCache(id); err != nil {
@@ -89,11 +87,8 @@ func (r *demand) run(ctx context.Context) error {
 		}
 	}
 	if len(lacking) > 0 {
-		if err := r.wait(ctx, lacking, listed || r.file.Size <= block.Size); err != nil {
-			return err
-		}
+		return r.wait(ctx, lacking, listed || r.file.Size <= block.Size)
 	}
-	v.obtained.note(r, ids)
 	return nil
 }
 
@@ -219,14 +214,11 @@ func (r *demand) fromCache(id block.ID) (found bool, err error) {
 }
 
 func (r *demand) finishes(id block.ID) bool {
-	return !r.kept && r.part.End >= id.Offset()+int64(id.Len())
+	return r.part.End >= id.Offset()+int64(id.Len())
 }
 
 // fill copies the block's part of the read.
 func (r *demand) fill(frame block.Frame) error {
-	if r.into == nil {
-		return nil
-	}
 	at, streaming := frame.ID().Offset()-r.part.Start, r.class == pb.Class_CLASS_AHEAD
 	if streaming && at >= 0 {
 		r.view.host.unpackAhead(frame.ID())

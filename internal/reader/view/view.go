@@ -120,7 +120,6 @@ type View struct {
 	background sync.WaitGroup
 
 	relisted relisted
-	obtained *obtained
 
 	walk   walkState
 	files  readingAhead
@@ -196,9 +195,6 @@ func (h *Host) newView(l Lease, options Options) *View {
 	pin := l.Pin()
 	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.AccountOf(options.User), stats: &counters{}, version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
-	if options.ReadTimeout > 0 {
-		v.obtained = newObtained()
-	}
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.blocks.capacity), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}

@@ -352,6 +352,102 @@ func (x *ReturnRequest) GetUse() string {
 	return ""
 }
 
+type FailedReadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
+	Wait          bool                   `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"` // until there is one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedReadRequest) Reset() {
+	*x = FailedReadRequest{}
+	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedReadRequest) ProtoMessage() {}
+
+func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedReadRequest.ProtoReflect.Descriptor instead.
+func (*FailedReadRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FailedReadRequest) GetUse() string {
+	if x != nil {
+		return x.Use
+	}
+	return ""
+}
+
+func (x *FailedReadRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+type FailedReadReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"` // for the user; empty if no read has failed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedReadReply) Reset() {
+	*x = FailedReadReply{}
+	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedReadReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedReadReply) ProtoMessage() {}
+
+func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedReadReply.ProtoReflect.Descriptor instead.
+func (*FailedReadReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailedReadReply) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
 type AgentStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Views         []*AgentView           `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
@@ -366,7 +462,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +474,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +487,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -443,14 +539,15 @@ type AgentView struct {
 	ReadTimeoutNanos int64                  `protobuf:"varint,2,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
 	Stats            []byte                 `protobuf:"bytes,3,opt,name=stats,proto3" json:"stats,omitempty"` // view.Stats as JSON, since this agent started
 	Uses             []*ViewUse             `protobuf:"bytes,4,rep,name=uses,proto3" json:"uses,omitempty"`
-	Stall            *Problem               `protobuf:"bytes,50,opt,name=stall,proto3" json:"stall,omitempty"` // why its calls are waiting, if some have waited long
+	Stall            *Problem               `protobuf:"bytes,50,opt,name=stall,proto3" json:"stall,omitempty"`                                // why its calls are waiting, if some have waited long
+	FailedReads      *Problem               `protobuf:"bytes,51,opt,name=failed_reads,json=failedReads,proto3" json:"failed_reads,omitempty"` // of a `mount`, if it has had some of late
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +559,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +572,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -513,6 +610,13 @@ func (x *AgentView) GetStall() *Problem {
 	return nil
 }
 
+func (x *AgentView) GetFailedReads() *Problem {
+	if x != nil {
+		return x.FailedReads
+	}
+	return nil
+}
+
 // ViewUse is one `mount`, `run` or `shell`.
 type ViewUse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +630,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +642,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +655,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -615,7 +719,12 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\"\xed\x01\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\"9\n" +
+	"\x11FailedReadRequest\x12\x10\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"%\n" +
+	"\x0fFailedReadReply\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\"\xed\x01\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\x04disk\x12\x1b\n" +
@@ -624,26 +733,28 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"dead_views\x18\x04 \x01(\x05R\tdeadViews\x12\x1d\n" +
 	"\n" +
 	"no_catalog\x182 \x01(\bR\tnoCatalog\x12-\n" +
-	"\awaiting\x18= \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xc6\x01\n" +
+	"\awaiting\x18= \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xfe\x01\n" +
 	"\tAgentView\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12,\n" +
 	"\x12read_timeout_nanos\x18\x02 \x01(\x03R\x10readTimeoutNanos\x12\x14\n" +
 	"\x05stats\x18\x03 \x01(\fR\x05stats\x12'\n" +
 	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v2.ViewUseR\x04uses\x12)\n" +
-	"\x05stall\x182 \x01(\v2\x13.farsnap.v2.ProblemR\x05stall\"w\n" +
+	"\x05stall\x182 \x01(\v2\x13.farsnap.v2.ProblemR\x05stall\x126\n" +
+	"\ffailed_reads\x183 \x01(\v2\x13.farsnap.v2.ProblemR\vfailedReads\"w\n" +
 	"\aViewUse\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v2.OwnerR\x05owner\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
-	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\xf7\x03\n" +
+	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\x89\x04\n" +
 	"\x05Agent\x127\n" +
 	"\x05Mount\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12/\n" +
 	"\aUnmount\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x128\n" +
 	"\x06Borrow\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12:\n" +
 	"\x06Return\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x12;\n" +
-	"\aInspect\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x126\n" +
-	"\x06Advise\x12\x19.farsnap.v2.ReturnRequest\x1a\x11.farsnap.v2.Empty\x125\n" +
+	"\aInspect\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x12H\n" +
+	"\n" +
+	"FailedRead\x12\x1d.farsnap.v2.FailedReadRequest\x1a\x1b.farsnap.v2.FailedReadReply\x125\n" +
 	"\x03Pin\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.AgentStatus\x12,\n" +
 	"\x04Stop\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
@@ -660,55 +771,58 @@ func file_farsnap_v2_agent_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_agent_proto_rawDescData
 }
 
-var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_farsnap_v2_agent_proto_goTypes = []any{
-	(*ViewRequest)(nil),   // 0: farsnap.v2.ViewRequest
-	(*Borrower)(nil),      // 1: farsnap.v2.Borrower
-	(*ViewGrant)(nil),     // 2: farsnap.v2.ViewGrant
-	(*ReturnRequest)(nil), // 3: farsnap.v2.ReturnRequest
-	(*AgentStatus)(nil),   // 4: farsnap.v2.AgentStatus
-	(*AgentView)(nil),     // 5: farsnap.v2.AgentView
-	(*ViewUse)(nil),       // 6: farsnap.v2.ViewUse
-	(Sharing)(0),          // 7: farsnap.v2.Sharing
-	(*Problem)(nil),       // 8: farsnap.v2.Problem
-	(*Pin)(nil),           // 9: farsnap.v2.Pin
-	(*Owner)(nil),         // 10: farsnap.v2.Owner
-	(*Empty)(nil),         // 11: farsnap.v2.Empty
+	(*ViewRequest)(nil),       // 0: farsnap.v2.ViewRequest
+	(*Borrower)(nil),          // 1: farsnap.v2.Borrower
+	(*ViewGrant)(nil),         // 2: farsnap.v2.ViewGrant
+	(*ReturnRequest)(nil),     // 3: farsnap.v2.ReturnRequest
+	(*FailedReadRequest)(nil), // 4: farsnap.v2.FailedReadRequest
+	(*FailedReadReply)(nil),   // 5: farsnap.v2.FailedReadReply
+	(*AgentStatus)(nil),       // 6: farsnap.v2.AgentStatus
+	(*AgentView)(nil),         // 7: farsnap.v2.AgentView
+	(*ViewUse)(nil),           // 8: farsnap.v2.ViewUse
+	(Sharing)(0),              // 9: farsnap.v2.Sharing
+	(*Problem)(nil),           // 10: farsnap.v2.Problem
+	(*Pin)(nil),               // 11: farsnap.v2.Pin
+	(*Owner)(nil),             // 12: farsnap.v2.Owner
+	(*Empty)(nil),             // 13: farsnap.v2.Empty
 }
 var file_farsnap_v2_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
-	7,  // 1: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
-	5,  // 2: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
-	5,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
-	8,  // 4: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
-	8,  // 5: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
-	9,  // 6: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
-	6,  // 7: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	8,  // 8: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
-	10, // 9: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
-	0,  // 10: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	11, // 11: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
-	0,  // 12: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
-	3,  // 13: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
-	3,  // 14: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	3,  // 15: farsnap.v2.Agent.Advise:input_type -> farsnap.v2.ReturnRequest
-	0,  // 16: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	11, // 17: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	11, // 18: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 19: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	11, // 20: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 21: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	5,  // 22: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	5,  // 23: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	11, // 24: farsnap.v2.Agent.Advise:output_type -> farsnap.v2.Empty
-	2,  // 25: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	4,  // 26: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	11, // 27: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 1: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
+	7,  // 2: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
+	7,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
+	10, // 4: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
+	10, // 5: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
+	11, // 6: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	8,  // 7: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	10, // 8: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	10, // 9: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
+	12, // 10: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 11: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	13, // 12: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 13: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 14: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	3,  // 15: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
+	4,  // 16: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
+	0,  // 17: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	13, // 18: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	13, // 19: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 20: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	13, // 21: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 22: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	7,  // 23: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	7,  // 24: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	5,  // 25: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
+	2,  // 26: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	6,  // 27: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	13, // 28: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_agent_proto_init() }
@@ -724,7 +838,7 @@ func file_farsnap_v2_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_agent_proto_rawDesc), len(file_farsnap_v2_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Agent_Mount_FullMethodName   = "/farsnap.v2.Agent/Mount"
-	Agent_Unmount_FullMethodName = "/farsnap.v2.Agent/Unmount"
-	Agent_Borrow_FullMethodName  = "/farsnap.v2.Agent/Borrow"
-	Agent_Return_FullMethodName  = "/farsnap.v2.Agent/Return"
-	Agent_Inspect_FullMethodName = "/farsnap.v2.Agent/Inspect"
-	Agent_Advise_FullMethodName  = "/farsnap.v2.Agent/Advise"
-	Agent_Pin_FullMethodName     = "/farsnap.v2.Agent/Pin"
-	Agent_Status_FullMethodName  = "/farsnap.v2.Agent/Status"
-	Agent_Stop_FullMethodName    = "/farsnap.v2.Agent/Stop"
+	Agent_Mount_FullMethodName      = "/farsnap.v2.Agent/Mount"
+	Agent_Unmount_FullMethodName    = "/farsnap.v2.Agent/Unmount"
+	Agent_Borrow_FullMethodName     = "/farsnap.v2.Agent/Borrow"
+	Agent_Return_FullMethodName     = "/farsnap.v2.Agent/Return"
+	Agent_Inspect_FullMethodName    = "/farsnap.v2.Agent/Inspect"
+	Agent_FailedRead_FullMethodName = "/farsnap.v2.Agent/FailedRead"
+	Agent_Pin_FullMethodName        = "/farsnap.v2.Agent/Pin"
+	Agent_Status_FullMethodName     = "/farsnap.v2.Agent/Status"
+	Agent_Stop_FullMethodName       = "/farsnap.v2.Agent/Stop"
 )
 
 // AgentClient is the client API for Agent service.
@@ -50,8 +50,8 @@ type AgentClient interface {
 	Return(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
 	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
 	Inspect(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
-	// No agent serves Advise: a Slurm step's watcher calls Inspect.
-	Advise(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*Empty, error)
+	// FailedRead describes the first failed read of a job's use, or answers NOT_FOUND once that has ended.
+	FailedRead(ctx context.Context, in *FailedReadRequest, opts ...grpc.CallOption) (*FailedReadReply, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AgentStatus, error)
@@ -117,10 +117,10 @@ func (c *agentClient) Inspect(ctx context.Context, in *ReturnRequest, opts ...gr
 	return out, nil
 }
 
-func (c *agentClient) Advise(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *agentClient) FailedRead(ctx context.Context, in *FailedReadRequest, opts ...grpc.CallOption) (*FailedReadReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Agent_Advise_FullMethodName, in, out, cOpts...)
+	out := new(FailedReadReply)
+	err := c.cc.Invoke(ctx, Agent_FailedRead_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -177,8 +177,8 @@ type AgentServer interface {
 	Return(context.Context, *ReturnRequest) (*AgentView, error)
 	// Inspect reports on the view of a use, or answers NOT_FOUND once that has ended.
 	Inspect(context.Context, *ReturnRequest) (*AgentView, error)
-	// No agent serves Advise: a Slurm step's watcher calls Inspect.
-	Advise(context.Context, *ReturnRequest) (*Empty, error)
+	// FailedRead describes the first failed read of a job's use, or answers NOT_FOUND once that has ended.
+	FailedRead(context.Context, *FailedReadRequest) (*FailedReadReply, error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(context.Context, *ViewRequest) (*ViewGrant, error)
 	Status(context.Context, *Empty) (*AgentStatus, error)
@@ -209,8 +209,8 @@ func (UnimplementedAgentServer) Return(context.Context, *ReturnRequest) (*AgentV
 func (UnimplementedAgentServer) Inspect(context.Context, *ReturnRequest) (*AgentView, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
-func (UnimplementedAgentServer) Advise(context.Context, *ReturnRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Advise not implemented")
+func (UnimplementedAgentServer) FailedRead(context.Context, *FailedReadRequest) (*FailedReadReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method FailedRead not implemented")
 }
 func (UnimplementedAgentServer) Pin(context.Context, *ViewRequest) (*ViewGrant, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
@@ -332,20 +332,20 @@ func _Agent_Inspect_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Agent_Advise_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReturnRequest)
+func _Agent_FailedRead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FailedReadRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(AgentServer).Advise(ctx, in)
+		return srv.(AgentServer).FailedRead(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Agent_Advise_FullMethodName,
+		FullMethod: Agent_FailedRead_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AgentServer).Advise(ctx, req.(*ReturnRequest))
+		return srv.(AgentServer).FailedRead(ctx, req.(*FailedReadRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -432,8 +432,8 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Agent_Inspect_Handler,
 		},
 		{
-			MethodName: "Advise",
-			Handler:    _Agent_Advise_Handler,
+			MethodName: "FailedRead",
+			Handler:    _Agent_FailedRead_Handler,
 		},
 		{
 			MethodName: "Pin",

@@ -95,7 +95,7 @@ func TestAnEarlierAgentsMountIsGuardedFromAbove(t *testing.T) {
 	require.NoError(t, durable.Save(records[0], 1, record))
 	require.NoError(t, r.Start(t.Context(), worker))
 	refused(t, as(alice, exec.Command("cat", view+"/notes")), "Permission denied")
-	assert.Equal(t, "secret", ok(t, as(bob, exec.Command("cat", view+"/notes"))))
+	assert.Equal(t, "secret", ok(t, exec.Command("cat", view+"/notes")))
 }
 
 // withWaysOf returns a record's root as an agent that knows nothing of ways would write it.

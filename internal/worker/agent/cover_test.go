@@ -110,7 +110,7 @@ func TestAJobFailsOnceItsPathLeadsElsewhere(t *testing.T) {
 	}
 }
 
-func TestAMountWhoseRecordHasNoGuardGetsOne(t *testing.T) {
+func TestAMountWhoseRecordHasNoGuardIsClosedToOthers(t *testing.T) {
 	r := newRig(t, func(top string) {
 		write(t, mkdir(t, mkdir(t, top+"/closed", 0o700, alice)+"/sub", 0o755, alice)+"/secret", 0o644, alice, []byte("secret"))
 		write(t, mkdir(t, mkdir(t, top+"/open", 0o755, alice)+"/sub", 0o755, alice)+"/public", 0o644, alice, []byte("public"))
@@ -130,7 +130,7 @@ func TestAMountWhoseRecordHasNoGuardGetsOne(t *testing.T) {
 		require.NoError(t, r.Start(t.Context(), worker))
 		refused(t, as(bob, exec.Command("cat", closed+"/secret")), "Permission denied")
 		assert.Equal(t, "secret", ok(t, as(alice, exec.Command("cat", closed+"/secret"))))
-		assert.Equal(t, "public", ok(t, as(bob, exec.Command("cat", open+"/public"))))
+		refused(t, as(bob, exec.Command("cat", open+"/public")), "Permission denied")
 		require.NoError(t, r.Kill(worker))
 	}
 	require.NoError(t, r.Start(t.Context(), worker))

@@ -43,6 +43,11 @@ type use struct {
 	Shell   bool          `json:"shell,omitzero"`
 	ForJob  bool          `json:"for_job,omitzero"`
 
+	Copy    uint64 `json:"copy,omitzero"`    // the id of a job's copy of the mount
+	Failure string `json:"failure,omitzero"` // a job's first failed read
+	// news is closed at that read, or at the use's end.
+	news chan struct{}
+
 	behind  string   // as Lease.Behind
 	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
@@ -52,6 +57,7 @@ type use struct {
 func (u *use) isMount() bool { return u.Process.PID == 0 }
 
 func (u *use) end() {
+	u.tell()
 	if u.unwatch != nil {
 		u.unwatch()
 	}
@@ -161,6 +167,8 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u
 		a.mu.Lock()
 		if dir != nil {
 			u.Mount = spot.Mount
+		} else {
+			u.Copy = spot.Mount
 		}
 		a.mu.Unlock()
 		err = a.save(m)
@@ -189,6 +197,7 @@ func (a *agent) endUse(m *mounted, u *use) {
 	if at >= 0 && !last {
 		u.end()
 		m.Uses = slices.Delete(m.Uses, at, at+1)
+		m.returned = append(m.returned[max(len(m.returned)-maxUsesPerUser, 0):], u.Copy)
 	}
 	a.mu.Unlock()
 	if last {

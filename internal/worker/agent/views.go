@@ -29,6 +29,8 @@ type mounted struct {
 	view       *view.View
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
+	failed     failedReads
+	returned   []uint64 // the copies of the latest jobs that have ended
 }
 
 // findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
@@ -103,6 +105,7 @@ func (a *agent) newMounted(id string, r record) *mounted {
 func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), a.entries)
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
+	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	a.guardLocked(m)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {
@@ -190,6 +193,11 @@ func (a *agent) dropLocked(m *mounted) (live bool) {
 }
 
 func (m *mounted) unmount() {
+	if m.fs != nil && m.fs.Live().Err() == nil {
+		if err := m.fs.Drain(); err != nil {
+			slog.Warn("later reads of an ended view's open files may be cut short", "view", m.id, "error", err)
+		}
+	}
 	if err := mounts.Destroy(m.master, m.id); err != nil {
 		slog.Warn("can't remove a view's mounts", "view", m.id, "error", err)
 	}
@@ -218,7 +226,7 @@ func (m *mounted) removeRecord() {
 
 // reportLocked describes the view to a user.
 func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
-	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout), Stall: m.lease.Stall()}
+	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout), Stall: m.lease.Stall(), FailedReads: m.problemLocked(uid)}
 	report.Stats, _ = json.Marshal(m.view.Stats())
 	for _, u := range m.Uses {
 		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})

@@ -149,6 +149,8 @@ func (c *call) errno(err error) unix.Errno {
 	switch cause := context.Cause(c.current()); {
 	case errors.Is(cause, errKilled), errors.Is(cause, errShed):
 		return unix.EINTR
+	case c.server.fs.live.Err() != nil:
+		return unix.ENOTCONN
 	case errors.Is(err, view.ErrStale):
 		return unix.ESTALE
 	}

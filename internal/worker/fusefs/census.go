@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +32,9 @@ type sleep struct {
 	call    string
 	since   time.Time
 	excused int // requests
+	// wakings counts the timeouts that found it woken since the last, by its switches.
+	wakings  int
+	switches string
 }
 
 // sleepers is for all mounts, since a count looks at the whole machine.
@@ -50,7 +54,7 @@ func (c *census) count() {
 	asleep := map[thread]sleep{}
 	for _, t := range allThreads() {
 		if t.waitsForPage() {
-			asleep[t] = sleep{call: t.call(), since: time.Now()}
+			asleep[t] = sleep{call: t.call(), since: time.Now(), switches: t.switches()}
 		}
 	}
 	c.record(asleep, time.Since(began))
@@ -67,7 +71,7 @@ func (c *census) record(asleep map[thread]sleep, took time.Duration) {
 	c.asleep, c.next = asleep, time.Now().Add(min(censusRest*took, maxCensusRest))
 }
 
-// forget is for a thread whose own request fails. A fault that it then tries again looks the same.
+// forget is for a thread whose fault is ended by a signal. If it then tries again, that looks the same.
 func (c *census) forget(t thread) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -91,6 +95,30 @@ func (c *census) excuse(t thread, timeout time.Duration) bool {
 		c.asleep[t] = seen
 	}
 	return call == seen.call
+}
+
+// starved returns the threads that have been in one call for at least that long, and are woken
+// each time that a page is unlocked, only to find that another reader has locked it again.
+func (c *census) starved(timeout time.Duration) (threads []thread) {
+	c.mu.Lock()
+	asleep := maps.Clone(c.asleep)
+	c.mu.Unlock()
+	for t, seen := range asleep {
+		woken := seen
+		if woken.switches = t.switches(); woken.switches == seen.switches || !t.waitsForPage() || t.call() != seen.call {
+			continue
+		}
+		woken.wakings++
+		c.mu.Lock()
+		if c.asleep[t] == seen {
+			c.asleep[t] = woken
+		}
+		c.mu.Unlock()
+		if woken.wakings >= 2 && time.Since(seen.since) >= timeout {
+			threads = append(threads, t)
+		}
+	}
+	return threads
 }
 
 // waitsForPage knows the names of kernels before and since folios.

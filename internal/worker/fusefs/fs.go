@@ -77,8 +77,6 @@ type View interface {
 	ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
-	Prepare(ctx context.Context, file *tree.Entry, part tree.Range, cached func(tree.Range) bool) error
-	Obtained(file *tree.Entry) bool
 	ReadTimeout() time.Duration
 	Turn() int
 }
@@ -89,16 +87,14 @@ type FS struct {
 	root     tree.Entry
 	snapshot tree.Snapshot
 	entries  entryCache
-	failures failures
 	unlocker unlocker
 	browsing browsing
-	admit    func(context.Context, access.User) (bool, error) // nil without a guard
-	known    sync.Map                                         // of tree.Link to tree.Entry
+	admit    func(access.User) bool // nil without a guard
+	known    sync.Map               // of tree.Link to tree.Entry
 	device   *os.File
 	waiting  waiting
-
-	retrievals  sync.Map // of each one's id to its channel
-	failedPages failedPages
+	dev      uint64
+	report   func(Failure)
 
 	requests, uses atomic.Int64
 
@@ -108,7 +104,7 @@ type FS struct {
 
 // New returns the file system of a view of snapshot.
 func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
-	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount()}
+	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount(), report: func(Failure) {}}
 	f.live, f.end = context.WithCancel(context.Background())
 	return f
 }
@@ -131,7 +127,7 @@ func (f *FS) Activity() int64 {
 func (f *FS) count(in *fuse.InHeader) {
 	f.requests.Add(1)
 	switch {
-	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, in.Opcode == opNotifyReply, isFrame(in.NodeId):
+	case in.Opcode == opStatFs, in.Opcode == opForget, in.Opcode == opBatchForget, isFrame(in.NodeId):
 	default:
 		f.uses.Add(1)
 	}
@@ -171,11 +167,7 @@ func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
 // introduce returns what tells the kernel of an entry.
 func (f *FS) introduce(e *tree.Entry) fuse.EntryOut {
 	f.entries.put(e)
-	out := fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
-	if f.announcesReads(e) {
-		out.AttrValid = 0
-	}
-	return out
+	return fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
 }
 
 func attrOf(a *tree.Attr) fuse.Attr {
@@ -255,18 +247,9 @@ func (f *FS) getAttr(c *call, out []byte) (int, error) {
 		return 0, err
 	} else if err := f.holdIfSentBack(c); err != nil {
 		return 0, err
-	} else if attr, ok := f.answerUnknown(c); ok {
-		return put(out, attr), nil
 	}
 	err := f.find(c, c.in.NodeId, &c.entry)
-	if err == nil && c.asksOfOpenFile() {
-		err = f.prepareRead(c)
-	}
-	attr := fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}
-	if f.announcesReads(&c.entry) {
-		attr.AttrValid = 0
-	}
-	return put(out, attr), err
+	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}), err
 }
 
 func (f *FS) readlink(c *call, out []byte) (int, error) {

@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"context"
 	"strconv"
 	"strings"
 
@@ -11,13 +10,12 @@ import (
 	"farsnap/internal/model/access"
 )
 
-// Guard closes the view to the users whom admit refuses. Call it before Serve. Like a
-// View's methods, admit may wait.
+// Guard closes the view to the users whom admit refuses. Call it before Serve.
 //
 // The kernel checks the top directory's mode at each path through it, and first asks
 // for attributes that have expired. A guarded view's always have, and a user who isn't
 // admitted gets EACCES for them. That costs each such path one request.
-func (f *FS) Guard(admit func(context.Context, access.User) (bool, error)) { f.admit = admit }
+func (f *FS) Guard(admit func(access.User) bool) { f.admit = admit }
 
 // attrValid returns for how many seconds the kernel may cache a node's attributes.
 func (f *FS) attrValid(node uint64) uint64 {
@@ -40,10 +38,8 @@ func (f *FS) checkGuard(c *call) error {
 	if c.in.NodeId != topNode || f.admit == nil {
 		return nil
 	}
-	if user, known := thread(c.in.Pid).user(); known {
-		if admitted, err := f.admit(c, user); admitted || err != nil {
-			return err
-		}
+	if user, known := thread(c.in.Pid).user(); known && f.admit(user) {
+		return nil
 	}
 	return refusal(unix.EACCES)
 }

@@ -27,7 +27,6 @@ const (
 	opInit        = 26
 	opInterrupt   = 36
 	opIoctl       = 39
-	opNotifyReply = 41
 	opBatchForget = 42
 	opReadDirPlus = 44
 	opLseek       = 46
@@ -136,9 +135,6 @@ func (s *server) answer(c *call, b *buffers, size int) []byte {
 	switch in.Opcode {
 	case opForget, opBatchForget:
 		return nil
-	case opNotifyReply:
-		s.fs.retrieved(as[fuse.NotifyRetrieveIn](b.request[:]))
-		return nil
 	case opInterrupt:
 		s.interrupt(as[fuse.InterruptIn](b.request[:]))
 		return nil
@@ -146,6 +142,9 @@ func (s *server) answer(c *call, b *buffers, size int) []byte {
 	room := b.replyFor(in)
 	c.begin(in)
 	n, err := s.fs.dispatch(c, b.request[:size], room[bodyOffset:])
+	if err != nil {
+		s.fs.fail(c, b.request[:size], err)
+	}
 	errno := c.finish(err)
 	if errno != 0 {
 		n = 0
@@ -177,6 +176,9 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
 		}
 	}()
+	if err := f.live.Err(); err != nil {
+		return 0, err
+	}
 	switch c.in.Opcode {
 	case opLookup:
 		return f.lookup(c, nameAfter[fuse.InHeader](request), out)
@@ -193,7 +195,7 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 	case opReadlink:
 		return f.readlink(c, out)
 	case opLseek:
-		return f.seek(c, as[fuse.LseekIn](request), out)
+		return f.seek(c, out)
 	case opStatFs:
 		return put(out, f.statFs()), nil
 	case opIoctl:
@@ -208,9 +210,6 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 // negotiate answers INIT. No other answer depends on it, so a new agent needn't see it.
 func (f *FS) negotiate(in *fuse.InitIn) fuse.InitOut {
 	agreed := in.Flags64() & capabilities
-	if f.view.ReadTimeout() > 0 {
-		agreed |= fuse.CAP_AUTO_INVAL_DATA // See announcesReads.
-	}
 	if agreed&fuse.CAP_INIT_EXT == 0 {
 		agreed = uint64(uint32(agreed)) // The request ends before its second word of flags.
 	}

@@ -38,8 +38,10 @@ type fakeView struct {
 	short  bool // reads lack their last byte
 
 	timeout time.Duration // of a stall
+	// A read within the first atHand bytes of a file takes pause, in place of before.
+	atHand int64
+	pause  time.Duration
 
-	obtained  atomic.Bool // all files are
 	noCatalog atomic.Bool // Stat fails
 
 	turn    atomic.Int32
@@ -136,7 +138,10 @@ func (v *fakeView) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yi
 
 func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	p = p[:min(int64(len(p)), file.Size-offset)]
-	if err := v.before(ctx, "read "+v.entries[file.Ino].Name); err != nil {
+	if offset+int64(len(p)) <= v.atHand {
+		ctx.Done()
+		time.Sleep(v.pause)
+	} else if err := v.before(ctx, "read "+v.entries[file.Ino].Name); err != nil {
 		return 0, err
 	}
 	if v.short {
@@ -144,15 +149,6 @@ func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offse
 	}
 	return copy(p, bytes.Repeat([]byte{byte(file.Ino)}, len(p))), nil
 }
-
-func (v *fakeView) Prepare(ctx context.Context, file *tree.Entry, part tree.Range, cached func(tree.Range) bool) error {
-	if cached(part) {
-		return nil
-	}
-	return v.before(ctx, "read "+v.entries[file.Ino].Name)
-}
-
-func (v *fakeView) Obtained(*tree.Entry) bool { return v.obtained.Load() }
 
 func (v *fakeView) ReadTimeout() time.Duration { return v.timeout }
 

@@ -47,7 +47,7 @@ func (f *FS) Serve(device *os.File) {
 	if err != nil {
 		return // It has been closed.
 	}
-	// An older agent leaves the device non-blocking.
+	// The keeper leaves the device non-blocking: see borrowRequests.
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetNonblock(int(fd), false) })
 	f.device = device
 	f.expireTop()

@@ -7,8 +7,11 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/tree"
 )
 
 // thread is the id of the thread behind a request. /proc tells what the request doesn't.
@@ -90,6 +93,32 @@ func (t thread) ticks() int64 {
 	return user + system
 }
 
+// age returns how long ago the thread began, rounded up, or 0 if it has ended.
+func (t thread) age() time.Duration {
+	const startTime, tick = 19, 10 * time.Millisecond
+	fields := t.stat()
+	if len(fields) <= startTime {
+		return 0
+	}
+	started, _ := strconv.ParseInt(fields[startTime], 10, 64)
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
+	return time.Duration(now.Nano()) - time.Duration(started)*tick
+}
+
+// pathOf returns the path at which the thread has a file, by the links in those of its directories in /proc.
+func (t thread) pathOf(file *tree.Attr, dirs ...string) (path string) {
+	for _, dir := range dirs {
+		for _, link := range t.links(dir) {
+			if stat, _ := cachedStat(unix.AT_FDCWD, link); stat.Ino == file.Ino.Shown() && int64(stat.Size) == file.Size {
+				path, _ = os.Readlink(link)
+				return path
+			}
+		}
+	}
+	return ""
+}
+
 func signalSet(status, name string) uint64 {
 	set, _ := strconv.ParseUint(field(status, name), 16, 64)
 	return set
@@ -134,14 +163,6 @@ func (t thread) outsideFUSE() bool {
 func (t thread) waitsForAnswer() bool {
 	place, _ := t.read("wchan")
 	return strings.HasPrefix(place, "request_wait_answer")
-}
-
-// faultStage tells from where the kernel called the handler of the thread's page fault: one place has
-// the mapping's lock, and another the process's. It is empty if the kernel won't say.
-func (t thread) faultStage() string {
-	stack, _ := t.read("stack")
-	_, callers, _ := strings.Cut(stack, " handle_mm_fault+")
-	return callers
 }
 
 // isRoot reports whether the thread opens files as root.

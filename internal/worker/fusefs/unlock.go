@@ -179,10 +179,14 @@ func (t thread) links(dir string) []string {
 	return links
 }
 
-// cachedIno asks only the kernel's cache: this process must send its own mounts no request.
+// cachedStat asks only the kernel's cache: this process must send its own mounts no request.
+func cachedStat(dir int, path string) (stat unix.Statx_t, err error) {
+	err = unix.Statx(dir, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO|unix.STATX_SIZE, &stat)
+	return stat, err
+}
+
 func cachedIno(dir int, path string) (uint64, error) {
-	var stat unix.Statx_t
-	err := unix.Statx(dir, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	stat, err := cachedStat(dir, path)
 	return stat.Ino, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -100,44 +99,23 @@ func (f *FS) freeDeaf(deaf []thread, requests []waiter) []waiter {
 }
 
 func (f *FS) answerSeeks(requests []waiter) (answered bool) {
-	header := binary.Size(fuse.OutHeader{})
-	reply := make([]byte, header+binary.Size(fuse.AttrOut{}))
 	for _, c := range requests {
-		if n, errno := f.seekUnknown(c.call, reply[header:]); n > 0 || errno != 0 {
-			put(reply, fuse.OutHeader{Length: uint32(header + n), Status: -int32(errno), Unique: c.in.Unique})
-			_, err := f.device.Write(reply[:header+n])
-			answered = answered || err == nil
+		if c.in.Opcode != opLseek || !c.assumeNoHoles() {
+			continue
+		}
+		var reply struct {
+			fuse.OutHeader
+			fuse.LseekOut
+		}
+		reply.Length, reply.Unique, answered = uint32(binary.Size(reply)), c.in.Unique, true
+		if offset, found := c.sought(); found {
+			reply.Offset = uint64(offset)
+			_ = binary.Write(f.device, binary.NativeEndian, reply) // The kernel may no longer wait for it.
+		} else {
+			f.refuse(c, unix.ENXIO)
 		}
 	}
 	return answered
-}
-
-// seekUnknown answers a seek's request from the kernel's copy of the file's size, or returns zeros.
-// It shows holes as data, which lseek allows.
-func (f *FS) seekUnknown(c *call, out []byte) (n int, errno unix.Errno) {
-	if c.in.Opcode != opLseek && !c.asksOfOpenFile() {
-		return 0, 0
-	}
-	by := c.fileCall()
-	if !by.seeks {
-		return 0, 0
-	}
-	size, ok := c.cachedSize(by.fd)
-	switch in := (*fuse.LseekIn)(unsafe.Pointer(&c.in)); {
-	case !ok:
-		return 0, 0
-	case in.Opcode != opLseek:
-		if attr, ok := f.keepAttrs(c, by); ok {
-			return put(out, attr), 0
-		}
-		return 0, 0
-	case in.Offset >= size:
-		return 0, unix.ENXIO
-	case in.Whence == unix.SEEK_HOLE:
-		return put(out, fuse.LseekOut{Offset: size}), 0
-	default:
-		return put(out, fuse.LseekOut{Offset: in.Offset}), 0
-	}
 }
 
 func (f *FS) sendBackAll(requests []waiter) (sent bool) {

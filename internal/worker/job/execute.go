@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/local"
 )
 
 // statusSignalBase is what shells add to the signal that ended a command.
@@ -39,7 +41,7 @@ const (
 )
 
 // supervise has a copy of this program carry e out, and closes e's files. It passes signals on,
-// first those that the channel has already, and kills the command if ctx ends.
+// first those that the channel has already, and kills the command and its descendants if ctx ends.
 func (e entry) supervise(ctx context.Context, program string, attributes *syscall.SysProcAttr, signals chan os.Signal) (Status, error) {
 	// The child is killed when the thread that started it exits.
 	runtime.LockOSThread()
@@ -58,7 +60,7 @@ func (e entry) supervise(ctx context.Context, program string, attributes *syscal
 	}
 	defer gate.Close()
 	signal.Notify(signals, relayed...) // It may yet catch one of those.
-	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+	defer context.AfterFunc(ctx, func() { killAll(cmd.Process) })()
 	reserved, err := notifyReserved()
 	if err != nil {
 		_ = cmd.Process.Kill()
@@ -87,6 +89,15 @@ func (e entry) supervise(ctx context.Context, program string, attributes *syscal
 		Code:        statusSignalBase + int(status.Signal()),
 		Interrupted: status.Signal() == unix.SIGINT && (<-interrupted || w.inside.had(unix.SIGINT, time.Now())),
 	}, nil
+}
+
+func killAll(command *os.Process) {
+	descendants := local.Descendants(command.Pid)
+	if command.Kill() == nil { // Once it has been reaped, those may be another's.
+		for _, pid := range descendants {
+			_ = unix.Kill(pid, unix.SIGKILL)
+		}
+	}
 }
 
 // start returns the helper, which waits until gate is closed.

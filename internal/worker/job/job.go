@@ -8,6 +8,7 @@ package job
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -22,6 +23,7 @@ import (
 
 	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/advice"
 	"farsnap/internal/worker/agent"
@@ -33,6 +35,8 @@ const (
 	// returnTimeout bounds the wait for a stuck agent, which ends the view by
 	// itself once it finds this process gone.
 	returnTimeout = 5 * time.Second
+	// FailureGrace lets a job report a failed read in its own words, before it is ended.
+	FailureGrace = 2 * time.Second
 )
 
 // Job is a command whose view has been granted.
@@ -44,6 +48,7 @@ type Job struct {
 	// signals has those that came since Prepare began, and that the program would otherwise forget.
 	signals  chan os.Signal
 	outlived bool
+	shell    bool
 }
 
 // Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
@@ -74,7 +79,7 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}
 	r.Path = []byte(at)
-	j := &Job{cfg: cfg, at: at, signals: signals}
+	j := &Job{cfg: cfg, at: at, signals: signals, shell: r.Shell}
 	// A view whose grant was lost ends with this process too.
 	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
 		j.grant, j.tree, err = c.Borrow(ctx, r)
@@ -109,11 +114,14 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
 	running, stop := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
+	var failure error
 	watching.Go(func() {
 		watcher.Run(running, func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, j.cfg, j.grant.Use) })
 	})
 	watching.Go(func() {
-		place.receive(news)
+		if place.receive(news); place.tree != nil {
+			watching.Go(func() { failure = j.awaitFailure(running, place.tree, stop) })
+		}
 		lost = place.awaitLoss(running)
 		stop()
 	})
@@ -121,6 +129,9 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	stop()
 	watching.Wait()
 	j.outlived = place.close()
+	if failure != nil && (status.Code == 0 || errors.Is(failure, errEnded)) {
+		status = Status{Code: 1}
+	}
 	if err == nil && lost {
 		err = fmt.Errorf("%q was removed while the job ran, or the way to it changed, which took its view away; give --at a directory that stays, and run it again", j.at)
 	}
@@ -134,6 +145,37 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 		}
 	}
 	return status, err
+}
+
+var errEnded = errors.New("the job was ended for a failed read")
+
+// awaitFailure tells the user of the job's first failed read, and returns an error if the job mustn't succeed.
+// Programs such as numpy.fromfile ignore a read's error, so only a job that has asked for a timeout is trusted with one.
+func (j *Job) awaitFailure(running context.Context, tree *os.File, kill func()) error {
+	watching, stop := context.WithCancel(context.Background())
+	defer stop()
+	reads := WatchReads(watching, j.cfg, j.grant.Use, tree)
+	select {
+	case <-reads.Failed.Done():
+	case <-running.Done():
+	}
+	failure, trusted := reads.Check(), j.grant.View.ReadTimeoutNanos > 0
+	switch {
+	case failure == nil, errors.Is(failure, ErrViewEnded) && (trusted || j.shell):
+		return nil
+	case trusted:
+		fmt.Fprintln(os.Stderr, "farsnap:", failure)
+		return nil
+	case j.shell:
+		fmt.Fprintf(os.Stderr, "farsnap: %v; discard what was made from it\n", failure)
+		return failure
+	}
+	fmt.Fprintf(os.Stderr, "farsnap: %v; the job has failed, so discard its results; `farsnap status` may say more\n", failure)
+	if monitor.Sleep(running, FailureGrace) {
+		kill()
+		return errEnded
+	}
+	return failure
 }
 
 // Variables tells a user's job which snapshot it has, and where.

@@ -25,12 +25,41 @@ type Process struct {
 
 // FindProcess returns the process that has an id now.
 func FindProcess(pid int) (Process, error) {
+	p, _, err := findWithParent(pid)
+	return p, err
+}
+
+func findWithParent(pid int) (p Process, parent int, err error) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
-		return Process{}, err
+		return Process{}, 0, err
 	}
 	stat, err := proc.Stat()
-	return Process{PID: pid, Started: stat.Starttime}, err
+	return Process{PID: pid, Started: stat.Starttime}, stat.PPID, err
+}
+
+// Ancestry returns a process or thread and its ancestors, the nearest first.
+func Ancestry(pid int) (line []Process) {
+	for p, parent, err := findWithParent(pid); err == nil; p, parent, err = findWithParent(parent) {
+		line = append(line, p)
+	}
+	return line
+}
+
+// Descendants returns the ids of a process's children, and of theirs.
+func Descendants(pid int) []int {
+	all, _ := procfs.AllProcs() // Without /proc, none is known.
+	children := map[int][]int{}
+	for _, proc := range all {
+		if stat, err := proc.Stat(); err == nil {
+			children[stat.PPID] = append(children[stat.PPID], proc.PID)
+		}
+	}
+	found := children[pid]
+	for i := 0; i < len(found) && i < len(all); i++ {
+		found = append(found, children[found[i]]...)
+	}
+	return found
 }
 
 var pidLine = regexp.MustCompile(`(?m)^Pid:\s*([1-9]\d*)$`)

@@ -1,6 +1,7 @@
 package mounts
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -17,6 +18,16 @@ type Table map[uint64]*mountinfo.Info
 // Read returns the table as it is now.
 func Read() (Table, error) { return tableOf(mounttable.Read(nil)) }
 
+// ReadOf returns the table of another thread's namespace.
+func ReadOf(thread int) (Table, error) {
+	list, err := os.Open(fmt.Sprintf("/proc/%d/mountinfo", thread))
+	if err != nil {
+		return nil, err
+	}
+	defer list.Close()
+	return tableOf(mounttable.Parse(list, nil))
+}
+
 func tableOf(list []*mountinfo.Info, err error) (Table, error) {
 	table := Table{}
 	for _, mount := range list {
@@ -31,6 +42,17 @@ func (t Table) View(id uint64) string {
 		return strings.TrimPrefix(mount.Source, sourcePrefix)
 	}
 	return ""
+}
+
+// DeviceOf returns the device number of a view's files, or 0 if no mount shows it.
+func DeviceOf(view string) uint64 {
+	table, _ := Read()
+	for id, mount := range table {
+		if table.View(id) == view {
+			return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
+		}
+	}
+	return 0
 }
 
 // Shows reports whether the view is mounted at path, which has no symbolic links.

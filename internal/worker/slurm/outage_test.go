@@ -14,6 +14,7 @@ func TestDestinationDown(t *testing.T) {
 	outage(t, []string{"catalog-0", "store-0"}, func(reader *job) {
 		reader.awaitState("FAILED")
 		assert.Contains(t, reader.log(), "Input/output error")
+		assert.Contains(t, reader.log(), `/cold" failed: no answer within the read timeout`)
 	})
 }
 
@@ -35,7 +36,7 @@ func outage(t *testing.T, victims []string, endReader func(*job)) {
 	r := newRig(t, "")
 	const node, brief = "--nodelist=worker-1", 5 * time.Second
 	r.setTimeouts(t, soon, brief)
-	reader := r.submit(t, `echo started; GATE; cat $DATA/cold`, node)
+	reader := r.submit(t, `echo started; GATE; cat $DATA/cold; sleep 600`, node)
 	reader.awaitLines("started")
 	// The task that is left has the array's own id.
 	array := r.submit(t, `echo task $SLURM_ARRAY_TASK_ID $(cat $DATA/version)`, node, "--array=1-2", "--hold")

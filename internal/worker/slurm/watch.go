@@ -26,12 +26,12 @@ const (
 	cancelInterval = 5 * time.Second
 	// failTimeout is how long the plug-in has to fail a job. An earlier release's never does.
 	failTimeout = 15 * time.Second
-	// lostView marks a job that was ended for that. The plug-in then fails its `srun`.
+	// lostView marks a job that the watcher has ended. The plug-in then fails its `srun`.
 	lostView = "farsnap:lost-view"
 )
 
 // watcher stays in a step's namespace. It tells the step why it waits, and cancels the job if
-// the view leaves its path. Its output is the step's stderr.
+// the view leaves its path or a read fails. Its output is the step's stderr.
 var watcher = helper.Define("farsnap-watch", func(args []string) error {
 	if len(args) != 5 {
 		return errors.New("only `farsnap slurm attach` starts farsnap-watch")
@@ -41,7 +41,8 @@ var watcher = helper.Define("farsnap-watch", func(args []string) error {
 	signal.Ignore(unix.SIGPIPE)
 	go advice.NewWatcher(os.Stdout, "--farsnap-look-ahead", &pb.AgentView{Stats: []byte(stats)}).Run(context.Background(),
 		func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, cfg, use) })
-	return watch(id, top, os.NewFile(3, "view"), os.NewFile(4, "socket"))
+	tree := os.NewFile(3, "view")
+	return watch(id, top, tree, os.NewFile(4, "socket"), job.WatchReads(context.Background(), cfg, use, tree))
 })
 
 // startWatcher does nothing for a task in a job container: its step has a watcher of the same directory.
@@ -76,31 +77,38 @@ func leaveJobsCgroups(child int) {
 }
 
 // watch returns when the step ends, and so closes the socket. At each task's end the plug-in
-// sends a byte and waits for the answer, so no task that lost its view is reported as a success.
-func watch(id, top string, tree, plugin *os.File) error {
+// sends a byte and waits for the answer, so no task that lost its view or a read is reported as a success.
+func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
 	awaitLoss, err := job.LossWatcher(tree, top)
 	if err != nil {
 		return err
 	}
-	for {
+	var failure error
+	for failure == nil {
 		asked, stop := context.WithCancelCause(context.Background())
 		go func() {
 			_, err := plugin.Read(make([]byte, 1))
 			stop(err)
 		}()
-		lost := awaitLoss(asked)
+		looking, look := context.WithCancel(reads.Failed)
+		context.AfterFunc(asked, look)
+		lost := awaitLoss(looking)
 		if cause := context.Cause(asked); cause != nil && !errors.Is(cause, context.Canceled) {
 			return nil
 		} else if lost {
-			break
+			failure = fmt.Errorf("%.300q was removed while the job ran, or the way to it changed, which took its view away", top)
+		} else if failure = reads.Check(); failure != nil {
+			fmt.Printf("farsnap: %v; the job is being ended\n", failure) // The rest waits for the controller.
+			monitor.Sleep(asked, job.FailureGrace)
+		} else {
+			_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
 		}
-		_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
 	}
 	outcome := "the job has failed, so submit it again unless Slurm requeues it"
 	if err := cancelJob(context.Background(), id); err != nil {
 		outcome = fmt.Sprintf("the job can't be cancelled (%v), so discard its results", err)
 	}
-	_, err = fmt.Fprintf(plugin, "%.300q was removed while the job ran, or the way to it changed, which took its view away; %s", top, outcome)
+	_, err = fmt.Fprintf(plugin, "%.700s; %s", failure.Error(), outcome)
 	return err
 }
 

@@ -105,7 +105,7 @@ func TestAReadThatIsTriedAgainAfterSignalsHasItsOwnTimeout(t *testing.T) {
 }
 
 func TestAFaultAmidSignalsEndsOnceThePinHas(t *testing.T) {
-	for _, period := range []time.Duration{50 * time.Millisecond, retryTimeout} {
+	for _, period := range []time.Duration{50 * time.Millisecond, 2 * time.Millisecond, 100 * time.Microsecond} {
 		t.Run(period.String(), func(t *testing.T) { faultAmidSignals(t, period) })
 	}
 }
@@ -132,38 +132,4 @@ signal.setitimer(signal.ITIMER_REAL, float(sys.argv[2]), float(sys.argv[2]))
 page[0]`, r.top+"/cold0", fmt.Sprint(period.Seconds()))
 	r.await(p)
 	assert.Equal(t, "signal: bus error", p.ProcessState.String())
-}
-
-func TestAReaderIsForgottenOnlyAfterItsFaultsLastTry(t *testing.T) {
-	// A try has the lock of its mapping (m) or process (p), and may be seen to meet a signal (!).
-	for schedule, forgotten := range map[string]bool{
-		"m p p": true, "m p p!": true, "m! m p! m p p": true, "m p m p p": true,
-		"m p": false, "m m m": false, "m p m m": false, "m p! p": false, "p p p": false, "m   ": false,
-	} {
-		var f failures
-		c, who := new(call), reader{process: "1", place: "-1 0x1 0x2"}
-		f.expect(&c.in, who, faultWindow)
-		for try := range strings.SplitSeq(schedule, " ") {
-			require.NotEmpty(t, f.expected, schedule)
-			stage, signalled := strings.CutSuffix(try, "!")
-			f.back(c, who, stage, signalled)
-		}
-		assert.Equal(t, forgotten, len(f.expected) == 0, schedule)
-	}
-}
-
-func TestOnlyALoneReadersFirstTriesAreFollowed(t *testing.T) {
-	var alone, shared failures
-	c, who := new(call), reader{process: "1"}
-	for _, f := range []*failures{&alone, &shared} {
-		f.expect(&c.in, reader{}, time.Hour)
-		f.expect(&c.in, who, time.Hour)
-	}
-	shared.expect(&c.in, reader{process: "2"}, time.Hour)
-	assert.False(t, shared.followed(c, who))
-	for range followedTries {
-		require.True(t, alone.followed(c, who))
-		alone.back(c, who, "m", true)
-	}
-	assert.False(t, alone.followed(c, who))
 }

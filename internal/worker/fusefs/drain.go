@@ -1,0 +1,82 @@
+package fusefs
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/helper"
+)
+
+const (
+	// quietTime is how long a reader may take to ask for a page, once its read-ahead has failed.
+	quietTime = 100 * time.Millisecond
+	// drainTime bounds each step of Drain, since a program can try again for ever.
+	drainTime = 1500 * time.Millisecond
+)
+
+// Drain comes before the end of the mount. Once the connection has ended, the kernel
+// cuts a read short at the first page that it lacks, and no agent hears of it. So Drain fails all requests while their
+// readers can still be signalled, and has the kernel drop the pages of open files, whose later reads then fail whole.
+func (f *FS) Drain() error {
+	waited := f.waiting.any()
+	f.end()
+	var open []uint64
+	for _, process := range threadsIn("/proc") {
+		open = append(open, f.filesOf(process, "fd")...)
+	}
+	if len(open) == 0 && !waited {
+		return nil
+	}
+	err := f.evict(open)
+	for began, seen := time.Now(), int64(-1); (seen != f.Requests() || f.waiting.any()) && time.Since(began) < drainTime; {
+		seen = f.Requests()
+		time.Sleep(quietTime)
+	}
+	return err
+}
+
+// filesOf returns the nodes of this mount's regular files among the links in one of a thread's directories in /proc.
+func (f *FS) filesOf(t thread, dir string) (nodes []uint64) {
+	for _, link := range t.links(dir) {
+		if stat, _ := cachedStat(unix.AT_FDCWD, link); unix.Mkdev(stat.Dev_major, stat.Dev_minor) == f.dev && stat.Mode&unix.S_IFMT == unix.S_IFREG {
+			nodes = append(nodes, stat.Ino)
+		}
+	}
+	return nodes
+}
+
+func (f *FS) evict(nodes []uint64) error {
+	list, _ := binary.Append(nil, binary.NativeEndian, nodes) // Numbers always encode.
+	cmd := evictor.Command()
+	cmd.Stdin, cmd.ExtraFiles = bytes.NewReader(list), []*os.File{f.device}
+	err := cmd.Start()
+	if err == nil {
+		ended := make(chan error, 1)
+		go func() { ended <- cmd.Wait() }()
+		select {
+		case err = <-ended:
+		case <-time.After(drainTime): // It goes on with the file that it has begun.
+			err = os.ErrDeadlineExceeded
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("drop the pages of open files: %w", err)
+	}
+	return nil
+}
+
+// evictor has the kernel drop the pages of the nodes on its input, through the device on descriptor 3. That
+// waits for the pages that requests have locked, so an agent that was killed while doing it would never exit.
+var evictor = helper.Define("farsnap-evict", func([]string) error {
+	f := &FS{device: os.NewFile(3, "device")}
+	for node := uint64(0); binary.Read(os.Stdin, binary.NativeEndian, &node) == nil; {
+		f.invalidate(fuse.NotifyInvalInodeOut{Ino: node})
+	}
+	return nil
+})

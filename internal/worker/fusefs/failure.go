@@ -1,0 +1,176 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/reader/view"
+)
+
+// An error doesn't always reach the reader. The kernel drops it once a call has copied anything, and returns
+// a short count. It starts a page fault afresh if a signal is pending, and for MAP_POPULATE and mlock always.
+// In those cases the reader gets a signal, before the request is answered. Until then its
+// thread can't end, so the id can't be another's.
+
+const (
+	// arrivalTime is how long a request may take from the device to the waiting calls.
+	arrivalTime = 5 * time.Millisecond
+	// namingTime bounds the question to a catalog node for a file's name.
+	namingTime = 200 * time.Millisecond
+)
+
+var (
+	pageSize = uint32(os.Getpagesize())
+
+	errUnmounted = errors.New("the view has ended")
+)
+
+// Failure is a failed request that a program has waited for. Failed read-ahead is none.
+type Failure struct {
+	Thread int
+	File   string // for people: a quoted path or name, or an inode's number
+	Err    error
+	Signal unix.Signal // that the reader gets in place of an error, or 0
+}
+
+// Watch takes the mount's device number, and has report called with each failure
+// while the thread still waits. Call it before Serve.
+func (f *FS) Watch(dev uint64, report func(Failure)) { f.dev, f.report = dev, report }
+
+// fail sees to it that a request's error doesn't go unnoticed.
+func (f *FS) fail(c *call, request []byte, err error) {
+	if _, refused := errors.AsType[refusal](err); refused || c.errno(err) == unix.EINTR {
+		return
+	}
+	t := thread(c.in.Pid)
+	failure := Failure{Thread: int(t), Err: err}
+	if f.live.Err() != nil {
+		failure.Err = errUnmounted
+	}
+	// Programs take a failed lookup or listing for a lack of files, so an outage counts there too.
+	if c.in.Opcode != opRead && !errors.Is(err, view.ErrTimeout) && !errors.Is(err, view.ErrStale) {
+		return
+	}
+	c.Done()
+	// A direct read needs no signal: the kernel asks again for the rest of it, through its cache.
+	if c.mayBeReadAhead() {
+		at, awaited := f.awaited(c)
+		if !awaited {
+			return
+		}
+		failure.Signal = f.signal(c, at)
+	}
+	if c.in.Opcode == opLookup {
+		failure.File = strconv.Quote(nameAfter[fuse.InHeader](request))
+	} else {
+		failure.File = f.name(c, t)
+	}
+	f.report(failure)
+}
+
+// readsOnePage is true for the request that a reader makes for itself, once read-ahead has failed it.
+func (c *call) readsOnePage() bool { return c.mayBeReadAhead() && c.in.Size <= pageSize }
+
+// awaited reports whether a read's thread waits for this very request, and where. The request doesn't say, and
+// read-ahead can be of one page too. So the thread must stay in one sleep for a page, and have made no later request for one.
+func (f *FS) awaited(c *call) (at position, awaited bool) {
+	t := thread(c.in.Pid)
+	if !c.readsOnePage() || time.Since(f.waiting.since(c)) > t.age() { // The id of read-ahead's thread may have been reused.
+		return at, false
+	}
+	superseded := func() bool {
+		return slices.ContainsFunc(f.waiting.of(opRead), func(w waiter) bool {
+			return w.in.Pid == c.in.Pid && w.readsOnePage() && w.in.Unique&^resent > c.in.Unique&^resent
+		})
+	}
+	for !superseded() {
+		if at = t.settle(); !at.within("fuse_read_folio", "fuse_readpage+") && (at.stack != "" || !t.waitsForAnswer()) {
+			break
+		}
+		if fd, _, reads := at.systemCall().source(); reads && !at.within("filemap_fault") {
+			// An overlay may put a mark of its own in the number's high bits.
+			if ino, err := cachedIno(unix.AT_FDCWD, t.link(fd)); err == nil && uint32(ino) != uint32(c.in.NodeId) {
+				break
+			}
+		}
+		c.server.awaitArrivals()
+		if !superseded() && t.switches() == at.switches {
+			return at, true
+		}
+	}
+	return at, false
+}
+
+// awaitArrivals gives the requests that the kernel has queued time to be answered, or to join the waiting calls.
+func (s *server) awaitArrivals() {
+	_ = s.device.Control(func(device uintptr) { // It fails only once the mount has ended.
+		for began := time.Now(); readable(device) && time.Since(began) < sleepTime; {
+			time.Sleep(lookPause)
+		}
+	})
+	time.Sleep(arrivalTime)
+}
+
+// signal returns the signal that the failure of an awaited read costs its thread, or 0 if the call fails whole.
+func (f *FS) signal(c *call, at position) unix.Signal {
+	t := thread(c.in.Pid)
+	fd, start, _ := at.systemCall().source()
+	switch {
+	case t.dying():
+		return 0
+	case at.faulting():
+		// The kernel's own SIGBUS takes one more try, but it tells a handler the address.
+		if t.hasSignal() || !t.catches(unix.SIGBUS) {
+			return t.fault()
+		}
+		return unix.SIGBUS
+	case at.within("mm_populate"): // No signal that dumps core ends its loop.
+		t.send(unix.SIGKILL)
+		return unix.SIGKILL
+	case at.within("kernel_read", "copy_up", "madvise"): // These report an error at any offset.
+		return 0
+	case at.within("filemap_fault"): // The page is in the call's buffer.
+		start = 0
+	case start == ownOffset:
+		start = t.offsetOf(fd)
+	}
+	if int64(c.in.Offset) <= start {
+		return 0
+	}
+	return t.end()
+}
+
+// failStarved ends the page faults that never get to ask for the page that has just timed out. A thread
+// with a signal to take leaves the kernel when it is woken, and so loses the page to any reader that tries again.
+func (f *FS) failStarved(c *call, timeout time.Duration) {
+	for _, t := range sleepers.starved(timeout) {
+		if t.settle().faulting() && slices.Contains(f.filesOf(t, "map_files"), c.in.NodeId) {
+			f.report(Failure{Thread: int(t), File: f.name(c, t), Err: view.ErrTimeout, Signal: unix.SIGBUS})
+			t.fault()
+		}
+	}
+}
+
+// name says which file a request is for, by the path at which a thread has it if it can.
+func (f *FS) name(c *call, t thread) string {
+	ino := f.ino(c.in.NodeId)
+	if c.entry.Ino == ino {
+		if path := t.pathOf(&c.entry.Attr, "fd", "map_files"); path != "" {
+			return strconv.Quote(path)
+		}
+	}
+	ctx, stop := context.WithTimeout(c, namingTime)
+	defer stop()
+	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" {
+		return strconv.Quote(e.Name)
+	}
+	return fmt.Sprint("inode ", ino.Shown())
+}

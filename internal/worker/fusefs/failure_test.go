@@ -1,0 +1,113 @@
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/worker/mounts"
+)
+
+// newHalfRig mounts a file "half", of which only the first block is at hand. Reads of the rest end as fate says.
+func newHalfRig(t *testing.T, fate func(*fakeView, context.Context) error) (*rig, chan Failure) {
+	testenv.NeedPrograms(t, "python3")
+	v, failures := newFakeView(), make(chan Failure, 1000)
+	v.add(tree.Root, "half", unix.S_IFREG, 8*block.Size)
+	v.atHand, v.pause, v.before = block.Size, 4*arrivalTime, func(ctx context.Context, name string) error {
+		if name == "read half" {
+			return fate(v, ctx)
+		}
+		return nil
+	}
+	r := newRig(t, v)
+	master, err := cachedStat(unix.AT_FDCWD, filepath.Dir(r.top))
+	require.NoError(t, err)
+	r.fs.Watch(unix.Mkdev(master.Dev_major, master.Dev_minor), func(failure Failure) { failures <- failure })
+	go r.fs.Serve(r.device)
+	return r, failures
+}
+
+func lost(*fakeView, context.Context) error { return view.ErrGone }
+
+// python runs code with the file open as f, and B the size of a block.
+func (r *rig) python(code string) *process {
+	return r.start("python3", "-c", fmt.Sprintf(`import mmap, os, resource, signal, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+f, B, sink = os.open(sys.argv[1], os.O_RDONLY), %d, os.memfd_create('sink')
+%s`, block.Size, code), r.top+"/half")
+}
+
+func TestAReadIsWholeOrFailsWholeOrEndsItsReader(t *testing.T) {
+	const failed, bus, killed = "exit status 1", "signal: bus error", "signal: killed"
+	r, failures := newHalfRig(t, lost)
+	for code, want := range map[string]string{
+		"assert len(os.read(f, B)) == B":                      "exit status 0",
+		"os.pread(f, B, B + 5)":                               failed,
+		"os.lseek(f, B, 0); os.readv(f, [bytearray(B)])":      failed,
+		"os.lseek(f, B, 0); os.sendfile(sink, f, None, B)":    failed,
+		"os.pread(f, 2, B - 1)":                               bus,
+		"os.read(f, 2 * B)":                                   bus,
+		"os.readv(f, [bytearray(B), bytearray(1)])":           bus,
+		"os.preadv(f, [bytearray(B)], 1)":                     bus,
+		"os.sendfile(sink, f, 0, 2 * B)":                      bus,
+		"os.sendfile(sink, f, None, 2 * B)":                   bus,
+		"os.splice(f, os.pipe()[1], 8192, B - 4096)":          bus,
+		"mmap.mmap(f, 0, prot=1)[B]":                          bus,
+		"os.write(sink, mmap.mmap(f, 0, prot=1))":             bus,
+		"mmap.mmap(f, 0, mmap.MAP_POPULATE | 1, 1)":           killed,
+		"signal.signal(7, print); os.read(f, 2 * B)":          killed,
+		"signal.signal(7, signal.SIG_IGN); os.read(f, 2 * B)": killed,
+		"signal.pthread_sigmask(0, [7]); os.read(f, 2 * B)":   killed,
+	} {
+		p := r.python(code)
+		said := r.await(p)
+		assert.Equal(t, want, strings.TrimSuffix(p.ProcessState.String(), " (core dumped)"), "%s: %s", code, said)
+		assert.Equal(t, want == failed, strings.Contains(said, "Input/output error"), "%s: %s", code, said)
+		assert.Equal(t, p.ProcessState.Success(), len(failures) == 0, code)
+		for len(failures) > 0 {
+			failure := <-failures
+			assert.Equal(t, p.Process.Pid, failure.Thread, code)
+			assert.Equal(t, strconv.Quote(r.top+"/half"), failure.File, code)
+		}
+	}
+}
+
+func TestFailedReadAheadHarmsNoReaderOfOtherPages(t *testing.T) {
+	r, failures := newHalfRig(t, lost)
+	p := r.python(`pages = mmap.mmap(f, 0, prot=1)
+pages.madvise(mmap.MADV_RANDOM)
+for at in range(0, 10 * mmap.PAGESIZE, mmap.PAGESIZE):
+    os.posix_fadvise(f, B + at, 1, os.POSIX_FADV_WILLNEED)
+    pages[at]`)
+	assert.Empty(t, r.await(p))
+	assert.True(t, p.ProcessState.Success(), p.ProcessState)
+	assert.Empty(t, failures)
+}
+
+func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
+	r, _ := newHalfRig(t, (*fakeView).stall)
+	idle := r.python("signal.pthread_sigmask(0, [1]); os.read(f, 1); signal.sigwait([1]); os.read(f, 2 * B)")
+	begun, fresh := r.python("os.read(f, 2 * B)"), r.python("os.pread(f, B, 4 * B)")
+	require.Eventually(t, func() bool {
+		return thread(idle.Process.Pid).settle().within("sigtimedwait") &&
+			thread(begun.Process.Pid).settle().within("fuse_file_read") && thread(fresh.Process.Pid).settle().within("fuse_file_read")
+	}, soon, tick)
+	require.NoError(t, r.fs.Drain())
+	require.NoError(t, mounts.Abort(viewID(t)))
+	require.NoError(t, idle.Process.Signal(unix.SIGHUP))
+	assert.Contains(t, r.await(idle), "not connected")
+	assert.Contains(t, r.await(fresh), "not connected")
+	r.await(begun)
+	assert.False(t, begun.ProcessState.Success())
+}
