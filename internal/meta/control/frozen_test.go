@@ -65,13 +65,14 @@ func TestFrozen(t *testing.T) {
 			}), "%v", pin)
 			require.Greater(t, state.Revision, pin.Revision)
 			require.Equal(t, "live-id", n.granted(&pb.PinRequest{Name: "live", Claim: true}).Id)
+			n.requireRefused(&pb.PinRequest{Name: "new"}, pb.NamesUnknown)
+			n.tell(&pb.DismissRequest{Names: true})
 			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may have begun on it, so he gets neither it nor another tree.
 				_, err = n.pinAs(bob, "live", asItIs)
 				requireRefusal(t, err, codes.FailedPrecondition, "is now its owner's")
 			}
 			_, err = n.pinAs(bob, "@1001/live", asItIs)
 			requireRefusal(t, err, codes.PermissionDenied, "isn't shared")
-			n.tell(&pb.DismissRequest{Names: true})
 			_, err = n.tryPin(&pb.PinRequest{Name: "ended"})
 			requireRefusal(t, err, codes.FailedPrecondition, "was ended")
 			_, err = retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Snapshot: 3})

@@ -108,7 +108,7 @@ func advanceHead(tx *quorum.Tx, number uint64) bool {
 
 // headInDoubt reports that the head may not be shown yet.
 func headInDoubt(tx *quorum.Tx) bool {
-	return unvouched(tx) || unwitnessed(tx, headKey) || numbersInDoubt(tx)
+	return unvouched(tx) || unwitnessed(tx, headKey)
 }
 
 func getNext(tx *quorum.Tx) tree.Snapshot {

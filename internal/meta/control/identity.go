@@ -52,7 +52,7 @@ func (n *Node) Identify(ctx context.Context, claimed bool) error {
 			tx.Put(custodyKey, custody)
 			tx.Delete(expectedKey) // It was another site's.
 			if getHead(tx).Number == 0 {
-				putInt(tx, untoldKey, untoldNames)
+				putInt(tx, untoldKey, 1) // The source may have been wiped too, and only the stores can say.
 			}
 		case getHead(tx).Number == 0 && getRestore(tx).UntilUptimeNanos == 0:
 			n.startGrace(tx, getRestore(tx))

@@ -207,7 +207,9 @@ func (k *keeper) decide(tx *quorum.Tx, members []*pb.Member, stores standings) {
 	}
 	noteCatalogSet(tx)
 	setInEpoch(tx, replacedKey, tally(all, stores.estranged) > 0)
-	settleUntold(tx, tally(all, stores.heard) > 0)
+	if getInt(tx, untoldKey) != 0 && tally(all, stores.heard) > 0 {
+		tx.Delete(untoldKey)
+	}
 	problem := k.vouch(tx, custody, all, stores)
 	if unvouched(tx) {
 		// The source's word ends some doubts, and that takes its newest snapshot. No pin gets it before the stores have.

@@ -30,8 +30,11 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		}
 		if replaced(tx) {
 			waiting = replacedProblem
-		} else if untold := getInt(tx, untoldKey); waiting == nil && untold != 0 && (untold != untoldRestored || pinRivalsHead(tx)) {
-			waiting = untoldProblem(tx)
+		} else if waiting == nil && getInt(tx, untoldKey) != 0 {
+			waiting = &pb.Problem{
+				What:   "the catalog nodes began empty, and too few stores have answered to show whether they were wiped; named pins wait",
+				Remedy: "start the stores; `farsnap dismiss --witnesses` on a catalog node goes on without them",
+			}
 		} else if waiting == nil && namesInDoubt(tx) {
 			waiting = &pb.Problem{
 				What:   "the catalog nodes have just started, and may lack pins until the stores or the source have answered",

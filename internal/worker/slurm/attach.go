@@ -105,7 +105,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
 	var outage error
 	for {
-		grant, tree, err := s.borrow(ctx, cfg, options)
+		grant, tree, err := s.borrowPastRestore(ctx, cfg, options)
 		if !errors.As(err, &outageError{}) {
 			return grant, tree, err
 		}
@@ -119,7 +119,7 @@ func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Option
 	}
 }
 
-func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
+func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, firstUse int64) (*pb.ViewGrant, *os.File, error) {
 	r, err := s.record(ctx, cfg) // first, since a requeue may follow: see unseenSubmission
 	if err != nil {
 		return nil, nil, err
@@ -152,21 +152,11 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options) 
 	// An earlier run, or an earlier job with this id, may have ended the name. No later step may
 	// start it again, since that would be a second tree.
 	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own
-	request := &pb.ViewRequest{
+	grant, tree, err := client.BorrowFor(ctx, stepd, &pb.ViewRequest{
 		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
-		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge),
-	}
-	grant, tree, err := client.BorrowFor(ctx, stepd, request)
-	if nameMayBeLost(err) && r.pinName() == r.Own {
-		var pending bool
-		if request.FirstUseUnix, pending, err = s.firstUse(ctx, r.Own); err != nil {
-			return nil, nil, outageError{err}
-		}
-		if grant, tree, err = client.BorrowFor(ctx, stepd, request); pending && nameMayBeLost(err) {
-			return nil, nil, outageError{err}
-		}
-	}
+		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge), FirstUseUnix: firstUse,
+	})
 	if err == nil {
 		if err := s.checkAge(grant.View.Pin.Snapshot, time.Duration(maxAge)); err != nil {
 			tree.Close()

@@ -3,10 +3,12 @@ package slurm
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -20,6 +22,22 @@ var notedUnstarted = regexp.MustCompile(unstartedNote + `(\d+)`)
 
 func nameMayBeLost(err error) bool {
 	return err != nil && strings.Contains(err.Error(), pb.NamesUnknown)
+}
+
+// borrowPastRestore asks a second time, with the job's first use, if the destination may have lost its own pin.
+func (s *step) borrowPastRestore(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
+	grant, tree, err := s.borrow(ctx, cfg, options, 0)
+	if !nameMayBeLost(err) || s.submitted.pinName() != s.submitted.Own {
+		return grant, tree, err
+	}
+	firstUse, pending, err := s.firstUse(ctx, s.submitted.Own)
+	if err != nil {
+		return nil, nil, outageError{err}
+	}
+	if grant, tree, err = s.borrow(ctx, cfg, options, firstUse); pending && nameMayBeLost(err) {
+		err = outageError{err}
+	}
+	return grant, tree, err
 }
 
 // task is a job, or one task of an array.
