@@ -123,7 +123,7 @@ func (c *census) starved(timeout time.Duration) (threads []thread) {
 
 // waitsForPage knows the names of kernels before and since folios.
 func (t thread) waitsForPage() bool {
-	place, _ := t.read("wchan")
+	place := t.readStart("wchan")
 	return strings.Contains(place, "folio_") || strings.Contains(place, "_page")
 }
 

@@ -93,13 +93,16 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
 		looking, look := context.WithCancel(reads.Failed)
 		context.AfterFunc(asked, look)
 		lost := awaitLoss(looking)
-		if cause := context.Cause(asked); cause != nil && !errors.Is(cause, context.Canceled) {
+		over := func() bool { return asked.Err() != nil && !errors.Is(context.Cause(asked), context.Canceled) }
+		if over() {
 			return nil
 		} else if lost {
 			failure = fmt.Errorf("%.300q was removed while the job ran, or the way to it changed, which took its view away", top)
 		} else if failure = reads.Check(); failure != nil {
 			fmt.Printf("farsnap: %v; the job is being ended\n", failure) // The rest waits for the controller.
-			monitor.Sleep(asked, job.FailureGrace)
+			if monitor.Sleep(asked, job.FailureGrace); over() && errors.Is(failure, job.ErrViewEnded) {
+				return nil // The view has ended with its step.
+			}
 		} else {
 			_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
 		}
