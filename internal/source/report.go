@@ -83,7 +83,7 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 		FilesScanned:   s.scanned.Load(), ChangesRead: s.changesRead.Load(), LastScan: s.loop.lastScan, LastFold: s.loop.lastFold,
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
 		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.secondsLeft,
-		Link: link, Notes: notes, Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
+		Link: link, Notes: append(notes, s.recheckNotesLocked()...), Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
 	}
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]

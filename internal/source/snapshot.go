@@ -66,6 +66,7 @@ type loopState struct {
 	err          error  // of the last round that ended
 
 	lastScan, lastFold *pb.FoldReport
+	recheck            recheckState
 }
 
 func (s *daemon) snapshotLoop(ctx context.Context) {
@@ -194,7 +195,7 @@ func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldRep
 			continue
 		}
 		s.setActivity(folding)
-		changes := func(emit driver.Emit) error { return s.driver.Changes(ctx, older.UUID, next.UUID, emit) }
+		changes, rechecked := s.changesSince(ctx, older, next, recheckFiles)
 		err := s.fold(ctx, next, catalog.Changes, report, func(emit driver.Emit) error {
 			if doubt := s.readable.Load().doubts[older.UUID]; errors.Is(doubt, driver.ErrForgotten) {
 				return doubt // The driver would take it for released.
@@ -203,6 +204,9 @@ func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldRep
 			}
 			return s.catalog.Rebase(ctx, older, base, changes, emit)
 		})
+		if err == nil {
+			s.noteRechecked(*rechecked)
+		}
 		if mustScan = errors.Is(err, driver.ErrNoDiff); err == nil || !mustScan && !isLoss(err) && !s.longUnseen(older.UUID) {
 			return err
 		}
@@ -274,6 +278,9 @@ func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode
 	if err == nil {
 		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
 		rescanned := mode == catalog.Full && next.Number == s.catalog.Newest().Number
+		if rescanned {
+			s.noteRechecked(recheckState{Snapshot: next.Number, Last: tree.LastIno})
+		}
 		s.mu.Update(func() {
 			*last = report
 			s.setMustScanLocked(s.loop.mustScan && !rescanned)

@@ -170,7 +170,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	s.loadYoung()
-	s.loop.mustScan = s.hasFlag(rescanFile)
+	s.loop.mustScan, s.loop.recheck = s.hasFlag(rescanFile), loadRecheck(s.cfg)
 	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })

@@ -88,6 +88,7 @@ func (s *Store) Report() *pb.StoreReport {
 		Retiring: r.retiring, Repairing: s.repairing(r),
 	}
 	report.Problems = s.id.Problems()
+	s.recheck.report(report)
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
 	}

@@ -136,6 +136,8 @@ func (o *origin) stall(ids []block.ID) (resume func()) {
 // rig is a source behind an emulated link, a catalog node's control service, and stores.
 type rig struct {
 	testing.TB
+	comparer comparer
+
 	origin
 	ctx         context.Context
 	ca          *wiretest.Site
@@ -175,6 +177,7 @@ func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
 
 	source, server := link.NewServer(r.open, 0, 0), r.ca.Identity(pki.Source).NewServer()
 	source.Register(server)
+	server.Register(&pb.Comparer_ServiceDesc, &r.comparer, wire.Access{"Compare": {pki.Store}})
 	address, _ := r.ca.Serve(server)
 	t.Cleanup(r.background(source.Run))
 	var err error

@@ -35,7 +35,7 @@ func (s *Store) Register(server *wire.Server) {
 	s.feeds.Register(server)
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
-		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores,
+		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores, "Recheck": stores,
 	})
 }
 

@@ -76,6 +76,7 @@ type Store struct {
 	unlinked atomic.Bool // the source hasn't answered for timing.linkLost
 	twin     atomic.Pointer[twin]
 	losses   losses
+	recheck  *recheck
 	flights  flights
 	versions versionCache
 	copies   chan freshBlock // fetched from the source, and not yet offered to others
@@ -112,7 +113,8 @@ func Open(cfg *config.Config, id *wire.Identity) (*Store, error) {
 // CheckFormat refuses a store that another release wrote, as Open does, and changes nothing.
 func CheckFormat(node *config.Node) error {
 	_, err := loadKnownStores(node)
-	return cmp.Or(err, disk.CheckFormat(vfs.Default, diskDir(node)))
+	_, _, recheckErr := loadRecheck(node)
+	return cmp.Or(err, recheckErr, disk.CheckFormat(vfs.Default, diskDir(node)))
 }
 
 func diskDir(node *config.Node) string { return filepath.Join(node.Dir, "store") }
@@ -145,6 +147,9 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	if err != nil {
 		return nil, err
 	}
+	if err := s.openRecheck(node); err != nil {
+		return nil, errors.Join(err, s.disk.Close())
+	}
 	if s.site, err = site.Connect(id, cfg.Destination.Catalogs); err != nil {
 		return nil, errors.Join(err, s.disk.Close())
 	}
@@ -162,7 +167,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.search,
-		s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics,
+		s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -68,6 +68,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 			r.port(ctx, id, "agent.peer_listen", cfg.Agent.PeerListen, pki.Worker)
 		}
 	}
+	r.rechecks(cfg)
 	source, node, agent := cfg.StatusAddresses()
 	for _, address := range []string{source, node, agent} {
 		if address != "" {

@@ -176,6 +176,8 @@ func storeState(s *pb.StoreReport) string {
 		return "retiring"
 	case s.Repairing:
 		return "copying"
+	case s.Rechecking:
+		return "rechecking"
 	}
 	return "serving"
 }

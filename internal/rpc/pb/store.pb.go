@@ -21,6 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RecheckRequest names the block ids from first to last. Without them it orders nothing.
+type RecheckRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	First         []byte                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          []byte                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecheckRequest) Reset() {
+	*x = RecheckRequest{}
+	mi := &file_farsnap_v2_store_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecheckRequest) ProtoMessage() {}
+
+func (x *RecheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_store_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecheckRequest.ProtoReflect.Descriptor instead.
+func (*RecheckRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RecheckRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *RecheckRequest) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *RecheckRequest) GetLast() []byte {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 type BlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
@@ -36,7 +97,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[0]
+	mi := &file_farsnap_v2_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +109,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[0]
+	mi := &file_farsnap_v2_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +122,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BlockRequest) GetIds() []byte {
@@ -137,7 +198,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[1]
+	mi := &file_farsnap_v2_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +210,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[1]
+	mi := &file_farsnap_v2_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +223,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BlockReply) GetFrames() []byte {
@@ -244,7 +305,7 @@ type HoldingsRequest struct {
 
 func (x *HoldingsRequest) Reset() {
 	*x = HoldingsRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[2]
+	mi := &file_farsnap_v2_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +317,7 @@ func (x *HoldingsRequest) String() string {
 func (*HoldingsRequest) ProtoMessage() {}
 
 func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[2]
+	mi := &file_farsnap_v2_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +330,7 @@ func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsRequest.ProtoReflect.Descriptor instead.
 func (*HoldingsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HoldingsRequest) GetInodeSteps() []uint64 {
@@ -288,7 +349,7 @@ type HoldingsReply struct {
 
 func (x *HoldingsReply) Reset() {
 	*x = HoldingsReply{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[3]
+	mi := &file_farsnap_v2_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +361,7 @@ func (x *HoldingsReply) String() string {
 func (*HoldingsReply) ProtoMessage() {}
 
 func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[3]
+	mi := &file_farsnap_v2_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +374,7 @@ func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsReply.ProtoReflect.Descriptor instead.
 func (*HoldingsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HoldingsReply) GetIds() []byte {
@@ -337,7 +398,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[4]
+	mi := &file_farsnap_v2_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +410,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[4]
+	mi := &file_farsnap_v2_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +423,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeepRequest) GetIds() []byte {
@@ -419,7 +480,7 @@ type StoreFrames struct {
 
 func (x *StoreFrames) Reset() {
 	*x = StoreFrames{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[5]
+	mi := &file_farsnap_v2_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +492,7 @@ func (x *StoreFrames) String() string {
 func (*StoreFrames) ProtoMessage() {}
 
 func (x *StoreFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[5]
+	mi := &file_farsnap_v2_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +505,7 @@ func (x *StoreFrames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
 func (*StoreFrames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreFrames) GetFrames() []byte {
@@ -493,7 +554,7 @@ type StoreHeartbeat struct {
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[6]
+	mi := &file_farsnap_v2_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +566,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[6]
+	mi := &file_farsnap_v2_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +579,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreHeartbeat) GetName() string {
@@ -586,7 +647,7 @@ type StoreAuditRequest struct {
 
 func (x *StoreAuditRequest) Reset() {
 	*x = StoreAuditRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[7]
+	mi := &file_farsnap_v2_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +659,7 @@ func (x *StoreAuditRequest) String() string {
 func (*StoreAuditRequest) ProtoMessage() {}
 
 func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[7]
+	mi := &file_farsnap_v2_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +672,7 @@ func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAuditRequest.ProtoReflect.Descriptor instead.
 func (*StoreAuditRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreAuditRequest) GetContents() bool {
@@ -636,7 +697,7 @@ type StoreAudit struct {
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[8]
+	mi := &file_farsnap_v2_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +709,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[8]
+	mi := &file_farsnap_v2_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +722,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -735,6 +796,7 @@ type StoreReport struct {
 	Retiring         bool                   `protobuf:"varint,17,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// Whether second copies or kept blocks have yet to reach where they belong.
 	Repairing     bool       `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
+	Rechecking    bool       `protobuf:"varint,60,opt,name=rechecking,proto3" json:"rechecking,omitempty"` // the blocks that an earlier release stored
 	Problems      []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
 	UsableBytes   int64      `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"` // the capacity, or less if the file system has less room
 	Unlisted      []string   `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                           // the stores that it remembers, and the site has forgotten
@@ -744,7 +806,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[9]
+	mi := &file_farsnap_v2_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +818,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[9]
+	mi := &file_farsnap_v2_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +831,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreReport) GetName() string {
@@ -898,6 +960,13 @@ func (x *StoreReport) GetRepairing() bool {
 	return false
 }
 
+func (x *StoreReport) GetRechecking() bool {
+	if x != nil {
+		return x.Rechecking
+	}
+	return false
+}
+
 func (x *StoreReport) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
@@ -924,7 +993,11 @@ var File_farsnap_v2_store_proto protoreflect.FileDescriptor
 const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/store.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xc4\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"P\n" +
+	"\x0eRecheckRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\fR\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\"\xc4\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
@@ -985,7 +1058,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\x12)\n" +
 	"\x10differing_blocks\x18\x05 \x01(\x03R\x0fdifferingBlocks\x12&\n" +
 	"\x0fnot_held_blocks\x18\x06 \x01(\x03R\rnotHeldBlocks\x12+\n" +
-	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xba\x05\n" +
+	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xda\x05\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1008,10 +1081,13 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\afetches\x18\x0f \x01(\x03R\afetches\x12,\n" +
 	"\x12oldest_wait_millis\x18\x10 \x01(\x03R\x10oldestWaitMillis\x12\x1a\n" +
 	"\bretiring\x18\x11 \x01(\bR\bretiring\x12\x1c\n" +
-	"\trepairing\x18\x12 \x01(\bR\trepairing\x12/\n" +
+	"\trepairing\x18\x12 \x01(\bR\trepairing\x12\x1e\n" +
+	"\n" +
+	"rechecking\x18< \x01(\bR\n" +
+	"rechecking\x12/\n" +
 	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12!\n" +
 	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
-	"\bunlisted\x18\x15 \x03(\tR\bunlisted2\x93\x05\n" +
+	"\bunlisted\x18\x15 \x03(\tR\bunlisted2\xcd\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
@@ -1023,7 +1099,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12:\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x11.farsnap.v2.Empty\x123\n" +
 	"\x03Put\x12\x17.farsnap.v2.StoreFrames\x1a\x11.farsnap.v2.Empty(\x01\x128\n" +
-	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x128\n" +
+	"\aRecheck\x12\x1a.farsnap.v2.RecheckRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_farsnap_v2_store_proto_rawDescOnce sync.Once
@@ -1037,49 +1114,52 @@ func file_farsnap_v2_store_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_store_proto_rawDescData
 }
 
-var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_farsnap_v2_store_proto_goTypes = []any{
-	(*BlockRequest)(nil),      // 0: farsnap.v2.BlockRequest
-	(*BlockReply)(nil),        // 1: farsnap.v2.BlockReply
-	(*HoldingsRequest)(nil),   // 2: farsnap.v2.HoldingsRequest
-	(*HoldingsReply)(nil),     // 3: farsnap.v2.HoldingsReply
-	(*KeepRequest)(nil),       // 4: farsnap.v2.KeepRequest
-	(*StoreFrames)(nil),       // 5: farsnap.v2.StoreFrames
-	(*StoreHeartbeat)(nil),    // 6: farsnap.v2.StoreHeartbeat
-	(*StoreAuditRequest)(nil), // 7: farsnap.v2.StoreAuditRequest
-	(*StoreAudit)(nil),        // 8: farsnap.v2.StoreAudit
-	(*StoreReport)(nil),       // 9: farsnap.v2.StoreReport
-	(Class)(0),                // 10: farsnap.v2.Class
-	(*Problem)(nil),           // 11: farsnap.v2.Problem
-	(*Empty)(nil),             // 12: farsnap.v2.Empty
+	(*RecheckRequest)(nil),    // 0: farsnap.v2.RecheckRequest
+	(*BlockRequest)(nil),      // 1: farsnap.v2.BlockRequest
+	(*BlockReply)(nil),        // 2: farsnap.v2.BlockReply
+	(*HoldingsRequest)(nil),   // 3: farsnap.v2.HoldingsRequest
+	(*HoldingsReply)(nil),     // 4: farsnap.v2.HoldingsReply
+	(*KeepRequest)(nil),       // 5: farsnap.v2.KeepRequest
+	(*StoreFrames)(nil),       // 6: farsnap.v2.StoreFrames
+	(*StoreHeartbeat)(nil),    // 7: farsnap.v2.StoreHeartbeat
+	(*StoreAuditRequest)(nil), // 8: farsnap.v2.StoreAuditRequest
+	(*StoreAudit)(nil),        // 9: farsnap.v2.StoreAudit
+	(*StoreReport)(nil),       // 10: farsnap.v2.StoreReport
+	(Class)(0),                // 11: farsnap.v2.Class
+	(*Problem)(nil),           // 12: farsnap.v2.Problem
+	(*Empty)(nil),             // 13: farsnap.v2.Empty
 }
 var file_farsnap_v2_store_proto_depIdxs = []int32{
-	10, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
-	11, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
-	0,  // 2: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
-	0,  // 3: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
-	0,  // 4: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
-	2,  // 5: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
-	4,  // 6: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
-	12, // 7: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
-	7,  // 8: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
-	12, // 9: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
-	6,  // 10: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
-	5,  // 11: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
-	0,  // 12: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
-	1,  // 13: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
-	1,  // 14: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
-	1,  // 15: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
-	3,  // 16: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
-	1,  // 17: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
-	12, // 18: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
-	8,  // 19: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
-	9,  // 20: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
-	12, // 21: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
-	12, // 22: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
-	1,  // 23: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
-	13, // [13:24] is the sub-list for method output_type
-	2,  // [2:13] is the sub-list for method input_type
+	11, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
+	12, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
+	1,  // 2: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
+	1,  // 3: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
+	1,  // 4: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
+	3,  // 5: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
+	5,  // 6: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
+	13, // 7: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
+	8,  // 8: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
+	13, // 9: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
+	7,  // 10: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
+	6,  // 11: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
+	1,  // 12: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
+	0,  // 13: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
+	2,  // 14: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
+	2,  // 15: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
+	2,  // 16: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
+	4,  // 17: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
+	2,  // 18: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
+	13, // 19: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
+	9,  // 20: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
+	10, // 21: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
+	13, // 22: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
+	13, // 23: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
+	2,  // 24: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
+	13, // 25: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
+	14, // [14:26] is the sub-list for method output_type
+	2,  // [2:14] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -1097,7 +1177,7 @@ func file_farsnap_v2_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_store_proto_rawDesc), len(file_farsnap_v2_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

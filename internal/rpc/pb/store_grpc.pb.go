@@ -30,6 +30,7 @@ const (
 	Store_Heartbeat_FullMethodName = "/farsnap.v2.Store/Heartbeat"
 	Store_Put_FullMethodName       = "/farsnap.v2.Store/Put"
 	Store_Drop_FullMethodName      = "/farsnap.v2.Store/Drop"
+	Store_Recheck_FullMethodName   = "/farsnap.v2.Store/Recheck"
 )
 
 // StoreClient is the client API for Store service.
@@ -78,6 +79,9 @@ type StoreClient interface {
 	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error)
 	// Drop is Evict on this store alone.
 	Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
+	// Recheck has the store compare some blocks with the source's, in the background. It
+	// returns when that order is on disk.
+	Recheck(ctx context.Context, in *RecheckRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type storeClient struct {
@@ -246,6 +250,16 @@ func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *storeClient) Recheck(ctx context.Context, in *RecheckRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Store_Recheck_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServer is the server API for Store service.
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
@@ -292,6 +306,9 @@ type StoreServer interface {
 	Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error
 	// Drop is Evict on this store alone.
 	Drop(context.Context, *BlockRequest) (*BlockReply, error)
+	// Recheck has the store compare some blocks with the source's, in the background. It
+	// returns when that order is on disk.
+	Recheck(context.Context, *RecheckRequest) (*Empty, error)
 	mustEmbedUnimplementedStoreServer()
 }
 
@@ -334,6 +351,9 @@ func (UnimplementedStoreServer) Put(grpc.ClientStreamingServer[StoreFrames, Empt
 }
 func (UnimplementedStoreServer) Drop(context.Context, *BlockRequest) (*BlockReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
+}
+func (UnimplementedStoreServer) Recheck(context.Context, *RecheckRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recheck not implemented")
 }
 func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
 func (UnimplementedStoreServer) testEmbeddedByValue()               {}
@@ -508,6 +528,24 @@ func _Store_Drop_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_Recheck_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecheckRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Recheck(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Recheck_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Recheck(ctx, req.(*RecheckRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Store_ServiceDesc is the grpc.ServiceDesc for Store service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -534,6 +572,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drop",
 			Handler:    _Store_Drop_Handler,
+		},
+		{
+			MethodName: "Recheck",
+			Handler:    _Store_Recheck_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -34,6 +34,7 @@ type comparison struct {
 	older, newer *hold // older is nil in a scan
 	grafts       grafts
 	pairs        []pair
+	recheck      inoRange // read again even if ZFS reports no change
 
 	// Of the older tree's files:
 	gone     inoSet
@@ -58,6 +59,9 @@ type comparison struct {
 	damage    error // the first that was spared
 }
 
+// inoRange is the inode numbers from first to last. No file has those of the zero value.
+type inoRange struct{ first, last tree.Ino }
+
 // edit is how a file's names have changed. One may be in both, if its directory's number was reused.
 type edit struct {
 	lost, gained []tree.Link
@@ -66,20 +70,25 @@ type edit struct {
 
 // Scan implements driver.Driver.
 func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error {
-	return d.compare(ctx, nil, id, emit)
+	return d.compare(ctx, nil, id, inoRange{}, emit)
 }
 
 // Changes implements driver.Driver. A dataset that can't be compared, as after its
 // rollback, is listed in full, and the others aren't.
 func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
+	return d.Recheck(ctx, older, newer, 0, 0, emit)
+}
+
+// Recheck implements driver.Rechecker.
+func (d *Driver) Recheck(ctx context.Context, older, newer uuid.UUID, first, last tree.Ino, emit driver.Emit) error {
 	h, err := d.resolve(older)
 	if err != nil {
 		return err
 	}
-	return d.compare(ctx, h, newer, emit)
+	return d.compare(ctx, h, newer, inoRange{first, last}, emit)
 }
 
-func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit driver.Emit) (err error) {
+func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, recheck inoRange, emit driver.Emit) (err error) {
 	newer, err := d.resolve(id)
 	if err != nil {
 		return err
@@ -91,7 +100,7 @@ func (d *Driver) compare(ctx context.Context, older *hold, id uuid.UUID, emit dr
 		return fmt.Errorf("%w: snapshot %s has lost a dataset that an earlier one has", driver.ErrGone, older.id)
 	}
 	c := &comparison{
-		driver: d, older: older, newer: newer,
+		driver: d, older: older, newer: newer, recheck: recheck,
 		edits: map[tree.Ino]*edit{}, partial: map[tree.Ino]*driver.File{}, volumes: map[*member]volume{}, arrivals: map[tree.Ino]int{},
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)

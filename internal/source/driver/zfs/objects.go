@@ -48,10 +48,13 @@ func (c *comparison) checkDataset(w *worker, number uint64) error {
 	if err := c.eachOld(w, inoOf(number, firstMadeUp), inoOf(number, lastObject), c.bury); err != nil {
 		return err
 	}
-	toRead := wholeBlocks(p.ranges)
+	toRead, also := wholeBlocks(p.ranges), inoRange{inoOf(number, topObject), inoOf(number, firstMadeUp-1)}
 	if p.older.features != "" && p.newer.features != "" && p.older.features != p.newer.features {
-		toRead = []objectRange{{last: lastObject}}
-	} else if !slices.ContainsFunc(p.ranges, func(r objectRange) bool { return r.inUse }) {
+		toRead = nil // All files are read.
+	} else {
+		also = inoRange{max(also.first, c.recheck.first), min(also.last, c.recheck.last)}
+	}
+	if also.first > also.last && !slices.ContainsFunc(p.ranges, func(r objectRange) bool { return r.inUse }) {
 		return nil // A deletion would have changed a directory.
 	}
 	c.pairs = append(c.pairs, p)
@@ -71,6 +74,9 @@ func (c *comparison) checkDataset(w *worker, number uint64) error {
 		if err != nil {
 			break
 		}
+	}
+	if err == nil && also.first <= also.last {
+		err = c.eachOld(w, also.first, also.last, check)
 	}
 	if err := c.wait(err); err != nil {
 		return err

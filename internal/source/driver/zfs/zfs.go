@@ -86,6 +86,7 @@ var _ interface {
 	driver.Follower
 	driver.Nested
 	driver.Gapped
+	driver.Rechecker
 	driver.WayKeeper
 	driver.Sheltering
 } = (*Driver)(nil)

@@ -1,0 +1,251 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+)
+
+// Earlier releases could store wrong bytes under a right checksum, for nodatacow files and for
+// images. So a store that has blocks, and no record of a recheck, compares each with the source, as
+// `verify --contents` does. Only hashes cross the link, and the blocks that differ.
+//
+// Meanwhile a wrong block may be copied to a store that has passed it already, or to a new one.
+// So a store that replaces any has all the others recheck that stretch of ids.
+const (
+	recheckFile   = "recheck.json"
+	recheckFormat = 1
+
+	// recheckPatience bounds the wait for one page, whose blocks may take 1 GiB at a capped rate.
+	recheckPatience = time.Hour
+	// replacedShown is how long the status says that wrong blocks were found.
+	replacedShown = 24 * time.Hour
+)
+
+// stretch is the block ids from First to Last, in the order of their encodings. The zero value is empty.
+type stretch struct {
+	First []byte `json:"first,omitempty"`
+	Last  []byte `json:"last,omitempty"`
+}
+
+var allBlocks = stretch{make([]byte, block.IDSize), bytes.Repeat([]byte{0xff}, block.IDSize)}
+
+func (s stretch) empty() bool { return len(s.First) == 0 }
+
+func (s stretch) has(id block.ID) bool {
+	key := id.Append(nil)
+	return bytes.Compare(s.First, key) <= 0 && bytes.Compare(key, s.Last) <= 0
+}
+
+// add widens s to cover another.
+func (s *stretch) add(other stretch) {
+	if !other.empty() && (s.empty() || bytes.Compare(other.First, s.First) < 0) {
+		s.First = other.First
+	}
+	if bytes.Compare(other.Last, s.Last) > 0 {
+		s.Last = other.Last
+	}
+}
+
+// recheckState is what is left to do.
+type recheckState struct {
+	Left stretch `json:"left,omitzero"` // of the pass under way
+	Due  stretch `json:"due,omitzero"`  // in the next pass
+	Tell stretch `json:"tell,omitzero"` // to the other stores
+}
+
+func (s recheckState) done() bool { return s.Left.empty() && s.Due.empty() && s.Tell.empty() }
+
+type recheck struct {
+	path     string
+	saving   sync.Mutex
+	state    atomic.Pointer[recheckState]
+	replaced atomic.Int64 // the Unix time at which it last found a wrong block
+}
+
+// loadRecheck changes nothing. A damaged file counts as absent.
+func loadRecheck(node *config.Node) (r *recheck, found bool, err error) {
+	r = &recheck{path: filepath.Join(node.Dir, recheckFile)}
+	r.state.Store(&recheckState{})
+	err = durable.Load(r.path, recheckFormat, r.state.Load())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		return r, false, nil
+	}
+	return r, true, err
+}
+
+// RecheckIsDue reports whether a node's store has yet to end its recheck. It changes nothing.
+func RecheckIsDue(node *config.Node) bool {
+	r, found, _ := loadRecheck(node) // Opening the store reports an error.
+	_, err := os.Stat(diskDir(node))
+	return err == nil && (!found || !r.state.Load().done())
+}
+
+// update takes effect even if it can't be saved. A restart then only repeats some work.
+func (r *recheck) update(change func(*recheckState)) error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	state := *r.state.Load()
+	change(&state)
+	r.state.Store(&state)
+	return durable.Save(r.path, recheckFormat, state)
+}
+
+// openRecheck comes before the store takes any block, so that those it has are an earlier release's.
+func (s *Store) openRecheck(node *config.Node) (err error) {
+	var found bool
+	if s.recheck, found, err = loadRecheck(node); err != nil || found {
+		return err
+	}
+	isEmpty := s.disk.Walk(func([]block.ID) error { return fs.SkipAll }) == nil
+	_ = s.recheck.update(func(state *recheckState) { // A store must start on a full disk.
+		if !isEmpty {
+			state.Due = allBlocks
+		}
+	})
+	return nil
+}
+
+// recheckBlocks does whatever is due, until ctx ends.
+func (s *Store) recheckBlocks(ctx context.Context) {
+	const task, remedy = "recheck the blocks that an earlier release stored", "mend that; the store keeps trying, and goes on where it was"
+	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
+		if s.recheck.state.Load().done() {
+			continue
+		}
+		began := time.Now()
+		err := errors.Join(s.recheckPass(ctx), s.tellToRecheck(ctx))
+		s.setTrouble(ctx, task, remedy, err)
+		switch {
+		case err == nil:
+			rest = s.timing.tick
+		case errors.Is(err, errUnchecked): // The next pass reads more than those blocks, and a bad sector may last.
+			rest = min(max(2*rest, time.Since(began)), s.timing.scrub)
+		default:
+			rest = min(2*rest, s.timing.keptLost)
+		}
+	}
+}
+
+var errUnchecked = errors.New("the source can't read some of them just now")
+
+func (s *Store) recheckPass(ctx context.Context) error {
+	r := s.recheck
+	_ = r.update(func(state *recheckState) { // The last update reports a full disk.
+		if state.Left.empty() {
+			state.Left, state.Due = state.Due, stretch{}
+		}
+	})
+	left := r.state.Load().Left
+	if left.empty() {
+		return nil
+	}
+	conn, err := s.id.Dial(s.sourceAddress, pki.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	source, audit := pb.NewComparerClient(conn), &pb.StoreAudit{}
+	// An empty page comes first, so that the disk isn't read in vain while the link is down.
+	if err := s.recheckPage(ctx, source, nil, audit); err != nil {
+		return err
+	}
+	err = s.disk.Walk(func(ids []block.ID) error {
+		if ids = slices.DeleteFunc(ids, func(id block.ID) bool { return !left.has(id) }); len(ids) == 0 {
+			return ctx.Err()
+		}
+		return s.recheckPage(ctx, source, ids, audit)
+	})
+	if err != nil {
+		return err
+	}
+	slog.Info("rechecked the blocks that an earlier release stored", "blocks", audit.Blocks, "replaced", audit.RepairedBlocks,
+		"no_longer_at_the_source", audit.NotHeldBlocks, "to_try_again", audit.UnreadableBlocks)
+	if audit.UnreadableBlocks > 0 {
+		err = errUnchecked
+	}
+	return errors.Join(err, r.update(func(state *recheckState) { state.Left = stretch{} }))
+}
+
+// recheckPage leaves damaged frames to the usual repairs, since the disk has dropped them.
+func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids []block.ID, audit *pb.StoreAudit) error {
+	ctx, cancel := context.WithTimeout(ctx, recheckPatience)
+	defer cancel()
+	differing, unreadable := audit.DifferingBlocks, audit.UnreadableBlocks
+	_, sums := s.check(ids, audit, true)
+	err := s.compare(ctx, source, sums, audit)
+	if len(ids) == 0 {
+		return err
+	}
+	page := stretch{ids[0].Append(nil), ids[len(ids)-1].Append(nil)}
+	_ = s.recheck.update(func(state *recheckState) {
+		if audit.DifferingBlocks > differing {
+			state.Tell.add(page)
+			s.recheck.replaced.Store(time.Now().Unix())
+		}
+		if audit.UnreadableBlocks > unreadable {
+			state.Due.add(page)
+		}
+		if err == nil {
+			state.Left.First = page.Last
+		}
+	})
+	return err
+}
+
+// tellToRecheck waits until all other stores are up, so that each is told once.
+func (s *Store) tellToRecheck(ctx context.Context) error {
+	tell, r := s.recheck.state.Load().Tell, s.roster.Load()
+	if tell.empty() || !r.known() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for _, ids := range []stretch{{}, tell} {
+		for _, p := range r.others() {
+			if _, err := p.client.Recheck(ctx, &pb.RecheckRequest{Store: p.name, First: ids.First, Last: ids.Last}); err != nil {
+				return fmt.Errorf("have store %q recheck its copies of wrong blocks: %w", p.name, err)
+			}
+		}
+	}
+	return s.recheck.update(func(state *recheckState) { state.Tell = stretch{} })
+}
+
+func (v service) Recheck(_ context.Context, request *pb.RecheckRequest) (*pb.Empty, error) {
+	if err := v.isMeant(request.Store); err != nil || len(request.First) == 0 {
+		return &pb.Empty{}, err
+	} else if len(request.First) != block.IDSize || len(request.Last) != block.IDSize {
+		return nil, status.Error(codes.InvalidArgument, "a recheck needs a first and a last block id")
+	}
+	return &pb.Empty{}, v.s.recheck.update(func(state *recheckState) { state.Due.add(stretch{request.First, request.Last}) })
+}
+
+// report adds the recheck's state.
+func (r *recheck) report(to *pb.StoreReport) {
+	to.Rechecking = !r.state.Load().done()
+	if time.Since(time.Unix(r.replaced.Load(), 0)) < replacedShown {
+		to.Problems = append(to.Problems, &pb.Problem{
+			What:   fmt.Sprintf("store %q has replaced wrong blocks that an earlier release stored, and that jobs may have read", to.Name),
+			Remedy: "once no store is rechecking, restart the agents and the jobs, which may have cached them; this notice ends after a day, or when the store restarts",
+		})
+	}
+}
