@@ -141,6 +141,7 @@ func Create(dir string, options Options) (*Cluster, error) {
 	if err := options.checkUnheld(context.Background()); err != nil {
 		return nil, err
 	}
+	options.prepareDirectory()
 	c := &Cluster{
 		Dir: dir, Options: options, FirstPort: 20000 + rand.IntN(8000),
 		Host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)),

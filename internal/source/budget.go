@@ -155,7 +155,7 @@ func (st *spaceState) grownSinceOldestHold() (grown int64) {
 func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, count uint32) {
 	held, budget := s.budgetLocked()
 	over := held > budget
-	if !over && len(s.space.last.Quotas) == 0 {
+	if !over && len(s.space.last.Quotas) == 0 && s.keptFor() == 0 {
 		return nil, 0
 	}
 	staying := map[uuid.UUID]bool{}
@@ -178,7 +178,7 @@ func (s *daemon) toEvacuateLocked(d *pb.DestinationLedger) (holds []uint64, coun
 		}
 		excess -= space.Snapshots[snapshot.UUID].Last
 	}
-	if count = max(count, s.dueForQuotasLocked(holds)); !over && count == 0 {
+	if count = max(count, s.dueForQuotasLocked(holds), s.dueByAgeLocked(holds)); !over && count == 0 {
 		return nil, 0
 	}
 	return holds, count

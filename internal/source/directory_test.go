@@ -51,7 +51,9 @@ func (c *copies) shell(script string) string {
 }
 
 func (c *copies) publish(name string) {
-	c.shell("echo " + name + " >data/changing; sleep 0.02; cp -a data copies/.new; sleep 0.05; mv copies/.new copies/" + name)
+	c.shell("echo " + name + " >data/changing; cp -a data copies/.new")
+	require.NoError(c.t, lab.FinishCopy(c.dir+"/copies/.new"))
+	c.shell("mv copies/.new copies/" + name)
 }
 
 // The driver's record of its holds is as old as the catalog, so nothing looks amiss but that they are gone.

@@ -50,7 +50,9 @@ func (s *daemon) requestRound(ctx context.Context, allowOlder bool) (newest tree
 		s.loop.olderRequested = s.loop.olderRequested || allowOlder
 	})
 	if !s.mu.Await(ctx, func() bool {
-		newest, err = s.history.Newest(), s.loop.err
+		if newest, err = s.history.Newest(), s.loop.err; err == nil && s.loop.refusal != nil {
+			err = s.loop.refusal
+		}
 		return s.loop.ended >= round
 	}) {
 		return newest, ctx.Err()

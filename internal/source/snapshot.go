@@ -62,8 +62,9 @@ type loopState struct {
 
 	// Rounds are counted, so that a request can wait for one that began after it.
 	begun, ended uint64
-	owed         uint64 // the last that the operator has asked for
-	err          error  // of the last round that ended
+	owed         uint64               // the last that the operator has asked for
+	err          error                // of the last round that ended
+	refusal      *driver.RefusalError // why that round adopted nothing, if the site has something new
 
 	lastScan, lastFold *pb.FoldReport
 	recheck            recheckState
@@ -155,6 +156,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	s.savePublished()
 	began := time.Now()
 	taken, err := s.take(ctx)
+	s.mu.Update(func() { s.loop.refusal, _ = errors.AsType[*driver.RefusalError](err) })
 	if errors.Is(err, driver.ErrNothingNew) {
 		return nil
 	} else if err != nil {

@@ -15,7 +15,7 @@ take() {
 	must fsfreeze -f "$DATA"
 	cp --sparse=always "$DATA.img" "$W/$1.img"
 	must fsfreeze -u "$DATA"
-	must mount -o loop,ro "$W/$1.img" "$SNAPS/$1"
+	must mount -o loop,ro "$W/$1.img" "$SNAPS/$1" && seal "$SNAPS/$1"
 }
 on_exit "fsfreeze -u $DATA"
 take 1

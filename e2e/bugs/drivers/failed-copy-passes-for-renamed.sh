@@ -8,7 +8,7 @@ disk "$W/fs" 20M
 copies_source "$W/fs/copies"
 for n in $(seq 10); do head -c 1M /dev/urandom >"$DATA/part-$n"; done
 if [ "${HOW:-nested}" = nested ]; then
-	mkdir "$COPIES/.new" && cp -a "$DATA" "$COPIES/.new/data" && sleep 0.05 && mv "$COPIES/.new" "$COPIES/1"
+	mkdir "$COPIES/.new" && cp -a "$DATA" "$COPIES/.new/data" && seal "$COPIES/.new/data" && mv "$COPIES/.new" "$COPIES/1"
 	small_up --source "directory:$COPIES/*/data"
 	mkdir "$COPIES/2"
 	copy=$COPIES/2/data

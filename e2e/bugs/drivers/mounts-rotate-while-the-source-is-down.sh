@@ -3,20 +3,13 @@
 # the snapshot that now has a pinned one's name for that one, and the job gets EIO. Breaks PIN1, READ2.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-answers/common.bash"
-copies_source
-disk "$W/live" 50M
-image() {
-	echo "$1" >"$W/live/version"
-	must fsfreeze -f "$W/live"
-	cp --sparse=always "$W/live.img" "$W/$1.img"
-	must fsfreeze -u "$W/live"
-}
+. "$(dirname "$0")/mounts.bash"
 # rotate IMAGE...: mounts them at hourly.0 and onwards.
 rotate() {
 	local dir n=0
 	for dir in "$COPIES"/hourly.*; do ! mountpoint -q "$dir" || must within 10 umount "$dir"; done
 	for name; do
-		mkdir -p "$COPIES/hourly.$n" && must mount -o loop,ro "$W/$name.img" "$COPIES/hourly.$n"
+		show "$name" "hourly.$n"
 		n=$((n + 1))
 	done
 }

@@ -10,6 +10,9 @@ image() {
 	cp --sparse=always "$W/live.img" "$W/$1.img"
 	must fsfreeze -u "$W/live"
 }
-# show IMAGE PLACE mounts it among the matches, and hide PLACE unmounts it.
-show() { mkdir -p "$COPIES/$2" && must mount -o loop,ro "$W/$1.img" "$COPIES/$2"; }
+# show IMAGE PLACE mounts it among the matches, and publishes it if it is new. hide PLACE unmounts it.
+show() {
+	mkdir -p "$COPIES/$2" && must mount -o loop,ro "$W/$1.img" "$COPIES/$2"
+	[ -e "$W/$1.shown" ] || { seal "$COPIES/$2" && touch "$W/$1.shown"; }
+}
 hide() { must within 10 umount "$COPIES/$1"; }

@@ -20,7 +20,7 @@ for n in 2 3; do
 	echo $n >"$DATA/version"
 	must btrfs -q subvolume create "$FS/copies/.new"
 	must cp -a "$DATA/." "$FS/copies/.new"
-	sync -f "$FS" && sleep 2 && must mv "$FS/copies/.new" "$FS/copies/$(date +%s)"
+	finish "$FS/copies/.new" "$FS/copies/$n"
 	try_snap 20
 done
 got=$(newest version)

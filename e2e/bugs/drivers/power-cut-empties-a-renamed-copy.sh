@@ -6,9 +6,7 @@
 FS=$W/fs
 disk "$FS" 100M
 copies_source "$FS/copies"
-recipe=$(grep -m 1 '/srv/data.*/srv/copies' docs/drivers.md) || broken "drivers.md has no such command"
-recipe=${recipe//\/srv\/data/$DATA}
-recipe=${recipe//\/srv\/copies/$COPIES}
+use_recipe
 for n in $(seq 4); do head -c 1M /dev/urandom >"$DATA/part-$n"; done
 must bash -c "$recipe"
 small_up --source "directory:$COPIES/*"

@@ -14,8 +14,7 @@ small_up --source "directory:$SNAPS/*"
 echo 2 >"$DATA/version"
 must btrfs -q subvolume create "$SNAPS/.new"
 must cp -a "$DATA/." "$SNAPS/.new"
-sync -f "$SNAPS" && sleep 3
-must mv "$SNAPS/.new" "$SNAPS/2"
+finish "$SNAPS/.new" "$SNAPS/2"
 adopted() { try_snap 15 && [ "$(newest version)" = 2 ]; }
 within 15 adopted || bug "a new job got version $(newest version) of 2; status: $(problems)"
 held "the copy was adopted"

@@ -5,9 +5,7 @@
 . "$(dirname "$0")/../source-answers/common.bash"
 disk "$W/fs" 40M
 copies_source "$W/fs/copies"
-recipe=$(grep -m 1 '/srv/data.*/srv/copies' docs/drivers.md) || broken "drivers.md has no such command"
-recipe=${recipe//\/srv\/data/$DATA}
-recipe=${recipe//\/srv\/copies/$COPIES}
+use_recipe
 for n in $(seq 8); do head -c 1M /dev/urandom >"$DATA/part-$n"; done
 must bash -c "$recipe"
 small_up --source "directory:$COPIES/*"

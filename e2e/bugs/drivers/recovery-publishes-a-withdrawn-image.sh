@@ -7,7 +7,7 @@ copies_source
 # release NUMBER TREE: mounts an image of it among the matches.
 release() {
 	must mksquashfs "$DATA/$2" "$W/$1.img" -quiet -no-progress -processors 1
-	mkdir "$COPIES/$1" && must mount -o loop,ro "$W/$1.img" "$COPIES/$1"
+	mkdir "$COPIES/$1" && must mount -o loop,ro "$W/$1.img" "$COPIES/$1" && seal "$COPIES/$1"
 }
 for tree in good bad; do mkdir "$DATA/$tree" && echo $tree >"$DATA/$tree/version" && sleep 1.1; done
 release 1 good

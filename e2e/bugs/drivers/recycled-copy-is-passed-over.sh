@@ -9,7 +9,7 @@ rotate() {
 	[ ! -d "$COPIES/copy.1" ] || if control; then rm -r "$COPIES/copy.1"; else mv "$COPIES/copy.1" "$COPIES/.new"; fi
 	must rsync -a --delete "$DATA/" "$COPIES/.new"
 	[ ! -d "$COPIES/copy.0" ] || mv "$COPIES/copy.0" "$COPIES/copy.1"
-	must mv "$COPIES/.new" "$COPIES/copy.0"
+	finish "$COPIES/.new" "$COPIES/copy.0"
 }
 rotate
 small_up --source "directory:$COPIES/*"

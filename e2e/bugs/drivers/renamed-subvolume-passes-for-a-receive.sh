@@ -12,8 +12,7 @@ echo 2 >"$DATA/version"
 must btrfs -q subvolume create "$copy"
 must cp -a "$DATA/." "$copy"
 try_snap 15
-sync -f "$SNAPS" && sleep 3
-must mv "$copy" "$SNAPS/2"
+finish "$copy" "$SNAPS/2"
 adopted() { try_snap 15 && [ "$(newest version)" = 2 ]; }
 within 15 adopted || bug "a new job got version $(newest version) of 2; status: $(problems)"
 held "the copy was adopted"

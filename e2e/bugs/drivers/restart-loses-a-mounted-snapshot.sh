@@ -6,7 +6,7 @@
 . "$(dirname "$0")/mounts.bash"
 mkdir "$W/live/child"
 image 1 && show 1 1
-must mount -t tmpfs -o ro child "$COPIES/1/child"
+must mount -t tmpfs -o ro child "$COPIES/1/child" && seal "$COPIES/1"
 small_up --source "directory:$COPIES/*"
 must view job 0
 image 2 && show 2 2

@@ -3,15 +3,8 @@
 # it mounts the pinned one at hourly.1. The source gives that one up for good, and its job gets EIO. Breaks PIN1, HOLD2.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-answers/common.bash"
-copies_source
-disk "$W/live" 50M
-image() {
-	echo "$1" >"$W/live/version"
-	must fsfreeze -f "$W/live"
-	cp --sparse=always "$W/live.img" "$W/$1.img"
-	must fsfreeze -u "$W/live"
-}
-show() { mkdir -p "$COPIES/$2" && must mount -o loop,ro "$W/$1.img" "$COPIES/$2"; }
+. "$(dirname "$0")/mounts.bash"
+
 image 1 && show 1 hourly.0
 small_up --source "directory:$COPIES/*"
 must view job 0

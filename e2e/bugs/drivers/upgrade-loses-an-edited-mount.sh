@@ -18,7 +18,7 @@ must try_snap
 
 must mount -o remount,rw "$COPIES/1" && must chmod 600 "$COPIES/1/other" && must mount -o remount,ro "$COPIES/1"
 lab kill all
-control || FARSNAP=$NEW
+control || { FARSNAP=$NEW && state_keeping "$LAB/source.toml"; }
 must lab start all
 must view job 0 --pin job
 got=$(says "$W/job/version")

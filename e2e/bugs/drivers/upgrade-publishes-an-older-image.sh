@@ -17,7 +17,7 @@ small_up --source "directory:$COPIES/*"
 must test "$(newest version)" = 3
 
 lab kill all
-control || FARSNAP=$NEW
+control || { FARSNAP=$NEW && state_keeping "$LAB/source.toml"; }
 must lab start all
 within 30 try_snap 15
 got=$(newest version)

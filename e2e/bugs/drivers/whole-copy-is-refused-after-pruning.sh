@@ -17,7 +17,7 @@ for n in $(seq 4); do
 	lab kill source
 	echo "$n" >"$DATA/version"
 	sleep 1.1
-	cp -a "$DATA" "$COPIES/.new" && mv "$COPIES/.new" "$COPIES/$n"
+	cp -a "$DATA" "$COPIES/.new" && finish "$COPIES/.new" "$COPIES/$n"
 	sleep 1.1
 	control || rm -rf "${COPIES:?}/$((n - 2))"
 	must lab start source

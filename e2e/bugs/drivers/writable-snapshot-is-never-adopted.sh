@@ -1,6 +1,6 @@
 #!/bin/bash
-# Directory driver on snapshots that aren't read-only, as `btrfs subvolume snapshot` makes by default. They are made at one
-# instant, and drivers.md says that they are checksummed, but the source takes them for half made. Breaks DIR3, TREE14.
+# Directory driver on snapshots that aren't read-only, as `btrfs subvolume snapshot` makes by default. They are
+# published, and drivers.md says that they are checksummed, but the source takes them for half made. Breaks DIR3, TREE14.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-answers/common.bash"
 snapshots_source
@@ -10,7 +10,7 @@ small_up --source "directory:$SNAPS/*"
 for n in 2 3; do
 	echo $n >"$DATA/version"
 	sleep 0.1
-	if control; then take $n; else must btrfs -q subvolume snapshot "$DATA" "$SNAPS/$n"; fi
+	if control; then take $n; else must btrfs -q subvolume snapshot "$DATA" "$SNAPS/$n" && seal "$SNAPS/$n"; fi
 	try_snap
 done
 got=$(newest version)

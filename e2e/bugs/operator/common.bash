@@ -20,7 +20,7 @@ describe() {
 	END
 }
 # describe_copies DIR: that, for a `directory` source that follows the copies in DIR.
-describe_copies() { describe '' && must sed -i "s|source.btrfs|source.directory|; s|^subvolume = .*|follow = '$1/*'|" "$W/sites.toml"; }
+describe_copies() { describe '' && must sed -i "s|source.btrfs|source.directory|; s|^subvolume = .*|follow = '$1/*'|" "$W/sites.toml" && { [ "$FARSNAP" != "$TESTED" ] || state_keeping "$W/sites.toml"; }; }
 CATALOG='catalog = true' STORE='store = "1 GB"' BOTH=$CATALOG$'\n'$STORE
 # node NAME LAST-PART-OF-ADDRESS ROLES [DIRECTORY'S NAME]
 node() { printf '[[node]]\nname = "%s"\naddress = "%s"\ndir = "%s"\n%s\n' "$1" "$NET.$2" "$W/var/${4:-$1}" "$3" >>"$W/sites.toml"; }
@@ -97,7 +97,7 @@ use_old() {
 	[ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive 0640bcf | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build 0.1.0"
 	worker() { printf '[[worker]]\nname = "%s"\ndir = "%s"\n' "$1" "$W/var/$1" >>"$W/sites.toml"; }
 }
-use_new() { FARSNAP=$NEW; }
+use_new() { FARSNAP=$NEW && state_keeping "$W/sites.toml" "$W"/etc/source*/farsnap.toml; }
 
 stop_site() {
 	local m target

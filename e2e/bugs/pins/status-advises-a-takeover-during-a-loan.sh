@@ -13,7 +13,7 @@ for i in range(60000):
 PYTHON
 fill "$W/expected" && must cp "$W/expected" "$COPIES/.new/f"
 sleep 0.05
-must mv "$COPIES/.new" "$COPIES/1001"
+finish "$COPIES/.new" "$COPIES/1001"
 read_only_copies
 small_up --source "directory:$W/read-only/*" --store-capacity 4GB
 must view job 0 --pin job

@@ -11,7 +11,7 @@ image() {
 	must mkfs.ext4 -q -d "$DATA" "$W/$1.img" 16M >/dev/null
 	[ -z "${2:-}" ] || must debugfs -w -R "zap_block -f /d 0" "$W/$1.img" 2>/dev/null
 	mkdir "$COPIES/$1"
-	must mount -o loop,ro "$W/$1.img" "$COPIES/$1"
+	must mount -o loop,ro "$W/$1.img" "$COPIES/$1" && seal "$COPIES/$1"
 }
 image 1
 small_up --source "directory:$COPIES/*"

@@ -29,8 +29,7 @@ publish() {
 	mkdir -p "$W/truth"
 	must cp -a "$DATA" "$W/truth/$1"
 	must cp -a "$DATA" "$COPIES/.new"
-	sleep 0.05
-	must mv "$COPIES/.new" "$COPIES/$1"
+	finish "$COPIES/.new" "$COPIES/$1"
 }
 # with_hold_commands: restarts the source with hold and release commands, which keep marks in $W/marks.
 # The newest copy is marked, since the source adopted it before it had them.

@@ -4,9 +4,9 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../operator/common.bash"
 mkdir "$W/copies"
-publish() { mkdir "$W/copies/.new" && echo "$1" >"$W/copies/.new/version" && sleep 0.1 && must mv "$W/copies/.new" "$W/copies/$1"; }
+publish() { mkdir "$W/copies/.new" && echo "$1" >"$W/copies/.new/version" && finish "$W/copies/.new" "$W/copies/$1"; }
 publish 1
-describe - && sed -i -e 's/^\[source.btrfs\]/[source.directory]/' -e "s|^subvolume.*|follow = '$W/copies/*'|" "$W/sites.toml"
+describe_copies "$W/copies"
 node n1 11 "$BOTH" && worker w1
 init && deploy source n1 w1
 must at w1 wait >/dev/null

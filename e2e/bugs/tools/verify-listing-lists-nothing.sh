@@ -3,7 +3,7 @@
 # file system", since it compares the catalog with the driver's own manifest and lists nothing. Breaks OPS9.
 . "$(dirname "$0")/../lib.sh"
 mkdir "$W/copies" "$W/copies/.new" "$W/copies/.new/d"
-echo one >"$W/copies/.new/d/deleted" && sleep 0.1 && must mv "$W/copies/.new" "$W/copies/1"
+echo one >"$W/copies/.new/d/deleted" && finish "$W/copies/.new" "$W/copies/1"
 up --source "directory:$W/copies/*" --catalogs 1 --stores 1 --workers 1 --rtt 1ms
 must on worker-0 wait >/dev/null
 must view job 0

@@ -7,7 +7,7 @@ DATA=$W/data COPIES=$W/copies
 files "$DATA/d" 4
 disk "$W/var/source" 1G
 mkdir "$COPIES"
-change() { must cp -a "$DATA" "$COPIES/.new" && sleep 0.05 && must mv "$COPIES/.new" "$COPIES/$(date +%s%N)"; }
+change() { must cp -a "$DATA" "$COPIES/.new" && finish "$COPIES/.new" "$COPIES/$(date +%s%N)"; }
 change
 describe_copies "$COPIES"
 reboot_source() {

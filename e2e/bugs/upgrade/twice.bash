@@ -24,7 +24,7 @@ upgrade_in_two_starts() {
 	head=$(head_number)
 
 	stop w1 n1 n2 n3 source
-	FARSNAP=$NEW
+	use_new
 	"$1" && start source
 	must within 30 has_taken "$head" 2>/dev/null
 	"$2"

@@ -78,5 +78,10 @@ func (m machine) check() error {
 			return fmt.Errorf("%q is a relative path; write it from / on that machine", *path)
 		}
 	}
+	if s := m.config.Source; s != nil && s.Directory != nil {
+		if err := s.Directory.CheckHolding(); err != nil {
+			return err
+		}
+	}
 	return m.config.CheckAsLoaded()
 }

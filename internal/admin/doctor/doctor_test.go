@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
+	"farsnap/internal/source/driver/directory"
 )
 
 func assertFinds(t *testing.T, r *Report, level Level, text string) {
@@ -106,6 +107,21 @@ func TestPathsThatShutUsersOutAreFound(t *testing.T) {
 	require.NoError(t, os.Chmod(dir, 0o700))
 	r.openToUsers(filepath.Join(dir, "agent"))
 	assertFinds(t, r, Warning, dir+" is closed")
+}
+
+func TestADirectorySourceThatNeedsAnUpgradeStepIsFound(t *testing.T) {
+	dir, r := t.TempDir(), &Report{}
+	require.NoError(t, os.Mkdir(dir+"/1", 0o755))
+	cfg := &config.Directory{Follow: dir + "/*"}
+	r.adoption("file system", cfg)
+	assertFinds(t, r, Failure, "nothing keeps the site from deleting")
+	assertFinds(t, r, Failure, "wasn't published")
+
+	_, err := directory.Publish(t.Context(), dir+"/1")
+	require.NoError(t, err)
+	cfg.Hold, r = []string{"true"}, &Report{}
+	r.adoption("file system", cfg)
+	require.Equal(t, &Report{}, r)
 }
 
 func TestADirectoryThatGuardsTheSourceFromAboveIsFound(t *testing.T) {

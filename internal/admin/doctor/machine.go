@@ -72,6 +72,7 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 					"the folder that has %s keeps some users out of it, and so out of every view", last)
 			}
 		}
+		r.adoption(check, d)
 		for _, command := range [][]string{d.Hold, d.Release} {
 			if len(command) == 0 {
 				continue

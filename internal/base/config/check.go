@@ -126,11 +126,22 @@ func (s *Source) check(k *checker) {
 	if s.Directory != nil {
 		drivers++
 		k.set("source.directory.follow", s.Directory.Follow, "a glob of the snapshots' directories")
+		k.that(s.Directory.KeptFor == 0 || s.Directory.KeptFor/4 >= s.Interval, "source.directory.kept_for is %v, which leaves no time to evacuate a pin; "+
+			"keep snapshots for at least four times source.interval, which is %v, or shorten that", s.Directory.KeptFor, s.Interval)
 	}
 	if s.Synthetic != nil {
 		drivers++
 	}
 	k.that(drivers == 1, "[source] has %d drivers; give it one of [source.btrfs], [source.zfs], [source.directory] and [source.synthetic]", drivers)
+}
+
+// CheckHolding refuses a source whose running jobs the site's ordinary pruning would fail. It is no part of
+// Check, so that a config which needs this step still serves `status` and `doctor`.
+func (d *Directory) CheckHolding() error {
+	var k checker
+	k.that(len(d.Hold) > 0 || d.KeptFor > 0, "nothing keeps the site from deleting a snapshot that a job uses; "+
+		"set source.directory.hold and release, or kept_for to how long it keeps each")
+	return k.err
 }
 
 func (n *Node) check(k *checker) {

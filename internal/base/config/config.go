@@ -76,6 +76,8 @@ type Directory struct {
 	// argument.
 	Hold    []string `toml:"hold,omitempty"`
 	Release []string `toml:"release,omitempty"`
+	// KeptFor is how long after taking a snapshot the site may delete it, held or not.
+	KeptFor Duration `toml:"kept_for,omitempty"`
 	// CatalogCopy is where the source keeps a copy of its catalog, if not beside the snapshots.
 	CatalogCopy string `toml:"catalog_copy,omitempty"`
 }

@@ -47,6 +47,35 @@ func Save(path string, format int, state any) error {
 	return WriteFile(path, append(text, '\n'), 0o600)
 }
 
+// SaveForAll is Save for a file that every user may read and only this one may write, whatever the umask or the old file's mode.
+func SaveForAll(path string, format int, state any) error {
+	return saveNew(path, format, 0o644, func(*os.File) (any, error) { return state, nil })
+}
+
+// saveNew replaces the file with a new one, whose state may depend on it.
+func saveNew(path string, format int, mode os.FileMode, stateOf func(*os.File) (any, error)) error {
+	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(mode))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Cleanup() }() // It does nothing once the file is in place.
+	state, err := stateOf(f.File)
+	if err != nil {
+		return err
+	}
+	e, err := enclose(format, state)
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(f).Encode(e); err != nil {
+		return err
+	}
+	if err := f.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
 // WriteFile replaces the file at once, and returns when that is on disk.
 func WriteFile(path string, text []byte, mode os.FileMode) error {
 	if err := renameio.WriteFile(path, text, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {

@@ -1,12 +1,9 @@
 package durable
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -42,24 +39,11 @@ func IdentityOf(path string) (string, error) {
 
 // SaveWithIdentity is Save for a state that includes the new file's Identity.
 func SaveWithIdentity(path string, format int, state func(identity string) any) error {
-	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = f.Cleanup() }() // It does nothing once the file is in place.
-	identity, err := Identity(f.File)
-	if err != nil {
-		return err
-	}
-	e, err := enclose(format, state(identity))
-	if err != nil {
-		return err
-	}
-	if err := json.NewEncoder(f).Encode(e); err != nil {
-		return err
-	}
-	if err := f.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return SyncDir(filepath.Dir(path))
+	return saveNew(path, format, 0o600, func(f *os.File) (any, error) {
+		identity, err := Identity(f)
+		if err != nil {
+			return nil, err
+		}
+		return state(identity), nil
+	})
 }

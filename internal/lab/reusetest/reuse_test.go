@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
@@ -49,7 +51,8 @@ func TestReusedBlocksAndHolesAreTheSourcesBytes(t *testing.T) {
 		},
 		"directory of copies": func(t *testing.T) Subject {
 			return adopted(t, func(fs *btrfstest.FS, path string) {
-				labtest.Output(t, exec.Command("sh", "-c", `cp -a "$0" "$1" && sleep 0.05 && mv "$1" "$2"`, fs.Subvolume, fs.Mount+"/.new", path))
+				labtest.Output(t, exec.Command("cp", "-a", fs.Subvolume, path))
+				require.NoError(t, lab.FinishCopy(path))
 			})
 		},
 	} {

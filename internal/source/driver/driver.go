@@ -46,6 +46,8 @@ type Snapshot struct {
 	UUID  uuid.UUID // never reused
 	Taken time.Time
 	Age   Age
+	// Made is when the site took a snapshot that was adopted, if the site may delete it though it is held.
+	Made time.Time
 	// Doubt says, in Held, why the snapshot can't be seen just now. Without one, it just was.
 	Doubt error
 	// Partial says, in Held, that a part of the snapshot is gone.

@@ -16,6 +16,8 @@ type Subvolume struct {
 	Parent      uuid.UUID
 	Transaction uint64 // in which it was made
 	Made        time.Time
+	// Changed is when it was last written to. A snapshot inherits that.
+	Changed time.Time
 	// Received says that `btrfs receive` made it, and Sent is then the sender's last transaction in it.
 	Received bool
 	Sent     uint64
@@ -26,20 +28,8 @@ type Subvolume struct {
 // Describe tells of the subvolume that an open directory is in.
 func Describe(dir *os.File) (Subvolume, error) {
 	info, err := infoOf(dir)
-	return Subvolume{info.uuid, info.parent, info.created, info.createdAt(), info.received != uuid.Nil, info.sent, isReadOnly(dir)}, err
-}
-
-// IsWritable reports whether dir's file system has that subvolume, and it isn't read-only. It needs root.
-func IsWritable(dir *os.File, subvolume uuid.UUID) (bool, error) {
-	const flagsAt, readOnly = inodeBytes + 6*8, 1 // in struct btrfs_root_item
-	id, err := subvolumeID(dir, subvolume)
-	if id == 0 {
-		return false, err
-	}
-	c := newCursor(dir, rootTree, endOf(id), 0)
-	defer c.close()
-	found := c.at(key{id, kindRoot, 0}) && len(c.data) >= flagsAt+8
-	return found && le.Uint64(c.data[flagsAt:])&readOnly == 0, c.err
+	changed := time.Unix(info.changedSec, int64(info.changedNsec))
+	return Subvolume{info.uuid, info.parent, info.created, info.createdAt(), changed, info.received != uuid.Nil, info.sent, isReadOnly(dir)}, err
 }
 
 // WrittenSince returns the inode numbers of the files, in the subvolume that dir is in, that have

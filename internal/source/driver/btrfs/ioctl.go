@@ -61,7 +61,10 @@ type subvolumeInfo struct {
 	changed      uint64 // ctransid: the last transaction that changed an inode
 	created      uint64 // otransid
 	sent         uint64 // stransid: the ctransid of what it was received from
-	_            [3]uint64
+	_            uint64
+	changedSec   int64
+	changedNsec  uint32
+	_            uint32
 	createdSec   int64
 	createdNsec  uint32
 	_            [100]byte

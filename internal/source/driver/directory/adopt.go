@@ -11,10 +11,8 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/btrfs"
 )
-
-// maxOlder bounds the new matches that one Take walks only to find them older. It takes the rest to be too.
-const maxOlder = 3
 
 // errUnchanged reports a match that is a held snapshot, or one that was passed over, under a new look.
 var errUnchanged = errors.New("it is no new snapshot")
@@ -25,15 +23,14 @@ type round struct {
 	holds   []checked
 	matches []match
 	// guard is the age of what was last published, unless the operator allows going back.
-	guard     age
+	guard     driver.Age
 	goingBack bool
-	// pruned says that a match has gone since the last round, and again that the last one adopted counts
-	// as new: the source has asked for that, or its hold shows a directory as unlisted which now reads.
-	pruned, again bool
-	// waiting has the paths that get another look, and unfinished the keys for state.Unfinished.
-	waiting    map[string]bool
-	unfinished []uint64
-	stalled    *driver.Problem
+	// again says that the last one adopted counts as new: the source has asked for that, or its
+	// hold shows a directory as unlisted which now reads.
+	again bool
+	// waiting has the refused matches that keep their turn, though an older one is adopted.
+	waiting map[string]bool
+	stalled *driver.Problem
 }
 
 // Take implements driver.Driver. It walks the whole snapshot.
@@ -48,10 +45,7 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 		return driver.Snapshot{}, err
 	}
 	r := &round{Driver: d, holds: d.holds(), waiting: map[string]bool{}}
-	if r.guard, r.goingBack = d.guard(); r.guard.Age != d.turnedDownBy {
-		clear(d.turnedDown)
-		d.turnedDownBy = r.guard.Age
-	}
+	r.guard, r.goingBack = d.guard()
 	for i := range r.holds {
 		r.holds[i].err = d.recheck(ctx, &r.holds[i].hold, r.holds[i].err)
 	}
@@ -69,11 +63,10 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 			d.inherited[m.path] = true
 		}
 	}
-	r.notePruning()
-	r.guessLooked()
+	r.startLooked()
 	r.again = again || r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
-	r.noteUnfinished()
+	r.notePassed()
 	d.stalled.Store(r.stalled)
 	if err != nil {
 		return driver.Snapshot{}, err
@@ -81,68 +74,47 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 	return h.snapshot(), nil
 }
 
-// guard adds what the driver knows of a copy to the source's record of it.
-func (d *Driver) guard() (guard age, goingBack bool) {
+// guard returns the source's record of what was last published, or the driver's own where that has the series.
+func (d *Driver) guard() (guard driver.Age, goingBack bool) {
 	last := d.state.get().Last
 	if d.published == nil {
 		return last, false
 	}
 	published := d.published()
-	if published == (driver.Age{}) {
-		return age{}, true
-	} else if published.Time.Equal(last.Time) && published.Rank == last.Rank {
+	if published.Time.Equal(last.Time) && published.Series != last.Series {
 		return last, false
 	}
-	return age{Age: published, Ahead: published.Time}, false
+	return published, published == driver.Age{}
 }
 
 func (r *round) adoptNewest(ctx context.Context) (*hold, error) {
-	older := 0
-	for candidates := r.candidates(); len(candidates) > 0; {
-		m := r.choose(ctx, candidates)
+	var older error
+	for _, m := range r.candidates() {
 		h, err := r.consider(ctx, m)
-		done := []match{m}
-		switch {
-		case err == nil:
-			clear(r.turnedDown)
+		if err == nil {
 			return h, nil
-		case errors.Is(err, errUnfinished) || errors.Is(err, errBare) || errors.Is(err, errChanging) || errors.Is(err, errMoved):
-			r.waiting[m.path] = true
-			if errors.Is(err, errReceiving) {
-				r.stall(err, "let the receive end, or delete what it left; if it is whole, make it read-only")
-			} else if m.mounted || errors.Is(err, errBare) {
-				r.stall(err, "mount each snapshot read-only, once it is whole")
-			}
-			r.stall(err, fmt.Sprintf("make each copy under a name that starts with a dot, sync it, and two seconds after it is whole, rename it to what `date +%%s` gives; "+
-				"if %q is whole, rename it, rename it back, and run `farsnap snapshot`", m.path))
+		}
+		switch err = fmt.Errorf("%q: %w", m.path, err); {
 		case errors.Is(err, errUnchanged):
-			if m.mounted { // After a restart of the machine, all of them have a new look.
-				done = slices.DeleteFunc(slices.Clone(candidates), func(other match) bool { return other.path != m.path && (!other.mounted || !r.knows(other)) })
+			if !r.hasLooked(m.look) || !r.hasLooked(m.turn) {
+				r.passOver(m)
 			}
-			r.passOver(done)
 		case errors.Is(err, driver.ErrOlder):
-			if older++; older == maxOlder {
-				done = slices.Clone(candidates)
-			}
-			for _, other := range done {
-				r.turnedDown[other.look] = err
-			}
+			older = cmp.Or(older, err)
+		case remedyFor(m, err) != "":
+			r.waiting[m.path] = true
+			r.stall(err, remedyFor(m, err))
 		default:
 			return nil, err
 		}
-		candidates = slices.DeleteFunc(candidates, func(m match) bool {
-			return slices.ContainsFunc(done, func(other match) bool { return other.path == m.path })
-		})
 		if err := r.sweep(ctx, isAbandoned); err != nil {
 			return nil, err
 		}
 	}
-	for _, m := range r.matches {
-		if err := r.turnedDown[m.look]; err != nil {
-			return nil, err
-		}
+	if older == nil && r.stalled != nil {
+		return nil, &driver.RefusalError{Problem: *r.stalled}
 	}
-	return nil, driver.ErrNothingNew
+	return nil, cmp.Or(older, driver.ErrNothingNew)
 }
 
 // stall keeps the first thing found amiss, which is about the newest match.
@@ -153,73 +125,91 @@ func (r *round) stall(err error, remedy string) {
 	}
 }
 
-// consider adopts m, or says why not. Whatever can be told without a hold comes first.
+// consider holds and records m, or says why not. Whatever can be told without a hold comes first.
 func (r *round) consider(ctx context.Context, m match) (*hold, error) {
+	twin := r.heldAt(m.path)
+	if twin == nil && m.unfit() != nil {
+		return nil, m.unfit()
+	} else if twin == nil && m.age.Time.IsZero() && m.age.Before(r.guard) && r.hasTurn(m) { // It needn't be mounted for that.
+		return nil, driver.ErrOlder
+	}
 	t, err := openTop(m.path)
-	if err != nil {
+	if isMissing(err) {
+		return nil, errMoved
+	} else if err != nil {
 		return nil, err
 	}
 	defer t.Close()
+	if !isAutomount(m.path) && (t.identity != m.identity || t.mountID() != m.mount) { // Its age would be another's.
+		return nil, errMoved
+	}
 	s := &subject{match: m, top: t}
 	if s.kind, err = r.pattern.kindOf(m.path, t); err != nil {
 		return nil, err
 	}
-	twin := r.heldAt(m.path)
-	if twin != nil && twin.err != nil && s.kind == plainCopy && isEmpty(m.path) {
-		return nil, errUnchanged // It is that one's bare mount point.
-	}
-	if twin != nil && (twin.err != nil || r.manifests.check(&twin.hold) != nil || r.isLast(m)) {
-		twin = nil
-	}
+	s.match.kind = s.kind
 	if err := r.checkNew(ctx, s, twin); err != nil {
 		return nil, err
 	}
-	var key uint64
-	if s.kind == plainCopy {
-		s.finish, key, err = r.finishOf(s)
+	if err := s.unfit(); err != nil {
+		// The last one adopted stays fit while it is unchanged, even if an earlier release adopted it.
+		if twin == nil || twin.err != nil || !r.again || r.checkRecorded(ctx, s, &twin.hold) != nil {
+			return nil, err
+		}
+		s.age, s.made = twin.Age, twin.Made
 	}
-	var h *hold
-	if err == nil {
-		h, err = r.adopt(ctx, s)
+	if err := r.checkNewer(s); err != nil {
+		return nil, err
 	}
-	if errors.Is(err, errUnfinished) {
-		r.unfinished = append(r.unfinished, key)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%q: %w", m.path, err)
-	}
-	return h, nil
+	return r.adopt(ctx, s)
 }
 
-// checkNew returns errUnchanged for a directory that has had its turn, unless it has since been
-// brought up to date or replaced.
+// checkNew returns errUnchanged for a match that is held as it is, or has had its turn.
 func (r *round) checkNew(ctx context.Context, s *subject, twin *checked) error {
-	if twin != nil && (!r.goingBack || twin.is(*r.previous()) && twin.Age.is(r.state.get().Last)) {
-		if err := r.checkRecorded(ctx, s, &twin.hold); !errors.Is(err, errChanging) {
-			return cmp.Or(err, errUnchanged)
-		}
-		if twin.isDevice() { // Before Linux 6.8, a new mount may get the last one's id.
+	if twin != nil && twin.err != nil && s.unfit() != nil {
+		return errUnchanged // It is that one's bare mount point, and the status has the doubt.
+	}
+	held := twin != nil && twin.err == nil && r.manifests.check(&twin.hold) == nil && !r.isLast(s.match) &&
+		(s.seal == nil && s.kind == twin.kind() || s.hasSealOf(twin.Age.Time)) &&
+		(!r.goingBack || twin.is(*r.previous()) && twin.Age == r.state.get().Last)
+	if held && twin.isDevice() && !r.hasLooked(s.look) { // Before Linux 6.8, a new mount may get the last one's id.
+		err := r.checkRecorded(ctx, s, &twin.hold)
+		if errors.Is(err, errChanging) {
 			twin.err = r.recheck(ctx, &twin.hold, errRemounted)
-		}
-	}
-	if !r.knows(s.match) || r.goingBack || r.isLast(s.match) {
-		return nil
-	}
-	s.reused = !s.mounted
-	found, err := r.date(ctx, s, r.guard)
-	switch {
-	case err != nil:
-		return err
-	case s.reused && !found.Time.After(r.guard.Time):
-		return errUnchanged
-	case !found.before(r.guard):
-		return nil
-	case s.kind == plainCopy: // One that was written to and renamed was meant to be adopted, so its refusal is news.
-		if _, _, err := r.finishOf(s); err == nil {
 			return nil
+		}
+		return cmp.Or(err, errUnchanged)
+	}
+	if !held && (r.goingBack || r.hasTurn(s.match)) {
+		return nil
+	}
+	// A copy that was recycled, and not published again, was meant to be adopted. So its refusal is news.
+	if s.seal != nil && (s.kind == plainCopy || held) && !r.hasLooked(s.look) {
+		if found, err := s.top.fingerprint(ctx); err != nil || !s.seal.covers(found) {
+			return cmp.Or(err, errEdited)
 		}
 	}
 	return errUnchanged
+}
+
+// checkNewer is the guard against going backwards.
+func (r *round) checkNewer(s *subject) error {
+	age, last := &s.age, r.guard
+	if age.FileSystem != "" && age.FileSystem == last.FileSystem {
+		// A disk that was put back from an image counts its transactions again. Only the time can then decide.
+		if age.Transaction < last.Transaction {
+			age.Forked, _ = btrfs.IsBehind(s.top.dir, last.Transaction) // In doubt, the snapshot is older.
+		} else if !slices.ContainsFunc(r.holds, func(h checked) bool { return h.err == nil && h.Age.Transaction == last.Transaction }) {
+			age.Forked = age.Time.Before(last.Time)
+		}
+	}
+	tied := s.hasSealOf(last.Time) || age.Time.IsZero() && age.Series == last.Series && age.Rank == last.Rank
+	if age.Before(last) {
+		return driver.ErrOlder
+	} else if tied && s.path != string(r.state.get().Newest) {
+		return errUnordered
+	}
+	return nil
 }
 
 // adopt records the hold before it runs the command, so that none can leak. A sweep
@@ -254,11 +244,24 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	}
 	h.UUID, h.Ready, h.Inherited = h.Manifest, true, false
 	copy(h.UUID[:], slices.Concat(place(s.key()), found.uuidPart()))
+	looked := keys(r.endTurns(h))
 	return h, r.state.update(func(s *state) {
 		edit(h, func(recorded *hold) { *recorded = *h })(s)
 		s.LastIno, s.Newest, s.Last = found.lastIno, h.Path, h.Age
-		s.Looked = keys(slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool { return r.waiting[m.path] }))
+		s.Looked = looked
 	})
+}
+
+// endTurns returns the matches whose turn ends with h's adoption. The others stay problems, since they may be newer.
+func (r *round) endTurns(h *hold) (ended []match) {
+	for _, m := range r.matches {
+		if !r.hasLooked(m.turn) && m.isBegunAfter(later(h.Made, h.Age.Time)) && r.heldAt(m.path) == nil {
+			r.stall(fmt.Errorf("%q: %w", m.path, m.unfit()), remedyFor(m, m.unfit()))
+		} else if !r.waiting[m.path] {
+			ended = append(ended, m)
+		}
+	}
+	return ended
 }
 
 // previous returns the hold whose inode numbers are carried on, or one with no manifest.
@@ -269,11 +272,4 @@ func (r *round) previous() *hold {
 		}
 	}
 	return &hold{}
-}
-
-// noteUnfinished saves which copies were refused.
-func (r *round) noteUnfinished() {
-	if len(r.unfinished) > 0 && !slices.Equal(r.unfinished, r.state.get().Unfinished) {
-		r.state.amend(func(s *state) { s.Unfinished = r.unfinished })
-	}
 }

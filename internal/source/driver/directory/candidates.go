@@ -1,15 +1,18 @@
 package directory
 
 import (
-	"cmp"
-	"context"
+	"errors"
 	"slices"
+	"time"
 )
+
+// A match has one turn: until a snapshot is adopted while it is there. Till then it is a candidate, and
+// a problem if it is refused. After that it is passed over, unless it is published again or made read-only.
 
 // keys returns what state.Looked has for those matches.
 func keys(matches []match) (all []uint64) {
 	for _, m := range matches {
-		all = append(all, m.look, m.lasting)
+		all = append(all, m.look, m.turn)
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
@@ -19,9 +22,6 @@ func (r *round) hasLooked(key uint64) bool {
 	_, found := slices.BinarySearch(r.state.get().Looked, key)
 	return found
 }
-
-// knows reports whether the directory was there, under any name, when the last was adopted.
-func (r *round) knows(m match) bool { return r.hasLooked(m.lasting) }
 
 // heldAt returns the newest hold that may be at that path, or nil.
 func (r *round) heldAt(path string) *checked {
@@ -33,103 +33,68 @@ func (r *round) heldAt(path string) *checked {
 	return nil
 }
 
-// isLast reports whether m has the name last adopted, and no hold to show for all of it that reads.
+// isLast reports whether m has the name or the seal last adopted, and no hold to show for all of it that reads.
 func (r *round) isLast(m match) bool {
-	if m.path != string(r.state.get().Newest) {
+	if s := r.state.get(); m.path != string(s.Newest) && !(m.mounted && m.hasSealOf(s.Last.Time)) {
 		return false
 	}
 	h := r.heldAt(m.path)
-	// One that has been made read-only since its adoption may have been written to first.
-	return h == nil || r.again || m.settled && h.kind() == plainCopy || r.manifests.check(&h.hold) != nil
+	return h == nil || r.again || r.manifests.check(&h.hold) != nil
 }
 
-// passOver saves that those matches need no other look.
-func (r *round) passOver(done []match) {
+func (m match) hasSealOf(published time.Time) bool {
+	return m.seal != nil && m.seal.Published.Equal(published)
+}
+
+// isBegunAfter reports whether m is an unpublished copy that was begun after that time. That only decides
+// whether it is still worth a problem.
+func (m match) isBegunAfter(t time.Time) bool {
+	return errors.Is(m.unfit(), errUnsealed) && m.begun.After(t)
+}
+
+// passOver saves that a match needs no other look.
+func (r *round) passOver(m match) {
 	r.state.amend(func(s *state) {
-		s.Looked = slices.DeleteFunc(keys(r.matches), func(key uint64) bool { return !r.hasLooked(key) && !slices.Contains(keys(done), key) })
+		s.Looked = slices.DeleteFunc(keys(r.matches), func(key uint64) bool { return !r.hasLooked(key) && key != m.look && key != m.turn })
 	})
 }
 
-// guessLooked starts the record of matches after a recovery, an upgrade or a change of the
-// pattern: those that seem older than the last adopted are taken to be. It guesses only once,
-// so a wrong guess passes over one snapshot, and not all that follow.
-func (r *round) guessLooked() {
+// startLooked starts the record of matches after a recovery, an upgrade or a change of the pattern. If the
+// last one adopted is among them, those that aren't newer have had their turn.
+func (r *round) startLooked() {
 	s := r.state.get()
 	samePattern := string(s.Follow) == r.config.Follow
 	if samePattern && s.Looked != nil || len(r.matches) == 0 {
 		return
 	}
 	var looked []match
-	if samePattern && s.Seen != nil {
-		looked = slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool { return !slices.Contains(s.Seen, m.key()) })
-	} else if last := slices.IndexFunc(r.matches, func(m match) bool { return m.path == string(s.Newest) }); last >= 0 {
-		for _, renamed := range r.locateRenamed(s.newestHold().UUID, r.matches) { // Its first name counts too.
-			if i := slices.IndexFunc(r.matches[:last], func(m match) bool { return m.compare(renamed.guess) < 0 }); i >= 0 {
-				last = i
-			}
+	if i := slices.IndexFunc(r.matches, func(m match) bool { return m.path == string(s.Newest) }); i >= 0 {
+		last := match{age: s.Last, made: time.Now()}
+		if r.heldAt(r.matches[i].path) != nil && r.matches[i].unfit() == nil && r.matches[i].seal == nil {
+			last = r.matches[i]
 		}
-		looked = r.matches[last:]
+		looked = slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool {
+			return m.unfit() == nil && m.compare(last) > 0 || m.isBegunAfter(s.newestHold().Taken)
+		})
 	} else if samePattern {
 		return
 	}
-	r.state.amend(func(s *state) { s.Follow, s.Looked, s.Seen = []byte(r.config.Follow), keys(looked), nil })
+	r.state.amend(func(s *state) { s.Follow, s.Looked = []byte(r.config.Follow), keys(looked) })
 }
 
-// candidates returns the matches that have appeared or changed since the last look, whatever
-// their names, and the one last adopted if its hold has ended.
-func (r *round) candidates() (unseen []match) {
-	for _, m := range r.matches {
-		looked := r.hasLooked(m.look) || m.settled && r.knows(m)
-		if (!looked || r.isLast(m)) && r.turnedDown[m.look] == nil {
-			unseen = append(unseen, m)
-		}
+// candidates returns the matches that need a look, the newest first: those whose turn it is, and those
+// that may have been written to or replaced since they had it.
+func (r *round) candidates() []match {
+	fit := slices.IndexFunc(r.matches, func(m match) bool { return m.unfit() == nil })
+	if fit < 0 { // None will ever be adopted, which mustn't pass in silence.
+		return r.matches
 	}
-	if len(unseen) == 0 && r.goingBack && len(r.matches) > 0 {
-		return r.matches[:1:1]
+	if r.goingBack && !slices.ContainsFunc(r.matches, func(m match) bool { return m.unfit() == nil && r.hasTurn(m) }) {
+		return r.matches[fit : fit+1]
 	}
-	return unseen
+	return slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool {
+		return !r.hasTurn(m) && (r.hasLooked(m.look) || r.goingBack || m.unfit() != nil)
+	})
 }
 
-// choose returns the newest of the candidates. Where their names and birth times disagree, or
-// only numbers tell them apart, which may rotate, it walks those that could be.
-func (r *round) choose(ctx context.Context, candidates []match) match {
-	best := candidates[0]
-	youngest := slices.MaxFunc(candidates, func(a, b match) int { return cmp.Compare(a.born, b.born) })
-	lowest := best
-	for _, m := range candidates {
-		if m.compareTimes(best.guess) == 0 {
-			lowest = m
-		}
-	}
-	var bestAge *age
-	for _, rival := range []match{youngest, lowest} {
-		if rival.path == candidates[0].path {
-			continue
-		}
-		if bestAge == nil {
-			bestAge = r.peek(ctx, best)
-		}
-		if found := r.peek(ctx, rival); bestAge != nil && found != nil && bestAge.before(*found) && (!found.before(*bestAge) || found.Rank == bestAge.Rank && found.Modified.After(bestAge.Modified)) {
-			best, bestAge = rival, found
-		}
-	}
-	return best
-}
-
-// peek returns a match's age, or nil. Any error comes again if the match is chosen.
-func (r *round) peek(ctx context.Context, m match) *age {
-	t, err := openTop(m.path)
-	if err != nil {
-		return nil
-	}
-	defer t.Close()
-	s := &subject{match: m, top: t}
-	if s.kind, err = r.pattern.kindOf(m.path, t); err != nil {
-		return nil
-	}
-	found, err := r.date(ctx, s, r.guard)
-	if err != nil {
-		return nil
-	}
-	return &found
-}
+func (r *round) hasTurn(m match) bool { return !r.hasLooked(m.turn) || r.isLast(m) }

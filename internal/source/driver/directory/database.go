@@ -100,7 +100,7 @@ func (ms *manifests) open() (err error) {
 // findWhole is how a database that has silently gone back is noticed.
 func (ms *manifests) findWhole() error {
 	for _, h := range ms.state.get().Holds {
-		sealed, err := ms.of(&h).get(ms.of(&h).key(seal, 0, ""))
+		sealed, err := ms.of(&h).get(ms.of(&h).key(lastKey, 0, ""))
 		if err != nil {
 			return err
 		}
@@ -136,7 +136,7 @@ func (ms *manifests) sealOld(h *hold) error {
 
 // seal makes a manifest durable, and known to be whole.
 func (ms *manifests) seal(ctx context.Context, h *hold) error {
-	if err := ms.of(h).set(ms.of(h).key(seal, 0, ""), []byte{1}); err != nil {
+	if err := ms.of(h).set(ms.of(h).key(lastKey, 0, ""), []byte{1}); err != nil {
 		return err
 	}
 	if err := ms.db.Save(ctx); err != nil {

@@ -1,5 +1,5 @@
 // Package directory is the driver for snapshots that show as directories, and
-// for plain copies. It assumes nothing of the file system but POSIX, so it walks
+// for plain copies that Publish has sealed. It assumes nothing of the file system but POSIX, so it walks
 // each snapshot in full when it adopts it, and keeps what it saw as a manifest.
 // Listings and diffs come from manifests, and a file is read only while it is as
 // its manifest says. Where the file system doesn't keep a snapshot from changing, the
@@ -7,7 +7,6 @@
 package directory
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,7 +29,6 @@ type Driver struct {
 	state     *stateFile
 	manifests *manifests
 	opened    time.Time
-	renames   *watch
 	probes    probes
 	mounts    sync.Map          // the sighting of each hold that isDevice, by manifest
 	published func() driver.Age // or nil, if the driver's own record must do
@@ -46,13 +44,11 @@ type Driver struct {
 
 	releasing sync.Mutex // so that a hold's release command runs once
 
-	// These belong to Take, Rehold and ReleaseStrays, which don't overlap.
-	inherited    map[string]bool  // the paths that were there at first, which an earlier run may hold
-	turnedDown   map[uint64]error // the new matches that were older, by look, since the last adoption
-	turnedDownBy driver.Age
-	present      []uint64 // keys of the matches at the last Take
+	// This belongs to Take, Rehold and ReleaseStrays, which don't overlap.
+	inherited map[string]bool // the paths that were there at first, which an earlier run may hold
 
 	stalled atomic.Pointer[driver.Problem] // what the last Take found amiss
+	passed  atomic.Pointer[[]string]       // its notes on the matches that it passed over
 	strays  atomic.Pointer[[]string]       // the paths that a lost state may have held
 }
 
@@ -60,6 +56,9 @@ type Driver struct {
 func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if _, err := filepath.Match(cfg.Follow, ""); err != nil || !filepath.IsAbs(cfg.Follow) {
 		return nil, fmt.Errorf("follow = %q is not a pattern of absolute paths; write it like \"/tank/.zfs/snapshot/*\"", cfg.Follow)
+	}
+	if err := cfg.CheckHolding(); err != nil {
+		return nil, err
 	}
 	for _, command := range [][]string{cfg.Hold, cfg.Release} {
 		if len(command) == 0 {
@@ -72,7 +71,7 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if err := os.MkdirAll(stateDir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), opened: time.Now(), turnedDown: map[uint64]error{}}
+	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), opened: time.Now()}
 	var err error
 	if d.state, err = loadState(filepath.Join(stateDir, "directory.json"), cfg.Follow); err != nil {
 		return nil, err
@@ -81,7 +80,6 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if err := d.manifests.mend(); err != nil {
 		return nil, err
 	}
-	d.renames = newWatch(d.pattern.base())
 	return d, nil
 }
 
@@ -92,13 +90,16 @@ func (d *Driver) UseGuard(published func() driver.Age) { d.published = published
 func (d *Driver) UseCatalog(open func(uuid.UUID) (driver.Listing, error)) { d.catalog = open }
 
 // Close implements driver.Driver.
-func (d *Driver) Close() error { return errors.Join(d.renames.close(), d.manifests.close()) }
+func (d *Driver) Close() error { return d.manifests.close() }
 
 // Notes implements driver.Driver.
 func (d *Driver) Notes() []string {
 	notes := []string{"The directory driver finds changes by walking all of each snapshot, which takes time in proportion to the number of files."}
 	if len(d.config.Hold) == 0 {
-		notes = append(notes, "No hold command is set, so deleting a snapshot breaks the jobs that use it.")
+		notes = append(notes, fmt.Sprintf("No hold command is set, so the site must keep each snapshot for %v. Pins are evacuated after half of that.", d.config.KeptFor))
+	}
+	if passed := d.passed.Load(); passed != nil {
+		notes = append(notes, *passed...)
 	}
 	if d.unsheltered.Load() {
 		notes = append(notes, "The source can't write beside the snapshots, so pins outlast the loss of source.dir and all catalog nodes only if a store that keeps their trees keeps its disk. Set source.directory.catalog_copy to a directory on another disk than source.dir.")

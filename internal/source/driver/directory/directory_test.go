@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,8 +22,22 @@ import (
 	"farsnap/internal/source/driver/history"
 )
 
-// publish is the manual's recipe, but a tick of the clock after the test's last change.
-const publish = "sleep 0.02; cp -a data snaps/.new; mv snaps/.new %s"
+// publish is the manual's recipe.
+const publish = "cp -a data snaps/.new; publish snaps/.new; mv snaps/.new %s"
+
+const (
+	// publishVariable makes the test program stand in for `farsnap publish` of that path.
+	publishVariable = "FARSNAP_TEST_PUBLISH"
+	keptFor         = config.Duration(24 * time.Hour)
+)
+
+func TestMain(m *testing.M) {
+	if path := os.Getenv(publishVariable); path == "" {
+		m.Run()
+	} else if _, err := Publish(context.Background(), path); err != nil {
+		log.Fatal(err)
+	}
+}
 
 // site is a directory with the live tree in data, and snapshots in snaps.
 type site struct {
@@ -33,14 +49,16 @@ type site struct {
 }
 
 func newSite(t *testing.T, dir string) *site {
-	s := &site{t: t, dir: dir, config: config.Directory{Follow: dir + "/snaps/*"}, stateDir: t.TempDir()}
+	s := &site{t: t, dir: dir, config: config.Directory{Follow: dir + "/snaps/*", KeptFor: keptFor}, stateDir: t.TempDir()}
 	s.shell("mkdir -p data snaps")
 	return s
 }
 
 func (s *site) shell(script string) {
 	s.t.Helper()
-	cmd := exec.Command("sh", "-ec", script)
+	program, err := os.Executable()
+	require.NoError(s.t, err)
+	cmd := exec.Command("sh", "-ec", `publish() { GORACE=atexit_sleep_ms=0 `+publishVariable+`=$1 "$0"; }; `+script, program)
 	cmd.Dir = s.dir
 	out, err := cmd.CombinedOutput()
 	require.NoError(s.t, err, "%s", out)
@@ -179,7 +197,7 @@ func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
 	require.NoError(t, err)
 	defer top.Close()
 	walked := &subject{top: top, kind: plainCopy}
-	found, err := d.list(t.Context(), walked, first, &hold{}, age{})
+	found, err := d.list(t.Context(), walked, first, &hold{})
 	require.NoError(t, err)
 	require.NoError(t, d.confirm(t.Context(), walked, first, &found))
 	s.shell("echo more >snaps/0/f")
@@ -233,7 +251,8 @@ func TestOpenRefuses(t *testing.T) {
 		"not a pattern": {Follow: "/["},
 		"absolute":      {},
 		"no shell":      {Follow: "/*", Hold: []string{"zfs hold farsnap"}},
-		"format":        {Follow: "/*"},
+		"kept_for":      {Follow: "/*"},
+		"format":        {Follow: "/*", KeptFor: keptFor},
 	} {
 		_, err := Open(cfg, dir)
 		require.ErrorContains(t, err, want)

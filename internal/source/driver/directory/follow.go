@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -91,13 +92,24 @@ type match struct {
 	path string
 	// marks and the path make the key that starts a UUID.
 	marks [3]int64
-	// lasting stays the same when it is renamed, where a directory can be known by itself.
+	// turn stays the same when it is renamed, where a directory can be known by itself.
 	// look changes whenever it may have become another snapshot.
-	lasting, look uint64
-	// settled says that it can't change while lasting stays, and mounted that it is a mount of its own.
-	settled, mounted bool
-	subvolume        btrfs.Subvolume
-	guess
+	turn, look uint64
+	// age is its place in the order, and made when the site took it.
+	age  driver.Age
+	made time.Time
+	// seal is nil if it has none, or if badSeal says why that doesn't count.
+	seal    *seal
+	badSeal error
+
+	// An automount lacks the rest, since a look inside would mount it.
+	kind     kind
+	identity identity
+	mount    mountID
+	begun    time.Time
+	// frozen says that it is in a read-only subvolume, and mounted that it is a mount of its own.
+	frozen, mounted bool
+	subvolume       btrfs.Subvolume
 }
 
 func (m match) key() uint64 { return keyOf(m.path, m.marks) }
@@ -111,8 +123,8 @@ var bootID = sync.OnceValue(func() []byte {
 	return id
 })
 
-// matches lists the site's snapshots, with the likely newest first. It mounts none. The
-// error is that of one which didn't answer, and is left out.
+// matches lists the site's snapshots, the newest first, and then those that are unfit. It mounts
+// none. The error is that of one which didn't answer, and is left out.
 func (d *Driver) matches() (all []match, unanswered error) {
 	paths, _ := filepath.Glob(d.pattern.String()) // Open has checked the pattern.
 	found := make([]*match, len(paths))
@@ -129,13 +141,18 @@ func (d *Driver) matches() (all []match, unanswered error) {
 		})
 	}
 	unanswered = group.Wait()
+	var unfit []match
 	for _, m := range found {
-		if m != nil {
+		if m != nil && m.unfit() == nil {
 			all = append(all, *m)
+		} else if m != nil {
+			unfit = append(unfit, *m)
 		}
 	}
-	slices.SortFunc(all, func(a, b match) int { return cmp.Or(b.compare(a.guess), cmp.Compare(b.path, a.path)) })
-	return all, unanswered
+	newestFirst := func(a, b match) int { return b.compare(a) }
+	slices.SortFunc(all, newestFirst)
+	slices.SortFunc(unfit, func(a, b match) int { return cmp.Or(b.begun.Compare(a.begun), newestFirst(a, b)) })
+	return append(all, unfit...), unanswered
 }
 
 // match returns nil for a path that is skipped.
@@ -143,38 +160,58 @@ func (p pattern) match(path string) (*match, error) {
 	if skipped, err := p.skips(path); skipped {
 		return nil, err
 	}
-	m := &match{path: path, guess: guessAge(strings.TrimPrefix(path, p.base()))}
-	var err error
-	if m.marks, err = marksOf(path); err != nil {
-		return nil, err
+	m := &match{path: path}
+	base, err := lstat(p.base() + "/.")
+	if err == nil {
+		m.marks, err = marksOf(path)
 	}
-	m.lasting, m.look = m.key(), m.key()
-	if isAutomount(path) {
-		return m, nil
-	}
-	top, err := openTop(path)
 	if err != nil {
 		return nil, err
+	}
+	m.turn, m.look = m.key(), m.key()
+	if !under(path, ".zfs") { // Nothing can be written there.
+		m.seal, m.badSeal = sealOf(path, base.Uid)
+	}
+	if !isAutomount(path) {
+		if err := p.lookInside(m, base.Mnt_id); err != nil {
+			return nil, err
+		}
+	}
+	if p.date(m); m.seal != nil {
+		m.turn = hash(m.turn, m.seal.Published.UnixNano())
+	} else if m.made.IsZero() { // It gets a turn when its name gets a date.
+		m.turn = hash(m.turn)
+	}
+	return m, nil
+}
+
+func (p pattern) lookInside(m *match, baseMount uint64) error {
+	top, err := openTop(m.path)
+	if err != nil {
+		return err
 	}
 	defer top.Close()
-	m.born, m.settled, m.subvolume = top.Birth, top.subvolume.ReadOnly, top.subvolume
-	if top.isBtrfsTop() { // All snapshots of a subvolume have its birth time.
-		m.born = top.subvolume.Made.UnixNano()
+	if m.kind, err = p.kindOf(m.path, top); err != nil {
+		return err
 	}
-	base, err := lstat(p.base() + "/.")
-	if err != nil {
-		return nil, err
+	m.identity, m.mount, m.subvolume = top.identity, top.mountID(), top.subvolume
+	m.frozen = top.Subvolume != none && p.inReadOnlySubvolume(m.path)
+	if m.seal != nil && !m.seal.isOf(top.identity) {
+		m.seal = nil
+	}
+	if m.begun = time.Unix(0, cmp.Or(top.Birth, top.ctime.Time().UnixNano())); top.isBtrfsTop() {
+		m.begun = top.subvolume.Made // All snapshots of a subvolume have its birth time.
 	}
 	var mount uint64
-	if m.mounted = top.mount != base.Mnt_id; m.mounted {
+	if m.mounted = top.mount != baseMount; m.mounted {
 		// Block devices' snapshots of one file system differ in nothing that lasts.
 		mount = hash(bootID(), top.mount, top.device, top.fs.Bfree, top.fs.Ffree)
 	}
-	if top.Subvolume != none || !m.mounted && top.isUnique() {
-		m.lasting = hash(top.identity)
+	if m.frozen || !m.mounted && top.isUnique() {
+		m.turn = hash(top.identity)
 	}
-	m.look = hash(path, top.identity, top.ctime, mount)
-	return m, nil
+	m.turn, m.look = hash(m.turn, m.kind), hash(m.path, top.identity, top.ctime, mount)
+	return nil
 }
 
 // marksOf returns what a directory keeps for life, as far as that shows without mounting it.

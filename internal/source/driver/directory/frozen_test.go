@@ -37,25 +37,26 @@ func TestFrozen(t *testing.T) {
 		UUID: uuid.UUID{1, 2}, Manifest: uuid.UUID{1, 2}, Taken: time.Unix(1e9, 2).UTC(), Path: []byte("/snapshots/\xff"), Ready: true,
 		Files: 3, TopInode: 100, TopCtime: tree.Time{Sec: 7, Nsec: 8}, NewestCtime: time.Unix(1e9, 1).UTC(),
 	}
-	cfg := config.Directory{Follow: "/snapshots/*"}
+	cfg := config.Directory{Follow: "/snapshots/*", KeptFor: keptFor}
 	// Opening seals the manifests of the earlier formats, and dates their holds.
-	h.Sealed, h.Age = true, age{Age: driver.Age{Time: h.NewestCtime}, Ahead: h.NewestCtime}
+	h.Sealed, h.Age = true, driver.Age{Time: h.NewestCtime}
 	first := state{Holds: []hold{h}, Newest: h.Path, LastIno: 3, Last: h.Age, Follow: []byte(cfg.Follow)}
 	// Format 2 adds these, and the checksums.
 	h.Manifest, h.Summed = uuid.UUID{3, 4}, true
 	second := first
-	second.Holds, second.Seen = []hold{h}, []uint64{5, 1 << 63}
+	second.Holds = []hold{h}
 	// Format 3 adds these.
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
 	h.Trust, h.Identity = plainCopy, identity{Inode: 100, Birth: 9, Handle: 1 << 63, Subvolume: uuid.UUID{5}}
 	h.Way = []step{{FileSystem: 6}, {FileSystem: 1 << 63, Mount: true, Own: true}}
-	h.Age = age{
-		Age:   driver.Age{Time: at(1), Series: "unix", Rank: "1000000000"},
-		Ahead: at(2), Copied: true, Begun: at(3), Modified: at(4), Kept: at(5), Numbers: numbersIn("1000000000"),
-	}
-	sample := first
-	sample.Holds = []hold{h, {Manifest: uuid.UUID{6}, Path: []byte("/snapshots/2"), Inherited: true, Commanded: true, Replaced: true}}
-	sample.Last, sample.Found, sample.Empty, sample.Looked, sample.Unfinished = h.Age, h.UUID, []string{"dir"}, []uint64{7, 1 << 63}, []uint64{8}
+	h.Age = driver.Age{Time: at(1)} // Opening ranks it by its name, which has no date.
+	third := first
+	third.Holds = []hold{h, {Manifest: uuid.UUID{6}, Path: []byte("/snapshots/2"), Inherited: true, Commanded: true, Replaced: true}}
+	third.Last, third.Found = h.Age, h.UUID
+	// Format 4 adds these.
+	h.Made, h.Age.Series, h.Age.Rank = at(2), dateSeries, "20010909014640"
+	sample := third
+	sample.Holds, sample.Last, sample.Looked = []hold{h, third.Holds[1]}, h.Age, []uint64{7, 1 << 63}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			d, err := Open(cfg, dir)
@@ -79,7 +80,7 @@ func TestFrozen(t *testing.T) {
 				return err
 			}
 			m := d.manifests.of(&d.state.get().Holds[0])
-			want, earlier := map[string]state{"1.zip": first, "2.zip": second}[filepath.Base(t.Name())]
+			want, earlier := map[string]state{"1.zip": first, "2.zip": second, "3.zip": third}[filepath.Base(t.Name())]
 			if !earlier {
 				want = sample
 			}

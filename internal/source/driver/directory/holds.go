@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ type hold struct {
 	Path  []byte    `json:"path"`
 	// Manifest starts its keys. The UUID can't, since it depends on what the walk finds.
 	Manifest uuid.UUID `json:"manifest"`
-	// Summed says that the manifest has checksums of the contents, and Sealed that it was given a seal.
+	// Summed says that the manifest has checksums of the contents, and Sealed that its last key was written.
 	Summed bool `json:"summed,omitempty"`
 	Sealed bool `json:"sealed,omitempty"`
 	// Ready is false while the hold is being taken or released. One that a crash
@@ -42,10 +43,12 @@ type hold struct {
 	NewestCtime time.Time `json:"newest_ctime"` // of any file, but no later than Taken
 
 	// A hold of an earlier format lacks these. It gets Identity and Way when it is next seen.
-	Trust    kind     `json:"kind,omitempty"`
-	Age      age      `json:"age,omitzero"`
-	Identity identity `json:"identity,omitzero"`
-	Way      []step   `json:"way,omitempty"`
+	Trust    kind       `json:"kind,omitempty"`
+	Age      driver.Age `json:"age,omitzero"`
+	Identity identity   `json:"identity,omitzero"`
+	Way      []step     `json:"way,omitempty"`
+	// Made is when the site took it, from which kept_for counts.
+	Made time.Time `json:"made,omitzero"`
 	// LastMount is the mount that it was last seen in, as mountID.lasting gives it.
 	LastMount uint64 `json:"last_mount,omitempty"`
 	// Unlisted has the paths of some of the directories that couldn't be read.
@@ -70,7 +73,7 @@ func (h *hold) isMount() bool {
 }
 
 func (h *hold) snapshot() driver.Snapshot {
-	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age.Age}
+	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age, Made: cmp.Or(h.Made, h.Taken)}
 }
 
 func (s *state) newestHold() (newest hold) {
@@ -122,7 +125,6 @@ func (d *Driver) holds() (all []checked) {
 
 // Held implements driver.Driver.
 func (d *Driver) Held(context.Context) (held []driver.Snapshot, err error) {
-	d.renames.catchUp() // The kernel keeps only so many events.
 	for _, h := range slices.DeleteFunc(d.holds(), checked.isGone) {
 		s := h.snapshot()
 		if s.Doubt = h.err; s.Doubt == nil {

@@ -23,7 +23,7 @@ const (
 	byInode = 'i' // the file system's inode number: ino
 	byName  = 'n' // parent, name: ino
 	sums    = 's' // ino: the checksum of its contents; ino, block number: that block's, unless it is all zeros
-	seal    = 'z' // 0: present once all the others are
+	lastKey = 'z' // 0: present once all the others are
 )
 
 var (

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/google/uuid"
 
@@ -75,10 +74,8 @@ func (d *Driver) locateRenamed(id uuid.UUID, matches []match) (found []match) {
 	for _, o := range *all {
 		for _, m := range matches {
 			first := string(o.Path)
-			if o.UUID == id && m.lasting == o.Identity && m.path != first && bytes.HasPrefix(id[:], place(keyOf(first, m.marks))) {
-				born := m.born
-				m.guess = guessAge(strings.TrimPrefix(first, d.pattern.base()))
-				m.born = born
+			if o.UUID == id && hash(m.identity) == o.Identity && m.path != first && bytes.HasPrefix(id[:], place(keyOf(first, m.marks))) {
+				m.age.Series, m.age.Rank, _ = dateIn(d.pattern.nameOf(first), d.opened)
 				found = append(found, m)
 			}
 		}

@@ -59,7 +59,7 @@ func requireDoubt(t *testing.T, h *drivertest.Harness, s *drivertest.Taken) {
 }
 
 // ext4Images makes each snapshot a read-only mount of its own.
-const ext4Images = `sleep 1.1; n=%s; mkdir -p $n; mkfs.ext4 -q -d data img-${n##*/} 8M >/dev/null; mount -o loop,ro img-${n##*/} $n`
+const ext4Images = `n=%s; mkdir -p $n; mkfs.ext4 -q -d data img-${n##*/} 8M >/dev/null; mount -o loop,ro img-${n##*/} $n; publish $n`
 
 func TestAnUnmountedSnapshotStaysHeld(t *testing.T) {
 	t.Parallel()
@@ -126,7 +126,7 @@ func TestADeadSnapshotStopsNoOther(t *testing.T) {
 	t.Parallel()
 	testenv.NeedPrograms(t, "mkfs.xfs", "xfs_io")
 	s := mounting(t)
-	h := drivertest.New(t, s.subject(`n=%s; i=img-${n##*/}; mkdir $n; truncate -s 300M $i; mkfs.xfs -q $i; mount -o loop $i $n; echo $n >$n/f; mount -o remount,ro $n`))
+	h := drivertest.New(t, s.subject(`n=%s; i=img-${n##*/}; mkdir $n; truncate -s 300M $i; mkfs.xfs -q $i; mount -o loop $i $n; echo $n >$n/f; mount -o remount,ro $n; publish $n`))
 	a := h.Take()
 	s.shell("xfs_io -x -r -c shutdown snaps/1")
 	requireDoubt(t, h, a)
@@ -161,13 +161,13 @@ func TestAWildcardSkipsHiddenNamesAndLinksAtAnyLevel(t *testing.T) {
 	s := newSite(t, t.TempDir())
 	s.config.Follow += "/data"
 	h := drivertest.New(t, s.subject(""))
-	s.shell("touch data/one; sleep 0.02; mkdir snaps/.new; cp -a data snaps/.new/.d; sleep 0.05; mv snaps/.new/.d snaps/.new/data")
+	s.shell("touch data/one; mkdir snaps/.new; cp -a data snaps/.new; publish snaps/.new/data")
 	requireNothingNew(t, h)
 	s.shell("mv snaps/.new snaps/1")
 	requireAdopts(t, h, "one")
 	s.shell("ln -s 1 snaps/latest")
 	requireNothingNew(t, h)
-	s.shell("touch data/two; sleep 0.02; mkdir snaps/.new; cp -a data snaps/.new; sleep 0.02; mv snaps/.new snaps/2")
+	s.shell("touch data/two; sleep 0.02; mkdir snaps/.new; cp -a data snaps/.new; publish snaps/.new/data; mv snaps/.new snaps/2")
 	requireAdopts(t, h, "two")
 }
 
@@ -200,13 +200,13 @@ func TestAReusedMountPointIsAnotherSnapshot(t *testing.T) {
 	t.Parallel()
 	s := mounting(t)
 	s.shell("mkdir data/d live snaps/1; echo same >data/d/f; mkfs.ext4 -q -d data img 8M >/dev/null; cp img old; mount -o loop,ro old snaps/1")
-	h := drivertest.New(t, s.subject(": %s"))
+	h := drivertest.New(t, s.subject("publish %s"))
 	a := h.Take()
 	s.shell(unmount + "snaps/1; mount -o loop,ro old snaps/1")
 	requireNothingNew(t, h)
 	h.ReadAll(a)
 
-	s.shell("mount -o loop img live; touch live/d/added; sync -f live; mount -o remount,ro live; cp img new; " + unmount + "snaps/1; mount -o loop,ro new snaps/1")
+	s.shell("mount -o loop img live; touch live/d/added; sync -f live; mount -o remount,ro live; cp img new; " + unmount + "snaps/1; mount -o loop,ro new snaps/1; publish snaps/1")
 	requireAdopts(t, h, "added")
 	require.ErrorIs(t, h.Read(a, "d/f"), errUnmounted)
 	s.shell(unmount + "snaps/1; rmdir snaps/1")
@@ -372,13 +372,8 @@ func asFormat2(t *testing.T, s *site) {
 	now := file.get()
 	old := state{LastIno: now.LastIno, Newest: now.Newest, Follow: now.Follow, Written: now.Last.Time}
 	for _, h := range now.Holds {
-		h.Sealed, h.Trust, h.Age, h.Identity, h.Way = false, "", age{}, identity{}, nil
+		h.Sealed, h.Trust, h.Age, h.Identity, h.Way = false, "", driver.Age{}, identity{}, nil
 		old.Holds = append(old.Holds, h)
-	}
-	matches, err := (&Driver{pattern: parsePattern(s.config.Follow)}).matches()
-	require.NoError(t, err)
-	for _, m := range matches {
-		old.Seen = append(old.Seen, m.key())
 	}
 	require.NoError(t, durable.Save(path, 2, old))
 }
@@ -404,7 +399,7 @@ func TestAReadOnlyFUSEMountIsASnapshot(t *testing.T) {
 	testenv.NeedPrograms(t, "bindfs")
 	s := mounting(t)
 	h := drivertest.New(t, s.subject(""))
-	s.shell("echo one >data/f; mkdir snaps/1; bindfs -r data snaps/1")
+	s.shell("echo one >data/f; mkdir snaps/1; bindfs -r data snaps/1; publish snaps/1")
 	requireAdopts(t, h, "f")
 }
 
@@ -437,7 +432,7 @@ func TestRotatedMountsAreFollowed(t *testing.T) {
 		for _, running := range []bool{true, false} {
 			s := mounting(t)
 			s.shell("mkdir live snaps/1 snaps/2; echo one >data/f; mkfs.ext4 -q -d data img 8M >/dev/null; cp img old; mount -o loop,ro old snaps/1")
-			h := drivertest.New(t, s.subject(": %s"))
+			h := drivertest.New(t, s.subject("publish %s"))
 			a := h.Take()
 			rotate := func() {
 				s.shell("mount -o loop img live; " + change + "; sync -f live; mount -o remount,ro live; cp img new; " +

@@ -20,6 +20,8 @@ const (
 	batchBytes = 4 << 20
 	// slowWrites is how long the wait for a snapshot's writes lasts before it is a problem.
 	slowWrites = time.Minute
+	// clockSkew is how far ahead of this machine's clock a file server's may be.
+	clockSkew = time.Minute
 	// The ticks of file systems' clocks, for those with and without nanoseconds.
 	fineTick, coarseTick = 20 * time.Millisecond, 2 * time.Second
 )
@@ -31,12 +33,8 @@ type subject struct {
 	match
 	top  *top
 	kind kind
-	// reused says that the directory was there already when the last was adopted.
-	reused bool
 	// remounted says that other file systems may have been mounted or unmounted in it since its adoption.
 	remounted bool
-	// finish is what a copy's files must agree with, when it is adopted.
-	finish *finish
 	// listing has the inode numbers, when it is held again.
 	listing driver.Listing
 	// unlisted has the file system's inode numbers of the directories that are left unread.
@@ -60,12 +58,16 @@ type findings struct {
 	// marks is a digest of what shows any change to a file.
 	marks    tree.Digest
 	asListed bool
-	unread   error // why a file lacks checksums, if one does
+	// fingerprint is what a seal must cover.
+	fingerprint fingerprint
+	// written is the newest ctime that isn't in the future. The snapshot is no older than that.
+	written time.Time
+	unread  error // why a file lacks checksums, if one does
 }
 
 // record walks a subject into h, and returns once the manifest is durable. Inode numbers
 // come from the listing if there is one, and else from the previous hold.
-func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guard age) (found findings, err error) {
+func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guard driver.Age) (found findings, err error) {
 	h.Trust, h.Summed, h.Sealed = s.kind, s.kind != snapshot, true
 	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
 	h.LastMount = s.top.mountID().lasting()
@@ -84,29 +86,32 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 		return found, err
 	}
 	s.unlisted = map[uint64]bool{}
-	if found, err = d.list(ctx, s, h, previous, guard); errors.Is(err, errUnlistable) && s.listing == nil {
+	if found, err = d.list(ctx, s, h, previous); errors.Is(err, errUnlistable) && s.listing == nil {
 		d.manifests.of(h).delete()
 		if err = s.findUnlisted(ctx, err); err == nil {
-			found, err = d.list(ctx, s, h, previous, guard)
+			found, err = d.list(ctx, s, h, previous)
 		}
 	}
 	if err != nil {
 		return found, err
 	}
-	if h.Age.before(guard) {
+	if s.seal != nil && !s.seal.covers(found.fingerprint) {
+		if s.listing == nil {
+			return found, errEdited
+		}
+		s.age, s.made = driver.Age{}, time.Time{} // That seal is another snapshot's.
+	}
+	h.Age, h.Made = s.ageAfter(guard, found.written), earlier(cmp.Or(s.made, h.Taken), h.Taken)
+	if s.age == (driver.Age{}) { // It is held again, and nothing says how old it is.
+		h.Age.Time = h.Taken
+	}
+	if h.Age.Before(guard) {
 		return found, driver.ErrOlder
 	}
-	// The snapshot is no older than its newest ctime.
-	if h.NewestCtime = h.Age.Time; h.NewestCtime.After(h.Taken) {
-		h.NewestCtime = h.Taken
-	}
-	fresh := s.listing == nil && later(h.Age.Ahead, h.TopCtime.Time()).After(h.Taken.Add(-coarseTick))
+	h.NewestCtime = earlier(found.written, h.Taken)
+	fresh := s.listing == nil && later(time.Unix(0, found.fingerprint.Changed), h.TopCtime.Time()).After(h.Taken.Add(-coarseTick))
 	if fresh { // From a tick later on, any write must change a ctime.
-		tick := fineTick
-		if h.TopCtime.Nsec == 0 {
-			tick = coarseTick
-		}
-		monitor.Sleep(ctx, tick)
+		monitor.Sleep(ctx, s.top.tick())
 	}
 	if fresh || h.Summed {
 		if err := d.confirm(ctx, s, h, &found); err != nil {
@@ -125,37 +130,39 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 	return found, d.manifests.seal(ctx, h)
 }
 
+// tick returns the step of the file system's clock.
+func (t *top) tick() time.Duration {
+	if t.ctime.Nsec == 0 {
+		return coarseTick
+	}
+	return fineTick
+}
+
 // list writes all of the manifest but the checksums.
-func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard age) (found findings, err error) {
+func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold) (found findings, err error) {
 	batch := d.manifests.db.NewIndexedBatch()
 	defer batch.Close()
 	w := &recorder{
 		next: manifest{d.manifests.db, batch, h.Manifest}, previous: d.manifests.of(previous),
 		listing: s.listing, batch: batch, lastIno: d.state.get().LastIno,
 	}
-	dates := d.newDater(s, guard)
-	var newestData time.Time
 	gaps, err := newGapFinder(s.path)
 	if err != nil {
 		return found, err
 	}
 	h.Unlisted = nil
+	horizon := time.Now().Add(clockSkew)
+	found.fingerprint.Partial = len(s.unlisted) > 0
 	err = walk(ctx, s.top, func(e entry) error {
 		s.noteListed(e)
 		if s.markUnlisted(e); e.IsUnlisted() && len(h.Unlisted) < maxRetried {
 			h.Unlisted = append(h.Unlisted, []byte(e.path()))
 		}
-		if s.finish != nil && !e.foreign && !s.finish.allows(e.Ctime.Time(), e.Parent == 0) {
-			return errNotRenamed
-		}
-		if s.finish != nil && s.finish.beforeStart {
-			if err := checkNotCut(e, w.previous); err != nil {
-				return err
-			}
-		}
-		dates.add(e.Link, e.record)
-		if e.IsRegular() && e.Size > 0 {
-			newestData = later(newestData, e.Ctime.Time())
+		found.fingerprint.add(e)
+		// A rename sets the ctime of a copy's top, and of even a read-only subvolume's.
+		renamable := e.Parent == 0 && (s.kind == plainCopy || s.top.isBtrfsTop() && !s.mounted)
+		if ctime := e.Ctime.Time().UTC(); !e.foreign && !renamable && !ctime.After(horizon) {
+			found.written = later(found.written, ctime)
 		}
 		found.marks = found.marks.Add(changeMark(e))
 		recorded := *e.record
@@ -173,15 +180,10 @@ func (d *Driver) list(ctx context.Context, s *subject, h, previous *hold, guard 
 		found.digest = found.digest.Add(tree.DigestOf(be.AppendUint64(be.AppendUint64(nil, uint64(e.Parent)), uint64(e.Ino)), []byte(e.Name)))
 		return err
 	})
-	if err == nil && s.finish != nil && newestData.Before(s.finish.lastMount) {
-		err = errBare
-	} else if err == nil && s.finish != nil && s.finish.needsData && newestData.IsZero() {
-		err = errNotRenamed
-	}
 	if err != nil {
 		return found, err
 	}
-	h.Files, h.Age, found.lastIno, found.asListed = w.files, dates.result(), w.lastIno, s.listing != nil && !w.unlike
+	h.Files, found.lastIno, found.asListed = w.files, w.lastIno, s.listing != nil && !w.unlike
 	return found, w.commit()
 }
 
@@ -218,16 +220,6 @@ func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findin
 	}
 	found.digest, found.unread = found.digest.Add(sums.all), sums.unread
 	return err
-}
-
-// date walks a subject only for its age.
-func (d *Driver) date(ctx context.Context, s *subject, last age) (age, error) {
-	dates := d.newDater(s, last)
-	err := walkPast(ctx, s.top, ".", func(e entry) error {
-		dates.add(e.Link, e.record)
-		return visitNothing(e)
-	}, func(uint64, error) error { return nil })
-	return dates.result(), err
 }
 
 // useListed gives r the attributes that the listing has for it.

@@ -143,7 +143,7 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 	known := slices.ContainsFunc(d.state.get().Holds, h.is)
 	next := *h
 	d.manifests.delete(h) // An interrupted call leaves a part.
-	found, err := d.record(ctx, s, &next, &hold{}, age{})
+	found, err := d.record(ctx, s, &next, &hold{}, driver.Age{})
 	if err == nil && !proves(&found) {
 		err = cmp.Or(found.unread, errChanging)
 	}
@@ -170,8 +170,8 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 		if !slices.ContainsFunc(s.Holds, func(other hold) bool { return other.UUID == s.Found && other.Taken.After(h.Taken) }) {
 			s.Found = h.UUID
 		}
-		if next.is(s.newestHold()) && !next.Age.before(s.Last) {
-			s.Follow, s.Newest, s.Last, s.Looked, s.Seen = []byte(d.config.Follow), next.Path, next.Age, nil, nil
+		if next.is(s.newestHold()) && !next.Age.Before(s.Last) {
+			s.Follow, s.Newest, s.Last, s.Looked = []byte(d.config.Follow), next.Path, next.Age, nil
 		}
 	})
 }
@@ -214,7 +214,7 @@ func (d *Driver) ReleaseStrays(ctx context.Context) error {
 	held := func(m match) bool { return len(d.sharers(&hold{Path: []byte(m.path)})) > 0 }
 	newer := 0
 	if found := locate(d.state.get().Found, matches); len(found) > 0 {
-		newer = slices.IndexFunc(matches, func(m match) bool { return m.compareTimes(found[0].guess) <= 0 })
+		newer = slices.IndexFunc(matches, func(m match) bool { return m.compare(found[0]) <= 0 })
 	}
 	var older []string
 	for i, m := range matches {

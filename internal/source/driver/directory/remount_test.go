@@ -15,7 +15,7 @@ import (
 func twoImages(t *testing.T, s *site) (*drivertest.Harness, *drivertest.Taken) {
 	s.shell(`mkdir live snaps/1; echo one >data/f; mkfs.ext4 -q -d data img 8M >/dev/null; cp img old; mount -o loop,ro old snaps/1
 		mount -o loop img live; echo second >live/f; sync -f live; mount -o remount,ro live; cp img new`)
-	h := drivertest.New(t, s.subject(": %s"))
+	h := drivertest.New(t, s.subject("publish %s"))
 	return h, h.Take()
 }
 
@@ -80,7 +80,7 @@ func TestARestartCostsAChangedFUSEMountOnlyThatFile(t *testing.T) {
 	testenv.NeedFUSE(t)
 	testenv.NeedPrograms(t, "bindfs")
 	s := mounting(t)
-	h := drivertest.New(t, s.subject("n=%s; mkdir $n; bindfs -r -o attr_timeout=0 data $n"))
+	h := drivertest.New(t, s.subject("n=%s; mkdir $n; bindfs -r -o attr_timeout=0 data $n; publish $n"))
 	s.shell("echo one >data/f; echo same >data/g")
 	a := h.Take()
 	h.Restart(func() { s.shell("echo second >data/f") })
@@ -96,7 +96,7 @@ func TestASnapshotIsKnownWhateverIsMountedInIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := mounting(t)
-			s.shell("mkdir data/child snaps/1; echo one >data/f; touch data/child/note; mkfs.ext4 -q -d data img 8M >/dev/null; cp img same; mount -o loop,ro img snaps/1; " + c.before)
+			s.shell("mkdir data/child snaps/1; echo one >data/f; touch data/child/note; mkfs.ext4 -q -d data img 8M >/dev/null; cp img same; mount -o loop,ro img snaps/1; " + c.before + "; publish snaps/1")
 			h := drivertest.New(t, s.subject(""))
 			snapshot, err := h.Driver.Take(t.Context())
 			require.NoError(t, err)
@@ -115,7 +115,7 @@ func TestARestartCostsAnEditedMountOnlyThatFile(t *testing.T) {
 	t.Parallel()
 	s := mounting(t)
 	s.shell("mkdir snaps/1; echo one >data/f; echo same >data/g; mkfs.ext4 -q -d data img 8M >/dev/null; mount -o loop img snaps/1; mount -o remount,ro snaps/1")
-	h := drivertest.New(t, s.subject(": %s"))
+	h := drivertest.New(t, s.subject("publish %s"))
 	a := h.Take()
 	h.Restart(func() { s.shell("mount -o remount,rw snaps/1; echo second >snaps/1/f; mount -o remount,ro snaps/1") })
 	rehold(t, h, a)

@@ -81,7 +81,7 @@ func TestTheShelterIsNotInTheLiveTree(t *testing.T) {
 	t.Parallel()
 	for folder, shown := range map[string]string{".snapshots": "other", "old/daily": "old/daily"} {
 		s := newSite(t, t.TempDir())
-		s.shell(fmt.Sprintf("mkdir -p data/%s/.new/%s; sleep 0.05; mv data/%[1]s/.new data/%[1]s/1; sleep 0.05", folder, shown))
+		s.shell(fmt.Sprintf("mkdir -p data/%s/.new/%s; publish data/%[1]s/.new; mv data/%[1]s/.new data/%[1]s/1; sleep 0.05", folder, shown))
 		s.config.Follow = s.dir + "/data/" + folder + "/*"
 		d, err := Open(s.config, t.TempDir())
 		require.NoError(t, err)

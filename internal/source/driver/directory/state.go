@@ -1,12 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,11 +15,12 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // format is the version of the state file and of the manifests beside it. The earlier
 // ones lack only fields and keys.
-const format = 3
+const format = 4
 
 // state is saved whenever it changes.
 type state struct {
@@ -28,21 +29,16 @@ type state struct {
 	// Found is the newest hold that the state lacked, until the others that it may lack are seen to.
 	Found uuid.UUID `json:"found,omitzero"`
 
-	// Of the snapshot last adopted: its path, its age, and some of the directories that show as empty.
-	Newest []byte   `json:"newest"`
-	Last   age      `json:"last,omitzero"`
-	Empty  []string `json:"empty,omitempty"`
+	// Of the snapshot last adopted: its path and its age.
+	Newest []byte     `json:"newest"`
+	Last   driver.Age `json:"last,omitzero"`
 
-	// Looked has the look and the lasting key of each match that needs no other look, in order.
+	// Looked has the look and the turn of each match that needs no other look, in order.
 	Looked []uint64 `json:"looked,omitempty"`
 	// Follow is the pattern that Looked goes with.
 	Follow []byte `json:"follow,omitempty"`
-	// Unfinished has the copies that were refused as they are now. A later change to the directory
-	// around them would hide that they weren't renamed.
-	Unfinished []uint64 `json:"unfinished,omitempty"`
 
-	// Format 2 had Seen, with the matches' keys, for Looked, and Written for Last.
-	Seen    []uint64  `json:"seen,omitempty"`
+	// Format 2 had Written for Last.
 	Written time.Time `json:"written,omitzero"`
 }
 
@@ -68,27 +64,34 @@ func loadState(path, follow string) (*stateFile, error) {
 		if matches, _ := filepath.Match(follow, string(s.Newest)); matches { // Open has checked the pattern.
 			s.Follow = []byte(follow)
 		}
-	} else if err = durable.LoadSince(path, 2, format, s); errors.Is(err, durable.ErrDamaged) {
+		s.migrate(parsePattern(follow))
+	} else if err = durable.LoadSince(path, 2, format-1, s); err == nil {
+		s.migrate(parsePattern(follow))
+	} else if err = durable.Load(path, format, s); errors.Is(err, durable.ErrDamaged) {
 		slog.Warn("the directory driver's state is damaged; finding its holds again from the catalog", "path", path)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if !s.Written.IsZero() {
-		s.Last.Time, s.Last.Ahead, s.Written = s.Written, s.Written, time.Time{}
-		if s.newestHold().Summed {
-			s.Last.Series, s.Last.Rank = dateIn(strings.TrimPrefix(string(s.Newest), parsePattern(follow).base()), time.Now())
-		}
-		for i := range s.Holds {
-			if h := &s.Holds[i]; h.is(s.newestHold()) {
-				h.Age = s.Last
-			} else {
-				h.Age.Time = h.NewestCtime
-			}
-		}
-	}
 	f := &stateFile{path: path}
 	f.current.Store(s)
 	return f, nil
+}
+
+// migrate gives the holds of an earlier format the ranks of their names, and has the matches looked at afresh.
+func (s *state) migrate(p pattern) {
+	rank := func(age *driver.Age, path []byte) {
+		if age.FileSystem == "" && age.Series != sentSeries {
+			age.Series, age.Rank, _ = dateIn(p.nameOf(string(path)), time.Now())
+		}
+	}
+	s.Last.Time, s.Written, s.Looked = cmp.Or(s.Last.Time, s.Written), time.Time{}, nil
+	rank(&s.Last, s.Newest)
+	for i := range s.Holds {
+		if h := &s.Holds[i]; h.Ready {
+			h.Age.Time = cmp.Or(h.Age.Time, h.NewestCtime)
+			rank(&h.Age, h.Path)
+		}
+	}
 }
 
 // get returns the state, which is never altered.

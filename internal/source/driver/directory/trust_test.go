@@ -63,7 +63,7 @@ func TestWritesThroughAMappingAreCaught(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
 	s := newSite(t, t.TempDir())
-	h := drivertest.New(t, s.subject("mv snaps/.new %s"))
+	h := drivertest.New(t, s.subject("publish snaps/.new; mv snaps/.new %s"))
 	s.shell("mkdir snaps/.new; truncate -s 1M snaps/.new/f; touch -d @5 snaps/.new")
 	f, err := os.OpenFile(s.dir+"/snaps/.new/f", os.O_RDWR, 0)
 	require.NoError(t, err)
@@ -98,33 +98,13 @@ func TestAnOpenFileGoesWithItsSnapshot(t *testing.T) {
 	require.ErrorIs(t, err, driver.ErrGone)
 }
 
-func TestACopyThatHasStalledIsNotAdopted(t *testing.T) {
-	t.Parallel()
-	for name, script := range map[string]string{
-		"before its first file": "mkdir snaps/2",
-		"in the top":            "mkdir snaps/2; sleep 0.02; touch snaps/2/a",
-		"further down":          "mkdir -p snaps/2/d; touch -d @5 snaps/2; sleep 0.02; echo half >snaps/2/d/a",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, h := copying(t)
-			h.Take()
-			s.shell(script)
-			requireNothingNew(t, h)
-			requireProblem(t, h, "half made")
-			s.shell("touch snaps/2/last; mv snaps/2 snaps/.2; mv snaps/.2 snaps/2")
-			requireAdopts(t, h, "last")
-			requireProblem(t, h, "")
-		})
-	}
-}
-
 func TestAWholeCopyIsAdoptedWhileTheNextIsMade(t *testing.T) {
 	t.Parallel()
 	s, h := copying(t)
 	s.shell("touch data/one; " + fmt.Sprintf(publish, "snaps/1") + "; sleep 0.02; mkdir snaps/2")
 	requireAdopts(t, h, "one")
-	s.shell("touch snaps/2/two; mv snaps/2 snaps/3")
+	requireProblem(t, h, "snaps/2")
+	s.shell("touch snaps/2/two; publish snaps/2")
 	requireAdopts(t, h, "two")
 }
 

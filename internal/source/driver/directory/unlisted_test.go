@@ -30,7 +30,7 @@ func TestADamagedDirectoryFailsOnlyItself(t *testing.T) {
 	h := drivertest.New(t, s.subject(""))
 	s.shell(`mkdir -p data/a/names/below data/inode data/z snaps/1; touch data/a/names/x data/inode/bad data/inode/good; echo one >data/z/f
 		mkfs.ext4 -q -d data img 16M; debugfs -w -R "rmdir lost+found" img; cp img sound
-		debugfs -w -R "zap_block -f /a/names 0" img; debugfs -w -R "clri /inode/bad" img; mount -o loop,ro img snaps/1`)
+		debugfs -w -R "zap_block -f /a/names 0" img; debugfs -w -R "clri /inode/bad" img; mount -o loop,ro img snaps/1; publish snaps/1`)
 	take := func() *drivertest.Taken {
 		snapshot, err := h.Driver.Take(t.Context())
 		require.NoError(t, err)

@@ -348,7 +348,7 @@ func TestThePromisesHoldOnZFS(t *testing.T) {
 func TestASiteMovesFromTheDirectoryDriver(t *testing.T) {
 	needSites(t)
 	l := labIn(newSite(t, newPool(t), ""), t.TempDir())
-	l.shell("echo one >f; zfs create $D/a; echo child >a/f; zfs snapshot -r $D@1")
+	l.shell("echo one >f; zfs create $D/a; echo child >a/f; zfs snapshot -r $D@2020-01-01")
 	l.up("--source=directory:" + l.live() + "/.zfs/snapshot/*")
 	t.Cleanup(func() { showLogs(t, l.dir); l.shell("farsnap lab down " + l.dir) })
 	farsnap(t, "warm", l.worker, "f")

@@ -335,21 +335,21 @@ func TestAPoolThatIsAwayIsNoLoss(t *testing.T) {
 func TestTheDirectoryDriverOutlivesAutomounts(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, newPool(t), "")
-	state, n := t.TempDir(), 0
+	state, n := t.TempDir(), 20200100 // The names are dates.
 	h := drivertest.New(t, drivertest.Subject{
 		Open: func() driver.Driver {
-			d, err := directory.Open(config.Directory{Follow: s.live() + "/.zfs/snapshot/*"}, state)
+			d, err := directory.Open(config.Directory{Follow: s.live() + "/.zfs/snapshot/*", KeptFor: config.Duration(time.Hour)}, state)
 			require.NoError(t, err)
 			return d
 		},
 		Advance: func() { n++; s.shell(fmt.Sprintf("echo %d >f; sleep 1; zfs snapshot $D@%[1]d", n)) },
 		Truth:   func(driver.Snapshot) history.Tree { return s.truth(fmt.Sprint(n)) },
 	})
-	s.hidden = []string{s.config.Dataset + "@1", s.config.Dataset + "@2", s.config.Dataset + "@3"}
+	s.hidden = []string{s.config.Dataset + "@20200101", s.config.Dataset + "@20200102", s.config.Dataset + "@20200103"}
 	a, b := h.Take(), h.Take()
-	h.Restart(func() { s.shell("umount -l .zfs/snapshot/1 .zfs/snapshot/2") })
+	h.Restart(func() { s.shell("umount -l .zfs/snapshot/20200101 .zfs/snapshot/20200102") })
 	h.RequireHeld(a, b)
-	s.shell("umount -l .zfs/snapshot/1 .zfs/snapshot/2")
+	s.shell("umount -l .zfs/snapshot/20200101 .zfs/snapshot/20200102")
 	h.Changes(b, h.Take())
 	h.ReadAll(a)
 	space, err := h.Driver.Space(t.Context())
@@ -357,7 +357,7 @@ func TestTheDirectoryDriverOutlivesAutomounts(t *testing.T) {
 	require.Positive(t, space.Free)
 
 	s.hidden = append(s.hidden, s.config.Dataset+"@kept")
-	s.shell("zfs rename $D@1 $D@kept")
+	s.shell("zfs rename $D@20200101 $D@kept")
 	h.ReadAll(a)
 }
 

@@ -1,0 +1,146 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/abspath"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/base/monitor"
+)
+
+// Publication is what Publish did.
+type Publication struct {
+	Path      string    `json:"path"`
+	Published time.Time `json:"published"`
+	// Already says that the directory had been published as it is, and keeps its place in the order.
+	Already bool `json:"already"`
+}
+
+// Publish puts a finished copy on disk and seals it, so that a source may adopt it. It needs no running source.
+func Publish(ctx context.Context, path string) (Publication, error) {
+	dir, err := abspath.Of(path)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	var done Publication
+	if err == nil {
+		done, err = publishAt(ctx, dir)
+	}
+	if err != nil {
+		return done, fmt.Errorf("publish %q: %w", path, err)
+	}
+	return done, nil
+}
+
+func publishAt(ctx context.Context, dir string) (Publication, error) {
+	folder := filepath.Dir(dir)
+	if folder == dir {
+		return Publication{}, errors.New("it is the root directory; give the top of a copy")
+	}
+	around, err := lstat(folder)
+	if err != nil {
+		return Publication{}, err
+	}
+	t, err := openTop(dir)
+	if err != nil {
+		return Publication{}, err
+	}
+	defer t.Close()
+	if err := unix.Access(folder, unix.W_OK); err != nil {
+		return Publication{}, fmt.Errorf("can't write its seal in %q: %w; run this as that directory's owner, where it is writable", folder, err)
+	}
+	k, err := parsePattern(filepath.Join(folder, "*")).kindOf(dir, t)
+	if err != nil {
+		return Publication{}, err
+	}
+	found, err := t.settle(ctx, k)
+	if err != nil {
+		return Publication{}, err
+	}
+	// A repeated call mustn't move an old copy ahead of newer ones. Images that differ can have one fingerprint.
+	if old, _ := sealOf(dir, around.Uid); old != nil && old.isOf(t.identity) && old.fingerprint == found && k != image {
+		return Publication{dir, old.Published, true}, durable.SyncDir(folder)
+	}
+	last, orphans, err := sealsIn(folder, around.Uid)
+	if err != nil {
+		return Publication{}, err
+	}
+	next := seal{later(time.Now().UTC(), last.Add(time.Nanosecond)), t.Birth, t.Subvolume, found}
+	path, err := sealPath(dir)
+	if err == nil {
+		err = durable.SaveForAll(path, sealFormat, next)
+	}
+	if err != nil {
+		return Publication{}, err
+	}
+	for orphan := range orphans {
+		_ = os.Remove(orphan) // It does no harm, and the next call tries again.
+	}
+	return Publication{Path: dir, Published: next.Published}, nil
+}
+
+// settle syncs a tree between two walks, which must agree.
+func (t *top) settle(ctx context.Context, k kind) (fingerprint, error) {
+	before, err := t.fingerprint(ctx)
+	if err == nil {
+		err = t.awaitWrites(ctx, k)
+	}
+	var after fingerprint
+	if err == nil {
+		// From a tick after the last change, any write must change a ctime.
+		monitor.Sleep(ctx, min(t.tick(), t.tick()-time.Since(time.Unix(0, before.Changed))))
+		after, err = t.fingerprint(ctx)
+	}
+	if errors.Is(err, errChanging) || err == nil && after != before {
+		err = errors.New("it is still being written; publish it once the copying has succeeded")
+	}
+	return after, err
+}
+
+func (t *top) fingerprint(ctx context.Context) (f fingerprint, err error) {
+	err = walkPast(ctx, t, ".", func(e entry) error {
+		f.add(e)
+		return visitNothing(e)
+	}, func(uint64, error) error {
+		f.Partial = true
+		return nil
+	})
+	return f, err
+}
+
+// sealsIn returns the time of the last publication in a folder, and the seals there whose directories are gone.
+func sealsIn(folder string, owner uint32) (last time.Time, orphans map[string]bool, err error) {
+	before, err := lstat(folder)
+	if err != nil {
+		return last, nil, err
+	}
+	entries, err := os.ReadDir(folder)
+	orphans = map[string]bool{}
+	for _, e := range entries {
+		if path := filepath.Join(folder, e.Name()); isSeal(e.Name()) {
+			if s, err := loadSeal(path, owner); err == nil {
+				last, orphans[path] = later(last, s.Published), true
+			}
+		}
+	}
+	for _, e := range entries {
+		if !e.IsDir() {
+			continue
+		}
+		path, unknown := sealPath(filepath.Join(folder, e.Name()))
+		if delete(orphans, path); unknown != nil {
+			clear(orphans)
+		}
+	}
+	if after, unknown := lstat(folder); unknown != nil || after.Ctime != before.Ctime { // A rotation may have hidden one.
+		clear(orphans)
+	}
+	return last, orphans, err
+}

@@ -1,0 +1,60 @@
+package source
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+// A site that can't hold snapshots states how long it keeps them. Pins leave a snapshot after half of that
+// time, so the other half allows for a slow link or an outage. One still needed after three quarters is a problem.
+const evacuateAfter, warnAfter = 0.5, 0.75
+
+// keptFor is zero if held snapshots stay.
+func (s *daemon) keptFor() time.Duration {
+	if s.cfg.Directory == nil {
+		return 0
+	}
+	return time.Duration(s.cfg.Directory.KeptFor)
+}
+
+// hasSpent reports whether a snapshot has had that part of its time.
+func (s *daemon) hasSpent(h driver.Snapshot, part float64) bool {
+	return s.keptFor() > 0 && !h.Made.IsZero() && time.Since(h.Made).Seconds() > part*s.keptFor().Seconds()
+}
+
+// dueByAgeLocked returns how many of those holds, from the oldest on, must be evacuated before the site deletes them.
+func (s *daemon) dueByAgeLocked(holds []uint64) (count uint32) {
+	for i, number := range holds {
+		snapshot, _ := s.history.Numbered(number)
+		if j := slices.IndexFunc(s.held, is(snapshot.UUID)); j >= 0 && s.hasSpent(s.held[j], evacuateAfter) {
+			count = uint32(i + 1)
+		}
+	}
+	return count
+}
+
+// expiryProblemsLocked names the oldest snapshot that is still needed near the end of its time.
+func (s *daemon) expiryProblemsLocked() []*pb.Problem {
+	if s.keptFor() == 0 {
+		return nil
+	}
+	for i, h := range s.holdsLocked() {
+		if len(h.Pins) == 0 && !slices.Contains(h.Reasons, reasonHead) || !s.hasSpent(s.held[i], warnAfter) {
+			continue
+		}
+		jobs, remedy := "new jobs", "keep that snapshot until `farsnap holds` no longer lists it; `farsnap status` at the destination says why it is still needed"
+		if len(h.Pins) > 0 {
+			jobs = "jobs " + jobsOf(h.Pins)
+		}
+		if slices.Contains(h.Reasons, reasonNewest) {
+			remedy = "take a newer snapshot, and keep this one until `farsnap holds` no longer lists it"
+		}
+		end := s.held[i].Made.Add(s.keptFor()).UTC().Format("2006-01-02 15:04:05 MST")
+		return []*pb.Problem{{What: fmt.Sprintf("the site may delete snapshot %d from %s on, and %s would then get errors", h.Number, end, jobs), Remedy: remedy}}
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package source
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/base/config"
+)
+
+func TestPinsLeaveASnapshotWellBeforeTheSiteDeletesIt(t *testing.T) {
+	s, d := pinnedSource()
+	s.measureAs(900*gb, 1*gb)
+	for i, hours := range []time.Duration{7, 6, 4, 1} {
+		s.held[i].Made = time.Now().Add(-hours * time.Hour)
+	}
+	due := func(hours time.Duration) uint32 {
+		s.cfg.Directory = &config.Directory{KeptFor: config.Duration(hours * time.Hour)}
+		_, count := s.toEvacuateLocked(d)
+		return count
+	}
+	assert.Zero(t, due(0), "the site holds them")
+	assert.Zero(t, due(15))
+	assert.EqualValues(t, 2, due(10))
+	assert.Empty(t, s.expiryProblemsLocked())
+	assert.EqualValues(t, 2, due(9))
+	assert.Contains(t, fmt.Sprint(s.expiryProblemsLocked()), "job-1")
+	assert.EqualValues(t, 3, due(1), "the head has nowhere to go")
+}
