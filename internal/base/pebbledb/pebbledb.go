@@ -49,6 +49,8 @@ type DB struct {
 	damage, halted, stalled atomic.Pointer[error]
 	// failed says that background work has, since it was last paced.
 	failed atomic.Bool
+	// idle has a value while no flush for Save is under way.
+	idle chan error
 
 	// One read that has failed is tried again at a time, until open ends.
 	rereading sync.Mutex
@@ -71,7 +73,8 @@ func Open(name, dir string, options *pebble.Options, notify func(error)) (db *DB
 }
 
 func open(name, dir string, options *pebble.Options, notify func(error)) (*DB, error) {
-	db := &DB{name: name, notify: func(error) {}}
+	db := &DB{name: name, notify: func(error) {}, idle: make(chan error, 1)}
+	db.idle <- nil
 	db.open, db.close = context.WithCancel(context.Background())
 	if notify != nil {
 		db.notify = notify
@@ -106,6 +109,7 @@ func (db *DB) OpenTable(path string) (vfs.File, error) { return db.files.Open(pa
 // Close closes the database. What wasn't saved is lost.
 func (db *DB) Close() error {
 	db.stopRereading()
+	<-db.idle // Pebble panics at a flush that begins after Close.
 	return db.DB.Close()
 }
 
@@ -165,13 +169,45 @@ func (db *DB) Damaged(cause error) error {
 	return err
 }
 
-// Save makes all writes so far durable. Unlike Flush, it returns if the disk won't take them.
+// Save makes all writes so far durable. Unlike Flush, it returns if the disk won't take them, or ctx ends.
+//
+// Each flush queues a memory table, and once that queue is full even AsyncFlush waits, and holds up
+// writers and Close. So Save begins no flush beside another of its own, or while flushes fail.
 func (db *DB) Save(ctx context.Context) error {
+	if err := load(&db.stalled); err != nil {
+		return cmp.Or(db.Unwritable(), err)
+	}
+	if err := db.await(ctx, db.idle); err != nil {
+		return err
+	}
+	flushed := make(chan error, 1)
+	go func() {
+		flushed <- db.flush()
+		db.idle <- nil
+	}()
+	return db.await(ctx, flushed)
+}
+
+// flush is Flush, but also returns when the database is being closed.
+func (db *DB) flush() error {
 	flushed, err := db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-db.open.Done():
+		return pebble.ErrClosed
+	}
+}
+
+// await returns the result, unless ctx ends or writes fail first.
+func (db *DB) await(ctx context.Context, result <-chan error) (err error) {
 	for err == nil {
 		select {
-		case <-flushed:
-			return nil
+		case err = <-result:
+			return err
 		case <-time.After(stallPoll):
 			err = cmp.Or(ctx.Err(), db.Unwritable())
 		}

@@ -1,6 +1,8 @@
 package pebbledb_test
 
 import (
+	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -68,6 +70,34 @@ func TestAFullDiskStallsWritesUntilThereIsRoom(t *testing.T) {
 	db = open(t, disk)
 	defer db.Close()
 	requireKey(t, db, "during")
+}
+
+func TestSaveReturnsHoweverOftenTheDiskHasFailedIt(t *testing.T) {
+	t.Parallel()
+	for _, hangs := range []bool{false, true} {
+		mended := make(chan struct{})
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpCreate || !strings.HasSuffix(op.Path, ".sst") {
+				return nil
+			} else if hangs {
+				<-mended
+				return nil
+			}
+			return syscall.ENOSPC
+		}))
+		db, err := pebbledb.Open("the test's database", "db", &pebble.Options{FS: disk, MemTableSize: 256 << 10}, nil)
+		require.NoError(t, err)
+		for i := range 5 {
+			require.NoError(t, db.Set(fmt.Append(nil, i), nil, pebble.NoSync))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			require.Error(t, db.Save(ctx))
+			cancel()
+		}
+		if close(mended); hangs {
+			require.NoError(t, db.Save(t.Context()))
+		}
+		require.NoError(t, db.Close())
+	}
 }
 
 // The edit is on disk though its sync failed, so the table that it names must stay.
