@@ -93,8 +93,8 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		defer mu.Unlock()
 		frames = append(frames, slices.Clone(frame))
 	}
-	if segment.List == 0 { // A file's pack waits for all its blocks, which its readers need next.
-		if _, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}, segment.FileBlocks(), add); err != nil {
+	if segment.List == 0 {
+		if err := r.readFile(ctx, segment, job, add); err != nil {
 			return nil, err
 		}
 		return seal(r.network, segment, frames)
@@ -125,6 +125,27 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		r.resealing.Release(1)
 	}
 	return seal(r.network, segment, frames)
+}
+
+// readFile reads the blocks of a file's segment, which its readers need next. It waits for the first for as long
+// as that takes. It then leaves out those that are still cold after coldWait, so that they don't hold up the rest.
+func (r *root) readFile(ctx context.Context, segment list.Segment, job string, add func(block.Frame)) error {
+	ids := segment.FileBlocks()
+	outcome, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job, HydratedOnly: true}, ids, add)
+	if err != nil || len(outcome.Missing) == 0 {
+		return err
+	}
+	cold, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hurry := sync.OnceFunc(func() { time.AfterFunc(coldWait, cancel) })
+	if len(outcome.Missing) < len(ids) {
+		hurry()
+	}
+	_, err = r.site.Read(cold, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}, outcome.Missing, func(frame block.Frame) { add(frame); hurry() })
+	if cold.Err() != nil {
+		return ctx.Err()
+	}
+	return err
 }
 
 // forMany seals a frame anew, so that a crowd of loading jobs spends less on unpacking it. A
