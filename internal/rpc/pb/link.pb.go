@@ -31,6 +31,7 @@ type LinkAsks struct {
 	Backlog       int64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`        // bytes that have arrived, that nobody waits for, and that aren't on disk yet
 	Busy          bool                   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`              // the store has no cores to spare for compressing what the source didn't
 	Destination   string                 `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"` // the store's; set in the first message
+	Overdue       []uint64               `protobuf:"varint,7,rep,packed,name=overdue,proto3" json:"overdue,omitempty"` // tickets that have waited long; the source answers with one LinkStalls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +108,58 @@ func (x *LinkAsks) GetDestination() string {
 	return ""
 }
 
+func (x *LinkAsks) GetOverdue() []uint64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
+// LinkStalls lists the overdue tickets that the store should ask for again. The rest are queued or on their way.
+type LinkStalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tickets       []uint64               `protobuf:"varint,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkStalls) Reset() {
+	*x = LinkStalls{}
+	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkStalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkStalls) ProtoMessage() {}
+
+func (x *LinkStalls) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkStalls.ProtoReflect.Descriptor instead.
+func (*LinkStalls) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkStalls) GetTickets() []uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
 // to its class and account.
 type LinkAsk struct {
@@ -123,7 +176,7 @@ type LinkAsk struct {
 
 func (x *LinkAsk) Reset() {
 	*x = LinkAsk{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	mi := &file_farsnap_v2_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +188,7 @@ func (x *LinkAsk) String() string {
 func (*LinkAsk) ProtoMessage() {}
 
 func (x *LinkAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	mi := &file_farsnap_v2_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +201,7 @@ func (x *LinkAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsk.ProtoReflect.Descriptor instead.
 func (*LinkAsk) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkAsk) GetClass() Class {
@@ -205,7 +258,7 @@ type LinkReceipt struct {
 
 func (x *LinkReceipt) Reset() {
 	*x = LinkReceipt{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[2]
+	mi := &file_farsnap_v2_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +270,7 @@ func (x *LinkReceipt) String() string {
 func (*LinkReceipt) ProtoMessage() {}
 
 func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[2]
+	mi := &file_farsnap_v2_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +283,7 @@ func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReceipt.ProtoReflect.Descriptor instead.
 func (*LinkReceipt) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkReceipt) GetSession() uint64 {
@@ -262,7 +315,7 @@ type LinkReplies struct {
 
 func (x *LinkReplies) Reset() {
 	*x = LinkReplies{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[3]
+	mi := &file_farsnap_v2_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +327,7 @@ func (x *LinkReplies) String() string {
 func (*LinkReplies) ProtoMessage() {}
 
 func (x *LinkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[3]
+	mi := &file_farsnap_v2_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +340,7 @@ func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
 func (*LinkReplies) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkReplies) GetTickets() []uint64 {
@@ -344,7 +397,7 @@ type LinkLimits struct {
 
 func (x *LinkLimits) Reset() {
 	*x = LinkLimits{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[4]
+	mi := &file_farsnap_v2_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +409,7 @@ func (x *LinkLimits) String() string {
 func (*LinkLimits) ProtoMessage() {}
 
 func (x *LinkLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[4]
+	mi := &file_farsnap_v2_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +422,7 @@ func (x *LinkLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLimits.ProtoReflect.Descriptor instead.
 func (*LinkLimits) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkLimits) GetLinkBytesPerSecond() int64 {
@@ -413,7 +466,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[5]
+	mi := &file_farsnap_v2_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +478,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[5]
+	mi := &file_farsnap_v2_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +491,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkReport) GetLimits() *LinkLimits {
@@ -534,7 +587,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[6]
+	mi := &file_farsnap_v2_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +599,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[6]
+	mi := &file_farsnap_v2_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +612,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkUse) GetName() string {
@@ -616,14 +669,18 @@ var File_farsnap_v2_link_proto protoreflect.FileDescriptor
 const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v2/link.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xbb\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xd5\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v2.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12 \n" +
-	"\vdestination\x18\x06 \x01(\tR\vdestination\"\xa6\x01\n" +
+	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x18\n" +
+	"\aoverdue\x18\a \x03(\x04R\aoverdue\"&\n" +
+	"\n" +
+	"LinkStalls\x12\x18\n" +
+	"\atickets\x18\x01 \x03(\x04R\atickets\"\xa6\x01\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
@@ -673,9 +730,9 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\x15wire_bytes_per_second\x18\x04 \x01(\x03R\x12wireBytesPerSecond\x12'\n" +
 	"\x0fqueued_requests\x18\x05 \x01(\x03R\x0equeuedRequests\x12!\n" +
 	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12\x10\n" +
-	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb2\x01\n" +
-	"\x04Link\x122\n" +
-	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x11.farsnap.v2.Empty(\x010\x01\x12=\n" +
+	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb7\x01\n" +
+	"\x04Link\x127\n" +
+	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x16.farsnap.v2.LinkStalls(\x010\x01\x12=\n" +
 	"\x05Carry\x12\x17.farsnap.v2.LinkReceipt\x1a\x17.farsnap.v2.LinkReplies(\x010\x01\x127\n" +
 	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimitsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -691,32 +748,32 @@ func file_farsnap_v2_link_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_link_proto_rawDescData
 }
 
-var file_farsnap_v2_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_farsnap_v2_link_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_farsnap_v2_link_proto_goTypes = []any{
 	(*LinkAsks)(nil),    // 0: farsnap.v2.LinkAsks
-	(*LinkAsk)(nil),     // 1: farsnap.v2.LinkAsk
-	(*LinkReceipt)(nil), // 2: farsnap.v2.LinkReceipt
-	(*LinkReplies)(nil), // 3: farsnap.v2.LinkReplies
-	(*LinkLimits)(nil),  // 4: farsnap.v2.LinkLimits
-	(*LinkReport)(nil),  // 5: farsnap.v2.LinkReport
-	(*LinkUse)(nil),     // 6: farsnap.v2.LinkUse
-	nil,                 // 7: farsnap.v2.LinkLimits.WeightsEntry
-	(Class)(0),          // 8: farsnap.v2.Class
-	(*Empty)(nil),       // 9: farsnap.v2.Empty
+	(*LinkStalls)(nil),  // 1: farsnap.v2.LinkStalls
+	(*LinkAsk)(nil),     // 2: farsnap.v2.LinkAsk
+	(*LinkReceipt)(nil), // 3: farsnap.v2.LinkReceipt
+	(*LinkReplies)(nil), // 4: farsnap.v2.LinkReplies
+	(*LinkLimits)(nil),  // 5: farsnap.v2.LinkLimits
+	(*LinkReport)(nil),  // 6: farsnap.v2.LinkReport
+	(*LinkUse)(nil),     // 7: farsnap.v2.LinkUse
+	nil,                 // 8: farsnap.v2.LinkLimits.WeightsEntry
+	(Class)(0),          // 9: farsnap.v2.Class
 }
 var file_farsnap_v2_link_proto_depIdxs = []int32{
-	1, // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
-	8, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
-	7, // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
-	4, // 3: farsnap.v2.LinkReport.limits:type_name -> farsnap.v2.LinkLimits
-	6, // 4: farsnap.v2.LinkReport.classes:type_name -> farsnap.v2.LinkUse
-	6, // 5: farsnap.v2.LinkReport.jobs:type_name -> farsnap.v2.LinkUse
+	2, // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
+	9, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
+	8, // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
+	5, // 3: farsnap.v2.LinkReport.limits:type_name -> farsnap.v2.LinkLimits
+	7, // 4: farsnap.v2.LinkReport.classes:type_name -> farsnap.v2.LinkUse
+	7, // 5: farsnap.v2.LinkReport.jobs:type_name -> farsnap.v2.LinkUse
 	0, // 6: farsnap.v2.Link.Ask:input_type -> farsnap.v2.LinkAsks
-	2, // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
-	4, // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
-	9, // 9: farsnap.v2.Link.Ask:output_type -> farsnap.v2.Empty
-	3, // 10: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkReplies
-	4, // 11: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
+	3, // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
+	5, // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
+	1, // 9: farsnap.v2.Link.Ask:output_type -> farsnap.v2.LinkStalls
+	4, // 10: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkReplies
+	5, // 11: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
 	9, // [9:12] is the sub-list for method output_type
 	6, // [6:9] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -730,14 +787,14 @@ func file_farsnap_v2_link_proto_init() {
 		return
 	}
 	file_farsnap_v2_common_proto_init()
-	file_farsnap_v2_link_proto_msgTypes[4].OneofWrappers = []any{}
+	file_farsnap_v2_link_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_link_proto_rawDesc), len(file_farsnap_v2_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

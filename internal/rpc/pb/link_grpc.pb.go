@@ -32,7 +32,7 @@ const (
 // Ask call and many Carry calls, each Carry on a connection of its own. When any
 // of them ends, so does the session, and the store asks again in a new one.
 type LinkClient interface {
-	Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkAsks, Empty], error)
+	Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkAsks, LinkStalls], error)
 	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkReplies], error)
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(ctx context.Context, in *LinkLimits, opts ...grpc.CallOption) (*LinkLimits, error)
@@ -46,18 +46,18 @@ func NewLinkClient(cc grpc.ClientConnInterface) LinkClient {
 	return &linkClient{cc}
 }
 
-func (c *linkClient) Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkAsks, Empty], error) {
+func (c *linkClient) Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkAsks, LinkStalls], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Link_ServiceDesc.Streams[0], Link_Ask_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[LinkAsks, Empty]{ClientStream: stream}
+	x := &grpc.GenericClientStream[LinkAsks, LinkStalls]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Link_AskClient = grpc.BidiStreamingClient[LinkAsks, Empty]
+type Link_AskClient = grpc.BidiStreamingClient[LinkAsks, LinkStalls]
 
 func (c *linkClient) Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -90,7 +90,7 @@ func (c *linkClient) Limit(ctx context.Context, in *LinkLimits, opts ...grpc.Cal
 // Ask call and many Carry calls, each Carry on a connection of its own. When any
 // of them ends, so does the session, and the store asks again in a new one.
 type LinkServer interface {
-	Ask(grpc.BidiStreamingServer[LinkAsks, Empty]) error
+	Ask(grpc.BidiStreamingServer[LinkAsks, LinkStalls]) error
 	Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(context.Context, *LinkLimits) (*LinkLimits, error)
@@ -104,7 +104,7 @@ type LinkServer interface {
 // pointer dereference when methods are called.
 type UnimplementedLinkServer struct{}
 
-func (UnimplementedLinkServer) Ask(grpc.BidiStreamingServer[LinkAsks, Empty]) error {
+func (UnimplementedLinkServer) Ask(grpc.BidiStreamingServer[LinkAsks, LinkStalls]) error {
 	return status.Error(codes.Unimplemented, "method Ask not implemented")
 }
 func (UnimplementedLinkServer) Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error {
@@ -135,11 +135,11 @@ func RegisterLinkServer(s grpc.ServiceRegistrar, srv LinkServer) {
 }
 
 func _Link_Ask_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(LinkServer).Ask(&grpc.GenericServerStream[LinkAsks, Empty]{ServerStream: stream})
+	return srv.(LinkServer).Ask(&grpc.GenericServerStream[LinkAsks, LinkStalls]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Link_AskServer = grpc.BidiStreamingServer[LinkAsks, Empty]
+type Link_AskServer = grpc.BidiStreamingServer[LinkAsks, LinkStalls]
 
 func _Link_Carry_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(LinkServer).Carry(&grpc.GenericServerStream[LinkReceipt, LinkReplies]{ServerStream: stream})

@@ -29,7 +29,7 @@ type lane struct {
 
 // replyBatch is the replies that share one message and one receipt.
 type replyBatch struct {
-	replies replies
+	replies replies // once they are sent, only their tickets may be used
 	bytes   int64
 
 	sent        time.Time
@@ -140,9 +140,7 @@ func (s *Server) takeBatch(se *session, l *lane) replies {
 	if se.unacked++; se.unacked == 1 {
 		se.heard = p.sent
 	}
-	answers := p.replies
-	p.replies = nil
-	return answers
+	return p.replies
 }
 
 func (s *Server) acknowledge(se *session, l *lane) error {

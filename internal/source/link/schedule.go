@@ -68,6 +68,7 @@ func (s *Server) grantLocked(r *request, now time.Time) {
 	s.dequeueLocked(r)
 	s.linkCap.spend(now, r.cost)
 	s.ledger.sent(r, r.cost, r.cost)
+	s.treeSent = true
 	close(r.granted)
 }
 
@@ -80,6 +81,7 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	if r.urgent {
 		s.rush.begin(now)
 	}
+	r.session.started[r] = struct{}{}
 	s.reads++
 	s.readBytes += r.cost
 	r.since = now
@@ -125,6 +127,7 @@ func (s *Server) settleLocked(r *request, answer reply) {
 	if r.urgent {
 		s.rush.end()
 	}
+	delete(r.session.started, r)
 	s.reads--
 	s.readBytes -= r.cost
 	refund := answer.size() - r.cost

@@ -40,6 +40,7 @@ type Server struct {
 	outcomes chan outcome // has room for all running reads
 	settling atomic.Bool
 	rush     rush
+	treeTime atomic.Int64 // see TreeTime
 
 	mu         sync.Mutex
 	sessions   map[uint64]*session
@@ -53,6 +54,7 @@ type Server struct {
 	squeezed   time.Duration // see ageStreamsLocked
 	slowness   float64       // the same
 	wasFull    bool          // the same
+	treeSent   bool          // in this second
 	window     window
 	loss       lossMeter
 	meter      rateMeter
@@ -124,7 +126,10 @@ func (s *Server) Run(ctx context.Context) {
 			s.allowances.refill(time.Second)
 			s.ageStreamsLocked(time.Second, s.ledger.rate())
 			s.meterLocked(now.Sub(last))
-			last = now
+			if s.treeSent || s.busyLocked(shareTree) {
+				s.treeTime.Add(int64(now.Sub(last)))
+			}
+			last, s.treeSent = now, false
 			s.reweighLocked()
 			s.mu.Unlock()
 		case <-prunes:
@@ -147,6 +152,9 @@ func (s *Server) Run(ctx context.Context) {
 // CloseFiles closes the cached files, so that a released snapshot's space is
 // freed. One that is being read is closed when the read ends.
 func (s *Server) CloseFiles() { s.files.closeAll() }
+
+// TreeTime returns the sum of the seconds in which part of a tree was sent, or waited for the link.
+func (s *Server) TreeTime() time.Duration { return time.Duration(s.treeTime.Load()) }
 
 // PaceTree waits until it is the tree's turn to send that many bytes.
 func (s *Server) PaceTree(ctx context.Context, bytes int) error {

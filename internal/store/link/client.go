@@ -49,6 +49,7 @@ type Client struct {
 	promoted  []*Fetch
 	shared    []sharing
 	cancelled []uint64
+	overdue   overdue
 
 	backlog, toldBacklog int64
 	resealing            int // bytes
@@ -73,6 +74,9 @@ type Fetch struct {
 	state fetchState
 	item  fair.Item[*Fetch] // while unasked
 	slot  pb.Class          // while asked
+	// It is overdue once gap rounds have passed since it was asked for, or about.
+	rounds, gap int
+	repeated    bool // the source may have two requests for it
 }
 
 // sharing is a place in one more queue, of which the source has yet to be told.
@@ -270,6 +274,26 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		room--
 		return ask
 	}
+	request := func(f *Fetch) {
+		for _, job := range f.also {
+			c.shared = append(c.shared, sharing{f, job})
+		}
+		ask := add(f, group{class: f.class, job: f.job, digests: f.candidate != nil})
+		ask.Ids = f.id.Append(ask.Ids)
+		if f.candidate != nil {
+			ask.Digests = append(ask.Digests, f.candidate.Digest[:]...)
+		}
+	}
+	o := &c.overdue
+	for ; len(o.stalled) > 0 && room > 0; o.stalled = o.stalled[1:] {
+		if f := o.stalled[0]; f.state == asked {
+			request(f)
+		}
+	}
+	if n := min(len(o.tickets), maxBatch); n > 0 {
+		batch.Overdue, o.tickets = o.tickets[:n], o.tickets[n:]
+		o.unanswered++
+	}
 	for ; len(c.promoted) > 0 && room > 0; c.promoted = c.promoted[1:] {
 		if f := c.promoted[0]; f.state == asked {
 			add(f, group{class: f.class, job: f.job, promotion: true})
@@ -284,15 +308,9 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			f.item.Flow().Charge(1)
 			f.item.Remove()
 			f.state, f.slot, c.asked[f.ticket] = asked, class, f
+			f.rounds, f.gap = 0, firstGap
 			c.slots[class]++
-			for _, job := range f.also {
-				c.shared = append(c.shared, sharing{f, job})
-			}
-			ask := add(f, group{class: f.class, job: f.job, digests: f.candidate != nil})
-			ask.Ids = f.id.Append(ask.Ids)
-			if f.candidate != nil {
-				ask.Digests = append(ask.Digests, f.candidate.Digest[:]...)
-			}
+			request(f)
 		}
 	}
 	// These come last, since the source must have the tickets first.
@@ -301,7 +319,7 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			add(s.Fetch, group{class: s.class, job: s.other, also: true})
 		}
 	}
-	if len(batch.Asks)+len(batch.Cancelled) == 0 && !c.backlogIsNewsLocked() && c.busy == c.toldBusy {
+	if len(batch.Asks)+len(batch.Cancelled)+len(batch.Overdue) == 0 && !c.backlogIsNewsLocked() && c.busy == c.toldBusy {
 		return nil
 	}
 	c.toldBacklog, c.toldBusy = c.backlog, c.busy

@@ -48,6 +48,7 @@ func (c *Client) forgetSession() (waiting bool) {
 		c.enqueueLocked(f)
 	}
 	c.promoted, c.shared, c.cancelled, c.toldBacklog, c.toldBusy = nil, nil, nil, 0, false
+	c.overdue = overdue{}
 	for _, queue := range c.unasked {
 		_, ok := queue.Next()
 		waiting = waiting || ok
@@ -67,10 +68,14 @@ func (c *Client) session(ctx context.Context) error {
 		}
 		calls.Go(func() error { c.sendAsks(ctx, stream, id); return nil })
 		calls.Go(func() error { c.openLanes(ctx, calls, id); return nil })
-		if _, err = stream.Recv(); err == nil {
-			err = fmt.Errorf("%w: a reply to requests", block.ErrDamaged)
+		calls.Go(func() error { return c.watchOverdue(ctx) })
+		for {
+			stalls, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			c.repeat(stalls)
 		}
-		return err
 	})
 	return calls.Wait()
 }
@@ -190,6 +195,10 @@ func (c *Client) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
 	for i, ticket := range tickets {
 		if fetches[i] = c.asked[ticket]; fetches[i] != nil {
 			c.endLocked(fetches[i])
+			if fetches[i].repeated {
+				c.cancelled = append(c.cancelled, ticket)
+				monitor.Signal(c.wake)
+			}
 		}
 	}
 	return fetches, nil

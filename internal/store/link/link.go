@@ -19,3 +19,7 @@ var (
 var sessionsLost = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "farsnap_link_sessions_lost_total", Help: "Times that this store lost or failed to reach the source.",
 })
+
+var fetchesRepeated = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_link_fetches_repeated_total", Help: "Fetches that stalled though the source answered, and were made again.",
+})
