@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
+	"farsnap/internal/base/timedfs"
 	"farsnap/internal/catalog"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/listing"
@@ -105,8 +106,8 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 
 		// Half of the cache holds encoded pages, and the rest Pebble's blocks.
-		cache := int64(cfg.Node.Catalog.CacheSize)
-		c, err := catalog.OpenOrEmpty(catalogDir, catalog.Options{CacheSize: cache / 2})
+		cache, files := int64(cfg.Node.Catalog.CacheSize), timedfs.New(vfs.Default)
+		c, err := catalog.OpenOrEmpty(catalogDir, catalog.Options{CacheSize: cache / 2, FS: files})
 		if err != nil {
 			return err
 		}
@@ -127,7 +128,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		var r *replica.Replica
 		if agreed == nil {
 			r = replica.NewMirror(cfg, id, server, c, stores)
-		} else if r, err = replica.New(cfg, id, server, c, agreed, stores); err != nil {
+		} else if r, err = replica.New(cfg, id, server, c, files, agreed, stores); err != nil {
 			return err
 		}
 		listing.New(c, cache/2, r.Settled).Register(server)

@@ -47,20 +47,23 @@ func (m *Member) confirmers(ctx context.Context, seats []*pb.Seat, voters map[st
 	return names
 }
 
-// HandOver gives the lead to another node, once that has shown that it keeps up.
+// HandOver gives the lead to another node, once that has shown that it keeps up. It reads nothing
+// from this node's database, which may hang.
 func (m *Member) HandOver(ctx context.Context, to string) error {
-	return m.reconfigure(ctx, func(ctx context.Context, e *etcd) error {
-		voter, seat := e.voters()[to], seated(e.roster().Seats, to)
-		if seat == nil {
-			return ErrUnavailable
-		}
-		limited, cancel := context.WithTimeout(ctx, CallTimeout)
-		defer cancel()
-		if err := m.askToConfirm(limited, seat, voter); err != nil {
-			return err
-		}
-		return e.MoveLeader(ctx, uint64(e.MemberID()), voter)
-	})
+	e, phase := m.current()
+	if phase < pb.Standing_PHASE_RUNNING || !e.leading() {
+		return ErrUnavailable
+	}
+	voter, seat := e.voters()[to], seated(e.lastRoster.Load().GetSeats(), to)
+	if seat == nil {
+		return ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*CallTimeout)
+	defer cancel()
+	if err := m.askToConfirm(ctx, seat, voter); err != nil {
+		return err
+	}
+	return e.MoveLeader(ctx, uint64(e.MemberID()), voter)
 }
 
 func (m *Member) askToConfirm(ctx context.Context, seat *pb.Seat, voter uint64) error {

@@ -20,6 +20,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"farsnap/internal/rpc/pb"
 )
 
 const (
@@ -53,11 +55,13 @@ type etcd struct {
 	// under way. etcd may never return from one that its stop overtakes.
 	reconfiguring chan struct{}
 
-	settled   atomic.Bool                       // it has served for settleTime
-	confirmed atomic.Pointer[map[string]uint64] // the voters when confirm last asked
-	touched   atomic.Pointer[time.Time]         // when a majority last answered it, or it began
-	callers   sync.Map                          // by member's name; see noteCaller
-	counts    counts
+	settled    atomic.Bool                       // it has served for settleTime
+	confirmed  atomic.Pointer[map[string]uint64] // the voters when confirm last asked
+	touched    atomic.Pointer[time.Time]         // when a majority last answered it, or it began
+	worked     atomic.Pointer[time.Time]         // see watchDatabase
+	lastRoster atomic.Pointer[pb.Roster]         // as watchDatabase last read it
+	callers    sync.Map                          // by member's name; see noteCaller
+	counts     counts
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool

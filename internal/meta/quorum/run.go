@@ -111,6 +111,7 @@ func (m *Member) serve(e *etcd) error {
 	e.GoAttach(func() { m.watch(e) })
 	e.GoAttach(e.keepSum)
 	e.GoAttach(e.keepInTouch)
+	e.GoAttach(e.watchDatabase)
 	for serving, lead := false, e.Lead(); e.ctx.Err() == nil; monitor.Sleep(e.ctx, pollInterval) {
 		if now := e.Lead(); now != lead {
 			lead = now

@@ -54,7 +54,9 @@ func (m *Member) standing() *pb.Standing {
 	if s.Phase >= pb.Standing_PHASE_RUNNING {
 		s.Epoch, s.Term, s.MemberId, s.Leading = e.epoch, e.Term(), uint64(e.MemberID()), e.leading()
 		s.OutOfTouch = s.Phase == pb.Standing_PHASE_SERVING && e.untouched() > touchLimit
-		if roster := e.roster(); len(roster.Seats) > 0 { // a new learner has none yet
+		if e.stuckFor() > hangLimit { // Reading the roster would hang too.
+			s.OutOfTouch = true
+		} else if roster := e.roster(); len(roster.Seats) > 0 { // a new learner has none yet
 			s.Roster = roster
 		}
 	}

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -16,6 +18,11 @@ const (
 	// diskDoubt is how long a node whose disk failed its transfers is passed over, unless one
 	// succeeds. It can't try again before a leader has the snapshot.
 	diskDoubt = 5 * time.Minute
+	// A disk hangs once a single operation has taken hangLimit.
+	hangLimit = 8 * time.Second
+	// See patience for these.
+	longestPatience = 5 * time.Minute
+	calm            = 30 * time.Minute
 )
 
 // canLeadLocked reports whether the node has all that publishing a snapshot takes.
@@ -23,7 +30,24 @@ func (r *Replica) canLeadLocked() bool {
 	live, known := r.liveLocked()
 	reachesNodes := known && 2*(len(live)+1) > len(r.state.Catalogs) && time.Since(r.askedAt) < neighbourTimeout
 	getsTree := r.stalled == nil && (r.gotStalled || r.leadersStallLocked() == nil)
-	return r.reachesSource && getsTree && r.reachesStores && reachesNodes && (r.diskFailures < triesInTurn || time.Since(r.diskFailed) > diskDoubt)
+	diskWorks := !r.hung && (r.diskFailures < triesInTurn || time.Since(r.diskFailed) > diskDoubt)
+	return r.reachesSource && getsTree && r.reachesStores && reachesNodes && diskWorks
+}
+
+// watchDisk looks for a hang under the catalog, its transfers or the control state.
+func (r *Replica) watchDisk(ctx context.Context) {
+	for monitor.Sleep(ctx, heartbeat) {
+		r.noteDisk(max(r.files.StuckFor(), r.control.StuckFor()))
+	}
+}
+
+func (r *Replica) noteDisk(stuck time.Duration) {
+	var err error
+	if stuck > hangLimit {
+		err = errors.New("it hangs")
+	}
+	r.failures.Note(fmt.Sprintf("use the disk of catalog node %q", r.cfg.Node.Name), "mend the disk of its node.dir, or run `farsnap retire "+r.cfg.Node.Name+"`", err)
+	r.mu.Update(func() { r.hung = err != nil })
 }
 
 // successorsLocked returns the voters that should lead in this node's place, if any should.
@@ -40,18 +64,39 @@ func (r *Replica) successorsLocked() (names []string) {
 	return names
 }
 
+// patience is how long a leader bears a fault before it gives way. That doubles each time, until the node has
+// been calm for long. Otherwise a fault that comes of leading, such as overload, would pass the lead round and round.
+type patience struct {
+	next time.Duration
+	gave time.Time
+}
+
+func (p *patience) at(now time.Time) time.Duration {
+	if now.Sub(p.gave) >= calm {
+		return giveWayAfter
+	}
+	return p.next
+}
+
+func (p *patience) gaveWay(now time.Time) { p.next, p.gave = min(2*p.at(now), longestPatience), now }
+
 func (r *Replica) giveWay(ctx context.Context) {
+	var patience patience
 	for turn, content := 0, time.Now(); monitor.Sleep(ctx, heartbeat); {
 		r.mu.Lock()
 		successors := r.successorsLocked()
 		r.mu.Unlock()
 		if len(successors) == 0 {
 			content = time.Now()
-		} else if time.Since(content) > giveWayAfter {
+		} else if time.Since(content) > patience.at(time.Now()) {
 			to := successors[turn%len(successors)]
 			turn++
 			err := r.control.HandOver(ctx, to)
 			slog.Warn("this catalog node can't publish snapshots, and gives up the lead", "to", to, "error", err)
+			if err == nil {
+				content = time.Now()
+				patience.gaveWay(content)
+			}
 		}
 	}
 }

@@ -57,8 +57,13 @@ func (o *syncResult) lend() bool { return o != nil && o.reply.Lend }
 
 func (r *Replica) lead(ctx context.Context) {
 	r.mu.Update(func() { r.leading = true })
-	defer r.mu.Update(func() { r.leading, r.lastSync = false, nil })
-	together(ctx, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
+	defer r.mu.Update(func() { r.lastSync = nil })
+	// The node stops speaking as the leader at once, though its disk may keep the other tasks from ending.
+	resign := func(ctx context.Context) {
+		<-ctx.Done()
+		r.mu.Update(func() { r.leading = false })
+	}
+	together(ctx, resign, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
 }
 
 // sync keeps one call to the source open, and replaces it whenever the

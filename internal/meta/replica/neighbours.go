@@ -67,6 +67,7 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 		now = &pb.NodeHoldings{
 			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
 			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(), Stalled: r.stalled,
+			Hung: r.hung,
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete
@@ -126,9 +127,11 @@ func (r *Replica) watchNeighbour(ctx context.Context, n *neighbour) {
 		now, err := client.Holdings(call, last)
 		cancel()
 		r.mu.Update(func() {
-			if n.asked, n.up = true, err == nil && ctx.Err() == nil; n.up {
+			// A node whose disk hangs counts as down, so that no transfer waits for it.
+			n.asked, n.problems = true, now.GetProblems()
+			if n.up = err == nil && ctx.Err() == nil && !now.Hung; n.up {
 				n.hear(now)
-				n.heard, n.problems = true, now.Problems
+				n.heard = true
 			}
 		})
 		last = now

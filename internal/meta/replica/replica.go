@@ -14,6 +14,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/timedfs"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/transfer"
@@ -45,6 +46,7 @@ type Replica struct {
 	control  *control.Node // nil on a mirror, as stores and source are
 	mirrored *site.Site    // on a mirror only
 	site     *site.Site    // on a voter only
+	files    *timedfs.FS   // the catalog's, on a voter only
 	stores   evacuate.Stores
 	auditing sync.Mutex
 	receiver *transfer.Receiver
@@ -72,6 +74,7 @@ type Replica struct {
 	senderFailures map[string]int // see planInput
 	diskFailures   int            // transfers in a row that failed at this end
 	diskFailed     time.Time      // when the last did
+	hung           bool           // see watchDisk
 	reachesSource  bool
 	askedSource    tree.Snapshot        // of the last transfer, if that was from the source
 	stalled        []*pb.SegmentRequest // see pb.NodeHoldings
@@ -118,15 +121,15 @@ func (r *remote) close() {
 	}
 }
 
-// New registers a replica's services with server. The caller must Run it.
-func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, node *control.Node, s *site.Site) (*Replica, error) {
+// New registers a replica's services with server. The catalog is on files. The caller must Run it.
+func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, files *timedfs.FS, node *control.Node, s *site.Site) (*Replica, error) {
 	source, err := dial(id, cfg.Destination.Source, pki.Source, sourceConnections)
 	if err != nil {
 		return nil, err
 	}
 	r := newReplica(cfg, id, c)
 	r.register(server)
-	r.control, r.site, r.stores, r.source = node, s, store.Keeper{Site: s}, source
+	r.files, r.control, r.site, r.stores, r.source = files, node, s, store.Keeper{Site: s}, source
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)
 	return r, r.treePath.open(cfg.Node.Dir)
@@ -156,7 +159,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.giveWay, r.tryStalled,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
 }
 

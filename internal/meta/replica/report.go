@@ -171,9 +171,7 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	}
 	for _, n := range r.neighbours {
 		report.Catalogs = append(report.Catalogs, describeNode(n.holdings, n.address, n.up))
-		if n.up {
-			report.Problems = append(report.Problems, n.problems...)
-		}
+		report.Problems = append(report.Problems, n.problems...)
 	}
 	slices.SortFunc(report.Catalogs, func(a, b *pb.CatalogNodeReport) int { return cmp.Compare(a.Name, b.Name) })
 	report.Catalogs = slices.Insert(report.Catalogs, 0, describeNode(holdings{name: r.cfg.Node.Name, snapshots: r.history}, r.cfg.Node.Advertise, true))

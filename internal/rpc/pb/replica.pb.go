@@ -77,6 +77,7 @@ type NodeHoldings struct {
 	Restoring bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
 	// The leader's only: what it has long asked the source for in vain. Meanwhile, only a node that gets these can lead.
 	Stalled       []*SegmentRequest `protobuf:"bytes,9,rep,name=stalled,proto3" json:"stalled,omitempty"`
+	Hung          bool              `protobuf:"varint,12,opt,name=hung,proto3" json:"hung,omitempty"` // its disk hangs, so only `problems` counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *NodeHoldings) GetStalled() []*SegmentRequest {
 		return x.Stalled
 	}
 	return nil
+}
+
+func (x *NodeHoldings) GetHung() bool {
+	if x != nil {
+		return x.Hung
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -551,7 +559,7 @@ const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\x18farsnap/v2/replica.proto\x12\n" +
 	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/source.proto\x1a\x19farsnap/v2/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
-	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\x9c\x03\n" +
+	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xb0\x03\n" +
 	"\fNodeHoldings\x122\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v2.SnapshotR\tsnapshots\x12,\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x06wanted\x122\n" +
@@ -561,7 +569,8 @@ const file_farsnap_v2_replica_proto_rawDesc = "" +
 	"\adamaged\x18\x06 \x01(\bR\adamaged\x12\x19\n" +
 	"\bcan_lead\x18\a \x01(\bR\acanLead\x12\x1c\n" +
 	"\trestoring\x18\b \x01(\bR\trestoring\x124\n" +
-	"\astalled\x18\t \x03(\v2\x1a.farsnap.v2.SegmentRequestR\astalledJ\x04\b\n" +
+	"\astalled\x18\t \x03(\v2\x1a.farsnap.v2.SegmentRequestR\astalled\x12\x12\n" +
+	"\x04hung\x18\f \x01(\bR\x04hungJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xf9\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
