@@ -100,6 +100,7 @@ func newLabUp() *cobra.Command {
 	flags.IntVar(&options.Stores, "stores", 3, "store nodes")
 	flags.IntVar(&options.Workers, "workers", 2, "workers, each with an agent; none for a user who can't mount")
 	flags.IntVar(&options.Copies, "copies", 2, "copies of hydrated contents: 1 or 2")
+	flags.BoolVar(&options.AcceptOneCopy, "accept-one-copy", false, "evacuate even if there is only one store")
 	flags.Var(&options.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
 	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: half of what the live tree leaves)")

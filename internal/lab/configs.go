@@ -84,6 +84,9 @@ func (c *Cluster) writeConfigs() error {
 	}
 	for name, cfg := range configs {
 		cfg.Status = &config.Status{Listen: c.statusAddress(name)}
+		if cfg.Node != nil && !o.Foreign { // Another release may refuse these keys.
+			cfg.Node.Machine, site.AcceptOneCopy = name, o.AcceptOneCopy
+		}
 		// A process's kind is also its role.
 		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(KindOf(name))); err != nil {
 			return err

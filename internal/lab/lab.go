@@ -57,6 +57,7 @@ type Options struct {
 	HoldBudget      config.Size
 	PinLifetime     config.Duration
 	ReclaimInterval config.Duration
+	AcceptOneCopy   bool
 	LookAhead       bool
 	Neighbours      bool // agents pass popular contents to each other
 	Cuttable        bool // each process has a cgroup, for CutOff

@@ -124,7 +124,7 @@ func (c *cluster) planDestination(name string, o options) {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.link.Close() })
 
-	destination := &config.Destination{Name: name, Source: c.link.Addr(), PinLifetime: config.Duration(o.pinLifetime)}
+	destination := &config.Destination{Name: name, Source: c.link.Addr(), PinLifetime: config.Duration(o.pinLifetime), AcceptOneCopy: o.stores == 1}
 	for i := range max(o.catalogs, 1) {
 		n := c.addNode(destination, fmt.Sprint("catalog-", i), pki.Catalog)
 		n.cfg.Node.Catalog = &config.Catalog{PeerListen: c.address(), CacheSize: 16 << 20}
@@ -175,7 +175,7 @@ func (c *cluster) address() string {
 func (c *cluster) addNode(destination *config.Destination, name string, role pki.Role) *daemon {
 	cfg := &config.Config{
 		TLS: c.ca.Files(name, role), Destination: destination,
-		Node: &config.Node{Name: name, Listen: c.address(), Dir: filepath.Join(c.t.TempDir(), name)},
+		Node: &config.Node{Name: name, Machine: name, Listen: c.address(), Dir: filepath.Join(c.t.TempDir(), name)},
 	}
 	return c.add(cfg, cfg.Node.Dir, func(ctx context.Context) error { return node.Run(ctx, cfg) })
 }

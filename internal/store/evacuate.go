@@ -36,18 +36,30 @@ var (
 	ErrNoRoom = errors.New("the stores lack room: evacuated data has filled its share of them; add a store, raise node.store.capacity, free space on their file systems or end old pins")
 	// ErrUserShare reports that they can, but not for this user.
 	ErrUserShare = errors.New("that user's evacuated data has filled its share of the stores; end their old pins, or add a store")
+	// ErrOneStore reports that there is no store for a second copy, and that the config doesn't accept one copy.
+	ErrOneStore = errors.New("evacuated data needs two stores, and the site has only one that is to stay")
 )
+
+// OneStoreRemedy is what the operator can do about ErrOneStore.
+const OneStoreRemedy = "add a store on another machine, or set destination.accept_one_copy = true on the catalog nodes and restart them"
+
+// lacksSecondStore reports whether ErrOneStore applies.
+func lacksSecondStore(current *pb.Site) bool {
+	return len(current.Staying()) == 1 && !current.AcceptOneCopy
+}
 
 // LacksRoom reports whether err is one of those two.
 func LacksRoom(err error) bool { return errors.Is(err, ErrNoRoom) || errors.Is(err, ErrUserShare) }
 
-var errTooFew = errors.New("too few stores can be reached")
+var errTooFew = errors.New("too few stores can be reached, or too few of their machines")
 
 // Move is the evacuation of some pins of one user.
 type Move struct {
 	Number int64 // see pb.Pin
 	UID    uint32
 	Pins   []string
+	// Rescue says that the source no longer has the pins' hold, so that one copy is better than waiting for a second store.
+	Rescue bool
 }
 
 func (m Move) lines() []string {
@@ -63,15 +75,19 @@ type Shortfall struct {
 // Keeper is the catalog nodes' end of evacuation.
 type Keeper struct{ Site *site.Site }
 
-// Keep returns once each block is in two checked and synced copies on different stores, or one
-// if the site has one store, which stay while any of the move's pins lives. It waits for stores
-// that are down, and tells waiting why. It is safe to repeat.
+// Keep returns once each block is in two checked and synced copies that stay while any of the
+// move's pins lives. They are on two machines if the site has two, and in two racks if stores in
+// two will take them. A site with one store gets ErrOneStore, unless it accepts one copy.
+// Keep waits for stores that are down, and tells waiting why. It is safe to repeat.
 func (k Keeper) Keep(ctx context.Context, move Move, ids []block.ID, waiting func(error)) (Shortfall, error) {
 	var crowded time.Time // since when the stores that answer have lacked room
 	for {
 		current, err := k.Site.Current(ctx)
 		if err != nil {
 			return Shortfall{}, err
+		}
+		if lacksSecondStore(current) && !move.Rescue {
+			return Shortfall{}, ErrOneStore
 		}
 		placed, err := newPlacer(k.Site, current, move.lines()).keep(ctx, ids, false)
 		if !LacksRoom(err) || crowded.IsZero() {
@@ -107,15 +123,18 @@ func (k Keeper) Release(ctx context.Context) {
 	calls.Wait()
 }
 
-// placer makes one attempt to place kept blocks, each on the first stores in its
-// order that will take it.
+// placer makes one attempt to place kept blocks, each on its holders among the
+// stores that will take it.
 type placer struct {
 	site   *site.Site
 	pins   []string
 	repair bool   // see pb.KeepRequest
 	self   string // the store that repairs
+	holder string // its address
 	stores []*pb.Member
 	ring   place.Ring
+	// revision is that of the site which lists those stores.
+	revision int64
 
 	mu        sync.Mutex
 	silence   map[int]error // why a store is passed over
@@ -124,22 +143,16 @@ type placer struct {
 }
 
 func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
-	k := &placer{site: s, pins: pins, silence: map[int]error{}}
-	var names []string
-	for _, m := range current.Stores {
-		if !m.Retiring {
-			k.stores, names = append(k.stores, m), append(names, m.Name)
-		}
-	}
-	k.ring = place.NewRing(names)
-	return k
+	stores := current.Staying()
+	return &placer{site: s, pins: pins, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}}
 }
 
 // placement is what became of the blocks that were out of the ordinary.
 type placement struct {
 	gone    []block.ID // they exist nowhere
 	failed  []block.ID // they can't be had just now
-	surplus []block.ID // they have their copies on stores that come before placer.self
+	surplus []block.ID // they have their copies on stores that are better places than placer.self
+	oneRack bool       // some have both copies in one rack, though the site has another
 }
 
 // keep has each store read its frames, unless it is trusting as in pb.KeepRequest.
@@ -153,17 +166,40 @@ func (k *placer) keep(ctx context.Context, ids []block.ID, trusting bool) (place
 	return placed, err
 }
 
-// placing is one block's way down its order.
-type placing struct {
-	untried []int
-	lacks   int // copies
+// placing is the stores that have been asked to keep one block, and those of them that did.
+type placing struct{ tried, took []int }
+
+func (p *placing) untried(store int) bool { return !slices.Contains(p.tried, store) }
+
+// next returns the stores to ask for the copies that a block lacks, or nil if too few are left.
+// A repair takes a second copy on the first one's machine until there is a better place,
+// since that still outlasts a disk.
+func (k *placer) next(id block.ID, p *placing) []int {
+	var holders [keptCopies]int
+	if len(p.took) == 0 {
+		holders = k.ring.Holders(id, p.untried)
+	} else {
+		holders = [keptCopies]int{p.took[0], k.ring.Second(id, p.took[0], p.untried)}
+	}
+	wanted := holders[:k.copies()]
+	if slices.Contains(wanted, -1) || !k.repair && k.tooNear(wanted, place.SameMachine) {
+		return nil
+	}
+	return wanted[len(p.took):]
+}
+
+func (k *placer) copies() int { return min(keptCopies, max(len(k.stores), 1)) }
+
+// tooNear reports whether two stores are only that far apart, though others are further.
+func (k *placer) tooNear(stores []int, distance place.Distance) bool {
+	return k.ring.Widest() > distance && k.ring.Distance(stores[0], stores[1]) == distance
 }
 
 // keepBatch adds to placed under k.mu. It goes on with the other blocks when some find no place.
 func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, placed *placement) error {
 	open := map[block.ID]*placing{}
 	for _, id := range ids {
-		open[id] = &placing{untried: k.ring.Order(id), lacks: min(keptCopies, max(len(k.stores), 1))}
+		open[id] = &placing{}
 	}
 	passOver := func(list *[]block.ID, ids []block.ID) {
 		for _, id := range ids {
@@ -178,15 +214,15 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 	for len(open) > 0 {
 		shares := map[int][]block.ID{}
 		for id, p := range open {
-			if len(p.untried) < p.lacks {
+			stores := k.next(id, p)
+			if stores == nil {
 				shortage = k.shortage()
 				delete(open, id)
-				continue
 			}
-			for _, store := range p.untried[:p.lacks] {
+			for _, store := range stores {
 				shares[store] = append(shares[store], id)
 			}
-			p.untried = p.untried[p.lacks:]
+			p.tried = append(p.tried, stores...)
 		}
 		var calls errgroup.Group
 		for store, share := range shares {
@@ -198,12 +234,7 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 				passOver(&placed.gone, short.Lost)
 				for _, id := range share {
 					if p := open[id]; p != nil && took {
-						if p.lacks--; p.lacks > 0 {
-							continue
-						}
-						if delete(open, id); slices.Contains(p.untried, self) {
-							placed.surplus = append(placed.surplus, id)
-						}
+						p.took = append(p.took, store)
 					}
 				}
 				return err
@@ -211,6 +242,21 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 		}
 		if err := calls.Wait(); err != nil {
 			return err
+		}
+		for id, p := range open {
+			if len(p.took) < k.copies() {
+				continue
+			}
+			if delete(open, id); k.tooNear(p.took, place.SameMachine) {
+				shortage = k.shortage()
+				continue
+			}
+			k.mu.Lock()
+			placed.oneRack = placed.oneRack || k.tooNear(p.took, place.SameRack)
+			if self >= 0 && p.untried(self) {
+				placed.surplus = append(placed.surplus, id)
+			}
+			k.mu.Unlock()
 		}
 	}
 	return shortage
@@ -252,9 +298,14 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 	silence := time.AfterFunc(keepTimeout, cancel)
 	defer silence.Stop()
 	var gone, failed []byte
-	stream, err := k.site.Store(k.stores[store].Address).Keep(ctx, &pb.KeepRequest{
-		Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair, Trusting: trusting, Store: k.stores[store].Name, Alone: len(k.stores) == 1,
-	})
+	request := &pb.KeepRequest{
+		Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair, Holder: k.holder, Trusting: trusting, Store: k.stores[store].Name,
+		Alone: len(k.stores) == 1, OneMachine: k.ring.Widest() == place.SameMachine,
+	}
+	if k.repair && !trusting {
+		request.Revision = k.revision
+	}
+	stream, err := k.site.Store(k.stores[store].Address).Keep(ctx, request)
 	if err == nil {
 		err = receive(stream, func(reply *pb.BlockReply) error {
 			silence.Reset(keepTimeout)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -27,6 +28,8 @@ const pinsTimeout = 10 * time.Second
 
 var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
+var errOneRack = errors.New("some blocks have both copies in one rack, since the stores in the others are down or full")
+
 var errPinsUnknown = errors.New("some blocks are gone, and the catalog nodes can't yet say whether their pins have ended")
 
 func (s *Store) errRetiring() error {
@@ -35,11 +38,14 @@ func (s *Store) errRetiring() error {
 
 // keep hydrates and labels blocks on this store. It labels them as they come, so that a few which
 // may be only on a silent store don't hold up the rest. A repair then lists those as failed.
-func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ids []block.ID, send func(*pb.Reply) error) error {
+func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, holder string, ids []block.ID, send func(*pb.Reply) error) error {
 	repair := terms.PastUserShare
 	ids, err := s.label(claim, ids, terms)
 	if repair && len(ids) > 0 && s.unlinked.Load() { // What eviction would take can't be fetched again.
 		_, _ = s.thin(ctx, int64(len(ids))*int64(block.HeaderSize+slices.MaxFunc(ids, byLength).Len()))
+	}
+	if err == nil && holder != "" && holder != s.address && len(ids) > 0 && s.disk.WriteFailure() == nil {
+		err = s.copyFrom(ctx, holder, ids, send) // What the holder lacks is then sought like any block.
 	}
 	for err == nil && len(ids) > 0 {
 		var lacking []block.ID
@@ -64,6 +70,24 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, id
 		}
 	}
 	return err
+}
+
+// copyFrom takes blocks from the store that asks for their repair. That may not be among their likely
+// holders, or this store may have yet to hear of it, and they would then cross the link again.
+func (s *Store) copyFrom(ctx context.Context, holder string, ids []block.ID, send func(*pb.Reply) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(peerTimeout, cancel)
+	defer silence.Stop()
+	stream, err := s.site.Store(holder).Read(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true}, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	return receive(stream, func(reply *pb.BlockReply) error {
+		silence.Stop()
+		defer silence.Reset(peerTimeout)
+		return cmp.Or(service{s: s}.put(&pb.StoreFrames{Frames: reply.Frames}, disk.Bulk), send(&pb.Reply{}))
+	})
 }
 
 func byLength(a, b block.ID) int { return cmp.Compare(a.Len(), b.Len()) }
@@ -131,7 +155,7 @@ func (s *Store) repairKept(ctx context.Context) {
 		}
 		maps.DeleteFunc(checked, func(claim disk.Claim, _ checkedClaim) bool { return claims[claim] == 0 })
 		s.setTrouble(ctx, "find all evacuated data", "restart those jobs on new pins", loss)
-		s.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one", failure)
+		s.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one on another machine", failure)
 		s.keptDue.Store(failure != nil)
 		earlier, quiet, rest = claims, time.Now(), s.timing.tick
 		if failure != nil {
@@ -146,7 +170,12 @@ func (s *Store) owesKept(r *roster) bool {
 	if len(s.disk.Claims()) == 0 {
 		return false
 	}
-	return s.scrubbed.Load() != s.disk.Stats().Doubts || r.known() && !r.retiring && s.keptState(r) != *s.keptChecked.Load() || s.keptDue.Load()
+	return s.scrubbed.Load() != s.disk.Stats().Doubts || s.keptUnchecked(r) || s.keptDue.Load()
+}
+
+// keptUnchecked reports whether the stores have changed since the blocks kept here were last found to have their copies.
+func (s *Store) keptUnchecked(r *roster) bool {
+	return r.known() && !r.retiring && s.keptState(r) != *s.keptChecked.Load()
 }
 
 // keptState changes whenever a kept block may have lost a copy.
@@ -159,16 +188,19 @@ func (s *Store) keptState(r *roster) string {
 }
 
 // keepAgain repeats Keep for what is labelled here with a claim, but for the first skip labels,
-// and returns how many of the blocks exist nowhere. Those that two earlier stores in their order
+// and returns how many of the blocks exist nowhere. Those that two better placed stores
 // have just read lose their label here, so that a third copy takes none of the share. Again asks for
 // another pass over all labels: they have changed, or a store that isn't lost was passed over.
 func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, again bool, failure error) {
 	k := newPlacer(s.site, r.site, claim.Lines())
-	k.repair, k.self = true, s.name
+	k.repair, k.self, k.holder = true, s.name, s.address
 	for i, m := range k.stores {
 		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
 			k.silence[i] = errors.New("it doesn't answer")
 		}
+	}
+	if !r.retiring { // A retiring store has no surplus, and its hand-over may run beside a repair.
+		defer s.shedding.Store(nil)
 	}
 	err := s.disk.Trim(claim, skip, func(ids []block.ID) ([]block.ID, error) {
 		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
@@ -184,7 +216,12 @@ func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip
 				err = cmp.Or(err, errUnheard)
 			}
 		}
-		failure = cmp.Or(err, failure)
+		if failure = cmp.Or(err, failure); r.retiring {
+			return nil, ctx.Err()
+		} else if placed.oneRack {
+			failure = cmp.Or(failure, errOneRack)
+		}
+		s.shedding.Store(newSurplus(claim, placed.surplus))
 		proven, err := k.keep(attempt, placed.surplus, false)
 		failure, again = cmp.Or(failure, err), again || len(proven.surplus) > 0
 		return proven.surplus, ctx.Err()

@@ -43,10 +43,10 @@ func (s *Store) repairCopies(ctx context.Context) {
 
 // placement changes whenever some block's holders do.
 func (r *roster) placement(lostAfter time.Duration) string {
-	description := fmt.Append(nil, r.site.GetCopies(), r.retiring)
-	for _, m := range r.members {
-		if m.peer != nil && !m.retiring && !m.lost(lostAfter) {
-			description = fmt.Appendf(description, " %q %q", m.name, m.address)
+	description, takesCopies := fmt.Append(nil, r.site.GetCopies(), r.retiring), r.takesCopies(lostAfter)
+	for i, m := range r.site.GetStores() {
+		if takesCopies(i) {
+			description = fmt.Appendf(description, " %q %q %q %q", m.Name, m.Address, m.Machine, m.Rack)
 		}
 	}
 	return string(description)

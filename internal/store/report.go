@@ -87,8 +87,9 @@ func (s *Store) Report() *pb.StoreReport {
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
 		Retiring: r.retiring, Repairing: s.repairing(r),
 	}
-	report.Problems = s.id.Problems()
 	s.recheck.report(report)
+	keeps := len(s.disk.Claims()) > 0
+	report.KeptUnchecked, report.Problems = keeps && s.keptUnchecked(r), s.id.Problems()
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -108,6 +109,9 @@ func (s *Store) Report() *pb.StoreReport {
 	}
 	if t := s.twin.Load(); t != nil && time.Since(t.heard) < s.timing.keptLost {
 		problem("stop one of them, or give it another node.name", "has the same name as the store at %q, which is left out", t.address)
+	}
+	if keeps && len(r.members) == 1 && lacksSecondStore(r.site) {
+		problem(OneStoreRemedy, "has the only copy of some evacuated data")
 	}
 	if stats.Kept > stats.KeptLimit {
 		problem("raise node.store.capacity, or end old pins", "keeps more evacuated data than its capacity allows")

@@ -26,7 +26,11 @@ func (s *Store) finishRetiring(ctx context.Context, r *roster) {
 }
 
 func (s *Store) noteRetiring(ctx context.Context, failure error) {
-	s.setTrouble(ctx, "retire", "start or add a store that can take this one's data", failure)
+	remedy := "start or add a store that can take this one's data"
+	if errors.Is(failure, ErrOneStore) {
+		remedy = "wait for the evacuated pins to end, " + OneStoreRemedy
+	}
+	s.setTrouble(ctx, "retire", remedy, failure)
 }
 
 // leaveSite counts only the copies that their stores have just read from their disks.
@@ -58,7 +62,11 @@ func (s *Store) handOverKept(ctx context.Context, r *roster) error {
 	if !slices.ContainsFunc(r.members, member.active) {
 		return errors.New("no other store is up")
 	}
-	for claim := range s.disk.Claims() {
+	claims := s.disk.Claims()
+	if len(claims) > 0 && lacksSecondStore(r.site) {
+		return ErrOneStore
+	}
+	for claim := range claims {
 		if _, _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
 			return err
 		}

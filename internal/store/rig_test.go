@@ -151,6 +151,8 @@ type rig struct {
 	timing      timing
 	nodes       []*node
 	worker      *site.Site
+
+	needsTwoCopies bool // as a real site does by default
 }
 
 type node struct {
@@ -187,7 +189,7 @@ func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
 
 	cfg := r.config("catalog", pki.Catalog)
 	cfg.Node.Catalog = &config.Catalog{PeerListen: r.freeAddress()}
-	r.settings = config.Destination{Catalogs: []string{cfg.Node.Listen}, Source: r.wan.Addr(), Copies: copies}
+	r.settings = config.Destination{Catalogs: []string{cfg.Node.Listen}, Source: r.wan.Addr(), Copies: copies, AcceptOneCopy: !r.needsTwoCopies}
 	cfg.SetDefaults()
 	r.control, err = control.Start(ctx, cfg, r.identity(cfg))
 	require.NoError(t, err)

@@ -89,10 +89,11 @@ func (r *roster) first(id block.ID, usable func(member) bool) *peer {
 // active reports whether this is another store, which is up and is to stay.
 func (m member) active() bool { return m.peer != nil && !m.retiring && !m.lost(0) }
 
-// likely returns the other stores that may well have a block: those that hold
-// its copies, the retiring, and the first that haven't finished handing over.
+// likely returns the other stores that may well have a block: those that hold its copies, the retiring,
+// and the first that haven't finished handing over. The second in the order is among them even if it
+// is too near the first to hold a copy, since it was the owner until that one joined.
 func (r *roster) likely(id block.ID) (peers []*peer) {
-	regular, earlier := max(int(r.site.GetCopies()), 2), earlierOwners
+	regular, earlier, second := 2, earlierOwners, r.ring.Holders(id, r.takesCopies(0))[1]
 	for _, i := range r.ring.Order(id) {
 		m := r.members[i]
 		switch {
@@ -104,6 +105,7 @@ func (r *roster) likely(id block.ID) (peers []*peer) {
 			if !m.lost(0) {
 				regular--
 			}
+		case i == second:
 		case earlier > 0 && !m.settled.Load() && !m.lost(0):
 			earlier--
 		default:
@@ -116,20 +118,20 @@ func (r *roster) likely(id block.ID) (peers []*peer) {
 
 // holders returns the other stores that should have a block.
 func (r *roster) holders(id block.ID, lostAfter time.Duration) (peers []*peer) {
-	copies := max(r.site.GetCopies(), 1)
-	for _, i := range r.ring.Order(id) {
-		m := r.members[i]
-		if m.retiring || m.peer != nil && m.lost(lostAfter) {
-			continue
-		}
-		if m.peer != nil {
-			peers = append(peers, m.peer)
-		}
-		if copies--; copies == 0 {
-			break
+	for n, i := range r.ring.Holders(id, r.takesCopies(lostAfter)) {
+		if i >= 0 && r.members[i].peer != nil && (n == 0 || r.site.GetCopies() > 1) {
+			peers = append(peers, r.members[i].peer)
 		}
 	}
 	return peers
+}
+
+// takesCopies passes the members that are to stay, and haven't been down for that long.
+func (r *roster) takesCopies(lostAfter time.Duration) func(member int) bool {
+	return func(i int) bool {
+		m := r.members[i]
+		return !m.retiring && (m.peer == nil || !m.lost(lostAfter))
+	}
 }
 
 // whileUp returns a context that also ends when the store is found to be down.
@@ -173,7 +175,7 @@ func (s *Store) followSite(ctx context.Context) {
 func (s *Store) listed() bool {
 	r := s.roster.Load()
 	return r.retiring && slices.Contains(r.site.GetRetired(), s.name) || slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool {
-		return m.Name == s.name && m.Address == s.address && m.Retiring == r.retiring
+		return m.Name == s.name && m.Address == s.address && m.Machine == s.machine && m.Rack == s.rack && m.Retiring == r.retiring
 	})
 }
 
@@ -186,7 +188,7 @@ func (s *Store) enrol(ctx context.Context) {
 	for ctx.Err() == nil && !s.listed() {
 		err := s.findTwin(ctx)
 		if err == nil {
-			_, err = s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address, Retiring: s.roster.Load().retiring})
+			_, err = s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Retiring: s.roster.Load().retiring})
 		}
 		s.setTrouble(ctx, "enrol", "check node.name and this node's certificate", err)
 		monitor.Sleep(ctx, s.timing.tick)
@@ -217,7 +219,6 @@ func (s *Store) findTwin(ctx context.Context) error {
 func (s *Store) arrange(site *pb.Site) *roster {
 	old := s.roster.Load()
 	r, known := &roster{site: site, retiring: old.retiring}, old.others()
-	var names []string
 	for _, m := range site.Stores {
 		var p *peer
 		if i := slices.IndexFunc(known, func(p *peer) bool { return p.name == m.Name && p.address == m.Address }); i >= 0 {
@@ -227,9 +228,9 @@ func (s *Store) arrange(site *pb.Site) *roster {
 		} else {
 			p = s.newPeer(m.Name, m.Address)
 		}
-		names, r.members = append(names, m.Name), append(r.members, member{p, m.Retiring})
+		r.members = append(r.members, member{p, m.Retiring})
 	}
-	r.ring = place.NewRing(names)
+	r.ring = pb.RingOf(site.Stores)
 	for _, u := range s.known.update(site, s.name) {
 		r.unlisted = append(r.unlisted, s.newPeer(u.Name, u.Address))
 	}

@@ -199,17 +199,23 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	if request.Alone {
-		if err := v.s.otherCopies(); err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
+	if err := v.s.checkNoBetterPlace(request); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	if v.s.shedding.Load().has(claim, ids) {
+		return status.Errorf(codes.Unavailable, "store %q is giving up its copies of those blocks", v.s.name)
 	}
 	terms := disk.Terms{PastUserShare: request.Repair, Trusting: request.Trusting}
-	err = v.s.keep(stream.Context(), claim, terms, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
+	err = v.s.keep(stream.Context(), claim, terms, request.Holder, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	if errors.Is(err, disk.ErrKeptShare) {
 		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
 	} else if errors.Is(err, disk.ErrUserShare) {
 		return status.Errorf(codes.OutOfRange, "store %q: %v", v.s.name, err)
+	}
+	// A caller with an old list of the machines could undo a repair. This is checked after
+	// labelling, so that the repair which follows any later change sees the new labels.
+	if err == nil && request.Revision != 0 && request.Revision != v.s.roster.Load().site.GetRevision() {
+		return status.Errorf(codes.Unavailable, "store %q has another list of the stores", v.s.name)
 	}
 	return err
 }

@@ -58,6 +58,7 @@ var usualTiming = timing{
 type Store struct {
 	id            *wire.Identity
 	name, address string
+	machine, rack string // as configured
 	sourceAddress string
 	capacity      int64
 	firstRun      uint64
@@ -93,6 +94,7 @@ type Store struct {
 	scrubbed atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]
+	shedding            atomic.Pointer[surplus]
 	// verifiedDamage is the disk's count of damage at the end of the last full Verify.
 	verifiedDamage atomic.Int64
 
@@ -133,7 +135,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
-	s.sourceAddress = cfg.Destination.Source
+	s.machine, s.rack, s.sourceAddress = node.Machine, node.Rack, cfg.Destination.Source
 	s.roster.Store(&roster{})
 	s.staying, s.stopStaying = context.WithCancel(context.Background())
 	s.placed.Store(new(""))

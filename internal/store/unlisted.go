@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/place"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -129,15 +130,21 @@ func (s *Store) checkRoster(ctx context.Context, r *roster) error {
 	return err
 }
 
-// otherCopies says why one copy here is too few, or returns nil if this is the site's only store.
-func (s *Store) otherCopies() error {
+// checkNoBetterPlace fails if a caller settles for one store or one machine, and the site may have
+// another. The caller's list of the stores may be old, or come from catalog nodes that have lost theirs.
+func (s *Store) checkNoBetterPlace(request *pb.KeepRequest) error {
 	r := s.roster.Load()
-	if !r.known() || !s.knowsAll.Load() {
+	switch {
+	case !request.Alone && !request.OneMachine:
+		return nil
+	case !r.known() || !s.knowsAll.Load():
 		return errSiteUnknown
+	case len(r.unlisted) > 0:
+		return fmt.Errorf("store %q has yet to take the second copy", r.unlisted[0].name)
 	}
-	for _, p := range r.searched() {
-		if !slices.Contains(r.members, member{p, true}) {
-			return fmt.Errorf("store %q has yet to take the second copy", p.name)
+	for _, m := range r.site.Staying() {
+		if m.Name != s.name && (request.Alone || m.Place().Machine != place.Machine(s.machine, s.address)) {
+			return fmt.Errorf("store %q has yet to take the second copy", m.Name)
 		}
 	}
 	return nil

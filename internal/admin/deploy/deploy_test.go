@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"crypto/x509"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,6 +110,39 @@ func TestAtMostFiveVoteAndTheRestAreMirrors(t *testing.T) {
 	assert.Equal(t, []pki.Role{pki.Catalog}, pki.Roles(identity(t, dir, "a").Certificate()))
 }
 
+func TestLimitsAreMetOrRefused(t *testing.T) {
+	for role, room := range map[string]int{"store = '1 TB'": wire.MaxStores - 3, "mirror = true": wire.MaxMirrors} {
+		text := chosen
+		for i := range room + 1 {
+			if i == room {
+				_, err := describe(t, text)
+				require.NoError(t, err)
+			}
+			text += fmt.Sprintf("[[node]]\nname = 'n%d'\naddress = 'n%d'\n%s\n", i, i, role)
+		}
+		_, err := describe(t, text)
+		require.ErrorContains(t, err, "the limit is 256")
+	}
+	_, err := describe(t, chosen+"scratch = ["+strings.Repeat("{path='a',from='/b'},", 40_000)+"]\n")
+	assert.ErrorContains(t, err, "the limit of 1 MiB")
+}
+
+func TestMachinesAndRacksReachTheConfigs(t *testing.T) {
+	twoDisks := func(first, second string) string {
+		return strings.Replace(chosen, "# accept_one_copy", "accept_one_copy", 1) +
+			"[[node]]\nname = 'a'\naddress = 'big:1'\nstore = '1 TB'\n" + first + "\n[[node]]\nname = 'b'\naddress = 'BIG:2'\nstore = '1 TB'\n" + second
+	}
+	dir, both := t.TempDir(), "machine = 'm'\nrack = 'r'"
+	_, err := write(t, dir, twoDisks(both, both), false)
+	require.NoError(t, err)
+	cfg := install(t, dir, "b")
+	assert.Equal(t, []any{"m", "r", true}, []any{cfg.Node.Machine, cfg.Node.Rack, cfg.Destination.AcceptOneCopy})
+	_, err = describe(t, twoDisks("machine = 'm'", ""))
+	require.ErrorContains(t, err, "only one names its machine")
+	_, err = describe(t, twoDisks("rack = '1'", "rack = '2'"))
+	assert.ErrorContains(t, err, "not in one rack")
+}
+
 func TestRevokingReachesEveryCertificateOfAName(t *testing.T) {
 	dir := t.TempDir()
 	_, err := write(t, dir, chosen, false)
@@ -182,6 +216,8 @@ func TestFaultyDescriptionsAreExplained(t *testing.T) {
 		{"node2.kestrel.example", "node2.kestrel.example ", "is not an address"},
 		{`address = "nfs1`, `# "`, "source.address is missing"},
 		{"catalog = true", "", "needs a [[node]] with catalog"},
+		{"node2.kestrel", strings.Repeat("n", 600), "over the limit of 253"},
+		{`# rack = "a7`, `rack = "` + strings.Repeat("r", 65), "node.rack"},
 		{"/tank/data", "data", "is a relative path"},
 		{`"2 TiB"`, "2", "give it a unit"},
 		{"subvolume", "subvol", `sites.toml:10: unknown key`},

@@ -35,11 +35,12 @@ type description struct {
 		Status  string `toml:"status"`
 	} `toml:"source"`
 	Destination struct {
-		Name        string          `toml:"name"`
-		LookAhead   *bool           `toml:"look_ahead"`
-		Copies      int             `toml:"copies"`
-		PinLifetime config.Duration `toml:"pin_lifetime"`
-		IdleLimit   config.Duration `toml:"idle_limit"`
+		Name          string          `toml:"name"`
+		LookAhead     *bool           `toml:"look_ahead"`
+		Copies        int             `toml:"copies"`
+		AcceptOneCopy bool            `toml:"accept_one_copy"`
+		PinLifetime   config.Duration `toml:"pin_lifetime"`
+		IdleLimit     config.Duration `toml:"idle_limit"`
 	} `toml:"destination"`
 	Nodes   []node   `toml:"node"`
 	Workers []worker `toml:"worker"`
@@ -50,6 +51,8 @@ type node struct {
 	Address      string      `toml:"address"`
 	Listen       string      `toml:"listen"`
 	Dir          string      `toml:"dir"`
+	Machine      string      `toml:"machine"`
+	Rack         string      `toml:"rack"`
 	Catalog      bool        `toml:"catalog"`
 	Mirror       bool        `toml:"mirror"`
 	CatalogCache config.Size `toml:"catalog_cache"`
@@ -105,7 +108,7 @@ func (d *description) machines(lookAhead bool) []machine {
 
 	site := &config.Destination{
 		Name: d.Destination.Name, Source: address, LookAhead: lookAhead, Copies: d.Destination.Copies,
-		PinLifetime: d.Destination.PinLifetime, IdleLimit: d.Destination.IdleLimit,
+		AcceptOneCopy: d.Destination.AcceptOneCopy, PinLifetime: d.Destination.PinLifetime, IdleLimit: d.Destination.IdleLimit,
 	}
 	for _, n := range d.Nodes {
 		c := &config.Config{Destination: site, Node: n.config()}
@@ -127,7 +130,7 @@ func (d *description) machines(lookAhead bool) []machine {
 }
 
 func (n node) config() *config.Node {
-	c := &config.Node{Name: n.Name, Advertise: withPort(n.Address), Dir: cmp.Or(n.Dir, stateDir+"/node")}
+	c := &config.Node{Name: n.Name, Advertise: withPort(n.Address), Dir: cmp.Or(n.Dir, stateDir+"/node"), Machine: n.Machine, Rack: n.Rack}
 	c.Listen = cmp.Or(n.Listen, listenFor(c.Advertise))
 	if n.Mirror {
 		c.Catalog = &config.Catalog{Mirror: true, CacheSize: n.CatalogCache}

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/release"
 	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
@@ -78,7 +79,14 @@ func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Confi
 	}
 	runAll(ctx, id, probes)
 	if slices.ContainsFunc(probes, func(p probe) bool { return p.role == pki.Catalog && p.err == nil }) {
-		stores := storesOf(ctx, id, cfg.Destination.Catalogs)
+		current := siteOf(ctx, id, cfg.Destination.Catalogs)
+		if cfg.Node != nil {
+			r.placement(cfg, current)
+		}
+		var stores []probe
+		for _, store := range current.GetStores() {
+			stores = append(stores, probe{role: pki.Store, address: store.Address})
+		}
 		runAll(ctx, id, stores)
 		probes = append(probes, stores...)
 	} else if cfg.Node == nil {
@@ -89,8 +97,8 @@ func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Confi
 	}
 }
 
-// storesOf returns none while the catalog nodes are still forming the site.
-func storesOf(ctx context.Context, id *wire.Identity, catalogs []string) (probes []probe) {
+// siteOf returns nil while the catalog nodes are still forming the site.
+func siteOf(ctx context.Context, id *wire.Identity, catalogs []string) *pb.Site {
 	s, err := site.Connect(id, catalogs)
 	if err != nil {
 		return nil
@@ -99,10 +107,7 @@ func storesOf(ctx context.Context, id *wire.Identity, catalogs []string) (probes
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	current, _ := s.Current(ctx)
-	for _, store := range current.GetStores() {
-		probes = append(probes, probe{role: pki.Store, address: store.Address})
-	}
-	return probes
+	return current
 }
 
 func runAll(ctx context.Context, id *wire.Identity, probes []probe) {

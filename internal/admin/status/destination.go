@@ -151,7 +151,11 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 	if r.Head != nil && r.Head.Number > 0 && len(answers) == 0 {
 		r.problem("start `farsnap node` with a [node.store] section", "the destination has no store, so no file can be read")
 	}
+	var unchecked []string
 	for _, a := range answers {
+		if a.Report.GetKeptUnchecked() {
+			unchecked = append(unchecked, a.Member.Name)
+		}
 		node := Node{Name: a.Member.Name, Role: "store", Address: a.Member.Address, State: Unreachable}
 		if s := a.Report; s != nil {
 			node.State, node.UsedBytes, node.CapacityBytes = storeState(s), s.UsedBytes, s.CapacityBytes
@@ -167,6 +171,10 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 				"store %q at %s doesn't answer: %s", node.Name, node.Address, a.Error)
 		}
 		r.Nodes = append(r.Nodes, node)
+	}
+	if len(unchecked) > 0 {
+		r.problem("the stores check and copy it by themselves; stop no machine and replace no disk until they are done",
+			"some evacuated data may be in only one place, on %d of the stores, such as %q", len(unchecked), unchecked[0])
 	}
 }
 

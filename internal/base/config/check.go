@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// With these lengths, a node's entry fits in the site's list of its members.
+const maxHostBytes, maxPlaceBytes = 253, 64
+
 // checker keeps the first fault that it is shown.
 type checker struct{ err error }
 
@@ -28,6 +31,7 @@ func (k *checker) address(key, value string) (host string) {
 	host, port, _ := net.SplitHostPort(value)
 	_, err := strconv.ParseUint(port, 10, 16)
 	k.that(err == nil && !strings.ContainsFunc(host, isStray), `%s: %q is not an address; write it like "host:7400"`, key, value)
+	k.that(len(host) <= maxHostBytes, "%s: its host is over the limit of %d bytes; check the address", key, maxHostBytes)
 	return host
 }
 
@@ -37,6 +41,12 @@ func isStray(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune("
 func (k *checker) reachable(key, value string) {
 	host := k.address(key, value)
 	k.that(host != "" && !net.ParseIP(host).IsUnspecified(), "%s: others can't dial %q; set it to a host name or address that they can reach", key, value)
+}
+
+// place wants the name of a machine or rack, if any. A stray space would make one pass for two.
+func (k *checker) place(key, value string) {
+	k.that(len(value) <= maxPlaceBytes && value == strings.TrimSpace(value),
+		"%s: %q can't be used; write a name of up to %d bytes, without spaces at its ends", key, value, maxPlaceBytes)
 }
 
 // CheckReachable returns what is wrong with an address that others must dial.
@@ -149,6 +159,8 @@ func (n *Node) check(k *checker) {
 	k.set("node.dir", n.Dir, "a directory for the node's data")
 	k.address("node.listen", n.Listen)
 	k.reachable("node.advertise", n.Advertise)
+	k.place("node.machine", n.Machine)
+	k.place("node.rack", n.Rack)
 	k.that(n.Catalog != nil || n.Store != nil, "[node] has no role; add [node.catalog], [node.store] or both")
 	if n.Catalog != nil {
 		k.unit("node.catalog.cache_size", n.Catalog.CacheSize)

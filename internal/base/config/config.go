@@ -106,6 +106,8 @@ type Destination struct {
 	LookAhead   bool     `toml:"look_ahead,omitempty"`
 	PinLifetime Duration `toml:"pin_lifetime,omitempty"`
 	IdleLimit   Duration `toml:"idle_limit,omitempty"` // of an unused shell view; zero: none
+	// AcceptOneCopy lets a site with one store evacuate, though that store then has the only copy.
+	AcceptOneCopy bool `toml:"accept_one_copy,omitempty"`
 }
 
 // Node configures a node daemon, which has one role or both.
@@ -114,6 +116,9 @@ type Node struct {
 	Listen    string `toml:"listen"`
 	Advertise string `toml:"advertise,omitempty"` // default: Listen
 	Dir       string `toml:"dir"`
+	// A block's copies go to different machines, and to different racks.
+	Machine string `toml:"machine,omitempty"` // default: the host of Advertise
+	Rack    string `toml:"rack,omitempty"`
 
 	Catalog *Catalog `toml:"catalog,omitempty"`
 	Store   *Store   `toml:"store,omitempty"`

@@ -165,6 +165,9 @@ func (c *Config) CheckAsLoaded() error {
 	if err != nil {
 		return err
 	}
+	if len(text) > maxFileSize {
+		return errors.New("the config would be over the limit of 1 MiB; shorten its lists")
+	}
 	var loaded Config
 	if err := toml.Unmarshal(text, &loaded); err != nil {
 		return err

@@ -191,7 +191,7 @@ func (r *rig) createLab() (err error) {
 		}
 	}
 	if r.options.Small {
-		o.Catalogs, o.Stores, o.Copies = 1, 1, 1
+		o.Catalogs, o.Stores, o.Copies, o.AcceptOneCopy = 1, 1, 1, true
 	}
 	switch r.options.Source {
 	case btrfsSource:

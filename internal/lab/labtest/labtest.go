@@ -76,6 +76,7 @@ func Up(t testing.TB, options lab.Options) *Lab {
 	if options.Btrfs == nil && options.ZFS == nil && options.Directory == nil && options.Synthetic == nil {
 		options.Synthetic = &config.Synthetic{Files: 2000, Seed: 1}
 	}
+	options.AcceptOneCopy = options.AcceptOneCopy || options.Stores == 1
 	dir := Dir(t)
 	if options.Program == "" {
 		options.Program = labProgram(t)

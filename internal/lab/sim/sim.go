@@ -161,13 +161,13 @@ func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 		n := &node{process: newProcess(ctx, &machine{calls: line{rate: catalogCores}, nic: line{rate: machineRate}}), world: w, number: i}
 		n.lists, w.catalogs = lists.New(n.HomeLists()), append(w.catalogs, n)
 	}
-	var names []string
+	var places []place.Store
 	for i := range s.Stores {
 		n := &node{process: newProcess(ctx, newMachine(storeCores, storeCPUPerByte)), world: w, number: i, resealing: new(atomic.Bool)}
 		n.packs = feed.NewRoot(n.ctx, n, n, storeAddress(i), storePackBytes, func(int) {})
-		w.stores, w.byAddress[storeAddress(i)], names = append(w.stores, n), n, append(names, storeAddress(i))
+		w.stores, w.byAddress[storeAddress(i)], places = append(w.stores, n), n, append(places, place.Store{Name: storeAddress(i)})
 	}
-	w.ring = place.NewRing(names)
+	w.ring = place.NewRing(places)
 	var m *machine
 	for i := range s.Workers {
 		if i%mountsPerMachine == 0 {

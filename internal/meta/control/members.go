@@ -53,6 +53,7 @@ func (n *Node) editSite(tx *quorum.Tx, edit func(*pb.Site)) {
 
 func (n *Node) applySettings(site *pb.Site) {
 	site.Copies, site.LookAhead = int32(n.settings.Copies), n.settings.LookAhead
+	site.AcceptOneCopy = n.settings.AcceptOneCopy
 	site.PinLifetimeMillis = time.Duration(n.settings.PinLifetime).Milliseconds()
 	site.IdleLimitMillis = time.Duration(n.settings.IdleLimit).Milliseconds()
 }
@@ -85,25 +86,30 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 		site = s.n.getSite(tx)
 		i, listed := findStore(site, store.Name)
 		switch {
-		case listed && site.Stores[i].Address == store.Address && (site.Stores[i].Retiring || !store.Retiring):
+		case listed && sameWhereabouts(site.Stores[i], store) && (site.Stores[i].Retiring || !store.Retiring):
 			return true, nil
 		case store.Retiring && slices.Contains(site.Retired, store.Name):
 			return true, nil // It has left, and has yet to hear of that.
 		case listed:
 			s.n.editSite(tx, func(site *pb.Site) {
 				site.Stores[i].Address, site.Stores[i].Retiring = store.Address, site.Stores[i].Retiring || store.Retiring
+				site.Stores[i].Machine, site.Stores[i].Rack = store.Machine, store.Rack
 			})
 		case len(site.Stores) >= wire.MaxStores:
 			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", wire.MaxStores)
 		default:
 			s.n.editSite(tx, func(site *pb.Site) {
 				site.Retired = slices.DeleteFunc(site.Retired, func(name string) bool { return name == store.Name })
-				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address, Retiring: store.Retiring})
+				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address, Machine: store.Machine, Rack: store.Rack, Retiring: store.Retiring})
 			})
 		}
 		return false, nil // the next round reads the site back
 	})
 	return site, err
+}
+
+func sameWhereabouts(a, b *pb.Member) bool {
+	return a.Address == b.Address && a.Machine == b.Machine && a.Rack == b.Rack
 }
 
 // mayActFor confines a store's certificate to that store.

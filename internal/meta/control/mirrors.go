@@ -12,10 +12,8 @@ import (
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
-
-// maxMirrors bounds the site's record, which every reader is sent.
-const maxMirrors = 256
 
 func (s service) EnrolMirror(ctx context.Context, mirror *pb.Member) (*pb.Empty, error) {
 	if _, _, err := net.SplitHostPort(mirror.Address); err != nil || mirror.Name == "" || proto.Size(mirror) > maxMemberBytes {
@@ -28,8 +26,8 @@ func (s service) EnrolMirror(ctx context.Context, mirror *pb.Member) (*pb.Empty,
 		case len(withoutMember(site.Catalogs, mirror)) < len(site.Catalogs):
 			return status.Errorf(codes.FailedPrecondition,
 				"a catalog node that votes has the name or address of mirror %q; `farsnap retire` that node first, or give the mirror its own", mirror.Name)
-		case len(others) >= maxMirrors:
-			return status.Errorf(codes.ResourceExhausted, "the site has %d mirrors, which is the limit; retire one first", maxMirrors)
+		case len(others) >= wire.MaxMirrors:
+			return status.Errorf(codes.ResourceExhausted, "the site has %d mirrors, which is the limit; retire one first", wire.MaxMirrors)
 		}
 		s.n.editSite(tx, func(site *pb.Site) {
 			site.Mirrors = append(others, &pb.Member{Name: mirror.Name, Address: mirror.Address})

@@ -181,6 +181,10 @@ func (e *Evacuator) stillHeld(ctx context.Context, hold uint64) bool {
 // the stores have all else that the pins can reach, but for what is lost whatever they do.
 func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err error) {
 	lossy, err := s.await(ctx)
+	// The one copy that was made to rescue another slice is too few to give up a hold for.
+	if err == nil && slices.ContainsFunc(s.parts, func(p *part) bool { return p.move.Rescue }) && !e.holdIsLost(ctx, s) {
+		return false, store.ErrOneStore
+	}
 	// A source that restarts has no word on the broken hold of a pin that has lost files.
 	if err == nil && len(lossy) > 0 && !s.pins[0].LostFiles {
 		var intact bool

@@ -30,6 +30,8 @@ type world struct {
 	answer  func(ctx context.Context, uid uint32, ids []block.ID) (store.Shortfall, error) // nil keeps everything
 	word    func() *pb.SyncReply                                                           // nil has every hold intact
 
+	oneStore bool
+
 	mu        sync.Mutex
 	kept      map[string]map[block.ID]bool
 	calls     map[uint32]int
@@ -47,7 +49,9 @@ type outcome struct {
 }
 
 func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, _ func(error)) (short store.Shortfall, err error) {
-	if w.answer != nil {
+	if w.oneStore && !move.Rescue {
+		return short, store.ErrOneStore
+	} else if w.answer != nil {
 		short, err = w.answer(ctx, move.UID, ids)
 	}
 	w.mu.Lock()
@@ -251,6 +255,33 @@ func TestAUserWithoutRoomStopsAtOneBatchAndHoldsUpNoOther(t *testing.T) {
 	assert.Equal(t, lostByMove(tree.Root, old, old, head), stores.kept["sound"])
 	assert.Equal(t, outcome{arrived: true}, stores.outcome(sound))
 	assert.Equal(t, outcome{arrived: true, lostFiles: true}, stores.outcome(lossy))
+}
+
+func TestWithOneStoreOnlyAPinWhoseHoldIsLostMoves(t *testing.T) {
+	e, stores := newEvacuator(t)
+	model := catalogtest.New(1)
+	dir := model.Fill("data", 10)
+	older := model.Fold(t, e.Catalog, catalog.Full)
+	model.Fill("more", 1)
+	newer := model.Fold(t, e.Catalog, catalog.Changes)
+	for i := range tree.Ino(10) {
+		model.Overwrite(dir + 1 + i)
+	}
+	head := model.Fold(t, e.Catalog, catalog.Changes)
+	lost, held := movingPin("lost", 1, older, older, head), movingPin("held", 2, newer, newer, head)
+	sharing := movingPin("shares its files with the lost", 1, newer, newer, head)
+	stores.oneStore, stores.word = true, func() *pb.SyncReply {
+		return &pb.SyncReply{Rescue: []uint64{lost.Hold}, Intact: []uint64{held.Hold, held.NextHold}}
+	}
+
+	e.Move(t.Context(), []*pb.Pin{lost, held, sharing})
+	assert.Equal(t, outcome{arrived: true}, stores.outcome(lost))
+	assert.Equal(t, lostByMove(tree.Root, older, older, head), stores.kept[lost.Id])
+	assert.Empty(t, stores.kept[held.Id])
+	for _, pin := range []*pb.Pin{held, sharing} {
+		require.ErrorIs(t, stores.outcome(pin).err, store.ErrOneStore)
+		assert.False(t, stores.outcome(pin).arrived)
+	}
 }
 
 func TestAPinDoesNotMoveToASnapshotThatThisNodeLacks(t *testing.T) {

@@ -2,6 +2,8 @@ package evacuate
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,7 +50,10 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 		case turns <- struct{}{}:
 			giveWay := sync.OnceFunc(func() { <-turns })
 			timer := time.AfterFunc(turn, giveWay)
-			p.lost, p.err = e.ship(ctx, p)
+			if p.lost, p.err = e.ship(ctx, p); errors.Is(p.err, store.ErrOneStore) && e.hasLostAHold(ctx, p) {
+				p.move.Rescue = true
+				p.lost, p.err = e.ship(ctx, p)
+			}
 			timer.Stop()
 			giveWay()
 		}
@@ -57,6 +62,16 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 		}
 		close(p.ended)
 	}()
+}
+
+// hasLostAHold reports whether the source says that it no longer has the hold of one of the part's members.
+func (e *Evacuator) hasLostAHold(ctx context.Context, p *part) bool {
+	return slices.ContainsFunc(p.members, func(s *slice) bool { return e.holdIsLost(ctx, s) })
+}
+
+func (e *Evacuator) holdIsLost(ctx context.Context, s *slice) bool {
+	intact, err := e.awaitVerdict(ctx, s.from)
+	return err == nil && !intact
 }
 
 // leave is called once for each member, before its move ends.

@@ -176,6 +176,8 @@ func (v *evacuation) failLocked(pin *pb.Pin, err error) {
 	switch futile := min(futileRest*time.Since(began), longestFutileRest); {
 	case store.LacksRoom(err):
 		length, remedy = max(length, futile), "add store capacity, end those pins, or run `farsnap holds break` at the source"
+	case errors.Is(err, store.ErrOneStore):
+		length, remedy = max(length, futile), store.OneStoreRemedy
 	case errors.Is(err, evacuate.ErrUnreadable):
 		length, remedy = max(length, futile), "mend the source's disk, end those pins, or run `farsnap holds break` at the source"
 	}

@@ -1,13 +1,21 @@
-// Package place decides which store owns a block, by rendezvous hashing. It
-// does no I/O.
+// Package place decides which stores hold a block. It does no I/O.
 //
-// Every process must compute the same order from the same names, so the hash
-// functions here are part of the protocol.
+// There are three steps. A block belongs to a group. A group ranks all stores, by rendezvous
+// hashing of their names, and the first is its owner. The second copy goes to the first of
+// the stores that are furthest from the owner: in another rack, or else on another machine.
+//
+// Which of two stores ranks first depends on their names alone, and never on machines, racks or
+// the other stores. So processes with different lists of the stores still agree on it, and
+// requests that are passed up the order can't go round in a circle. For the same reason, the
+// hash functions here are part of the protocol.
 package place
 
 import (
 	"cmp"
+	"net"
+	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,23 +30,80 @@ const (
 	stripeBlocks = 4
 )
 
-// Ring ranks a fixed set of stores for each block. It is immutable.
-type Ring struct{ seeds []uint64 }
+// Store is a store, and where it stands. A machine whose stores name no rack is a rack of its own.
+type Store struct{ Name, Machine, Rack string }
 
-// NewRing returns the ring of the named stores. Its methods give indexes into
-// names.
-func NewRing(names []string) Ring {
-	seeds := make([]uint64, len(names))
-	for i, name := range names {
-		seeds[i] = xxh3.HashString(name)
+// Machine returns the machine of a node: the one that its config names, or else the host of its
+// address. Different spellings of one host name or IP address give the same result.
+func Machine(named, address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	machine := cmp.Or(named, host, address)
+	if ip, err := netip.ParseAddr(machine); err == nil {
+		return ip.Unmap().String()
 	}
-	return Ring{seeds: seeds}
+	return strings.ToLower(strings.TrimSuffix(machine, "."))
 }
+
+// Distance says how much must fail for two stores to be lost together.
+type Distance int
+
+// The distances, from the least.
+const (
+	SameMachine Distance = iota
+	SameRack
+	OtherRack
+)
+
+// Ring ranks a fixed set of stores for each block. It is immutable.
+type Ring struct {
+	seeds  []uint64
+	spots  []spot
+	widest Distance
+}
+
+// spot numbers a machine and a rack, each by one of its stores.
+type spot struct{ machine, rack int }
+
+// NewRing returns the ring of the stores. Its methods give indexes into stores.
+func NewRing(stores []Store) Ring {
+	r := Ring{seeds: make([]uint64, len(stores)), spots: make([]spot, len(stores))}
+	machines, racks := map[string]int{}, map[string]int{}
+	for i, s := range stores {
+		// A machine stands in one rack, whichever of its stores names that.
+		if first, seen := machines[s.Machine]; !seen || s.Rack > stores[first].Rack {
+			machines[s.Machine] = i
+		}
+	}
+	for i, s := range stores {
+		machine := machines[s.Machine]
+		name := stores[machine].Rack
+		if _, seen := racks[name]; !seen || name == "" {
+			racks[name] = machine
+		}
+		r.seeds[i], r.spots[i] = xxh3.HashString(s.Name), spot{machine, racks[name]}
+		r.widest = max(r.widest, r.Distance(0, i))
+	}
+	return r
+}
+
+// Distance returns how far apart two stores are.
+func (r Ring) Distance(a, b int) Distance {
+	switch {
+	case r.spots[a].rack != r.spots[b].rack:
+		return OtherRack
+	case r.spots[a].machine != r.spots[b].machine:
+		return SameRack
+	}
+	return SameMachine
+}
+
+// Widest returns the greatest distance between two stores. Every store has another that far away.
+func (r Ring) Widest() Distance { return r.widest }
 
 // Best returns the first store in the block's order for which usable is true,
 // or -1.
 func (r Ring) Best(id block.ID, usable func(store int) bool) int {
-	key, best, bestScore := stripeKey(id), -1, uint64(0)
+	key, best, bestScore := group(id), -1, uint64(0)
 	for i, seed := range r.seeds {
 		if score := mix(key ^ seed); score >= bestScore && usable(i) {
 			best, bestScore = i, score
@@ -47,10 +112,30 @@ func (r Ring) Best(id block.ID, usable func(store int) bool) int {
 	return best
 }
 
-// Order returns all stores in the block's order: its owner, the holder of its
-// second copy, and those who stand in for them.
+// Second returns the store for a block's other copy, given the store that has one. That is the
+// first in the block's order of the usable stores that are furthest from it, or -1.
+func (r Ring) Second(id block.ID, first int, usable func(store int) bool) int {
+	for least := r.widest; least >= SameMachine; least-- {
+		if second := r.Best(id, func(i int) bool { return i != first && r.Distance(first, i) >= least && usable(i) }); second >= 0 {
+			return second
+		}
+	}
+	return -1
+}
+
+// Holders returns the block's owner among the usable stores, and the store for its second copy.
+// It returns -1 for each that is lacking.
+func (r Ring) Holders(id block.ID, usable func(store int) bool) [2]int {
+	owner := r.Best(id, usable)
+	if owner < 0 {
+		return [2]int{-1, -1}
+	}
+	return [2]int{owner, r.Second(id, owner, usable)}
+}
+
+// Order returns all stores in the block's order: its owner, and those who stand in for it.
 func (r Ring) Order(id block.ID) []int {
-	key := stripeKey(id)
+	key := group(id)
 	order := make([]int, len(r.seeds))
 	for i := range order {
 		order[i] = i
@@ -59,7 +144,8 @@ func (r Ring) Order(id block.ID) []int {
 	return order
 }
 
-func stripeKey(id block.ID) uint64 {
+// group is all that placement knows of a block. The blocks of a group have the same stores.
+func group(id block.ID) uint64 {
 	stripe := id.Index
 	if id.Stub.Size > stripedSize {
 		stripe /= stripeBlocks

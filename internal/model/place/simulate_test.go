@@ -29,6 +29,19 @@ var layouts = []struct {
 		}
 		return striped(id, (8<<20)/block.Size)
 	}},
+	{"inodes-16", byInodes(16)},
+	{"inodes-64", byInodes(64)},
+	{"inodes-256", byInodes(256)},
+}
+
+// byInodes keeps the files of one block together if their inode numbers are in one run, and has 65,536 groups.
+func byInodes(run tree.Ino) func(*tree.Entry, block.ID) block.ID {
+	return func(_ *tree.Entry, id block.ID) block.ID {
+		if id.Stub.Size <= block.Size {
+			id = block.ID{Stub: tree.Stub{Ino: id.Stub.Ino / run}}
+		}
+		return nth(int(group(id) % 65536))
+	}
 }
 
 func striped(id block.ID, blocks int64) block.ID {
@@ -38,8 +51,8 @@ func striped(id block.ID, blocks int64) block.ID {
 
 // BenchmarkLayouts places the burst's shared set on 64 stores. It reports the busiest
 // store's frames over the mean, and the calls of a worker that fetches one file, or
-// 2,048, at a time, and of one that streams a GiB in steps of 1 MiB. Run it with
-// -benchtime 1x.
+// 2,048, at a time, and of one that streams a GiB in steps of 1 MiB, or reads small files with
+// neighbouring inode numbers 128 at a time. Run it with -benchtime 1x.
 func BenchmarkLayouts(b *testing.B) {
 	const stores, placements = 64, 20
 	model, err := synthetic.New(synthetic.Spec{Files: 50e6, Seed: 1})
@@ -58,11 +71,11 @@ func BenchmarkLayouts(b *testing.B) {
 	for _, layout := range layouts {
 		b.Run(layout.name, func(b *testing.B) {
 			var busiest []float64
-			var single, batched, streamed int
+			var single, batched, streamed, scanned int
 			for placement := range placements {
-				names := make([]string, stores)
+				names := make([]Store, stores)
 				for i := range names {
-					names[i] = fmt.Sprint(placement, "-", i)
+					names[i].Name = fmt.Sprint(placement, "-", i)
 				}
 				ring, load := NewRing(names), make([]int, stores)
 				// Each has the pairs of a request and a store.
@@ -82,6 +95,13 @@ func BenchmarkLayouts(b *testing.B) {
 				for _, id := range block.Span(nil, large.Stub(), 0, large.Size) {
 					steps[[2]int{int(id.Offset() >> 20), owner(&large, id)}] = true
 				}
+				scans := map[[2]int]bool{}
+				for i := range 4096 {
+					var small tree.Entry
+					small.Parent = tree.Ino(i / 1024)
+					scans[[2]int{i / 128, owner(&small, nth(1e6+i))}] = true
+				}
+				scanned += len(scans)
 				busiest = append(busiest, float64(slices.Max(load)*stores)/float64(total))
 				single, batched, streamed = single+len(files), batched+len(batches), streamed+len(steps)
 			}
@@ -92,6 +112,7 @@ func BenchmarkLayouts(b *testing.B) {
 			b.ReportMetric(float64(single)/placements, "calls-singly")
 			b.ReportMetric(float64(batched)/placements, "calls-batched")
 			b.ReportMetric(float64(streamed)/placements, "calls/GiB")
+			b.ReportMetric(float64(scanned)/placements/4096, "calls/neighbour")
 		})
 	}
 }

@@ -91,7 +91,11 @@ func (w *world) Blocks(ctx context.Context, s *pb.Segment, _ ...grpc.CallOption)
 }
 
 func (w *world) Stores(id block.ID) (order []string) {
-	for _, i := range place.NewRing(w.stores).Order(id) {
+	var stores []place.Store
+	for _, name := range w.stores {
+		stores = append(stores, place.Store{Name: name})
+	}
+	for _, i := range place.NewRing(stores).Order(id) {
 		order = append(order, w.stores[i])
 	}
 	return order

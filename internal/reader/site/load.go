@@ -95,7 +95,7 @@ func (r *request) firstChoice(l *layout) func(block.ID) target {
 		if owner == nil || owner.latency.get() < busy || !r.hasCopies(l) {
 			return target{Peer: owner}
 		}
-		if second := l.best(id, func(p *Peer) bool { return p != owner }); holders != [2]*Peer{owner, second} {
+		if second := l.second(id, owner, func(p *Peer) bool { return p != owner }); holders != [2]*Peer{owner, second} {
 			holders, choice = [2]*Peer{owner, second}, target{Peer: owner}
 			if second != nil && second.lessLoadedThan(owner) {
 				choice = target{second, true}

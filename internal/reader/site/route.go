@@ -117,7 +117,8 @@ func (b *batch) askOwner(p *Peer, ids []block.ID, tried []*call) {
 	c.failOver = b.once(func() { b.askOwners(ids, tried) })
 	if l := b.site.layout.Load(); b.hasCopies(l) {
 		c.hedge = b.once(func() {
-			each(split(b.unsettled(ids), l.owner(tried)), func(p *Peer, ids []block.ID) { b.askSecond(p, ids, nil, c.failOver) })
+			second := func(id block.ID) *Peer { return l.second(id, p, untried(tried)) }
+			each(split(b.unsettled(ids), second), func(p *Peer, ids []block.ID) { b.askSecond(p, ids, nil, c.failOver) })
 		})
 	}
 	switch err := c.run(); status.Code(err) {
@@ -156,9 +157,21 @@ func (b *batch) tellOwners(ids []block.ID) {
 
 // owner returns the choice of a block's first store that is up and hasn't been tried, or of nil.
 func (l *layout) owner(tried []*call) func(block.ID) *Peer {
-	return func(id block.ID) *Peer {
-		return l.best(id, func(p *Peer) bool { return !slices.ContainsFunc(tried, func(c *call) bool { return c.to == p }) })
+	return func(id block.ID) *Peer { return l.best(id, untried(tried)) }
+}
+
+func untried(tried []*call) func(*Peer) bool {
+	return func(p *Peer) bool { return !slices.ContainsFunc(tried, func(c *call) bool { return c.to == p }) }
+}
+
+// second returns the usable store that should have a block's other copy, or nil. The owner mustn't be usable.
+func (l *layout) second(id block.ID, owner *Peer, usable func(*Peer) bool) *Peer {
+	if first := slices.Index(l.stores, owner); first >= 0 {
+		if i := l.ring.Second(id, first, func(i int) bool { return l.stores[i].up() && usable(l.stores[i]) }); i >= 0 {
+			return l.stores[i]
+		}
 	}
+	return l.best(id, usable) // The owner is retiring, or only retiring stores are left.
 }
 
 func (l *layout) best(id block.ID, usable func(*Peer) bool) *Peer {

@@ -46,6 +46,8 @@ type script struct {
 	oneCopy bool
 	// quits has store 0 hydrate all but the last block of a call, and then fail.
 	quits bool
+	// paired puts stores 0 and 1 on one machine, and the others on another.
+	paired bool
 
 	site     *Site
 	hosts    []*host
@@ -54,6 +56,7 @@ type script struct {
 	relieved map[block.ID]bool  // sent by another store than the owner
 	jobs     map[int][]block.ID // by store, the blocks asked for with a job's name
 	strays   int                // blocks that another store than the owner was asked to fetch
+	siblings int                // blocks that another store of the owner's machine was asked for
 	down     []string           // as the last request that may fetch had it
 }
 
@@ -80,6 +83,9 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 		s.asked[id]++
 		owner := s.site.layout.Load().ring.Order(id)[0] == s.number
 		has := !s.cold && (owner || !s.uncopied)
+		if s.paired && !owner && s.site.layout.Load().ring.Order(id)[0]/2 == s.number/2 {
+			s.siblings++
+		}
 		if !has && request.HydratedOnly {
 			reply.Missing, reply.StandsIn = id.Append(reply.Missing), s.standsIn
 			continue
@@ -146,6 +152,9 @@ func (s *script) start(n *network) (ids []block.ID) {
 		}
 		s.hosts = append(s.hosts, n.serve(server))
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: s.hosts[i].address})
+		if s.paired {
+			members.Stores[i].Machine = fmt.Sprint(i / 2)
+		}
 	}
 	if s.dies {
 		s.hosts[0].pause()
@@ -203,6 +212,18 @@ func TestACrawlingStoreIsHedged(t *testing.T) {
 			for _, id := range ids {
 				assert.Equal(t, store, s.site.layout.Load().ring.Order(id)[0], "no store had to stand in")
 			}
+		}
+	})
+}
+
+func TestHedgesAndReliefGoToTheOtherMachine(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		for _, s := range []*script{{paired: true, crawls: true}, {paired: true, busy: time.Second}} {
+			_, delivered := s.read(n, streamAsk)
+			assertAllOnce(t, delivered)
+			assert.NotEmpty(t, s.relieved)
+			assert.Zero(t, s.siblings)
 		}
 	})
 }

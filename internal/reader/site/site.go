@@ -199,15 +199,14 @@ func (s *Site) arrange(site *pb.Site) *layout {
 	for _, m := range site.GetMirrors() {
 		l.listers = append(l.listers, s.peer(m.Address, pki.Catalog))
 	}
-	var names []string
 	for _, m := range site.GetStores() {
 		if p := s.peer(m.Address, pki.Store); m.Retiring {
 			l.retiring = append(l.retiring, p)
 		} else {
-			names, l.stores = append(names, m.Name), append(l.stores, p)
+			l.stores = append(l.stores, p)
 		}
 	}
-	l.ring = place.NewRing(names)
+	l.ring = pb.RingOf(site.Staying())
 	return l
 }
 

@@ -1591,8 +1591,9 @@ type Site struct {
 	Epoch             int64                  `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"` // changes when the catalog nodes have all restarted, perhaps from old disks
 	// Set only by WatchSite: no majority has answered that node lately, so another may know better.
 	Unconfirmed   bool     `protobuf:"varint,41,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	Retired       []string `protobuf:"bytes,42,rep,name=retired,proto3" json:"retired,omitempty"` // the last stores to be, oldest first, unless they have enrolled again
-	Move          *Move    `protobuf:"bytes,43,opt,name=move,proto3" json:"move,omitempty"`       // absent unless the catalog nodes have replaced others
+	Retired       []string `protobuf:"bytes,42,rep,name=retired,proto3" json:"retired,omitempty"`                                     // the last stores to be, oldest first, unless they have enrolled again
+	Move          *Move    `protobuf:"bytes,43,opt,name=move,proto3" json:"move,omitempty"`                                           // absent unless the catalog nodes have replaced others
+	AcceptOneCopy bool     `protobuf:"varint,50,opt,name=accept_one_copy,json=acceptOneCopy,proto3" json:"accept_one_copy,omitempty"` // of evacuated data, if there is only one store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1710,13 @@ func (x *Site) GetMove() *Move {
 		return x.Move
 	}
 	return nil
+}
+
+func (x *Site) GetAcceptOneCopy() bool {
+	if x != nil {
+		return x.AcceptOneCopy
+	}
+	return false
 }
 
 // Move is a site's word to the catalog nodes that it has left.
@@ -1848,7 +1856,9 @@ type Member struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// A retiring store owns nothing, but still has data to hand over.
 	Retiring      bool   `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
-	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"` // of a store's disk
+	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`           // of a store's disk
+	Machine       string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"` // a store's node.machine; empty for the host of its address
+	Rack          string `protobuf:"bytes,6,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,6 +1919,20 @@ func (x *Member) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Member) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *Member) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
 }
 
 type RetireRequest struct {
@@ -2650,7 +2674,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\"I\n" +
 	"\x04News\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
-	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xb7\x03\n" +
+	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xdf\x03\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v2.MemberR\bcatalogs\x12,\n" +
@@ -2664,7 +2688,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\x12 \n" +
 	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\aretired\x18* \x03(\tR\aretired\x12$\n" +
-	"\x04move\x18+ \x01(\v2\x10.farsnap.v2.MoveR\x04move\"B\n" +
+	"\x04move\x18+ \x01(\v2\x10.farsnap.v2.MoveR\x04move\x12&\n" +
+	"\x0faccept_one_copy\x182 \x01(\bR\racceptOneCopy\"B\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\fR\x04site\x12&\n" +
 	"\x02to\x18\x02 \x01(\v2\x16.farsnap.v2.CatalogSetR\x02to\"\xa4\x01\n" +
@@ -2674,12 +2699,14 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
 	"\x04left\x18\x03 \x03(\tR\x04left\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\tR\aretired\x124\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v2.CatalogSetR\tsuccessor\"b\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v2.CatalogSetR\tsuccessor\"\x90\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02id\"7\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
+	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
+	"\x04rack\x18\x06 \x01(\tR\x04rack\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\"x\n" +

@@ -385,13 +385,17 @@ func (x *HoldingsReply) GetIds() []byte {
 }
 
 type KeepRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`            // block.PackIDs; at most 8,192
-	Pins          []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`          // the lines of a disk.Claim: ids, their user and their move
-	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`     // the blocks are kept already, so the user's share doesn't limit this copy
-	Store         string                 `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"`        // the one that is meant
-	Trusting      bool                   `protobuf:"varint,5,opt,name=trusting,proto3" json:"trusting,omitempty"` // frames that have this claim's label needn't be read again
-	Alone         bool                   `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`       // the caller knows of no other store, and so will settle for this copy
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Ids        []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`                                  // block.PackIDs; at most 8,192
+	Pins       []string               `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`                                // the lines of a disk.Claim: ids, their user and their move
+	Repair     bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                           // the blocks are kept already, so the user's share doesn't limit this copy
+	Store      string                 `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"`                              // the one that is meant
+	Trusting   bool                   `protobuf:"varint,5,opt,name=trusting,proto3" json:"trusting,omitempty"`                       // frames that have this claim's label needn't be read again
+	Alone      bool                   `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`                             // the caller knows of no other store, and so will settle for this copy
+	OneMachine bool                   `protobuf:"varint,7,opt,name=one_machine,json=oneMachine,proto3" json:"one_machine,omitempty"` // the caller knows of no other machine, and so will settle for copies on this one
+	Holder     string                 `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`                            // in a repair, the address of the store that asks, which has the blocks
+	// Unless zero, the caller will give up its own copy on this answer, and the store must know the same revision of the site.
+	Revision      int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +470,27 @@ func (x *KeepRequest) GetAlone() bool {
 		return x.Alone
 	}
 	return false
+}
+
+func (x *KeepRequest) GetOneMachine() bool {
+	if x != nil {
+		return x.OneMachine
+	}
+	return false
+}
+
+func (x *KeepRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *KeepRequest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type StoreFrames struct {
@@ -798,8 +823,9 @@ type StoreReport struct {
 	Repairing     bool       `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
 	Rechecking    bool       `protobuf:"varint,60,opt,name=rechecking,proto3" json:"rechecking,omitempty"` // the blocks that an earlier release stored
 	Problems      []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
-	UsableBytes   int64      `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"` // the capacity, or less if the file system has less room
-	Unlisted      []string   `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                           // the stores that it remembers, and the site has forgotten
+	UsableBytes   int64      `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`       // the capacity, or less if the file system has less room
+	Unlisted      []string   `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                                 // the stores that it remembers, and the site has forgotten
+	KeptUnchecked bool       `protobuf:"varint,25,opt,name=kept_unchecked,json=keptUnchecked,proto3" json:"kept_unchecked,omitempty"` // its evacuated blocks aren't known to have their other copies where they belong
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +1014,13 @@ func (x *StoreReport) GetUnlisted() []string {
 	return nil
 }
 
+func (x *StoreReport) GetKeptUnchecked() bool {
+	if x != nil {
+		return x.KeptUnchecked
+	}
+	return false
+}
+
 var File_farsnap_v2_store_proto protoreflect.FileDescriptor
 
 const file_farsnap_v2_store_proto_rawDesc = "" +
@@ -1025,14 +1058,18 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
 	"\rHoldingsReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x93\x01\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xe8\x01\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\tR\x05store\x12\x1a\n" +
 	"\btrusting\x18\x05 \x01(\bR\btrusting\x12\x14\n" +
-	"\x05alone\x18\x06 \x01(\bR\x05alone\"n\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\x12\x1f\n" +
+	"\vone_machine\x18\a \x01(\bR\n" +
+	"oneMachine\x12\x16\n" +
+	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1a\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\"n\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
@@ -1058,7 +1095,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\x12)\n" +
 	"\x10differing_blocks\x18\x05 \x01(\x03R\x0fdifferingBlocks\x12&\n" +
 	"\x0fnot_held_blocks\x18\x06 \x01(\x03R\rnotHeldBlocks\x12+\n" +
-	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xda\x05\n" +
+	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\x81\x06\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1087,7 +1124,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"rechecking\x12/\n" +
 	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12!\n" +
 	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
-	"\bunlisted\x18\x15 \x03(\tR\bunlisted2\xcd\x05\n" +
+	"\bunlisted\x18\x15 \x03(\tR\bunlisted\x12%\n" +
+	"\x0ekept_unchecked\x18\x19 \x01(\bR\rkeptUnchecked2\xcd\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +

@@ -106,6 +106,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.startWriters()
 	d.running.Go(d.maintain)
+	d.running.Go(d.saveIndex)
 	d.running.Go(d.watchReads)
 	d.running.Go(d.retryReads)
 	d.running.Go(d.rehouseIndex)

@@ -86,8 +86,9 @@ func segmentKey(salt uint64) []byte {
 // index is a Pebble database whose first error sticks. Its methods then give
 // empty answers, so whoever acts on an absence must look at err.
 type index struct {
-	db     *pebbledb.DB
-	broken atomic.Pointer[error]
+	db      *pebbledb.DB
+	broken  atomic.Pointer[error]
+	changed atomic.Bool // since the last save began
 }
 
 func openIndex(fs vfs.FS, dir string) (*index, error) {
@@ -167,8 +168,9 @@ func (x *index) write(fill func(*pebble.Batch)) {
 	b := x.db.NewBatch()
 	defer b.Close()
 	fill(b)
-	if x.err() == nil {
+	if x.err() == nil && !b.Empty() {
 		x.fail(b.Commit(pebble.NoSync))
+		x.changed.Store(true)
 	}
 }
 

@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/pebbledb"
 )
 
 const (
 	surveyInterval = time.Second
+	saveInterval   = 5 * time.Second
 	pollInterval   = 20 * time.Millisecond
 )
 
@@ -28,6 +32,21 @@ func (d *Disk) maintain() {
 			d.saveSegments()
 		}
 		d.evictNext()
+	}
+}
+
+// saveIndex bounds what a crash forgets. The frames can be found again, but only the index says which
+// jobs have read them, and which segments are protected. A save that fails costs a rebuild of
+// the index, so a disk without room isn't tried.
+func (d *Disk) saveIndex() {
+	for monitor.Sleep(d.ctx, saveInterval) {
+		_ = d.view(func(x *index) error {
+			if x.changed.Load() && d.failure.Load() == nil && pebbledb.CheckRoom(d.opts.FS, d.path(indexDir)) == nil {
+				x.changed.Store(false)
+				return x.db.Save(d.ctx)
+			}
+			return nil
+		})
 	}
 }
 
