@@ -73,8 +73,7 @@ func openDriver(cfg *config.Source, files config.TLS, configPath, stateDir strin
 		if err != nil {
 			return nil, err
 		}
-		d.UseDeployment(deployment)
-		d.UseConfigPath(configPath)
+		d.UseShelter(driver.ChosenFolder(cfg, deployment), deployment, configPath)
 		return d, nil
 	case cfg.Synthetic != nil:
 		return synthetic.Open(*cfg.Synthetic, stateDir)

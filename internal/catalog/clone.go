@@ -32,6 +32,16 @@ func (c *Catalog) Checkpoint(dir string) (tree.History, error) {
 	return slices.DeleteFunc(slices.Clone(c.Snapshots()), func(s tree.Snapshot) bool { return !before.Has(s) }), nil
 }
 
+// Size returns about how many bytes a Checkpoint has, or zero if the catalog can't be read.
+func (c *Catalog) Size() int64 {
+	db, err := c.acquire()
+	if err != nil {
+		return 0
+	}
+	defer c.release()
+	return int64(db.Metrics().DiskSpaceUsage())
+}
+
 // Clone opens a Checkpoint.
 func (c *Catalog) Clone(dir string) (*Catalog, error) {
 	if _, err := c.Checkpoint(dir); err != nil {

@@ -53,6 +53,9 @@ func (c *Cluster) writeConfigs() error {
 		Listen: c.address(sourcePort), Dir: c.Data(Source), Interval: o.Interval, HoldBudget: o.HoldBudget,
 		Btrfs: o.Btrfs, ZFS: o.ZFS, Directory: o.Directory, Synthetic: o.Synthetic,
 	}}}
+	if err := c.giveShelter(configs[Source].Source); err != nil {
+		return err
+	}
 	for i, name := range numbered("catalog", o.Catalogs) {
 		node := &config.Node{Name: name, Listen: c.address(catalogPorts + i), Dir: c.Data(name), Catalog: &config.Catalog{PeerListen: c.address(peerPorts + i), CacheSize: o.CatalogCache}}
 		site.Catalogs = append(site.Catalogs, node.Listen)

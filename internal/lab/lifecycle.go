@@ -233,7 +233,7 @@ func (c *Cluster) removeShelter() error {
 	if err != nil {
 		return nil // likewise
 	}
-	return directory.RemoveShelter(*cfg.Source.Directory, deployment)
+	return directory.RemoveShelter(cfg.Source.Directory.Follow, deployment)
 }
 
 func (c *Cluster) releaseHolds() error {

@@ -1,14 +1,17 @@
 package lab
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/source/shelter"
 )
 
 // ParseCount reads a number of files, such as "50000000" or "50M".
@@ -43,4 +46,13 @@ func (o *Options) SetSource(text string, seed uint64) (err error) {
 		err = fmt.Errorf("--source %q names no source; give btrfs:SUBVOLUME, zfs:DATASET, directory:GLOB or synthetic:FILES", text)
 	}
 	return err
+}
+
+// giveShelter gives the source a second place in the lab, unless it is sure to have one beside its holds.
+func (c *Cluster) giveShelter(cfg *config.Source) error {
+	if _, err := shelter.Find(context.Background(), cfg, ""); err == nil {
+		return nil
+	}
+	cfg.CatalogCopy = c.Data("catalog-copy")
+	return os.MkdirAll(cfg.CatalogCopy, 0o755)
 }

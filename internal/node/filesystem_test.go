@@ -3,6 +3,9 @@ package node_test
 import (
 	"cmp"
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -123,4 +126,12 @@ func (f *fileSystem) Space(ctx context.Context) (driver.Space, error) {
 		space.Free = 0
 	}
 	return space, err
+}
+
+// loseShelter comes with a loss of source.dir, so that the source gives its numbers again.
+func (f *fileSystem) loseShelter() {
+	require.NoError(f.t, f.Shelter(f.t.Context(), false, func(dir string) error {
+		path, err := filepath.EvalSymlinks(dir)
+		return errors.Join(err, os.RemoveAll(path))
+	}))
 }

@@ -33,6 +33,7 @@ func TestARestoredSourceGivesAPinItsNumberBack(t *testing.T) {
 	pinned := next()
 	stop(c.source)
 	restore()
+	c.fs.loseShelter()
 	start(c.source)
 	require.Equal(t, pinned.Number, next().Number)
 

@@ -1,41 +1,32 @@
 package source
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 )
 
 // An evacuated pin's snapshot is gone, so it can't be listed again if both sites lose their catalogs.
-// While there are such pins, the source keeps a backup of its catalog beside the holds. That serves
+// While there are such pins, the source keeps a backup of its catalog in the shelter. That serves
 // a pin if it has the pin's tree and one that is still held, no later than the pin's hold: the stores
 // have all that changed between the two. So that earlier hold stays until the backup has the next.
-// If the backup can't be written, a store at the pin's destination takes its place. If none can, the holds go
-// without either, or the source might fill.
+// If the backup can't be written, the holds go without it, or the source might fill.
 //
 // A driver.Reholder can list no snapshot again without the catalog, which has its file ids. Its
 // backup is therefore kept always, and brought up to date in each round.
 
 // backupScratchDir has a checkpoint of the catalog while that is being copied.
 const backupScratchDir = "backup"
-
-// backupFreeing is how long a file system may take to show the space of a backup that was removed.
-const backupFreeing = 10 * time.Second
 
 const (
 	// backupPatience is how long a round waits for the backup, whose disk may hang.
@@ -44,30 +35,25 @@ const (
 	backupLooks = 10 * time.Second
 )
 
-const crampedNote = "The file system has too little unallocated space for a copy of the catalog, so evacuated pins may end " +
-	"if both sites lose their catalogs. Make room, and run `btrfs balance`."
+const backupRemedy = "make room there and in source.dir, or set source.catalog_copy to another disk; till then pins may end if both sites lose their catalogs"
 
 type backupState struct {
-	cramped   atomic.Bool        // the last try to save it was left out, for the site's sake
+	cramped   atomic.Bool        // no room is set aside, for the site's sake
 	stop      context.CancelFunc // ends the saving that a round began; nil once that is over
-	changing  sync.Mutex         // held while it is saved or gives way; it comes before the daemon's lock
+	changing  sync.Mutex         // held while it or its room changes; it comes before the daemon's lock
 	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
 	snapshots tree.History
 	failing   bool
-	homeless  bool // the last try to save it found no place
-	found     bool // there was one to restore, if need be
-	probing   bool // see canSkipHungBackup
-	weighed   bool // this run has seen whether it should be restored
-	tried     bool // this run has had its one go at restoring it
-	// orphaned says that the source started with a backup and no catalog, so it may have forgotten a site's id.
-	orphaned bool
-	restored bool // so there may be pins that only a destination's witnesses know of
+	footprint int64 // of it and its room, as last seen
+	probing   bool  // see canSkipHungBackup
+	weighed   bool  // this run has seen whether it should be restored
+	tried     bool  // this run has had its one go at restoring it
+	restored  bool  // so there may be pins that only a destination's witnesses know of
 }
 
 // evacuation is the snapshot that some pins show, and the later one that they hold or are moving to.
 type evacuation struct {
 	shown, hold tree.Snapshot
-	destination string
 }
 
 func (s *daemon) evacuationsLocked() (all []evacuation) {
@@ -77,7 +63,7 @@ func (s *daemon) evacuationsLocked() (all []evacuation) {
 			seen := map[uint64]bool{need.Hold: true}
 			for _, pin := range need.Pins {
 				if shown, listed := s.history.Numbered(pin.Snapshot); known && listed && !seen[pin.Snapshot] {
-					all, seen[pin.Snapshot] = append(all, evacuation{shown, hold, name}), true
+					all, seen[pin.Snapshot] = append(all, evacuation{shown, hold}), true
 				}
 			}
 		}
@@ -85,24 +71,15 @@ func (s *daemon) evacuationsLocked() (all []evacuation) {
 	return all
 }
 
-// keptForBackupLocked returns the snapshots that must stay until the backup, or the store in its place, has caught up.
+// keptForBackupLocked returns the snapshots that must stay until the backup has caught up.
 func (s *daemon) keptForBackupLocked() (kept []tree.Snapshot) {
-	if !s.backsUpEvacuations() {
+	if !s.backsUpEvacuations() || s.backup.failing {
 		return nil
 	}
 	for _, e := range s.evacuationsLocked() {
-		copies := []tree.History{s.backup.snapshots}
-		if s.backup.failing {
-			c := s.contacts[e.destination]
-			if c == nil || !c.keeping {
-				continue
-			}
-			copies = append(copies, c.kept)
-		}
-		keep := e.shown
+		keep, saved := e.shown, s.backup.snapshots
 		for _, held := range s.readable.Load().snapshots {
-			serves := func(trees tree.History) bool { return trees.Has(e.shown) && trees.Has(held) }
-			if slices.ContainsFunc(copies, serves) && held.Number > keep.Number && held.Number <= e.hold.Number {
+			if saved.Has(e.shown) && saved.Has(held) && held.Number > keep.Number && held.Number <= e.hold.Number {
 				keep = held
 			}
 		}
@@ -136,15 +113,9 @@ func (s *daemon) knowsAllPinsLocked() bool {
 		!slices.ContainsFunc(s.destinationsLocked(), rescuing)
 }
 
-// catalogCopyLocked tells the destinations whether their stores must keep the trees in the backup's place.
-func (s *daemon) catalogCopyLocked() pb.CatalogCopy {
-	switch {
-	case s.backup.failing || s.backup.homeless:
-		return pb.CatalogCopy_CATALOG_COPY_LACKING
-	case s.backupCurrentLocked() && s.knowsAllPinsLocked():
-		return pb.CatalogCopy_CATALOG_COPY_SUFFICES
-	}
-	return pb.CatalogCopy_CATALOG_COPY_UNKNOWN
+// catalogCopiedLocked reports whether every pin is known to outlast the loss of both sites' catalogs.
+func (s *daemon) catalogCopiedLocked() bool {
+	return !s.backup.failing && s.backupCurrentLocked() && s.knowsAllPinsLocked()
 }
 
 // backupCurrentLocked is false of a backup that an earlier run left behind, and that may never be written again.
@@ -156,27 +127,6 @@ func (s *daemon) backupCurrentLocked() bool {
 	return !slices.ContainsFunc(s.evacuationsLocked(), func(e evacuation) bool { return !saved.Has(e.shown) || !saved.Has(e.hold) })
 }
 
-// inShelter answers driver.ErrNoShelter for a driver that never has one, too.
-func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string) error) error {
-	shelter, ok := s.driver.(driver.Sheltering)
-	if !ok {
-		return driver.ErrNoShelter
-	}
-	if !s.backsUpEvacuations() { // It may be on a disk that nothing else uses.
-		const task = "finish with the copy of the catalog"
-		const remedy = "if this lasts, check the disk of source.directory.catalog_copy, or of the snapshots; till then new pins may end if both sites lose their catalogs"
-		defer s.noteIfSlow(task, remedy)()
-	}
-	return shelter.Shelter(ctx, create, use)
-}
-
-func unlessUnsheltered(err error) error {
-	if errors.Is(err, driver.ErrNoShelter) {
-		return nil
-	}
-	return err
-}
-
 func (s *daemon) backedUp(ctx context.Context) (saved tree.History, err error) {
 	err = s.inShelter(ctx, false, func(dir string) (err error) {
 		saved, err = backup.Snapshots(dir)
@@ -185,76 +135,34 @@ func (s *daemon) backedUp(ctx context.Context) (saved tree.History, err error) {
 	return saved, unlessUnsheltered(err)
 }
 
-// findOrphanedBackup comes before the first call. A Witness needs none, since it keeps the sites' ids with its holds.
-func (s *daemon) findOrphanedBackup(ctx context.Context) {
-	if _, remembers := s.driver.(driver.Witness); !remembers && s.catalog.Newest().Number == 0 {
-		saved, _ := s.backedUp(ctx) // The first round reports a failure.
-		s.mu.Update(func() { s.backup.orphaned = len(saved) > 0 })
-	}
-}
-
 // claimedLocked reports whether a site has had that name. An empty catalog node then waits for its stores to say which site it is.
 func (s *daemon) claimedLocked(name string) bool {
-	return len(s.siteLocked(name)) > 0 || s.backup.orphaned && s.ledger.Highest == 0
+	return len(s.siteLocked(name)) > 0
 }
 
 // backsUpEvacuations is false of a driver that backUpRound serves.
 func (s *daemon) backsUpEvacuations() bool {
-	_, sheltering := s.driver.(driver.Sheltering)
 	_, forgetful := s.driver.(driver.Reholder)
-	return sheltering && !forgetful
-}
-
-// backupFloor is zero if the operator has given the backup a place of its own.
-func (s *daemon) backupFloor() int64 {
-	if d := s.cfg.Directory; d != nil && d.CatalogCopy != "" {
-		return 0
-	}
-	return int64(s.cfg.FreeFloor)
-}
-
-// giveWay removes the backup if free space is below the floor, since that harms no job, and breaking
-// a hold does. It reports whether that space may be yet to show.
-func (s *daemon) giveWay(ctx context.Context) bool {
-	s.mu.Lock()
-	low := !s.space.stale && s.space.last.Free < s.backupFloor()
-	if s.space.last.Free >= s.backupFloor() {
-		s.backup.gaveWay = time.Time{}
-	}
-	since, exists := s.backup.gaveWay, len(s.backup.snapshots) > 0
-	s.mu.Unlock()
-	if !low || !exists || !since.IsZero() || !s.backup.changing.TryLock() {
-		return time.Since(since) < backupFreeing
-	}
-	defer s.backup.changing.Unlock()
-	slog.Warn("free space is below source.free_floor; removing the copy of the catalog that is beside the holds")
-	err := s.inShelter(ctx, false, func(dir string) error { return cmp.Or(backup.Remove(dir), durable.SyncDir(dir)) })
-	s.mu.Update(func() { s.backup.gaveWay, s.backup.failing, s.backup.snapshots = time.Now(), true, nil })
-	s.noteBackup(cmp.Or(unlessUnsheltered(err), errors.New("free space is below source.free_floor")))
-	return true
+	return !forgetful
 }
 
 func (s *daemon) saveBackup(ctx context.Context) error {
 	s.backup.changing.Lock()
 	defer s.backup.changing.Unlock()
-	shelter, crampable := s.driver.(driver.Crampable)
-	cramped := crampable && shelter.Cramped()
-	if s.backup.cramped.Store(cramped); cramped {
-		s.mu.Update(func() { s.backup.failing = true })
-		s.noteBackup(nil) // The report has a note instead, since this is how a small file system fills.
-		return syscall.ENOSPC
-	}
 	var now tree.History
-	err := unlessUnsheltered(s.inShelter(ctx, true, func(dir string) (err error) {
-		now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir, s.backupFloor())
+	err := s.inShelter(ctx, true, func(dir string) error {
+		spare, err := s.mayGrow(dir)
+		if err == nil {
+			now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir, spare)
+		}
 		return err
-	}))
+	})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	s.mu.Update(func() {
 		if s.backup.failing = err != nil; err == nil {
-			s.backup.snapshots, s.backup.homeless = now, len(now) == 0
+			s.backup.snapshots = now
 		}
 	})
 	s.noteBackup(err)
@@ -262,8 +170,7 @@ func (s *daemon) saveBackup(ctx context.Context) error {
 }
 
 func (s *daemon) noteBackup(err error) {
-	s.failures.Note("keep a copy of the catalog beside the holds",
-		"make room there and in source.dir; till then pins may end if both sites lose their catalogs", err)
+	s.failures.Note("keep a copy of the catalog", backupRemedy, err)
 }
 
 // backUpRound comes before the round's snapshot is offered, so that no pin is newer than the backup.
@@ -307,18 +214,18 @@ func (s *daemon) catchUpBackup(ctx context.Context) {
 		s.mu.Update(func() { s.backup.tried = s.backup.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
 		_ = s.saveBackup(ctx)                                                        // The next round tries again.
 	} else {
-		s.mu.Update(func() { s.backup.snapshots, s.backup.homeless, s.backup.failing = saved, false, false })
+		s.mu.Update(func() { s.backup.snapshots, s.backup.failing = saved, false })
 		s.noteBackup(nil)
 	}
 }
 
 // watchBackup forgets a backup that has been destroyed, so that backupLoop makes it again.
 func (s *daemon) watchBackup(ctx context.Context) {
-	exposed, ok := s.driver.(driver.Exposed)
+	exposed, ok := s.shelter.(driver.Exposed)
 	for ok && s.mu.Await(ctx, func() bool { return len(s.backup.snapshots) > 0 }) && monitor.Sleep(ctx, backupLooks) {
 		s.backup.changing.Lock()
 		if exposed.LostShelter(ctx) {
-			s.mu.Update(func() { s.backup.snapshots = nil })
+			s.mu.Update(func() { s.backup.snapshots, s.backup.footprint = nil, 0 })
 		}
 		s.backup.changing.Unlock()
 	}
@@ -336,7 +243,7 @@ func (s *daemon) backupLoop(ctx context.Context) {
 		var err error
 		if due {
 			err = s.saveBackup(ctx)
-		} else if err = unlessUnsheltered(s.inShelter(ctx, false, backup.Remove)); ctx.Err() == nil {
+		} else if err = unlessUnsheltered(s.inShelter(ctx, false, func(dir string) error { return backup.Retire(ctx, dir) })); ctx.Err() == nil {
 			s.mu.Update(func() { s.backup.failing, s.backup.snapshots = false, nil })
 			s.backup.cramped.Store(false)
 			s.noteBackup(err)
@@ -373,6 +280,16 @@ func (s *daemon) canSkipHungBackup(ctx context.Context) (skip bool) {
 	return skip
 }
 
+// restoreFirst gives a driver.Reholder its lost catalog back before any destination is answered. One that knows its
+// head, and has lost that tree too, would otherwise be refused.
+func (s *daemon) restoreFirst(ctx context.Context) {
+	if !s.loop.restoring { // Only this goroutine changes it.
+		return
+	}
+	_ = s.restoreBackup(ctx, false) // The first round reports a failure.
+	s.mu.Update(func() { s.loop.restoring = false })
+}
+
 // restoreBackup fills a catalog that is empty, is older than the backup, or lacks a tree that is wanted. A hold that
 // the backup knows proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
 func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
@@ -388,7 +305,6 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	}
 	saved, err := s.backedUp(ctx)
 	s.mu.Lock()
-	s.backup.found = s.backup.found || len(saved) > 0
 	held := s.heldSetLocked()
 	s.mu.Unlock()
 	reholder, forgetful := s.driver.(driver.Reholder)
@@ -408,10 +324,10 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 		s.mu.Update(func() { s.backup.tried = wanted })
 		return nil
 	}
-	slog.Warn("the catalog is lost or old; restoring the copy that is beside the holds", "newest", saved.Newest().Number)
+	slog.Warn("the catalog is lost or old; restoring its copy", "newest", saved.Newest().Number)
 	s.mu.Update(func() {
 		s.loop.relisting, s.backup.restored = true, true // Its newest may be older than pins that are yet to be listed.
-		s.loop.restoring = newest.Number > 0
+		s.loop.restoring = s.loop.restoring || newest.Number > 0
 		for _, snapshot := range saved {
 			s.loop.regained[snapshot.UUID] = true
 		}

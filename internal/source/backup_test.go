@@ -16,7 +16,7 @@ import (
 )
 
 type exposedDriver struct {
-	driver.Driver
+	driver.Sheltering
 	lost atomic.Bool
 }
 
@@ -25,7 +25,7 @@ func (d *exposedDriver) LostShelter(context.Context) bool { return d.lost.Load()
 func TestABackupThatIsDestroyedIsNoLongerCountedOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &exposedDriver{}
-		s := &daemon{driver: d}
+		s := &daemon{shelter: d}
 		s.backup.snapshots = tree.History{{Number: 1}}
 		go s.watchBackup(t.Context())
 		forgotten := func() bool { return len(s.backup.snapshots) == 0 }
@@ -36,14 +36,14 @@ func TestABackupThatIsDestroyedIsNoLongerCountedOn(t *testing.T) {
 }
 
 func TestABackupSufficesOnlyIfItIsKnownToServeEveryPin(t *testing.T) {
-	s := &daemon{driver: shelterIn{}, history: treetest.History("1 2 3"), contacts: map[string]*contact{"east": {confirmed: true}}}
+	s := &daemon{history: treetest.History("1 2 3"), contacts: map[string]*contact{"east": {confirmed: true}}}
 	s.held = []driver.Snapshot{{UUID: s.history.Newest().UUID}}
 	s.readable.Store(&readable{})
 	s.ledger = amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.Needs = []*pb.Need{{Hold: 3, Pins: []*pb.Claim{{Snapshot: 1}}}} })
 	s.backup.snapshots = treetest.History("1 2")
-	require.Equal(t, pb.CatalogCopy_CATALOG_COPY_UNKNOWN, s.catalogCopyLocked())
+	require.False(t, s.catalogCopiedLocked())
 	s.backup.snapshots = treetest.History("1 3")
-	require.Equal(t, pb.CatalogCopy_CATALOG_COPY_SUFFICES, s.catalogCopyLocked())
+	require.True(t, s.catalogCopiedLocked())
 	s.loop.recovering = true
-	require.Equal(t, pb.CatalogCopy_CATALOG_COPY_UNKNOWN, s.catalogCopyLocked())
+	require.False(t, s.catalogCopiedLocked())
 }

@@ -20,8 +20,6 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire"
 )
 
 // copies is a site that follows plain copies of a directory.
@@ -93,51 +91,58 @@ func TestARecoveredDirectorySourceAdoptsANameThatSeemsOlder(t *testing.T) {
 	require.EqualValues(t, 3, a.report().Newest.Number)
 }
 
-// Nothing tells the source that there was a site, until its stores speak.
-func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.T) {
-	t.Parallel()
-	storesComeLate(t, func(*copies) {})
-}
-
-func TestADirectorySourceRemembersThatItsCatalogIsNew(t *testing.T) {
-	t.Parallel()
-	storesComeLate(t, func(a *copies) { a.restart(a.Kill, lab.Source) })
-}
-
-func TestADirectorySourceWithoutACopySkipsTheNumbersOfASiteThatIsAway(t *testing.T) {
+func TestADirectorySourceWithoutACopyOfItsCatalogGivesNoNumberTwice(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)
-	_, err := a.asDestination().Sync(t.Context(), &pb.SyncRequest{Destination: "away", Site: []byte("the other site")})
-	require.NoError(t, err)
+	restore := a.backUp()
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.link(lab.LinkCut)
 	a.publish("2")
 	a.Run(lab.Source, "snapshot")
 	require.EqualValues(t, 2, a.report().Newest.Number)
 
 	require.NoError(t, a.Kill(lab.Source))
-	a.shell("rm copies/.farsnap-copy-*/.farsnap-*; cp -a " + a.Data(lab.Source) + " old") // as if it had no place for one
-	require.NoError(t, a.Wipe(lab.Source))
-	a.shell("cp -a old/. " + a.Data(lab.Source))
-	require.NoError(t, a.Start(t.Context(), lab.Source))
+	a.shell("rm copies/.farsnap-copy-*/.farsnap-catalog*")
 	a.publish("3")
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		assert.NoError(t, a.Command(lab.Source, "snapshot").Run())
-	}, hang, 20*time.Millisecond)
-	require.Greater(t, a.report().Newest.Number, uint64(1000))
+	restore()
+	a.link(lab.LinkHeal)
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.EqualValues(t, 3, a.report().Newest.Number)
 }
 
-func TestABackupOfAWorkingSourceDoesNotPassForNew(t *testing.T) {
+func TestASourceWithNoSecondPlaceRefusesToStart(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoFileExists(t, a.Data(lab.Source)+"/young") }, hang, 20*time.Millisecond)
+	require.NoError(t, a.Kill(lab.Source))
+	cfg, err := config.Load(a.Config(lab.Source))
+	require.NoError(t, err)
+	a.shell("mv copies data/.snapshots")
+	cfg.Source.Directory.Follow = a.dir + "/data/.snapshots/*"
+	for _, cfg.Source.CatalogCopy = range []string{"", a.dir + "/kept"} {
+		require.NoError(t, cfg.Save(a.Config(lab.Source)))
+		for _, verb := range []string{"doctor", "source"} {
+			said, err := a.Command(lab.Source, verb).CombinedOutput()
+			require.Error(t, err)
+			require.Regexp(t, `(?s)no second place.*set source.catalog_copy`, string(said))
+		}
+	}
+	a.shell("mkdir kept")
+	said, _ := a.Command(lab.Source, "doctor").CombinedOutput() // Other checks may fail.
+	require.Regexp(t, `warning +second place .*kept and source.dir are both on`, string(said))
+	require.NoError(t, a.Start(t.Context(), lab.Source))
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.shell("cd kept/.farsnap-copy-*; ls .farsnap-given-1 .farsnap-holds.json .farsnap-catalog.json .farsnap-destinations.json")
 }
 
-func storesComeLate(t *testing.T, meanwhile func(*copies)) {
+// Nothing tells the source that there was a site, until its stores speak.
+func TestADirectorySourceAdoptsItsSnapshotAgainForStoresThatComeLate(t *testing.T) {
+	t.Parallel()
 	a := newCopies(t)
 	a.publish("2")
 	a.Run(lab.Source, "snapshot", "--wait")
 	require.NoError(t, a.Kill("store-0"))
 	require.NoError(t, a.Wipe(lab.Source))
-	a.shell("rm copies/.farsnap-copy-*/.farsnap-*") // as if it had no place for one
+	a.shell("rm -r copies/.farsnap-copy-*/.farsnap-*")
 	a.restart(a.Wipe, "catalog-0")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -145,7 +150,6 @@ func storesComeLate(t *testing.T, meanwhile func(*copies)) {
 		assert.Regexp(t, "offer|head", string(holds))
 	}, hang, 20*time.Millisecond)
 
-	meanwhile(a)
 	require.NoError(t, a.Start(t.Context(), "store-0"))
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.EqualValues(t, 3, a.report().Newest.GetNumber()) }, hang, 20*time.Millisecond)
 	view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{ReadTimeout: hang})
@@ -160,7 +164,7 @@ func TestADirectorySourceRemembersARetirementThatNobodyHeardOf(t *testing.T) {
 	t.Parallel()
 	a := newCopies(t)
 	require.NoError(t, a.Kill("catalog-0"))
-	a.shell("rm -r copies/.farsnap-copy-*") // As before the first copy of the catalog.
+	a.shell("rm -r copies/.farsnap-copy-*") // The site's tool has pruned it.
 	a.Run(lab.Source, "holds", "retire", "destination")
 	a.restart(a.Wipe, lab.Source)
 	require.NoError(t, a.Start(t.Context(), "catalog-0"))
@@ -188,7 +192,7 @@ func TestARetiredSiteThatHasRestartedStillTellsADirectorySource(t *testing.T) {
 		assert.Contains(t, string(status), "was retired")
 	}, hang, 20*time.Millisecond)
 	require.NoError(t, a.Wipe(lab.Source))
-	a.shell("rm copies/.farsnap-copy-*/.farsnap-*") // as if it had no place for them
+	a.shell("rm -r copies/.farsnap-copy-*/.farsnap-*")
 	a.restart(a.Kill, "catalog-0")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	var all []*pb.DestinationReport
@@ -236,6 +240,7 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	// Alone, the source waits. When asked, it adopts and scans a copy that the destination has never seen.
 	a.link(lab.LinkCut)
 	require.NoError(t, a.Wipe(lab.Source))
+	shell("rm copies/.farsnap-copy-*/.farsnap-destinations.json copies/.farsnap-copy-*/.farsnap-catalog*")
 	publish("3")
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	var report *pb.SourceReport
@@ -409,8 +414,7 @@ func TestAHungCopyOfTheCatalogStopsNoSnapshotAfterAReboot(t *testing.T) {
 	}, hang, 100*time.Millisecond)
 }
 
-// The source starts again from 1, and has reached 2 when the store shows what was pinned.
-func TestPinsKeepTheirTreesThoughTheirNumbersWereGivenAgain(t *testing.T) {
+func TestPinsKeepTheirTreesThoughTheStoreComesLate(t *testing.T) {
 	t.Parallel()
 	for name, pinned := range map[string][]bool{"the head's": {true, true}, "an earlier one": {true, false, false}} {
 		t.Run(name, func(t *testing.T) {
@@ -423,7 +427,6 @@ func TestPinsKeepTheirTreesThoughTheirNumbersWereGivenAgain(t *testing.T) {
 				require.NoError(t, err)
 				return view
 			}
-			a.shell("chmod 755 copies/.farsnap-copy-*") // It then has no place for a copy.
 			want := map[string]string{"": "9\n"}
 			for i, pin := range pinned {
 				if i > 0 {
@@ -435,17 +438,15 @@ func TestPinsKeepTheirTreesThoughTheirNumbersWereGivenAgain(t *testing.T) {
 					require.NoError(t, open(name).Close())
 				}
 			}
-			a.awaitReserved(uint64(len(pinned)))
 
 			require.NoError(t, a.Kill("store-0"))
 			require.NoError(t, a.Wipe(lab.Source))
 			a.shell("rmdir holds/*")
 			a.restart(a.Wipe, "catalog-0")
 			require.NoError(t, a.Start(t.Context(), lab.Source))
-			a.Run(lab.Source, "snapshot", "--wait")
 			a.publish("9")
-			a.Run(lab.Source, "snapshot", "--wait")
 			require.NoError(t, a.Start(t.Context(), "store-0"))
+			a.Run(lab.Source, "snapshot", "--wait")
 			for _, pin := range slices.Sorted(maps.Keys(want)) {
 				view := open(pin)
 				got, err := view.ReadFile("changing")
@@ -454,21 +455,4 @@ func TestPinsKeepTheirTreesThoughTheirNumbersWereGivenAgain(t *testing.T) {
 			}
 		})
 	}
-}
-
-// awaitReserved returns once the store keeps the tree of that snapshot.
-func (c *copies) awaitReserved(number uint64) {
-	catalog, err := config.Load(c.Config("catalog-0"))
-	require.NoError(c.t, err)
-	store, err := config.Load(c.Config("store-0"))
-	require.NoError(c.t, err)
-	id, err := wire.LoadIdentity(catalog.TLS)
-	require.NoError(c.t, err)
-	conn, err := id.Dial(store.Node.Listen, pki.Store, wire.ToReserve()...)
-	require.NoError(c.t, err)
-	defer conn.Close()
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		has, _ := pb.NewReplicaClient(conn).Holdings(c.t.Context(), &pb.NodeHoldings{Damaged: true})
-		assert.Equal(t, number, pb.History(has.GetSnapshots()).Newest().Number)
-	}, hang, 20*time.Millisecond)
 }

@@ -4,40 +4,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source/driver"
 )
 
-// A source that has lost its catalog may go on without a destination that was ahead, and give its
+// A source that has lost its catalog and its shelter may go on without a destination that was ahead, and give its
 // numbers again. The catalog can't take that destination's trees until the others have dropped theirs.
 // Meanwhile it is apart: it is sent a later snapshot whole, and follows from there. While it uses
 // those trees, the holds that the catalog doesn't know stay, and nothing is said to it about their numbers.
-
-// leapMargin allows for the snapshots that the operator has asked for.
-const leapMargin = 1000
-
-// leapLocked is for a source that may have lost its numbers, and has no record of them beside its holds.
-// While one of several destinations is away, and may be ahead, it passes over those that it is likely to have given.
-func (s *daemon) leapLocked() {
-	_, forgetful := s.driver.(driver.Reholder)
-	newest, unrecorded := s.history.Newest(), forgetful && !s.original && !s.backup.found
-	s.loop.taken = max(s.loop.taken, s.ledger.MaybeGiven)
-	if !unrecorded || s.loop.leapt || newest.Number == 0 || len(s.destinationsLocked()) < 2 || len(s.unheardLocked()) == 0 {
-		return
-	}
-	s.loop.leapt, s.loop.taken = true, max(s.loop.taken, s.likelyGivenLocked())
-}
-
-// likelyGivenLocked returns a number that a run which went on from this catalog is unlikely to have passed.
-func (s *daemon) likelyGivenLocked() uint64 {
-	newest := s.history.Newest()
-	return newest.Number + uint64(max(time.Since(newest.Taken), 0)/time.Duration(s.cfg.Interval)) + leapMargin
-}
 
 // forkedFromLocked names a destination whose trees keep a recovery from taking c's.
 func (s *daemon) forkedFromLocked(c *contact, where standing) (name string, forked bool) {

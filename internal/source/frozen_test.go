@@ -53,11 +53,10 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, moved.save(dir))
 			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
 			require.NoError(t, markWaysStale(dir))
-			s.driver = shelterIn{dir: dir}
+			s.shelter = shelterIn{dir: dir}
 			s.keepUnserved(t.Context(), func([]string) []string { return []string{"west"} })
-			s.setYoungLocked(true)
-			go s.keepRoll(t.Context())
-			s.awaitKeptRoll(t.Context())
+			s.sheltered.number = 7
+			require.NoError(t, s.shelterPass(t.Context(), dir))
 		},
 		Read: func(t *testing.T, dir string) error {
 			loaded, err := loadLedger(dir)
@@ -66,7 +65,7 @@ func TestFrozen(t *testing.T) {
 			}
 			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, ledger
 			require.NoError(t, errors.Join(s.loadPublished(), s.loadRoll()))
-			_, earlier := os.Stat(filepath.Join(dir, "young"))
+			_, earlier := os.Stat(filepath.Join(dir, staleWaysFile))
 			fifth := earlier == nil
 			if loaded.Identity != "" {
 				want, loaded.Identity = proto.CloneOf(later), ""
@@ -88,13 +87,13 @@ func TestFrozen(t *testing.T) {
 			}
 			if fifth {
 				require.Equal(t, tree.RootOnly, tree.DecodeWays(kept[uuid.Nil]), "the record is stale")
-				s.loadYoung()
-				require.True(t, s.loop.young)
-				wiped := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: &pb.SourceLedger{}, driver: shelterIn{dir: dir}}
-				go wiped.keepRoll(t.Context())
-				var roll []string
-				wiped.mu.Await(t.Context(), func() bool { roll = wiped.roll; return wiped.keptRoll.looked })
-				require.Equal(t, rollOf(later), roll)
+				wiped := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: &pb.SourceLedger{}}
+				marker, _, err := findGiven(dir)
+				require.NoError(t, errors.Join(err, wiped.shelterPass(t.Context(), dir)))
+				require.Equal(t, rollOf(later), wiped.roll)
+				if marker != "" { // It came with the eighth sample.
+					require.EqualValues(t, 7, wiped.givenBefore)
+				}
 			}
 			if unserved, err := loadUnserved(dir); !errors.Is(err, os.ErrNotExist) { // It came with a later sample.
 				require.Equal(t, []string{"west"}, unserved)
@@ -112,12 +111,7 @@ func TestFrozen(t *testing.T) {
 	}.Test(t)
 }
 
-// shelterIn is a driver that keeps all that it can in files.
-type shelterIn struct {
-	driver.Driver
-	driver.Repeater
-	dir string
-}
+type shelterIn struct{ dir string }
 
 func (d shelterIn) Shelter(_ context.Context, _ bool, use func(string) error) error {
 	return use(d.dir)

@@ -14,7 +14,6 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/durable"
-	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -69,12 +68,20 @@ func removeWays(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, waysFile)), os.RemoveAll(filepath.Join(dir, staleWaysFile)))
 }
 
+// besideHolds passes over source.catalog_copy, since a change of that must not part a hold from its ways.
+func (s *daemon) besideHolds(ctx context.Context, create bool, use func(dir string) error) error {
+	if own, ok := s.driver.(driver.Sheltering); ok {
+		return own.Shelter(ctx, create, use)
+	}
+	return s.inShelter(ctx, create, use)
+}
+
 // oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
 const oldNamesFile = ".farsnap-names.json"
 
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error {
-	return errors.Join(backup.Remove(dir), removeWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
+	return errors.Join(removeCopyAndRoom(dir), removeWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
 }
 
 // guards reports whether any hold has ways.
@@ -84,7 +91,7 @@ func (r waysRecord) guards() bool {
 
 // keptWays returns those on record for a snapshot that was listed before. For any other, it records today's.
 func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() (tree.Ways, error)) (tree.Ways, error) {
-	if !s.backsUpEvacuations() { // The catalog's copy is always there, or never.
+	if !s.backsUpEvacuations() { // The catalog's copy is always there.
 		return today()
 	}
 	s.mu.Lock()
@@ -102,7 +109,7 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 	}
 
 	var record waysRecord
-	failed := unlessUnsheltered(s.inShelter(ctx, false, func(dir string) (err error) {
+	failed := unlessUnsheltered(s.besideHolds(ctx, false, func(dir string) (err error) {
 		record, err = loadWays(dir)
 		return err
 	}))
@@ -123,7 +130,7 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 	if failed == nil {
 		return ways, nil
 	} else if len(ways) > 0 && string(record[uuid.Nil]) != ways.Encode() {
-		if err := s.inShelter(ctx, true, markWaysStale); err != nil {
+		if err := s.besideHolds(ctx, true, markWaysStale); err != nil {
 			return nil, fmt.Errorf("they have changed, and can't be recorded beside the holds: %w", errors.Join(failed, err))
 		}
 	}
@@ -163,9 +170,9 @@ func (r waysRecord) with(held map[uuid.UUID]bool, listed waysRecord, next uuid.U
 // recordWays leaves no file while nothing above the top keeps users out.
 func (s *daemon) recordWays(ctx context.Context, record waysRecord) error {
 	if record.guards() {
-		return s.inShelter(ctx, true, record.save)
+		return s.besideHolds(ctx, true, record.save)
 	}
-	return unlessUnsheltered(s.inShelter(ctx, false, removeWays))
+	return unlessUnsheltered(s.besideHolds(ctx, false, removeWays))
 }
 
 // earlierWays returns the last on record, of the catalog's newest snapshot or of the holds after it.

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,6 +51,17 @@ func mountOf(dir string) string {
 		return " " + uuid.NewString()
 	}
 	return fmt.Sprintf(" %s/%d", bytes.TrimSpace(boot), st.Mnt_id)
+}
+
+// noteRestore comes before the ledger's first write, which takes the signs of a restore with it.
+// It keeps what ours.lostWith needs until each destination has called, through any restart.
+func (s *daemon) noteRestore() {
+	if s.original {
+		return
+	}
+	for _, name := range s.destinationsLocked() {
+		s.ledger = amend(s.ledger, name, func(d *pb.DestinationLedger) { d.HighestAtRestore = cmp.Or(d.HighestAtRestore, s.highestBefore) })
+	}
 }
 
 // amend returns a ledger in which a destination's page has been changed.

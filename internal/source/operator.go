@@ -178,7 +178,7 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		return freed, nil
 	})
 	if err == nil {
-		s.awaitKeptRoll(ctx)
+		_ = s.syncShelter(ctx) // A refusal ends the daemon.
 		slog.Warn("the operator retired a destination", "destination", req.Name, "holds", len(freed), "by", wire.Asker(ctx))
 	}
 	return &pb.HoldsReply{Holds: freed}, err
@@ -209,9 +209,6 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 		} else if s.ledger.Destinations[req.Name].GetRetired() {
 			err = s.decideLocked(req.Name, false)
 			c.inStep = false
-		} else if c.borrowing && !c.inStep { // A takeover would break the holds of the pins on those trees.
-			p := borrowingProblem(req.Name)
-			err = status.Errorf(codes.FailedPrecondition, "%s; %s", p.What, p.Remedy)
 		} else if c.inStep {
 			err = s.chooseCallerLocked(req.Name, c, time.Now())
 		}
@@ -220,7 +217,7 @@ func (s *daemon) TakeOver(ctx context.Context, req *pb.DestinationRequest) (_ *p
 		}
 	})
 	if err == nil {
-		s.awaitKeptRoll(ctx)
+		_ = s.syncShelter(ctx) // A refusal ends the daemon.
 		slog.Warn("the operator took over a destination", "destination", req.Name, "by", wire.Asker(ctx))
 	}
 	if err == nil && !s.mu.Await(ctx, func() bool { return c.inStep }) {

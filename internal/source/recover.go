@@ -168,14 +168,8 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 	}
 	all := lent(lenders)
 	s.keepSpare()
-	s.mu.Lock()
-	young := s.loop.young
-	s.mu.Unlock()
 	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {
 		return err
-	}
-	if young && s.catalog.Newest().Number > 0 { // It is still the catalog that began empty.
-		s.mu.Update(func() { s.setYoungLocked(true) })
 	}
 	receiver := transfer.NewReceiver(s.catalog, filepath.Join(s.cfg.Dir, "incoming"))
 	conns := map[string][]*grpc.ClientConn{}
@@ -232,32 +226,6 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 		recognized[snapshot.UUID] = !known.Has(snapshot) && (slices.Contains(own, s.tagOf(snapshot)) || forgetful && reholder.Recognizes(snapshot.UUID))
 	}
 	return recognized
-}
-
-// mayRegainLocked reports whether a stub may be of a tree that a destination's stores are yet to give back.
-// A driver.Reholder that has lost its state has no holds that would show that.
-func (s *daemon) mayRegainLocked(c *contact, stub tree.Stub) bool {
-	if _, forgetful := s.driver.(driver.Reholder); !forgetful {
-		return false
-	}
-	number := stub.Version.Number
-	own, taken := s.history.Numbered(number)
-	fromBefore := len(s.history) == 0 ||
-		s.loop.afresh > 0 && (number < s.loop.afresh || number > s.history.Newest().Number || taken && own.Version() != stub.Version)
-	lacking := func(need *pb.Need) bool { return need.Hold >= number && len(need.Uuid) > 0 && s.lostLocked(need) }
-	return fromBefore || c.incomplete && slices.ContainsFunc(c.needs, lacking)
-}
-
-// ownsAny reports whether one of those snapshots is of this file system. A store's may be from another set-up.
-func (s *daemon) ownsAny(snapshots tree.History) bool {
-	if len(snapshots) == 0 {
-		return false
-	}
-	recognized := s.recognize(snapshots)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	held := s.heldSetLocked()
-	return slices.ContainsFunc(snapshots, func(x tree.Snapshot) bool { return recognized[x.UUID] || held[x.UUID] || s.history.Has(x) })
 }
 
 // reholdLent has the driver hold again the recovered snapshots that it has forgotten.
@@ -323,7 +291,6 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	s.noteDropped()
 	s.mu.Update(func() {
 		s.history, s.loop.afresh = nil, 0
-		s.setYoungLocked(false)
 		for _, c := range s.contacts {
 			c.inStep = false
 		}

@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -38,61 +37,16 @@ func (s *daemon) reusedLocked() bool {
 	return s.loop.afresh > 0 && s.loop.afresh <= s.loop.taken && s.ledger.Highest == 0
 }
 
-// takeFunc returns the driver's way to the next snapshot. A site whose witnesses spoke only after
-// the offer starts no job until it has a higher number, and a Follower may have nothing new to give that to.
+// takeFunc returns the driver's way to the next snapshot. If the shelter was lost too, a site whose witnesses spoke
+// only after the offer starts no job until it has a higher number, and a Follower may have nothing new to give that to.
 // An old catalog is not helped so: the snapshots that it has missed may have been deleted.
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if repeater, ok := s.driver.(driver.Repeater); ok && (s.loop.young && s.history.Newest().Number < s.loop.seen || s.rivalledLocked()) {
+	if repeater, ok := s.driver.(driver.Repeater); ok && s.loop.afresh > 0 && s.history.Newest().Number < s.loop.seen {
 		return repeater.TakeAgain
 	}
 	return s.driver.Take
-}
-
-// rivalledLocked reports whether the newest snapshot is a site's head, and a pin there has its number for another tree, or an older tree has a higher one.
-// The site's stores can give that tree back only once the head has moved on.
-func (s *daemon) rivalledLocked() bool {
-	newest := s.history.Newest()
-	rival := func(need *pb.Need) bool {
-		return need.Hold == newest.Number && len(need.Uuid) > 0 && !bytes.Equal(need.Uuid, newest.UUID[:])
-	}
-	for _, c := range s.contacts {
-		if c.head.Same(newest) && (c.passed || newest.Number >= s.loop.seen && slices.ContainsFunc(c.needs, rival)) {
-			return s.catalogCopyForLocked(c) == pb.CatalogCopy_CATALOG_COPY_LACKING
-		}
-	}
-	return false
-}
-
-// headPassed wants the last tree to be there still. Otherwise the head may be of an older snapshot that was adopted later.
-func (s *daemon) headPassed(t theirs, last tree.Snapshot) bool {
-	return t.head.Number > 0 && t.seen > 0 && last.Number >= t.seen && last.Taken.Before(t.head.Taken) && s.ownsAny(tree.History{last})
-}
-
-// lacksOwn reports whether the driver has forgotten a needed snapshot of this file system, which the catalog lacks too.
-func (s *daemon) lacksOwn(needs []*pb.Need) bool {
-	reholder, forgetful := s.driver.(driver.Reholder)
-	return forgetful && slices.ContainsFunc(needs, func(need *pb.Need) bool {
-		id, err := uuid.FromBytes(need.Uuid)
-		return err == nil && !slices.ContainsFunc(s.catalog.Snapshots(), func(x tree.Snapshot) bool { return x.UUID == id }) && reholder.Recognizes(id)
-	})
-}
-
-// catalogCopyForLocked allows for a copy that began after a site's pins, which only its stores can then serve.
-func (s *daemon) catalogCopyForLocked(c *contact) pb.CatalogCopy {
-	if c.owed && !c.apart {
-		return pb.CatalogCopy_CATALOG_COPY_LACKING
-	}
-	return s.catalogCopyLocked()
-}
-
-// hearRivalsLocked starts one round for each such head.
-func (s *daemon) hearRivalsLocked() {
-	if newest := s.history.Newest().UUID; newest != s.loop.rivalled && s.rivalledLocked() {
-		s.loop.rivalled, s.loop.requested = newest, true
-		s.mu.NotifyLocked()
-	}
 }
 
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.

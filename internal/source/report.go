@@ -84,6 +84,7 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
 		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.secondsLeft,
 		Link: link, Notes: append(notes, s.recheckNotesLocked()...), Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
+		CatalogCopied: s.catalogCopiedLocked(),
 	}
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]

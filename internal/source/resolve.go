@@ -72,9 +72,6 @@ func (s *daemon) isLost(destination string, stub tree.Stub) bool {
 		d := s.ledger.Destinations[name]
 		switch {
 		case destination != "" && c.calls != destination:
-		case c.inStep && s.mayRegainLocked(c, stub):
-			s.mu.Unlock()
-			return false
 		case d.GetRetired() || c.inStep && !c.apart:
 			known, trees = true, trees.With(s.treesLocked(d)...)
 		case !c.calling():

@@ -36,7 +36,6 @@ type loopState struct {
 	requested bool               // by the operator, since the last round began
 	folding   uuid.UUID          // taken, and not yet in the catalog
 	replaced  uuid.UUID          // the last newest snapshot that a round began without
-	rivalled  uuid.UUID          // the last for which hearRivalsLocked asked for a round
 	mustScan  bool               // the catalog differs from the file system, so no diff may build on it
 	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way
@@ -45,11 +44,8 @@ type loopState struct {
 	recoveryBegan time.Time
 	recovered     bool   // a Reholder has been through one
 	taken         uint64 // the highest number that the catalog and the ledger may lack, which the next must pass
-	leapt         bool   // see leapLocked
 	seen          uint64 // the highest that a destination's witnesses have shown
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
-	young         bool   // this run began the catalog, or found youngFile
-	youngNoted    bool   // that file is there
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
 
 	gap       uint64             // the first of the gaps, as last seen
@@ -73,6 +69,7 @@ type loopState struct {
 func (s *daemon) snapshotLoop(ctx context.Context) {
 	defer s.mu.AwaitFor(context.WithoutCancel(ctx), backupPatience, s.backupIdleLocked)
 	defer s.stopBackup()
+	s.restoreFirst(ctx)
 	_ = s.rehold(ctx) // The first round reports a failure.
 	s.awaitPlace(ctx)
 	for ctx.Err() == nil {
@@ -121,6 +118,7 @@ func (s *daemon) round(ctx context.Context) error {
 	go s.watchDir(ctx)
 	err := s.takeAndFold(ctx)
 	s.noteGiven(s.catalog.Newest().Number)
+	s.keepGiven(context.WithoutCancel(ctx), s.catalog.Newest().Number)
 	s.backUpRound(ctx)
 	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.reviewBadFiles(ctx))
 	s.mu.Update(func() {
@@ -162,15 +160,16 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if err := s.recallGiven(ctx); err != nil {
+		return err
+	}
 	next := tree.Snapshot{UUID: taken.UUID, Taken: taken.Taken}
 	var accounts bool
 	s.mu.Update(func() {
 		accounts = s.space.accounts
-		s.leapLocked()
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 		if len(s.history) == 0 {
 			s.loop.afresh = next.Number
-			s.setYoungLocked(true)
 		}
 	})
 	s.noteOwn(next)

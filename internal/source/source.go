@@ -10,6 +10,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -46,6 +47,7 @@ type daemon struct {
 	cfg     *config.Source
 	id      *wire.Identity
 	driver  driver.Driver
+	shelter driver.Sheltering
 	catalog *catalog.Catalog
 	link    *link.Server
 
@@ -90,7 +92,7 @@ type daemon struct {
 	loop      loopState
 	space     spaceState
 	backup    backupState
-	keptRoll  keptRollState
+	sheltered shelterState
 
 	keptUnserved keptUnservedState
 }
@@ -130,6 +132,9 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	defer s.driver.Close()
+	if s.shelter, err = chooseShelter(cfg, s.driver); err != nil {
+		return err
+	}
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
 	s.link.IsLost = s.isLost
 	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay, ReadIfFull: true})
@@ -169,12 +174,19 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.listHeld(ctx); err != nil {
 		return err
 	}
-	s.loadYoung()
+	s.loop.restoring = len(s.history) == 0 && !s.backsUpEvacuations() // See restoreFirst.
 	s.loop.mustScan, s.loop.recheck = s.hasFlag(rescanFile), loadRecheck(s.cfg)
-	s.findOrphanedBackup(ctx)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
-	s.recallRoll(ctx)
+	if err := s.recallUnsheltered(); err != nil {
+		return err
+	}
+	defer s.awaitSheltered()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if err := s.openShelter(ctx, stop); err != nil {
+		return err
+	}
 	s.findUnserved(ctx)
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID
@@ -192,8 +204,8 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	defer stop(nil)
+	s.goSheltered(func() { s.roomLoop(ctx) })
 	tasks.Go(func() { s.link.Run(ctx) })
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
@@ -201,7 +213,11 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.backupLoop(ctx) })
 	tasks.Go(func() { s.watchBackup(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
-	return server.Serve(ctx, listener)
+	err := server.Serve(ctx, listener)
+	if refusal := context.Cause(ctx); errors.Is(refusal, driver.ErrNoShelter) {
+		return refusal
+	}
+	return err
 }
 
 func errNoSection(cfg *config.Config) error {

@@ -35,11 +35,6 @@ type contact struct {
 	needs       []*pb.Need    // by its last word, if it was in step and not apart then
 	unvouched   bool          // see pb.SyncRequest
 	unwitnessed bool          // likewise
-	keeping     bool          // likewise
-	kept        tree.History  // likewise
-	borrowing   bool          // its stores are giving it back trees of this source
-	owed        bool          // its pins are on trees of this file system that the catalog lacks
-	passed      bool          // its head is newer than the last tree that it had shown, but has a lower number
 	tunnels     chan net.Conn // from Lend to the recovery that dials
 	lends       bool          // it is part of the recovery, or was and hasn't called since
 	met, heard  time.Time     // its first call since the daemon started, and its last
@@ -84,7 +79,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 		if c != nil {
 			c.heard, c.stuck, c.calls, c.unvouched = began, req.Stuck, req.Destination, req.Unvouched
-			c.unwitnessed, c.keeping, c.kept = req.Unwitnessed, req.Keeping, pb.History(req.Kept)
+			c.unwitnessed = req.Unwitnessed
 			c.open++
 			s.hearTermLocked(name, c, req, began)
 			if len(req.Site) > 0 {
@@ -102,8 +97,6 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	}
 	s.noteServed(ctx, name)
 	t.recognized = s.recognize(t.catalog)
-	ownsReserved := s.ownsAny(pb.History(req.Reserved))
-	owed, passed := s.lacksOwn(req.Needs), s.headPassed(t, pb.History(req.Reserved).Newest())
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
@@ -112,11 +105,9 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 			reply, err = nil, errRestoring
 			return false
 		}
-		c.borrowing, c.owed, c.passed = ownsReserved && req.Unvouched, owed, passed
 		reply, err = s.answerLocked(name, c, req, t), nil
 		reply.Name, reply.Roll, c.answered = name, s.rollForLocked(name, c), true
-		reply.Claimed, reply.Given = s.claimedLocked(name), max(s.givenToLocked(name), s.ledger.MaybeGiven)
-		reply.CatalogCopy, reply.OwnsReserved = s.catalogCopyForLocked(c), ownsReserved
+		reply.Claimed, reply.Given = s.claimedLocked(name), s.givenToLocked(name)
 		if !req.Checked {
 			reply.NewestPin = s.ledger.Destinations[s.predecessorLocked(name, c)].GetNewestPin()
 		}
@@ -163,8 +154,6 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		return &pb.SyncReply{Lend: true}
 	}
 	s.hearSeenLocked(req.Seen)
-	s.hearRivalsLocked()
-	s.hearStoresLocked(req)
 	s.hearLocked(name, c, req, t)
 	d := cmp.Or(s.ledger.Destinations[name], &pb.DestinationLedger{})
 	if s.noteOfferLocked(d.Offer.Tree()) != nil { // The status shows that, and the next call tries again.
@@ -230,20 +219,10 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 	if where != diverged {
 		return where, nil
 	}
-	if c.borrowing {
-		return diverged, borrowingProblem(name)
-	}
 	return diverged, &pb.Problem{
 		What: fmt.Sprintf("replication to %q has stopped: %s", name, why),
 		Remedy: fmt.Sprintf("check destination.source; if this is the right source, run `farsnap takeover %s` there, "+
 			"which continues from that head with a full scan", name),
-	}
-}
-
-func borrowingProblem(name string) *pb.Problem {
-	return &pb.Problem{
-		What:   fmt.Sprintf("replication to %q waits while its stores give back the trees that both sites have lost", name),
-		Remedy: "it resumes by itself; keep those stores running",
 	}
 }
 
@@ -291,9 +270,6 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	if complete {
 		c.confirmed, c.forked = true, s.usesLostTreesLocked(c, req.Needs)
 		s.settleDoubtsLocked()
-		if s.ledger.MaybeGiven > 0 && s.accountedForLocked() {
-			s.dropGuessLocked()
-		}
 	}
 }
 

@@ -30,7 +30,7 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			start := func(newest, given uint64, site string) *daemon {
 				ledger, err := loadLedger(dir)
 				require.NoError(t, err)
-				s := &daemon{cfg: &config.Source{Dir: dir}, saved: ledger, original: isOriginal(dir, ledger), givenBefore: given, history: tree.History{{Number: newest}}}
+				s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelterIn{t.TempDir()}, saved: ledger, original: isOriginal(dir, ledger), givenBefore: given, history: tree.History{{Number: newest}}}
 				if s.ledger = (rollEntry{name: "east", site: []byte(site)}).enrol(ledger); witness {
 					s.driver = witnessDriver{}
 				}
@@ -69,7 +69,7 @@ func TestAShelterTellsARebootInTheUpgradeFromAnOldImage(t *testing.T) {
 	boot := func(given uint64) *daemon {
 		ledger, err := loadLedger(dir)
 		require.NoError(t, err)
-		s := &daemon{cfg: &config.Source{Dir: dir}, driver: shelter, ledger: ledger, saved: ledger, givenBefore: given, history: tree.History{{Number: 3}}}
+		s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelter, ledger: ledger, saved: ledger, givenBefore: given, history: tree.History{{Number: 3}}}
 		s.findUnserved(t.Context())
 		return s
 	}

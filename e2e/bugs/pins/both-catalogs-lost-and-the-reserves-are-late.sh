@@ -1,5 +1,5 @@
 #!/bin/bash
-# As remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy, with the stores down until the source has begun again from
+# As remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy, with the stores down until the source could have begun again from
 # snapshot 1, which the pin has for another tree. Breaks PIN1. In the control the stores stay up.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
@@ -16,7 +16,7 @@ control || { each pause worker-0 && each kill store-0 store-1; }
 each wipe source catalog-0
 each start source catalog-0
 if ! control; then
-	must within 60 head_is 1 catalog-0
+	within 25 head_is 1 catalog-0 # A source that knows of the site waits for its stores.
 	each resume worker-0
 	sleep 4 # The agent hands the pin back.
 	each start store-0 store-1

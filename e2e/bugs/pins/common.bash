@@ -17,6 +17,22 @@ block_the_copy() {
 	must touch "$stray" && must chattr +i "$stray"
 }
 
+# own_place: restarts the source with its second place on a disk of its own.
+own_place() {
+	disk "$W/kept" 3G
+	each kill source
+	must sed -i "/^\[source\]/a catalog_copy = '$W/kept'" "$LAB/source.toml"
+	each start source
+}
+
+# fill_the_place MEGABYTES: once the source has set so much aside there, leaves no block of that disk free.
+fill_the_place() {
+	must within 60 eval '[ "$(du -sm "$W/kept" | cut -f1)" -ge '"$1"' ]'
+	sync -f "$W/kept"
+	fallocate -l 3G "$W/kept/filler" 2>/dev/null
+	! cat /dev/zero >>"$W/kept/rest" 2>/dev/null
+}
+
 # lose_in_turn [source]: loses the catalog node and source.dir in turn around an evacuation, and gives the verdict.
 # With `source`, source.dir is also lost before the pin is made.
 lose_in_turn() {

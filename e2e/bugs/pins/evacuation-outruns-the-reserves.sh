@@ -1,11 +1,11 @@
 #!/bin/bash
-# The source can't write the copy of its catalog, and releases an evacuated pin's snapshot before a reserve has the tree. source.dir and
+# The disk of the source's second place is full, and it releases an evacuated pin's snapshot before a copy has the tree. source.dir and
 # the catalog node are lost just then. Breaks PIN1. In the control they are lost 20 s later.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 . "$(dirname "$0")/common.bash"
 rescue_site --store-capacity 4GB
-block_the_copy
+own_place
 must python3 - "$DATA" <<'PYTHON' # A tree that takes a few seconds to copy.
 import os, sys
 for i in range(60000):
@@ -13,6 +13,7 @@ for i in range(60000):
     os.setxattr(f"{sys.argv[1]}/{i}", "user.meta", os.urandom(3000))
 PYTHON
 fill file && cp "$DATA/file" "$W/expected" && publish 2
+fill_the_place 340
 must view job 0 --pin job
 must within 30 is source 'length == 1' holds
 holds=("$FS"/.farsnap-data/farsnap-v1-*) catalog=$(pid catalog-0)

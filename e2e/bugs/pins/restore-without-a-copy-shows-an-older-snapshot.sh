@@ -19,7 +19,7 @@ each pause worker-0
 each wipe store-0
 restore source catalog-0
 each start source catalog-0
-control || must within 60 head_is 2 catalog-0 # With a copy, the source waits for the store.
+control || within 25 head_is 2 catalog-0 # With a copy, the source waits for the store.
 each kill source catalog-0
 each start source catalog-0 store-0
 first=$(LIMIT=60 shown 1)

@@ -10,12 +10,7 @@ name=1001
 change() { fill "$DATA/f" && publish $((++name)); LIMIT=5 on source snapshot >/dev/null 2>&1; }
 fill "$DATA/f" && publish $name
 follow=$COPIES
-if ! control; then
-	follow=$W/read-only
-	must mkdir "$follow"
-	must mount -o bind,ro "$COPIES" "$follow"
-	on_exit "umount -l $follow"
-fi
+control || { follow=$W/read-only && read_only_copies; }
 small_up --source "directory:$follow/*" --stores 1
 second_site other
 within 60 head_is 1 worker-b || broken "the second site has no head"

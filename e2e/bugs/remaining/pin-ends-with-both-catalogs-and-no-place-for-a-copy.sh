@@ -1,19 +1,13 @@
 #!/bin/bash
-# source.dir and all catalog nodes of a `directory` source are lost together, and it can't write beside its snapshots. So it has no copy
-# of its catalog, and the pin ends. In the control catalog_copy is set. Breaks PIN1.
+# source.dir and all catalog nodes of a `directory` source are lost together, and it can't write beside its snapshots. The pin ends, unless
+# the source must have another place for the copy of its catalog. In the control that place has moved. Breaks PIN1.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001
-must mkdir "$W/read-only" "$W/kept"
-must mount -o bind,ro "$COPIES" "$W/read-only"
-on_exit "umount -l $W/read-only"
+read_only_copies
 small_up --source "directory:$W/read-only/*"
-if control; then
-	must lab kill source
-	sed -i "/^\[source.directory\]/a catalog_copy = '$W/kept'" "$LAB/source.toml"
-	must lab start source
-fi
+! control || set_catalog_copy
 must view job 0 --pin job
 fill "$DATA/f" && publish 1002
 must snap >/dev/null

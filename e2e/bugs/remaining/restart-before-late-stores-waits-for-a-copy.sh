@@ -1,14 +1,12 @@
 #!/bin/bash
-# source.dir and all catalog nodes of a `directory` source are lost together, and it has no copy of its catalog. It offers the newest copy as
+# source.dir and all catalog nodes of a `directory` source are lost together, and it can't write beside its snapshots. It offers the newest copy as
 # snapshot 1, and restarts before the stores say that they saw 2. New jobs wait until the site makes another copy. Breaks PIN16.
 #   CONTROL=1   the source doesn't restart
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001
-must mkdir "$W/read-only"
-must mount -o bind,ro "$COPIES" "$W/read-only"
-on_exit "umount -l $W/read-only"
+read_only_copies
 small_up --source "directory:$W/read-only/*"
 fill "$DATA/f" && publish 1002
 must snap >/dev/null
@@ -20,7 +18,7 @@ must lab wipe catalog-0
 must lab start source
 must lab start catalog-0
 offered() { on source holds --json | jq -e 'any(.[]; .reasons | index("offer") or index("head"))' >/dev/null; }
-must within 40 offered
+within 25 offered # A source that knows of the site waits for its stores.
 control || { must lab kill source && must lab start source; }
 must lab start store-0
 must lab start store-1

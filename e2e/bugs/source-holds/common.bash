@@ -79,17 +79,38 @@ fill_disk() {
 	for i in $(seq 5000); do head -c 1K /dev/zero >"$1/filler$i" || break; done
 } 2>/dev/null
 
-# read_only_copies shows $COPIES at $W/read-only, where a source has no place for a copy of its catalog.
+# read_only_copies shows $COPIES at $W/read-only, where a source has no second place for its state. A lab then sets
+# catalog_copy, and so does `describe`. Whichever source runs must be refused without it, or no verdict is HELD.
 read_only_copies() {
-	must mkdir "$W/read-only"
+	must mkdir "$W/read-only" "$W/kept"
 	must mount -o bind,ro "$COPIES" "$W/read-only"
 	on_exit "umount -l $W/read-only"
+	# shellcheck disable=SC2034 # describe reads it.
+	SOURCE_KEYS="catalog_copy = '$W/kept'"
+	# shellcheck disable=SC2317 # The script calls it.
+	held() { needs_catalog_copy && verdict 0 "HELD: $*"; }
 }
 
-# set_catalog_copy restarts a `directory` source with $W/kept as that place.
+# needs_catalog_copy: `doctor` must fail the source's config without that key, and a source must refuse to start with it.
+needs_catalog_copy() {
+	local config=$LAB/source.toml verb said
+	[ -e "$config" ] || config=$W/etc/source/farsnap.toml
+	sed -e '/^ *catalog_copy/d' -e '/^\[status\]/,$d' -e "s|^ *dir = .*|dir = '$W/refused'|" \
+		-e "s/^ *listen = .*/listen = '127.129.$((RANDOM % 250)).$((RANDOM % 250 + 1)):7400'/" "$config" >"$config-bare"
+	for verb in doctor source; do
+		said=$(timeout 30 "$FARSNAP" $verb --config "$config-bare" 2>&1)
+		[[ $? = 1 && $said == *"no second place"*"set source.catalog_copy"* ]] || bug "\`$verb\` accepted a source with no second place: ${said##*$'\n'}"
+	done
+}
+
+# upgrade_with_a_place: use_new, with the upgrade's step for a source that has no second place.
+upgrade_with_a_place() { use_new && must sed -i "/^\[source\]/a $SOURCE_KEYS" "$W/etc/source/farsnap.toml"; }
+
+# set_catalog_copy restarts a `directory` source with $W/kept as that place, by the key's older spelling.
 set_catalog_copy() {
 	must mkdir -p "$W/kept"
 	must lab kill source
-	sed -i "/^\[source.directory\]/a catalog_copy = '$W/kept'" "$LAB/source.toml"
+	[ ! -d "$LAB/data/catalog-copy" ] || must mv "$LAB"/data/catalog-copy/.farsnap-copy-* "$W/kept"
+	sed -i -e '/^catalog_copy/d' -e "/^\[source.directory\]/a catalog_copy = '$W/kept'" "$LAB/source.toml"
 	must lab start source
 }

@@ -8,11 +8,11 @@ copies_source
 fill "$DATA/f" && publish 1001
 read_only_copies
 use_old
-describe_copies "$W/read-only" && node n1 11 "$BOTH"
+SOURCE_KEYS='' describe_copies "$W/read-only" && node n1 11 "$BOTH"
 init && deploy source n1
 at n1 wait >/dev/null || broken "the first snapshot"
 stop source n1
-use_new
+upgrade_with_a_place
 ! control || { start source n1 && must at n1 wait >/dev/null && must snapshot && stop source n1; }
 must rm -r "$W/var/source"
 fill "$DATA/f" && publish 1003

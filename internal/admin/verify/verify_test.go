@@ -168,6 +168,7 @@ func runSource(t *testing.T, l *labtest.Lab, wrap func(driver.Driver) driver.Dri
 	require.NoError(t, l.Stop(lab.Source))
 	cfg, err := config.Load(l.SourceConfig())
 	require.NoError(t, err)
+	cfg.Source.CatalogCopy = t.TempDir()
 	ended := make(chan error)
 	go func() {
 		ended <- source.Run(t.Context(), cfg, func(dir string) (driver.Driver, error) {

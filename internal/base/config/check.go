@@ -138,6 +138,7 @@ func (s *Source) check(k *checker) {
 		k.set("source.directory.follow", s.Directory.Follow, "a glob of the snapshots' directories")
 		k.that(s.Directory.KeptFor == 0 || s.Directory.KeptFor/4 >= s.Interval, "source.directory.kept_for is %v, which leaves no time to evacuate a pin; "+
 			"keep snapshots for at least four times source.interval, which is %v, or shorten that", s.Directory.KeptFor, s.Interval)
+		k.that(s.CatalogCopy == "" || s.Directory.CatalogCopy == "", "source.catalog_copy and source.directory.catalog_copy differ; keep only the first")
 	}
 	if s.Synthetic != nil {
 		drivers++

@@ -41,6 +41,8 @@ type Source struct {
 	FreeFloor  Size     `toml:"free_floor,omitempty"`  // zero: none
 	// ExcludeNested has globs of the nested subvolumes and mounts that show as empty, and give no errors.
 	ExcludeNested []string `toml:"exclude_nested,omitempty"`
+	// CatalogCopy has the source's second place for its state, if that isn't beside the holds.
+	CatalogCopy string `toml:"catalog_copy,omitempty"`
 
 	Btrfs     *Btrfs     `toml:"btrfs,omitempty"`
 	ZFS       *ZFS       `toml:"zfs,omitempty"`
@@ -78,7 +80,7 @@ type Directory struct {
 	Release []string `toml:"release,omitempty"`
 	// KeptFor is how long after taking a snapshot the site may delete it, held or not.
 	KeptFor Duration `toml:"kept_for,omitempty"`
-	// CatalogCopy is where the source keeps a copy of its catalog, if not beside the snapshots.
+	// CatalogCopy is another spelling of Source.CatalogCopy, to which SetDefaults moves it.
 	CatalogCopy string `toml:"catalog_copy,omitempty"`
 }
 

@@ -130,7 +130,7 @@ func Decode(path string, into any) error {
 func (c *Config) Paths() []*string {
 	paths := []*string{&c.TLS.CA, &c.TLS.Cert, &c.TLS.Key, &c.TLS.Revoked}
 	if s := c.Source; s != nil {
-		paths = append(paths, &s.Dir)
+		paths = append(paths, &s.Dir, &s.CatalogCopy)
 		if s.Btrfs != nil {
 			paths = append(paths, &s.Btrfs.Subvolume, &s.Btrfs.Snapshots, &s.Btrfs.Follow)
 		}
@@ -180,6 +180,9 @@ func (c *Config) CheckAsLoaded() error {
 func (c *Config) SetDefaults() {
 	if s := c.Source; s != nil {
 		s.Interval = cmp.Or(s.Interval, Duration(5*time.Minute))
+		if d := s.Directory; d != nil && (s.CatalogCopy == "" || s.CatalogCopy == d.CatalogCopy) {
+			s.CatalogCopy, d.CatalogCopy = d.CatalogCopy, ""
+		}
 	}
 	if d := c.Destination; d != nil {
 		d.Name = cmp.Or(d.Name, "destination")

@@ -27,10 +27,6 @@ const (
 	prefix    = ".farsnap-catalog"
 	indexName = prefix + ".json"
 	format    = 1
-	// A copy takes at most this part of the free space, since it is made when that is short.
-	freeShare = 4
-	// It also takes at most this part of the room above the floor.
-	roomShare = 2
 )
 
 // index is what makes the files a copy. It is replaced in one step.
@@ -56,8 +52,9 @@ func Snapshots(dir string) (tree.History, error) {
 }
 
 // Save brings the copy in dir up to date, and returns its snapshots. A failure or a crash
-// leaves the last one. It replaces scratch, which is on the catalog's file system. It leaves floor bytes free.
-func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, floor int64) (_ tree.History, err error) {
+// leaves the last one. It replaces scratch, which is on the catalog's file system. It takes at most
+// spare bytes of free space, and uses the room beyond that.
+func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, spare int64) (_ tree.History, err error) {
 	last, err := load(dir)
 	if err != nil {
 		return nil, err
@@ -72,17 +69,18 @@ func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, floor in
 		return nil, err
 	}
 	next := index{Snapshots: pb.FromHistory(snapshots), Files: map[string]string{}}
-	if err := cmp.Or(next.add(ctx, scratch, dir, last, floor), durable.SyncDir(dir)); err != nil {
+	defer keepFootprint(ctx, dir)()
+	if err := cmp.Or(next.add(ctx, scratch, dir, last, spare), durable.SyncDir(dir)); err != nil {
 		return nil, errors.Join(err, prune(dir, last))
 	}
-	if err := durable.Save(filepath.Join(dir, indexName), format, next); err != nil {
+	if err := WithRoom(dir, func() error { return durable.Save(filepath.Join(dir, indexName), format, next) }); err != nil {
 		return nil, err // Either index may be there now.
 	}
 	return snapshots, prune(dir, next)
 }
 
 // add lists the files below from, and copies those that the last copy lacks.
-func (x index) add(ctx context.Context, from, dir string, last index, floor int64) error {
+func (x index) add(ctx context.Context, from, dir string, last index, spare int64) error {
 	var missing []string
 	var bytes int64
 	err := fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -101,19 +99,34 @@ func (x index) add(ctx context.Context, from, dir string, last index, floor int6
 		}
 		return nil
 	})
-	var space unix.Statfs_t
-	if err := cmp.Or(err, unix.Statfs(dir, &space)); err != nil {
-		return err
+	if err == nil && bytes > spare {
+		if room := Room(dir); bytes > spare+room-min(room, Slack) {
+			return fmt.Errorf("%w: the copy needs %d more bytes, and %d are set aside", unix.ENOSPC, bytes, room)
+		}
+		err = spend(dir, bytes)
 	}
-	if free := int64(space.Bavail) * space.Bsize; bytes > min(free/freeShare, (free-floor)/roomShare) {
-		return fmt.Errorf("%s: %w: the copy needs %d bytes, of %d that are free above the floor", dir, unix.ENOSPC, bytes, max(free-floor, 0))
+	for i := 0; i < len(missing) && err == nil; i++ {
+		err = WithRoom(dir, func() error {
+			return copyFile(ctx, filepath.Join(from, x.Files[missing[i]]), filepath.Join(dir, missing[i]))
+		})
 	}
-	for _, name := range missing {
-		if err := copyFile(ctx, filepath.Join(from, x.Files[name]), filepath.Join(dir, name)); err != nil {
-			return err
+	return err
+}
+
+// keepFootprint returns what gives the room the space that the copy has freed since. The next SetAside reports a failure.
+func keepFootprint(ctx context.Context, dir string) func() {
+	before := Footprint(dir)
+	return func() {
+		if Footprint(dir) < before {
+			_ = SetAside(ctx, dir, before)
 		}
 	}
-	return nil
+}
+
+// Retire deletes the copy in dir, and keeps its space for the next.
+func Retire(ctx context.Context, dir string) error {
+	defer keepFootprint(ctx, dir)()
+	return Remove(dir)
 }
 
 // Restore makes the catalog what the copy in dir was.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
@@ -26,7 +27,7 @@ func open(t *testing.T) *catalog.Catalog {
 }
 
 func save(t *testing.T, c *catalog.Catalog, dir string) {
-	saved, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 0)
+	saved, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 1<<60)
 	require.NoError(t, err)
 	require.EqualValues(t, c.Snapshots(), saved)
 }
@@ -76,6 +77,7 @@ func TestACopyFollowsAWipedCatalogAndLeavesNothingBehind(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, listed.Has(c.Newest()))
 
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, RoomName)))
 	x, err := load(dir)
 	require.NoError(t, err)
 	entries, err := os.ReadDir(dir)
@@ -102,14 +104,36 @@ func TestADamagedCopyLeavesAnEmptyCatalog(t *testing.T) {
 	catalogtest.New(1).Fold(t, c, catalog.Full)
 }
 
-func TestACopyKeepsOffTheFloor(t *testing.T) {
+func TestACopyTakesNoMoreThanIsSpared(t *testing.T) {
 	c, dir := open(t), t.TempDir()
 	model := catalogtest.New(1)
 	model.Fill("data", 10)
 	model.Fold(t, c, catalog.Full)
-	_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 1<<60)
+	_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 0)
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Empty(t, left)
+}
+
+func TestACopyIsWrittenIntoItsRoomOnAFullDisk(t *testing.T) {
+	testenv.NeedRoot(t)
+	c, dir := open(t), t.TempDir()
+	require.NoError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=2m"))
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	require.NoError(t, SetAside(t.Context(), dir, 2*Slack))
+	require.ErrorIs(t, os.WriteFile(filepath.Join(dir, "the site's"), make([]byte, 2<<20), 0o600), syscall.ENOSPC)
+	model := catalogtest.New(1)
+	model.Fill("data", 10)
+	for _, mode := range []catalog.Mode{catalog.Full, catalog.Changes} {
+		model.Mutate(10)
+		model.Fold(t, c, mode)
+		_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 0)
+		require.NoError(t, err)
+	}
+	_, err := restored(t, dir)
+	require.NoError(t, err)
+	before := Footprint(dir)
+	require.NoError(t, Retire(t.Context(), dir))
+	require.Equal(t, before, Room(dir))
 }

@@ -1,6 +1,7 @@
 package synthetic
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -52,6 +54,11 @@ func (d *Driver) load(dir string) error {
 		return fmt.Errorf("%s is for appends = %v; put that back in the config, or use a new directory", d.path, s.Appends)
 	}
 	return nil
+}
+
+// Shelter implements driver.Sheltering beside the state file, which stands for a file system's holds.
+func (d *Driver) Shelter(ctx context.Context, create bool, use func(dir string) error) error {
+	return driver.FolderIn(filepath.Dir(d.path), "", "").Shelter(ctx, create, use)
 }
 
 func (d *Driver) current() state {

@@ -21,56 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CatalogCopy says whether pins would outlast the loss of both sites' catalogs without the stores' help.
-type CatalogCopy int32
-
-const (
-	CatalogCopy_CATALOG_COPY_UNKNOWN  CatalogCopy = 0
-	CatalogCopy_CATALOG_COPY_LACKING  CatalogCopy = 1
-	CatalogCopy_CATALOG_COPY_SUFFICES CatalogCopy = 2
-)
-
-// Enum value maps for CatalogCopy.
-var (
-	CatalogCopy_name = map[int32]string{
-		0: "CATALOG_COPY_UNKNOWN",
-		1: "CATALOG_COPY_LACKING",
-		2: "CATALOG_COPY_SUFFICES",
-	}
-	CatalogCopy_value = map[string]int32{
-		"CATALOG_COPY_UNKNOWN":  0,
-		"CATALOG_COPY_LACKING":  1,
-		"CATALOG_COPY_SUFFICES": 2,
-	}
-)
-
-func (x CatalogCopy) Enum() *CatalogCopy {
-	p := new(CatalogCopy)
-	*p = x
-	return p
-}
-
-func (x CatalogCopy) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (CatalogCopy) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v2_source_proto_enumTypes[0].Descriptor()
-}
-
-func (CatalogCopy) Type() protoreflect.EnumType {
-	return &file_farsnap_v2_source_proto_enumTypes[0]
-}
-
-func (x CatalogCopy) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use CatalogCopy.Descriptor instead.
-func (CatalogCopy) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{0}
-}
-
 // SyncRequest says "I have applied `head`, and below it I need only `needs`".
 // Those two and `complete` come from one revision of the destination's state.
 type SyncRequest struct {
@@ -86,15 +36,11 @@ type SyncRequest struct {
 	Stuck     *Problem `protobuf:"bytes,8,opt,name=stuck,proto3" json:"stuck,omitempty"`                          // one of the evacuations that have failed, if any has
 	NewestPin *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // of those in needs
 	// The caller has looked for a reply's newest_pin in this term, so the source may forget that one.
-	Checked   bool        `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
-	Site      []byte      `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`            // tells two destinations with one name apart
-	Seen      uint64      `protobuf:"varint,12,opt,name=seen,proto3" json:"seen,omitempty"`           // the highest number that any witness has seen, which no new snapshot may get
-	Unvouched bool        `protobuf:"varint,13,opt,name=unvouched,proto3" json:"unvouched,omitempty"` // the witnesses have yet to answer, so `seen` and `needs` may be too low
-	Roll      []string    `protobuf:"bytes,14,rep,name=roll,proto3" json:"roll,omitempty"`            // the last reply's, for a source that has lost it
-	Reserved  []*Snapshot `protobuf:"bytes,15,rep,name=reserved,proto3" json:"reserved,omitempty"`    // the trees on a store, some of which the calling node has lost
-	// A store keeps the trees in place of the source's copy, or can be expected to soon. It has those of `kept`.
-	Keeping       bool        `protobuf:"varint,60,opt,name=keeping,proto3" json:"keeping,omitempty"`
-	Kept          []*Snapshot `protobuf:"bytes,61,rep,name=kept,proto3" json:"kept,omitempty"`
+	Checked       bool        `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
+	Site          []byte      `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`                               // tells two destinations with one name apart
+	Seen          uint64      `protobuf:"varint,12,opt,name=seen,proto3" json:"seen,omitempty"`                              // the highest number that any witness has seen, which no new snapshot may get
+	Unvouched     bool        `protobuf:"varint,13,opt,name=unvouched,proto3" json:"unvouched,omitempty"`                    // the witnesses have yet to answer, so `seen` and `needs` may be too low
+	Roll          []string    `protobuf:"bytes,14,rep,name=roll,proto3" json:"roll,omitempty"`                               // the last reply's, for a source that has lost it
 	CatalogSet    *CatalogSet `protobuf:"bytes,70,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the caller's; an earlier release sends none
 	Unwitnessed   bool        `protobuf:"varint,80,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                // too few stores know of the head yet, so a restore could still undo it
 	Epoch         int64       `protobuf:"varint,71,opt,name=epoch,proto3" json:"epoch,omitempty"`                            // the same for a deposed leader and the next, but not for two copies of a site
@@ -226,27 +172,6 @@ func (x *SyncRequest) GetUnvouched() bool {
 func (x *SyncRequest) GetRoll() []string {
 	if x != nil {
 		return x.Roll
-	}
-	return nil
-}
-
-func (x *SyncRequest) GetReserved() []*Snapshot {
-	if x != nil {
-		return x.Reserved
-	}
-	return nil
-}
-
-func (x *SyncRequest) GetKeeping() bool {
-	if x != nil {
-		return x.Keeping
-	}
-	return false
-}
-
-func (x *SyncRequest) GetKept() []*Snapshot {
-	if x != nil {
-		return x.Kept
 	}
 	return nil
 }
@@ -504,18 +429,16 @@ type SyncReply struct {
 	EvacuateCount uint32   `protobuf:"varint,8,opt,name=evacuate_count,json=evacuateCount,proto3" json:"evacuate_count,omitempty"`
 	// Holds that the source no longer has. Their pins may have been evacuated before a
 	// restore, and must be again, whatever the budget.
-	Rescue        []uint64    `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
-	Lend          bool        `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
-	Conflict      *Problem    `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
-	NewestPin     *PinMark    `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
-	Intact        []uint64    `protobuf:"varint,10,rep,packed,name=intact,proto3" json:"intact,omitempty"`               // holds that the source has just seen whole
-	Broken        []uint64    `protobuf:"varint,11,rep,packed,name=broken,proto3" json:"broken,omitempty"`               // holds that are gone, on proof or on the operator's word
-	Roll          []string    `protobuf:"bytes,12,rep,name=roll,proto3" json:"roll,omitempty"`                           // all of the source's destinations, in a form of its own
-	Name          string      `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`                           // for Lend: the destination's own, unless another site had that first
-	Claimed       bool        `protobuf:"varint,14,opt,name=claimed,proto3" json:"claimed,omitempty"`                    // a site with an id has the caller's name
-	Given         uint64      `protobuf:"varint,15,opt,name=given,proto3" json:"given,omitempty"`                        // the highest number of the source's earlier runs, by the record beside its holds
-	CatalogCopy   CatalogCopy `protobuf:"varint,16,opt,name=catalog_copy,json=catalogCopy,proto3,enum=farsnap.v2.CatalogCopy" json:"catalog_copy,omitempty"`
-	OwnsReserved  bool        `protobuf:"varint,17,opt,name=owns_reserved,json=ownsReserved,proto3" json:"owns_reserved,omitempty"` // those trees are of this source's file system
+	Rescue        []uint64 `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
+	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
+	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
+	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
+	Intact        []uint64 `protobuf:"varint,10,rep,packed,name=intact,proto3" json:"intact,omitempty"`               // holds that the source has just seen whole
+	Broken        []uint64 `protobuf:"varint,11,rep,packed,name=broken,proto3" json:"broken,omitempty"`               // holds that are gone, on proof or on the operator's word
+	Roll          []string `protobuf:"bytes,12,rep,name=roll,proto3" json:"roll,omitempty"`                           // all of the source's destinations, in a form of its own
+	Name          string   `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`                           // for Lend: the destination's own, unless another site had that first
+	Claimed       bool     `protobuf:"varint,14,opt,name=claimed,proto3" json:"claimed,omitempty"`                    // a site with an id has the caller's name
+	Given         uint64   `protobuf:"varint,15,opt,name=given,proto3" json:"given,omitempty"`                        // the highest number of the source's earlier runs, by the record beside its holds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,20 +583,6 @@ func (x *SyncReply) GetGiven() uint64 {
 		return x.Given
 	}
 	return 0
-}
-
-func (x *SyncReply) GetCatalogCopy() CatalogCopy {
-	if x != nil {
-		return x.CatalogCopy
-	}
-	return CatalogCopy_CATALOG_COPY_UNKNOWN
-}
-
-func (x *SyncReply) GetOwnsReserved() bool {
-	if x != nil {
-		return x.OwnsReserved
-	}
-	return false
 }
 
 type TunnelData struct {
@@ -1087,8 +996,9 @@ type SourceReport struct {
 	Link             *LinkReport `protobuf:"bytes,16,opt,name=link,proto3" json:"link,omitempty"`
 	Notes            []string    `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"` // the driver's
 	Problems         []*Problem  `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
-	Holds            []*Hold     `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`                       // oldest first
-	TreePath         []byte      `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"` // where the live tree lies, if the source knows
+	Holds            []*Hold     `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`                                       // oldest first
+	TreePath         []byte      `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
+	CatalogCopied    bool        `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1263,6 +1173,13 @@ func (x *SourceReport) GetTreePath() []byte {
 	return nil
 }
 
+func (x *SourceReport) GetCatalogCopied() bool {
+	if x != nil {
+		return x.CatalogCopied
+	}
+	return false
+}
+
 type FoldReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -1421,12 +1338,9 @@ type SourceLedger struct {
 	Destinations map[string]*DestinationLedger `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Highest      uint64                        `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"` // no number up to this may be given to a new snapshot
 	// The UUIDs of snapshots that were deleted, or broken on purpose, while a destination needed them.
-	Broken   [][]byte `protobuf:"bytes,3,rep,name=broken,proto3" json:"broken,omitempty"`
-	Identity string   `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"` // of the file, which no copy of it has
-	Spared   []*Need  `protobuf:"bytes,5,rep,name=spared,proto3" json:"spared,omitempty"`     // for each of `broken`, the pins that had been evacuated from it
-	// After a restore that left no record of the numbers, one that they are unlikely to have passed.
-	// It is zero again once every destination has vouched for its state.
-	MaybeGiven    uint64 `protobuf:"varint,6,opt,name=maybe_given,json=maybeGiven,proto3" json:"maybe_given,omitempty"`
+	Broken        [][]byte `protobuf:"bytes,3,rep,name=broken,proto3" json:"broken,omitempty"`
+	Identity      string   `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"` // of the file, which no copy of it has
+	Spared        []*Need  `protobuf:"bytes,5,rep,name=spared,proto3" json:"spared,omitempty"`     // for each of `broken`, the pins that had been evacuated from it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,13 +1408,6 @@ func (x *SourceLedger) GetSpared() []*Need {
 		return x.Spared
 	}
 	return nil
-}
-
-func (x *SourceLedger) GetMaybeGiven() uint64 {
-	if x != nil {
-		return x.MaybeGiven
-	}
-	return 0
 }
 
 type DestinationLedger struct {
@@ -1642,7 +1549,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xc6\x05\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xe2\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1659,14 +1566,11 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04site\x18\v \x01(\fR\x04site\x12\x12\n" +
 	"\x04seen\x18\f \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunvouched\x18\r \x01(\bR\tunvouched\x12\x12\n" +
-	"\x04roll\x18\x0e \x03(\tR\x04roll\x120\n" +
-	"\breserved\x18\x0f \x03(\v2\x14.farsnap.v2.SnapshotR\breserved\x12\x18\n" +
-	"\akeeping\x18< \x01(\bR\akeeping\x12(\n" +
-	"\x04kept\x18= \x03(\v2\x14.farsnap.v2.SnapshotR\x04kept\x127\n" +
+	"\x04roll\x18\x0e \x03(\tR\x04roll\x127\n" +
 	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12 \n" +
 	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
-	"\x05epoch\x18G \x01(\x03R\x05epoch\"\x85\x01\n" +
+	"\x05epoch\x18G \x01(\x03R\x05epochJ\x04\b\x0f\x10\x10J\x04\b<\x10=J\x04\b=\x10>\"\x85\x01\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
@@ -1683,7 +1587,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x03uid\x18\x14 \x01(\rR\x03uid\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\x1e \x01(\bR\tlostFilesJ\x04\b\x1f\x10 J\x04\b \x10!\"\xe5\x04\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFilesJ\x04\b\x1f\x10 J\x04\b \x10!\"\x90\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
@@ -1702,9 +1606,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04roll\x18\f \x03(\tR\x04roll\x12\x12\n" +
 	"\x04name\x18\r \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x0e \x01(\bR\aclaimed\x12\x14\n" +
-	"\x05given\x18\x0f \x01(\x04R\x05given\x12:\n" +
-	"\fcatalog_copy\x18\x10 \x01(\x0e2\x17.farsnap.v2.CatalogCopyR\vcatalogCopy\x12#\n" +
-	"\rowns_reserved\x18\x11 \x01(\bR\fownsReserved\" \n" +
+	"\x05given\x18\x0f \x01(\x04R\x05givenJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"B\n" +
@@ -1732,7 +1634,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
 	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
-	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\xb8\x06\n" +
+	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\xdf\x06\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1757,7 +1659,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
 	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12&\n" +
 	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1b\n" +
-	"\ttree_path\x182 \x01(\fR\btreePath\"\x84\x01\n" +
+	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
+	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
@@ -1770,18 +1673,16 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xd7\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xbc\x02\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v2.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
 	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12(\n" +
-	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v2.NeedR\x06spared\x12\x1f\n" +
-	"\vmaybe_given\x18\x06 \x01(\x04R\n" +
-	"maybeGiven\x1a^\n" +
+	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v2.NeedR\x06spared\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01\"\xf7\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xf7\x03\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
@@ -1796,11 +1697,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
-	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses*\\\n" +
-	"\vCatalogCopy\x12\x18\n" +
-	"\x14CATALOG_COPY_UNKNOWN\x10\x00\x12\x18\n" +
-	"\x14CATALOG_COPY_LACKING\x10\x01\x12\x19\n" +
-	"\x15CATALOG_COPY_SUFFICES\x10\x022\xdb\x03\n" +
+	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\xdb\x03\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x125\n" +
@@ -1823,93 +1720,88 @@ func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_source_proto_rawDescData
 }
 
-var file_farsnap_v2_source_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_farsnap_v2_source_proto_goTypes = []any{
-	(CatalogCopy)(0),           // 0: farsnap.v2.CatalogCopy
-	(*SyncRequest)(nil),        // 1: farsnap.v2.SyncRequest
-	(*PinMark)(nil),            // 2: farsnap.v2.PinMark
-	(*Need)(nil),               // 3: farsnap.v2.Need
-	(*Claim)(nil),              // 4: farsnap.v2.Claim
-	(*SyncReply)(nil),          // 5: farsnap.v2.SyncReply
-	(*TunnelData)(nil),         // 6: farsnap.v2.TunnelData
-	(*TakeRequest)(nil),        // 7: farsnap.v2.TakeRequest
-	(*TakeReply)(nil),          // 8: farsnap.v2.TakeReply
-	(*DestinationRequest)(nil), // 9: farsnap.v2.DestinationRequest
-	(*BreakRequest)(nil),       // 10: farsnap.v2.BreakRequest
-	(*HoldsReply)(nil),         // 11: farsnap.v2.HoldsReply
-	(*Hold)(nil),               // 12: farsnap.v2.Hold
-	(*SourceReport)(nil),       // 13: farsnap.v2.SourceReport
-	(*FoldReport)(nil),         // 14: farsnap.v2.FoldReport
-	(*DestinationReport)(nil),  // 15: farsnap.v2.DestinationReport
-	(*SourceLedger)(nil),       // 16: farsnap.v2.SourceLedger
-	(*DestinationLedger)(nil),  // 17: farsnap.v2.DestinationLedger
-	nil,                        // 18: farsnap.v2.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),           // 19: farsnap.v2.Snapshot
-	(*Problem)(nil),            // 20: farsnap.v2.Problem
-	(*CatalogSet)(nil),         // 21: farsnap.v2.CatalogSet
-	(*LinkReport)(nil),         // 22: farsnap.v2.LinkReport
-	(*Empty)(nil),              // 23: farsnap.v2.Empty
+	(*SyncRequest)(nil),        // 0: farsnap.v2.SyncRequest
+	(*PinMark)(nil),            // 1: farsnap.v2.PinMark
+	(*Need)(nil),               // 2: farsnap.v2.Need
+	(*Claim)(nil),              // 3: farsnap.v2.Claim
+	(*SyncReply)(nil),          // 4: farsnap.v2.SyncReply
+	(*TunnelData)(nil),         // 5: farsnap.v2.TunnelData
+	(*TakeRequest)(nil),        // 6: farsnap.v2.TakeRequest
+	(*TakeReply)(nil),          // 7: farsnap.v2.TakeReply
+	(*DestinationRequest)(nil), // 8: farsnap.v2.DestinationRequest
+	(*BreakRequest)(nil),       // 9: farsnap.v2.BreakRequest
+	(*HoldsReply)(nil),         // 10: farsnap.v2.HoldsReply
+	(*Hold)(nil),               // 11: farsnap.v2.Hold
+	(*SourceReport)(nil),       // 12: farsnap.v2.SourceReport
+	(*FoldReport)(nil),         // 13: farsnap.v2.FoldReport
+	(*DestinationReport)(nil),  // 14: farsnap.v2.DestinationReport
+	(*SourceLedger)(nil),       // 15: farsnap.v2.SourceLedger
+	(*DestinationLedger)(nil),  // 16: farsnap.v2.DestinationLedger
+	nil,                        // 17: farsnap.v2.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),           // 18: farsnap.v2.Snapshot
+	(*Problem)(nil),            // 19: farsnap.v2.Problem
+	(*CatalogSet)(nil),         // 20: farsnap.v2.CatalogSet
+	(*LinkReport)(nil),         // 21: farsnap.v2.LinkReport
+	(*Empty)(nil),              // 22: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
-	19, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
-	3,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
-	19, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
-	5,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
-	20, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
-	2,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	19, // 6: farsnap.v2.SyncRequest.reserved:type_name -> farsnap.v2.Snapshot
-	19, // 7: farsnap.v2.SyncRequest.kept:type_name -> farsnap.v2.Snapshot
-	21, // 8: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
-	4,  // 9: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	19, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	19, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	20, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	2,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	0,  // 14: farsnap.v2.SyncReply.catalog_copy:type_name -> farsnap.v2.CatalogCopy
-	19, // 15: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	12, // 16: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	4,  // 17: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	19, // 18: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	15, // 19: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	14, // 20: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	14, // 21: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	22, // 22: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	20, // 23: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	12, // 24: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	19, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	20, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	18, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	3,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	19, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	19, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	3,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	19, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	2,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	21, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	17, // 36: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	1,  // 37: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	6,  // 38: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	23, // 39: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	7,  // 40: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	23, // 41: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	10, // 42: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	9,  // 43: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	9,  // 44: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	5,  // 45: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	6,  // 46: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	13, // 47: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	8,  // 48: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 49: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	11, // 50: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	11, // 51: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	23, // 52: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	45, // [45:53] is the sub-list for method output_type
-	37, // [37:45] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	18, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
+	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
+	18, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
+	4,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
+	19, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
+	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
+	20, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
+	3,  // 7: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
+	18, // 8: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	18, // 9: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	19, // 10: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	1,  // 11: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	18, // 12: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	11, // 13: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	3,  // 14: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	18, // 15: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	14, // 16: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	13, // 17: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	13, // 18: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	21, // 19: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	19, // 20: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	11, // 21: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	18, // 22: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 23: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	19, // 24: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	17, // 25: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	2,  // 26: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	18, // 27: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	18, // 28: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 29: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	18, // 30: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 31: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	20, // 32: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	16, // 33: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 34: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	5,  // 35: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	22, // 36: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	6,  // 37: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	22, // 38: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	9,  // 39: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	8,  // 40: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	8,  // 41: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	4,  // 42: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	5,  // 43: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	12, // 44: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	7,  // 45: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	10, // 46: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	10, // 47: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	10, // 48: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	22, // 49: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	42, // [42:50] is the sub-list for method output_type
+	34, // [34:42] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
@@ -1925,14 +1817,13 @@ func file_farsnap_v2_source_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_farsnap_v2_source_proto_goTypes,
 		DependencyIndexes: file_farsnap_v2_source_proto_depIdxs,
-		EnumInfos:         file_farsnap_v2_source_proto_enumTypes,
 		MessageInfos:      file_farsnap_v2_source_proto_msgTypes,
 	}.Build()
 	File_farsnap_v2_source_proto = out.File

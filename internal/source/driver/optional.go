@@ -84,13 +84,14 @@ type Finder interface {
 }
 
 // ErrNoShelter is an answer of Sheltering.Shelter.
-var ErrNoShelter = errors.New("the source has no place for files beside its holds")
+var ErrNoShelter = errors.New("the source has no second place for its state")
 
 // Sheltering is a Driver with a place for files that outlast the source's directory, as the holds do.
 type Sheltering interface {
 	// Shelter calls use with a directory that only the source can read, and that is in no snapshot.
 	// The path is good until use returns. The names of the source's files there begin with ".farsnap-".
 	// It answers ErrNoShelter if there is none, and create is false or the driver has no place for one.
+	// Any other error may pass.
 	Shelter(ctx context.Context, create bool, use func(dir string) error) error
 }
 

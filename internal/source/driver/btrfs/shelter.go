@@ -8,10 +8,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/catalog/backup"
 )
 
 // pathTo leads to an open file, even after a rename.
@@ -76,6 +79,7 @@ func cloneFile(from, to *os.File, name string) error {
 
 // emptyShelter is for an earlier directory that has no holds left. A failure costs only space.
 func emptyShelter(dir *os.File) {
+	_ = os.RemoveAll(filepath.Join(pathTo(dir), backup.RoomName))
 	entries, _ := sheltered(dir)
 	for _, e := range entries {
 		_ = unix.Unlinkat(int(dir.Fd()), e.Name(), 0)

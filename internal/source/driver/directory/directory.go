@@ -34,13 +34,10 @@ type Driver struct {
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
 
-	deployment      string      // see UseDeployment
-	unsheltered     atomic.Bool // the last look found no place for a shelter
-	placesKept      atomic.Bool // see keepPlaces
-	sparePlacesKept atomic.Bool
-	spareOrigins    string
-	keepingOrigins  atomic.Bool
-	sparePlaces     string // see UseConfigPath
+	deployment string        // see UseShelter
+	chosen     driver.Folder // likewise
+	kept       keeper
+	knownUntil time.Time // when the newest hold of the state that this run found was taken
 
 	releasing sync.Mutex // so that a hold's release command runs once
 
@@ -76,6 +73,7 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if d.state, err = loadState(filepath.Join(stateDir, "directory.json"), cfg.Follow); err != nil {
 		return nil, err
 	}
+	d.state.keeper, d.knownUntil = &d.kept, lastTaken(d.state.get().Holds)
 	d.manifests = &manifests{dir: filepath.Join(stateDir, "manifests"), state: d.state}
 	if err := d.manifests.mend(); err != nil {
 		return nil, err
@@ -90,7 +88,10 @@ func (d *Driver) UseGuard(published func() driver.Age) { d.published = published
 func (d *Driver) UseCatalog(open func(uuid.UUID) (driver.Listing, error)) { d.catalog = open }
 
 // Close implements driver.Driver.
-func (d *Driver) Close() error { return d.manifests.close() }
+func (d *Driver) Close() error {
+	d.kept.close()
+	return d.manifests.close()
+}
 
 // Notes implements driver.Driver.
 func (d *Driver) Notes() []string {
@@ -100,9 +101,6 @@ func (d *Driver) Notes() []string {
 	}
 	if passed := d.passed.Load(); passed != nil {
 		notes = append(notes, *passed...)
-	}
-	if d.unsheltered.Load() {
-		notes = append(notes, "The source can't write beside the snapshots, so pins outlast the loss of source.dir and all catalog nodes only if a store that keeps their trees keeps its disk. Set source.directory.catalog_copy to a directory on another disk than source.dir.")
 	}
 	if strays := d.strays.Load(); strays != nil {
 		notes = append(notes, fmt.Sprintf("The source has lost its record of what it held. If no destination uses %s, run the release command on them.", quoteSome(*strays)))
@@ -127,7 +125,7 @@ func quoteSome(paths []string) string {
 // Problems implements driver.Troubled.
 func (d *Driver) Problems() []driver.Problem {
 	if p := d.stalled.Load(); p != nil {
-		return []driver.Problem{*p}
+		return append([]driver.Problem{*p}, d.kept.problems()...)
 	}
-	return nil
+	return d.kept.problems()
 }

@@ -45,11 +45,12 @@ type site struct {
 	dir      string
 	config   config.Directory
 	stateDir string
+	shelter  driver.Folder
 	count    int
 }
 
 func newSite(t *testing.T, dir string) *site {
-	s := &site{t: t, dir: dir, config: config.Directory{Follow: dir + "/snaps/*", KeptFor: keptFor}, stateDir: t.TempDir()}
+	s := &site{t: t, dir: dir, config: config.Directory{Follow: dir + "/snaps/*", KeptFor: keptFor}, stateDir: t.TempDir(), shelter: driver.FolderIn(t.TempDir(), "one", "")}
 	s.shell("mkdir -p data snaps")
 	return s
 }
@@ -71,6 +72,7 @@ func (s *site) subject(command string) drivertest.Subject {
 		Open: func() driver.Driver {
 			d, err := Open(s.config, s.stateDir)
 			require.NoError(s.t, err)
+			d.UseShelter(s.shelter, "one", s.dir+"/farsnap.toml")
 			return d
 		},
 		Advance: func() {

@@ -45,22 +45,24 @@ func pathOfHandle(handle, was string) (string, error) {
 	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
 }
 
-// findInMovedParent is findElsewhere for a rename of a directory above the snapshot. It needs root.
-func (d *Driver) findInMovedParent(h *hold) (string, error) {
-	if len(h.Way) < 2 || h.checkWay() != nil { // After an unmount, it waits for the file system to come back.
+// findByHandle is findElsewhere for a move of the snapshot, or of a directory above it, to any place. It needs root.
+func (h *hold) findByHandle() (string, error) {
+	if h.Way == nil || h.checkWay() != nil { // After an unmount, it waits for the file system to come back.
 		return "", driver.ErrGone
 	}
-	dir, err := pathOfHandle(h.Way[len(h.Way)-2].Handle, filepath.Dir(string(h.Path)))
-	path := filepath.Join(dir, filepath.Base(string(h.Path)))
-	var t *top
-	if err == nil {
-		t, err = h.openAt(path)
+	for i, was := range ancestry(string(h.Path)) {
+		dir, err := pathOfHandle(h.Way[i].Handle, was)
+		path := filepath.Join(dir, string(h.Path[len(was):]))
+		var t *top
+		if err == nil {
+			t, err = h.openAt(path)
+		}
+		if err == nil {
+			t.Close()
+			return path, nil
+		} else if isShortage(err) {
+			return "", err
+		}
 	}
-	if isShortage(err) {
-		return "", err
-	} else if err != nil {
-		return "", driver.ErrGone
-	}
-	t.Close()
-	return path, nil
+	return "", driver.ErrGone
 }

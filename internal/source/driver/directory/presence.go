@@ -27,7 +27,7 @@ type step struct {
 	Mount      bool   `json:"mount,omitempty"`
 	// Own says that it came with the snapshot, and so may go with it.
 	Own bool `json:"own,omitempty"`
-	// Handle finds the directory around the snapshot after a rename. The other steps have none.
+	// Handle finds the snapshot, or the directory around it, after a move. The other steps have none.
 	Handle string `json:"handle,omitempty"`
 }
 
@@ -59,6 +59,10 @@ func (p pattern) wayTo(path string) ([]step, error) {
 	}
 	if len(way) > 1 && !isAutomount(path) {
 		way[len(way)-2].Handle = handleOf(filepath.Dir(path))
+		// In these, the handle could also be that of the live tree.
+		if !slices.ContainsFunc(way, step.isOwnMount) && !under(path, ".snap", ".snapshots") {
+			way[len(way)-1].Handle = handleOf(path)
+		}
 	}
 	return way, nil
 }
@@ -130,7 +134,7 @@ func (h *hold) openAt(path string) (*top, error) {
 
 // findElsewhere looks for a snapshot that was renamed. Its error is ErrGone if it isn't in sight.
 func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
-	if path, err := d.findInMovedParent(h); !errors.Is(err, driver.ErrGone) {
+	if path, err := h.findByHandle(); !errors.Is(err, driver.ErrGone) {
 		return path, err
 	}
 	// ZFS gives a snapshot's name the inode number of its top, which shows without a mount.

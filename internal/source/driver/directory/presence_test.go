@@ -83,7 +83,10 @@ func TestAnUnmountedSnapshotStaysHeld(t *testing.T) {
 	require.Equal(t, "hold 1|hold 2|", commands())
 
 	s.shell(unmount + "snaps/1; rmdir snaps/1")
-	require.ErrorIs(t, h.Read(a, "f"), driver.ErrGone)
+	require.ErrorIs(t, h.Read(a, "f"), errUnmounted)
+	s.shell("mkdir snaps/0; mount -o loop,ro img-1 snaps/0")
+	rehold(t, h, a)
+	h.ReadAll(a)
 }
 
 func TestAnUnmountedFileSystemIsNoLoss(t *testing.T) {
@@ -210,7 +213,7 @@ func TestAReusedMountPointIsAnotherSnapshot(t *testing.T) {
 	requireAdopts(t, h, "added")
 	require.ErrorIs(t, h.Read(a, "d/f"), errUnmounted)
 	s.shell(unmount + "snaps/1; rmdir snaps/1")
-	require.ErrorIs(t, h.Read(a, "d/f"), driver.ErrGone)
+	require.ErrorIs(t, h.Read(a, "d/f"), errUnmounted)
 }
 
 func TestRotatedSnapshotsAreFollowed(t *testing.T) {
@@ -281,6 +284,7 @@ func TestReholdNeedsProofOfALoss(t *testing.T) {
 	s.shell("echo one >data/f")
 	a := h.Take()
 	h.Take()
+	require.NoError(t, h.Driver.Release(t.Context(), a.UUID)) // A restored site may need it again.
 	h.Restart(func() { s.shell("rm -r " + s.stateDir + "; mv snaps away") })
 	try := func() error { return h.Driver.(driver.Reholder).Rehold(t.Context(), a.Snapshot, h.Listing(a)) }
 	require.Error(t, try())
@@ -328,7 +332,14 @@ func TestAfterALossOfStateOnlyStraysAreReleased(t *testing.T) {
 	before := commands()
 	rehold(t, h, head)
 	require.NoError(t, h.Driver.(driver.Sweeper).ReleaseStrays(t.Context()))
-	require.Equal(t, before+"hold 2|release 3|", commands())
+	require.Equal(t, before+"hold 2|release 1|release 3|", commands())
+
+	// Without the shelter's copy, it can only name them.
+	h.Restart(func() { s.shell("rm -r " + s.stateDir + " " + string(s.shelter)) })
+	before = commands()
+	rehold(t, h, head)
+	require.NoError(t, h.Driver.(driver.Sweeper).ReleaseStrays(t.Context()))
+	require.Equal(t, before+"hold 2|", commands())
 	require.Contains(t, fmt.Sprint(h.Driver.Notes()), "snaps/1")
 }
 

@@ -19,9 +19,6 @@ import (
 // so that both can be told again once the driver's state is lost. The rest is random.
 const placeBytes, digestBytes = 5, 6
 
-// maxRotated bounds the matches among which names are taken to rotate, since each pair is tried.
-const maxRotated = 300
-
 func place(key uint64) []byte { return be.AppendUint64(nil, key)[:placeBytes] }
 
 func (f *findings) uuidPart() []byte { return be.AppendUint64(nil, f.digest.Hi)[:digestBytes] }
@@ -40,30 +37,30 @@ func Places(follow string) map[string][]byte {
 	return places
 }
 
-// locate returns the matches that a UUID may be of: under its name, or one that another has now.
-func locate(id uuid.UUID, matches []match) (found []match) {
-	is := func(m match, path string) bool { return bytes.HasPrefix(id[:], place(keyOf(path, m.marks))) }
-	for _, m := range matches {
-		if is(m, m.path) {
-			found = slices.Insert(found, 0, m)
-		} else if len(matches) <= maxRotated && m.marks != [3]int64{} && slices.ContainsFunc(matches, func(other match) bool { return is(m, other.path) }) {
-			found = append(found, m)
-		}
-	}
-	return found
+// locate returns the matches that a UUID may be of, if its hold is on no record.
+func (d *Driver) locate(id uuid.UUID, matches []match) []match {
+	listed := string(d.recall().Paths[id])
+	return slices.DeleteFunc(slices.Clone(matches), func(m match) bool { return m.path != listed && !bytes.HasPrefix(id[:], place(m.key())) })
 }
 
 // Recognizes implements driver.Reholder.
 func (d *Driver) Recognizes(id uuid.UUID) bool {
+	if h := d.forgotten(id); h != nil {
+		return !errors.Is(d.check(h), driver.ErrGone)
+	}
 	matches, _ := d.matches()
-	return len(locate(id, matches)) > 0 || !hasPlace(id) && len(locate(d.withPlace(id), matches)) > 0 ||
-		len(d.locateRenamed(id, matches)) > 0
+	return len(d.locate(id, matches)) > 0
 }
 
 // Rehold implements driver.Reholder. It walks the whole snapshot.
 func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) error {
 	if err := d.manifests.mend(); err != nil {
 		return err
+	}
+	if h := d.forgotten(snapshot.UUID); h != nil {
+		if err := d.putBack(ctx, h); err != nil {
+			return err
+		}
 	}
 	if h, err := d.find(snapshot.UUID); err == nil && !h.Replaced {
 		if err = d.mend(ctx, h, listing); err != nil && h.isMount() {
@@ -75,10 +72,7 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 		return err
 	}
 	matches, unanswered := d.matches()
-	candidates := locate(snapshot.UUID, matches)
-	if len(candidates) == 0 {
-		candidates = d.locateRenamed(snapshot.UUID, matches)
-	}
+	candidates := d.locate(snapshot.UUID, matches)
 	proves := func(f *findings) bool { return f.isOf(snapshot.UUID) }
 	if len(candidates) == 0 && !hasPlace(snapshot.UUID) {
 		candidates = withTopOf(listing, matches)
@@ -92,7 +86,30 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 			return err
 		}
 	}
+	if _, unheld := d.find(snapshot.UUID); unheld != nil && d.recall().mayLack(snapshot.Taken) {
+		return errUnrecorded
+	}
 	return cmp.Or(d.showsAll(matches, unanswered), err)
+}
+
+var errUnrecorded = errors.New("it isn't under its first name, and its identity was lost with both source.dir and the second place")
+
+// putBack gives the state a hold that it has lost, unless its snapshot is gone. The hold has no manifest yet.
+func (d *Driver) putBack(ctx context.Context, h *hold) error {
+	seen := d.check(h)
+	if errors.Is(seen, driver.ErrGone) {
+		return seen
+	} else if seen == nil {
+		d.holdAgain(ctx, h)
+	}
+	lastIno := d.recall().LastIno
+	return d.state.update(func(s *state) { d.regain(s, *h, lastIno) })
+}
+
+func (d *Driver) holdAgain(ctx context.Context, h *hold) {
+	if err := d.runHold(ctx, h); err != nil {
+		slog.Info("could not hold a snapshot that may be held already", "error", err)
+	}
 }
 
 // mend finds the mount of a hold that the state has, and makes its manifest again, if it lacks either.
@@ -156,24 +173,25 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 	}
 	if known {
 		next.Age = h.Age
-	} else if err := d.runHold(ctx, &next); err != nil {
-		slog.Info("could not hold a snapshot that may be held already", "error", err)
+		return d.state.update(edit(h, func(h *hold) { next.Ready = h.Ready; *h = next }))
 	}
+	d.holdAgain(ctx, &next)
+	unrecorded := d.recall().mayLack(h.Taken)
 	return d.state.update(func(s *state) {
-		if known {
-			edit(h, func(h *hold) { next.Ready = h.Ready; *h = next })(s)
-			return
-		}
-		s.Holds = append(slices.DeleteFunc(s.Holds, func(other hold) bool { return other.UUID == h.UUID }), next)
-		slices.SortStableFunc(s.Holds, func(a, b hold) int { return a.Taken.Compare(b.Taken) })
-		s.LastIno = max(s.LastIno, found.lastIno)
-		if !slices.ContainsFunc(s.Holds, func(other hold) bool { return other.UUID == s.Found && other.Taken.After(h.Taken) }) {
+		if d.regain(s, next, found.lastIno); unrecorded {
 			s.Found = h.UUID
 		}
-		if next.is(s.newestHold()) && !next.Age.Before(s.Last) {
-			s.Follow, s.Newest, s.Last, s.Looked = []byte(d.config.Follow), next.Path, next.Age, nil
-		}
 	})
+}
+
+// regain adds a hold that the state had lost.
+func (d *Driver) regain(s *state, h hold, lastIno tree.Ino) {
+	s.Holds = append(slices.DeleteFunc(s.Holds, func(other hold) bool { return other.UUID == h.UUID }), h)
+	slices.SortStableFunc(s.Holds, func(a, b hold) int { return a.Taken.Compare(b.Taken) })
+	s.LastIno = max(s.LastIno, lastIno)
+	if h.is(s.newestHold()) && !h.Age.Before(s.Last) {
+		s.Follow, s.Newest, s.Last, s.Looked = []byte(d.config.Follow), h.Path, h.Age, nil
+	}
 }
 
 // isOf reports whether a walk found what the one that made a UUID did. For format 1, whose UUIDs
@@ -199,39 +217,40 @@ func (d *Driver) reholdNewest(ctx context.Context) error {
 	return err
 }
 
-// ReleaseStrays implements driver.Sweeper. After a loss of state it releases the matches that seem
-// newer than all that were found again, which no destination got. It only names the older
-// ones, since a destination that was forgotten with the state may have jobs on them.
+// ReleaseStrays implements driver.Sweeper. It releases the holds that only the shelter's copy has. If that
+// was lost too, it can only name the matches that may be held.
 func (d *Driver) ReleaseStrays(ctx context.Context) error {
 	d.inherited = map[string]bool{}
 	if err := d.sweep(ctx, func(h hold) bool { return !h.Ready }); err != nil {
 		return err
 	}
-	if d.state.get().Found == none {
-		return nil
-	}
-	matches, _ := d.matches() // One that doesn't answer couldn't be released.
-	held := func(m match) bool { return len(d.sharers(&hold{Path: []byte(m.path)})) > 0 }
-	newer := 0
-	if found := locate(d.state.get().Found, matches); len(found) > 0 {
-		newer = slices.IndexFunc(matches, func(m match) bool { return m.compare(found[0]) <= 0 })
-	}
-	var older []string
-	for i, m := range matches {
-		switch {
-		case len(d.config.Release) == 0 || held(m):
-		case i >= newer:
-			older = append(older, m.path)
-		default:
-			if err := run(ctx, d.config.Release, m.path); ctx.Err() != nil {
+	released := map[string]bool{}
+	for _, h := range d.recall().Holds {
+		if h.Ready {
+			_ = d.check(&h) // This finds its present name.
+		}
+		if !released[string(h.Path)] {
+			if err := d.runRelease(ctx, &h); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
 				slog.Info("could not release a snapshot that may not be held", "error", err)
 			}
 		}
+		released[string(h.Path)] = true
+		d.kept.note(&state{Holds: []hold{h}})
 	}
-	if len(older) > 0 {
-		d.strays.Store(&older)
+	if d.state.get().Found == none {
+		return nil
+	}
+	matches, _ := d.matches() // One that doesn't answer couldn't be released.
+	var strays []string
+	for _, m := range matches {
+		if len(d.config.Release) > 0 && len(d.sharers(&hold{Path: []byte(m.path)})) == 0 {
+			strays = append(strays, m.path)
+		}
+	}
+	if len(strays) > 0 {
+		d.strays.Store(&strays)
 	}
 	d.state.amend(func(s *state) { s.Found = none })
 	return nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +23,7 @@ var (
 	// errRemounted has the source call Rehold, which makes that walk.
 	errRemounted = fmt.Errorf("it may have been mounted again, here or under another name: %w", driver.ErrForgotten)
 	// errUnmounted is no proof of a loss, since a rotation may take any time to mount the snapshot again.
-	errUnmounted = errors.New("its mount point was renamed or has another snapshot, and it isn't mounted elsewhere")
+	errUnmounted = errors.New("its mount point is gone or has another snapshot, and it isn't mounted elsewhere")
 	errUnwalked  = errors.New("a mount that may have it can't be walked")
 )
 
@@ -97,37 +96,20 @@ func (d *Driver) checkMounts(h *hold) error {
 	return cmp.Or(seen.failed, doubt)
 }
 
-// checkMountPoint returns errUnmounted if h's mount point has another mount than the last, or may have been renamed.
+// checkMountPoint returns errUnmounted if h's mount point is gone, or has another mount than the last.
 func (d *Driver) checkMountPoint(h *hold, last mountID) error {
 	i := slices.IndexFunc(h.Way, step.isOwnMount)
 	dir := ancestry(string(h.Path))[i]
 	is, err := stepAt(dir)
 	st, statErr := lstat(dir + "/.")
 	switch err = cmp.Or(err, statErr); {
-	case isMissing(err) && i < len(d.pattern):
-		others, _ := filepath.Glob(d.pattern[:i+1].String()) // Open has checked the pattern.
-		if slices.ContainsFunc(others, h.mayBeRenamedMountPoint) {
-			return errUnmounted
-		}
+	case isMissing(err):
+		return errUnmounted
 	case err != nil || !is.Mount: // checkWay judges these.
 	case is.FileSystem != h.Way[i].FileSystem || h.isDevice() && (st.Mnt_id != last.mount || !h.mayChangeIn(last)):
 		return errUnmounted
 	}
 	return nil
-}
-
-// mayBeRenamedMountPoint reports whether dir has no mount, and was renamed after h's adoption. One with files must be older than that.
-func (h *hold) mayBeRenamedMountPoint(dir string) bool {
-	st, err := lstat(dir)
-	if err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR || isMountRoot(&st) || isShelter(dir) || birthOf(&st) > h.Taken.UnixNano() && !isEmpty(dir) {
-		return false
-	}
-	for i, name := range ancestry(dir) {
-		if st, err := lstat(name); err == nil && h.Way[i].Own && st.Ctime != st.Mtime && timeOf(st.Ctime).Time().After(h.Taken.Add(-coarseTick)) {
-			return true
-		}
-	}
-	return false
 }
 
 // findRemounted follows h to the first lookalike whose walk succeeds, and notes those that it tried.

@@ -26,7 +26,7 @@ const format = 4
 type state struct {
 	Holds   []hold   `json:"holds"`
 	LastIno tree.Ino `json:"last_ino"` // given to any file
-	// Found is the newest hold that the state lacked, until the others that it may lack are seen to.
+	// Found is a hold that both the state and its copy lacked, until the others that they may lack have been named.
 	Found uuid.UUID `json:"found,omitzero"`
 
 	// Of the snapshot last adopted: its path and its age.
@@ -45,6 +45,7 @@ type state struct {
 // stateFile never has a reader wait for the disk.
 type stateFile struct {
 	path    string
+	keeper  *keeper
 	current atomic.Pointer[state]
 
 	mu      sync.Mutex
@@ -98,7 +99,10 @@ func (s *state) migrate(p pattern) {
 func (f *stateFile) get() *state { return f.current.Load() }
 
 // update changes a copy of the state, which takes its place once it is durable.
-func (f *stateFile) update(change func(*state)) error { return f.apply(change, false) }
+func (f *stateFile) update(change func(*state)) error {
+	defer f.keeper.sync()
+	return f.apply(change, false)
+}
 
 // amend is update for a change that mustn't wait for room on the disk, and that a crash may undo.
 func (f *stateFile) amend(change func(*state)) {
@@ -126,6 +130,7 @@ func (f *stateFile) apply(change func(*state), regardless bool) error {
 	err := durable.Save(f.path, format, next)
 	if err == nil || regardless {
 		f.current.Store(&next)
+		f.keeper.note(&next)
 		f.unsaved = err != nil
 	}
 	return err

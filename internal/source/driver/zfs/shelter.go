@@ -72,20 +72,35 @@ func (d *Driver) findShelter(ctx context.Context) (string, error) {
 	return "", driver.ErrNoShelter
 }
 
-// makeShelter puts it as far from the tree as it can, for the sake of the site's tools and
+// shelterParent puts it as far from the tree as it can, for the sake of the site's tools and
 // quotas. But the names of an encrypted tree's files stay under its key.
-func (d *Driver) makeShelter(ctx context.Context) (string, error) {
-	rows, err := list(ctx, "encryptionroot", "-d", "1", "-t", "filesystem,volume", d.config.Dataset)
+func shelterParent(ctx context.Context, dataset string) (parent string, options []string, err error) {
+	rows, err := list(ctx, "encryptionroot", "-d", "1", "-t", "filesystem,volume", dataset)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
-	parent, options := d.pool.name, []string{"-o", "encryption=off"}
-	if len(rows) > 0 && rows[0]["encryptionroot"] != "-" {
+	parent, _, _ = strings.Cut(dataset, "/")
+	if options = []string{"-o", "encryption=off"}; len(rows) > 0 && rows[0]["encryptionroot"] != "-" {
 		parent, options = rows[0]["encryptionroot"], nil
 	}
 	// `zfs send -R` fails if a child lacks the snapshot, and a site with no children needn't take its own with -r.
-	if parent == d.config.Dataset && len(rows) == 1 {
-		return "", fmt.Errorf("it would be the first child of %s, which could break a `zfs send -R`; to allow that, run `zfs create -o canmount=off %[1]s/empty`", parent)
+	if parent == dataset && len(rows) == 1 {
+		return "", nil, fmt.Errorf("%w: its dataset would be the first child of %s, which could break a `zfs send -R` (`zfs create -o canmount=off %[2]s/empty` allows that)", driver.ErrNoShelter, parent)
+	}
+	return parent, options, nil
+}
+
+// FindShelter returns the pool in which a source for that dataset has its shelter, or would make it. It changes nothing.
+func FindShelter(ctx context.Context, dataset string) (string, error) {
+	parent, _, err := shelterParent(ctx, dataset)
+	pool, _, _ := strings.Cut(parent, "/")
+	return pool, err
+}
+
+func (d *Driver) makeShelter(ctx context.Context) (string, error) {
+	parent, options, err := shelterParent(ctx, d.config.Dataset)
+	if err != nil {
+		return "", err
 	}
 	name := parent + "/" + d.shelterName()
 	properties := []string{"mountpoint=legacy", "canmount=noauto", "readonly=off", excludeProperty + "=on", madeByProperty + "=" + d.owner}

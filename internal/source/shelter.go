@@ -1,0 +1,201 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/catalog/backup"
+	"farsnap/internal/source/driver"
+)
+
+// The shelter is the source's second place for its state, which outlasts its directory. It is in
+// source.catalog_copy, or else beside the holds, and a source that has none doesn't run.
+//
+// This file keeps the roll and the highest number there. backup.go keeps the catalog's copy, and room.go its room.
+// The shelter's disk may be full, unmounted or hung. That stops nothing else, and shows in the status.
+
+const keptRollFile = ".farsnap-destinations.json"
+
+// NoShelterRemedy goes with driver.ErrNoShelter.
+const NoShelterRemedy = "set source.catalog_copy to an existing directory that the source can write, outside the tree and not on source.dir's disk"
+
+type shelterState struct {
+	made    bool  // this run has been in it, and has read what it has
+	refusal error // there turned out to be none
+	// A pass brings the shelter up to date. They are counted, so that a caller can wait for one that began after it.
+	asked, done uint64
+	began       time.Time // of the pass under way, or zero
+	number      uint64    // the highest that this run has given
+	tasks       int       // see goSheltered
+}
+
+func refuse(why error) error { return fmt.Errorf("%w; %s", why, NoShelterRemedy) }
+
+// chooseShelter comes before any other use of the driver.
+func chooseShelter(cfg *config.Config, d driver.Driver) (driver.Sheltering, error) {
+	shelter, ok := d.(driver.Sheltering)
+	if cfg.Source.CatalogCopy != "" {
+		deployment, err := driver.DeploymentOf(cfg.TLS)
+		return driver.ChosenFolder(cfg.Source, deployment), err
+	} else if !ok {
+		return nil, refuse(driver.ErrNoShelter)
+	}
+	return shelter, nil
+}
+
+func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string) error) error {
+	const remedy = "if this lasts, check the disk of source.catalog_copy, or of the snapshots; till then new pins may end if both sites lose their catalogs"
+	if !s.backsUpEvacuations() || s.cfg.CatalogCopy != "" { // It may be on a disk that nothing else uses.
+		defer s.noteIfSlow("finish with the copy of the catalog", remedy)()
+	}
+	return s.shelter.Shelter(ctx, create, use)
+}
+
+// unlessUnsheltered is for a look at a shelter that may be yet to be made.
+func unlessUnsheltered(err error) error {
+	if errors.Is(err, driver.ErrNoShelter) {
+		return nil
+	}
+	return err
+}
+
+// keepsRoll is false where the driver has the roll and the highest number in the same place already.
+func (s *daemon) keepsRoll() bool {
+	_, witness := s.driver.(driver.Witness)
+	return !witness || s.cfg.CatalogCopy != ""
+}
+
+// goSheltered starts a task that may hang on the shelter's disk, so that awaitSheltered waits only so long for it.
+func (s *daemon) goSheltered(task func()) {
+	s.mu.Update(func() { s.sheltered.tasks++ })
+	go func() {
+		defer s.mu.Update(func() { s.sheltered.tasks-- })
+		task()
+	}()
+}
+
+func (s *daemon) awaitSheltered() {
+	s.mu.AwaitFor(context.Background(), callTimeout, func() bool { return s.sheltered.tasks == 0 })
+}
+
+// openShelter comes before the first call and the first snapshot. If it can't yet tell whether there
+// is a shelter, and there turns out to be none, stop is called with the refusal.
+func (s *daemon) openShelter(ctx context.Context, stop context.CancelCauseFunc) error {
+	s.goSheltered(func() { stop(s.keepShelter(ctx)) })
+	return s.syncShelter(ctx)
+}
+
+// syncShelter returns once the shelter has the roll and the highest number, or has failed to take them.
+// Its error is the refusal.
+func (s *daemon) syncShelter(ctx context.Context) (refusal error) {
+	st := &s.sheltered
+	var pass uint64
+	var since time.Time
+	s.mu.Update(func() {
+		st.asked++
+		pass, since = st.asked, cmp.Or(st.began, time.Now())
+	})
+	s.mu.AwaitFor(ctx, time.Until(since.Add(backupPatience)), func() bool { return st.done >= pass || st.tasks == 0 })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return st.refusal
+}
+
+// recallGiven comes before a snapshot gets its number. The shelter may have been out of sight until now.
+func (s *daemon) recallGiven(ctx context.Context) error {
+	s.mu.Lock()
+	made := s.sheltered.made
+	s.mu.Unlock()
+	if made {
+		return nil
+	}
+	return s.syncShelter(ctx)
+}
+
+// keepGiven comes before a number is offered.
+func (s *daemon) keepGiven(ctx context.Context, number uint64) {
+	var news bool
+	s.mu.Update(func() { news, s.sheltered.number = number > s.sheltered.number, max(number, s.sheltered.number) })
+	if news && s.keepsRoll() {
+		_ = s.syncShelter(ctx) // A refusal ends the daemon.
+	}
+}
+
+// keepShelter makes passes until ctx ends, or it must refuse.
+func (s *daemon) keepShelter(ctx context.Context) (refusal error) {
+	st := &s.sheltered
+	for ctx.Err() == nil {
+		var pass uint64
+		var roll []string
+		s.mu.Update(func() { pass, roll, st.began = st.asked, s.roll, time.Now() })
+		err := s.inShelter(ctx, true, func(dir string) error { return s.shelterPass(ctx, dir) })
+		s.mu.Update(func() {
+			if st.done, st.began = pass, (time.Time{}); !st.made && errors.Is(err, driver.ErrNoShelter) {
+				refusal = refuse(err)
+				st.refusal = refusal
+			} else if ctx.Err() == nil {
+				s.failures.Note("keep the source's state in its second place", "mend the disk of source.catalog_copy, or of the snapshots, or make room there; "+
+					"till then retirements and the highest snapshot number are forgotten if source.dir is lost", err)
+			}
+		})
+		due := func() bool { return st.asked > pass || s.keepsRoll() && !slices.Equal(roll, s.roll) }
+		switch {
+		case refusal != nil:
+			return refusal
+		case err != nil:
+			s.mu.AwaitFor(ctx, measureInterval, due)
+		default:
+			s.mu.Await(ctx, due)
+		}
+	}
+	return nil
+}
+
+// shelterPass takes in what the shelter has before it replaces that, since another disk may have been mounted there.
+func (s *daemon) shelterPass(ctx context.Context, dir string) error {
+	var kept, roll []string
+	err := durable.Load(filepath.Join(dir, keptRollFile), rollFormat, &kept)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+		return err
+	}
+	given, err := loadGiven(dir)
+	if err != nil {
+		return err
+	}
+	var number uint64
+	s.mu.Update(func() {
+		if err = ctx.Err(); err != nil { // source.dir may be another run's by now.
+			return
+		}
+		s.takeRollLocked(kept, func(rollEntry) bool { return true })
+		if given > s.sheltered.number {
+			s.givenBefore, s.loop.taken = max(s.givenBefore, given), max(s.loop.taken, given)
+		}
+		s.sheltered.made, roll, number = true, s.roll, max(s.sheltered.number, s.givenBefore)
+	})
+	if err != nil {
+		return err
+	} else if !s.keepsRoll() {
+		if backup.Footprint(dir) == 0 { // It may have been destroyed, and made again by this pass.
+			s.mu.Update(func() { s.backup.snapshots, s.backup.footprint = nil, 0 })
+		}
+		return os.MkdirAll(filepath.Join(dir, backup.RoomName), 0o700) // ZFS keeps no empty shelter.
+	}
+	err = backup.WithRoom(dir, func() error { return raiseGiven(dir, number) })
+	if len(roll) > 0 && !slices.Equal(roll, kept) {
+		err = cmp.Or(err, backup.WithRoom(dir, func() error { return durable.Save(filepath.Join(dir, keptRollFile), rollFormat, roll) }))
+	}
+	if err == nil {
+		s.dropRollBesideConfig()
+	}
+	return err
+}

@@ -1,0 +1,52 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+func withNewDir(t *testing.T, shelter driver.Sheltering) *daemon {
+	return &daemon{cfg: &config.Source{Dir: t.TempDir()}, configPath: t.TempDir() + "/farsnap.toml", shelter: shelter, ledger: &pb.SourceLedger{}}
+}
+
+func TestWhatASourceKeptWithoutAShelterMovesThere(t *testing.T) {
+	shelter := t.TempDir()
+	s := withNewDir(t, nil)
+	require.NoError(t, durable.Save(s.configPath+".destinations.json", 1, []string{"west #retired=7"}))
+	require.NoError(t, durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), 1, map[string]int{"maybe_given": 1003}))
+	require.NoError(t, errors.Join(s.recallUnsheltered(), s.shelterPass(t.Context(), shelter)))
+	require.NoFileExists(t, s.configPath+".destinations.json")
+
+	s = withNewDir(t, nil)
+	require.NoError(t, s.shelterPass(t.Context(), shelter))
+	require.True(t, s.ledger.Destinations["west"].GetRetired())
+	require.EqualValues(t, 1003, s.loop.taken)
+}
+
+// answering gives each call the next answer, and the last from then on.
+type answering struct{ answers []error }
+
+func (a *answering) Shelter(context.Context, bool, func(string) error) error {
+	answer := a.answers[0]
+	a.answers = a.answers[min(1, len(a.answers)-1):]
+	return answer
+}
+
+func TestASourceInDoubtOfItsShelterStartsAndGivesNoNumberIfThereIsNone(t *testing.T) {
+	s := withNewDir(t, &answering{[]error{errors.New("unmounted"), driver.ErrNoShelter}})
+	ctx, stop := context.WithCancelCause(t.Context())
+	require.NoError(t, s.openShelter(ctx, stop))
+	require.Len(t, s.failures.List(), 1)
+	require.ErrorIs(t, s.recallGiven(t.Context()), driver.ErrNoShelter)
+	<-ctx.Done()
+	require.ErrorContains(t, context.Cause(ctx), NoShelterRemedy)
+}
