@@ -30,6 +30,7 @@ func checkFlags(t *testing.T, where, text string) (seen int) {
 		for _, word := range words {
 			if name, ok := strings.CutPrefix(word, "--"); ok && name != "help" {
 				seen++
+				name, _, _ = strings.Cut(name, "=")
 				assert.NotNil(t, cmd.Flag(name), "%s: `%s` has no %s", where, cmd.CommandPath(), word)
 			}
 		}

@@ -22,9 +22,9 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 	at := cmd.Flags().String("at", "", "the `directory` at which the view shows")
 	_ = cmd.MarkFlagRequired("at")
 	cmd.Flags().SetInterspersed(false)
-	request := viewFlags(cmd)
+	request, writable := viewFlags(cmd), writableFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		j, err := prepareJob(cmd, request(*at))
+		j, err := prepareJob(cmd, request(*at), writable)
 		if err != nil {
 			return err
 		}
@@ -33,7 +33,10 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 	root.AddCommand(cmd)
 }
 
-func prepareJob(cmd *cobra.Command, request *pb.ViewRequest) (*job.Job, error) {
+func prepareJob(cmd *cobra.Command, request *pb.ViewRequest, writable func(*pb.ViewRequest) error) (*job.Job, error) {
+	if err := writable(request); err != nil {
+		return nil, err
+	}
 	cfg, err := loadConfig()
 	if err != nil {
 		return nil, err

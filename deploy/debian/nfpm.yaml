@@ -8,6 +8,7 @@ maintainer: farsnap maintainers
 description: |
   use a snapshot of a huge remote file system within minutes
   farsnap ships the directory tree first, and pulls a file's contents when a job reads them.
+recommends: [e2fsprogs] # for --writable
 umask: 0o022
 scripts:
   postinstall: deploy/debian/postinst

@@ -97,6 +97,7 @@ func (c *Config) Check() error {
 	if a := c.Agent; a != nil {
 		k.set("agent.dir", a.Dir, "a directory for the agent's state")
 		k.unit("agent.cache_size", a.CacheSize)
+		k.unit("agent.writable_limit", a.WritableLimit)
 		if a.PeerListen != "" {
 			k.address("agent.peer_listen", a.PeerListen)
 		}

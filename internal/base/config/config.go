@@ -153,6 +153,8 @@ type Agent struct {
 	// PeerListen is where other workers reach this one. Workers that have it pass
 	// popular contents to each other.
 	PeerListen string `toml:"peer_listen,omitempty"`
+	// WritableLimit bounds the disk space of all jobs' writable layers. Without it, they may take half of what is free.
+	WritableLimit Size `toml:"writable_limit,omitempty"`
 	// Scratch makes directories of every view writable.
 	Scratch []Scratch `toml:"scratch,omitempty"`
 }

@@ -31,6 +31,7 @@ type ViewRequest struct {
 	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                                          // the site's idle limit applies
 	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                                     // for Borrow, by root only: whom to take for the caller
 	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                               // for Mount: a UUID by which a repeated call finds the mount that it has made
+	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`             // for Pin
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
 	Claim            bool                   `protobuf:"varint,61,opt,name=claim,proto3" json:"claim,omitempty"`                                         // likewise
@@ -124,6 +125,13 @@ func (x *ViewRequest) GetUse() string {
 		return x.Use
 	}
 	return ""
+}
+
+func (x *ViewRequest) GetWritable() *Writable {
+	if x != nil {
+		return x.Writable
+	}
+	return nil
 }
 
 func (x *ViewRequest) GetSharing() Sharing {
@@ -238,6 +246,7 @@ type ViewGrant struct {
 	IdleLimitMillis int64                  `protobuf:"varint,3,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
 	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
+	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`       // the id of the writable layer, if one was asked for
 	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // for the user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -297,6 +306,13 @@ func (x *ViewGrant) GetIdleLimitMillis() int64 {
 func (x *ViewGrant) GetEntrance() string {
 	if x != nil {
 		return x.Entrance
+	}
+	return ""
+}
+
+func (x *ViewGrant) GetLayer() string {
+	if x != nil {
+		return x.Layer
 	}
 	return ""
 }
@@ -691,7 +707,7 @@ var File_farsnap_v2_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/agent.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xac\x03\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xde\x03\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -701,7 +717,8 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12\x10\n" +
-	"\x03use\x18\b \x01(\tR\x03use\x12-\n" +
+	"\x03use\x18\b \x01(\tR\x03use\x120\n" +
+	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v2.WritableR\bwritable\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
 	"\x05claim\x18= \x01(\bR\x05claim\x12'\n" +
@@ -711,12 +728,13 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
-	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xac\x01\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xc2\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v2.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
-	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x1a\n" +
+	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x14\n" +
+	"\x05layer\x18\x0f \x01(\tR\x05layer\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\"9\n" +
@@ -782,47 +800,49 @@ var file_farsnap_v2_agent_proto_goTypes = []any{
 	(*AgentStatus)(nil),       // 6: farsnap.v2.AgentStatus
 	(*AgentView)(nil),         // 7: farsnap.v2.AgentView
 	(*ViewUse)(nil),           // 8: farsnap.v2.ViewUse
-	(Sharing)(0),              // 9: farsnap.v2.Sharing
-	(*Problem)(nil),           // 10: farsnap.v2.Problem
-	(*Pin)(nil),               // 11: farsnap.v2.Pin
-	(*Owner)(nil),             // 12: farsnap.v2.Owner
-	(*Empty)(nil),             // 13: farsnap.v2.Empty
+	(*Writable)(nil),          // 9: farsnap.v2.Writable
+	(Sharing)(0),              // 10: farsnap.v2.Sharing
+	(*Problem)(nil),           // 11: farsnap.v2.Problem
+	(*Pin)(nil),               // 12: farsnap.v2.Pin
+	(*Owner)(nil),             // 13: farsnap.v2.Owner
+	(*Empty)(nil),             // 14: farsnap.v2.Empty
 }
 var file_farsnap_v2_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
-	9,  // 1: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
-	7,  // 2: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
-	7,  // 3: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
-	10, // 4: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
-	10, // 5: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
-	11, // 6: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
-	8,  // 7: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	10, // 8: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
-	10, // 9: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
-	12, // 10: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
-	0,  // 11: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	13, // 12: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
-	0,  // 13: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
-	3,  // 14: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
-	3,  // 15: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	4,  // 16: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
-	0,  // 17: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	13, // 18: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	13, // 19: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 20: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	13, // 21: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 22: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	7,  // 23: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	7,  // 24: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	5,  // 25: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
-	2,  // 26: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	6,  // 27: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	13, // 28: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 1: farsnap.v2.ViewRequest.writable:type_name -> farsnap.v2.Writable
+	10, // 2: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
+	7,  // 3: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
+	7,  // 4: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
+	11, // 5: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
+	11, // 6: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
+	12, // 7: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	8,  // 8: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	11, // 9: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	11, // 10: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
+	13, // 11: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 12: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	14, // 13: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 14: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 15: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	3,  // 16: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
+	4,  // 17: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
+	0,  // 18: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	14, // 19: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	14, // 20: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 21: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	14, // 22: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 23: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	7,  // 24: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	7,  // 25: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	5,  // 26: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
+	2,  // 27: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	6,  // 28: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	14, // 29: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_agent_proto_init() }
@@ -832,6 +852,7 @@ func file_farsnap_v2_agent_proto_init() {
 	}
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_control_proto_init()
+	file_farsnap_v2_layers_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -29,6 +29,7 @@ import (
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/keeper"
+	"farsnap/internal/worker/layer"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
@@ -69,6 +70,7 @@ type agent struct {
 	viewsDir string
 	entrance entrance
 	keeper   *keeper.Keeper
+	layers   *layer.Set
 	entries  *fusefs.Entries
 	disk     diskProbe
 	exit     context.CancelFunc
@@ -129,6 +131,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	server := grpc.NewServer(grpc.Creds(local.Credentials()), grpc.UnknownServiceHandler(a.forward),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection), grpc.WaitForHandlers(true))
 	pb.RegisterAgentServer(server, service{agent: a})
+	pb.RegisterLayersServer(server, layerService{layers: a.layers})
 	pb.RegisterWarmerServer(server, &warmer{agent: a})
 	pb.RegisterSurveyorServer(server, &surveyor{site: a.site})
 	defer server.Stop()
@@ -167,6 +170,9 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.layers, err = layer.Open(dir, int64(cfg.Agent.WritableLimit), a.releaseHold); err != nil {
+		return nil, err
+	}
 	entriesBytes := min(int64(cfg.Agent.CacheSize)/entriesShare, fusefs.MaxEntriesBytes)
 	a.entries = fusefs.NewEntries(entriesBytes)
 	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)-entriesBytes); err != nil {
@@ -177,6 +183,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 		return nil, err
 	}
 	a.resume(records, devices)
+	a.layers.Resume()
 	a.leases.EndOrphans()
 	return a, mounts.Watch(a.reapUnmounted)
 }

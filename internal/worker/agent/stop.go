@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/keeper"
+	"farsnap/internal/worker/layer"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
@@ -62,7 +63,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 			err = errors.Join(err, mounts.Destroy(filepath.Join(viewsDir, file.Name()), file.Name()))
 		}
 	}
-	return err
+	return errors.Join(err, layer.Stop(dir))
 }
 
 // awaitLock allows for an agent that is dying, whose socket can close before its lock is free.

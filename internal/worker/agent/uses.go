@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -49,6 +48,7 @@ type use struct {
 	news chan struct{}
 
 	behind  string   // as Lease.Behind
+	layer   string   // the id of its writable layer, for the grant
 	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
@@ -77,7 +77,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	if err != nil {
 		return nil, err
 	}
-	if err = a.deliver(ctx, caller, m, u, dir); err != nil {
+	if err = a.deliver(ctx, caller, r, m, u, dir); err != nil {
 		a.endUse(m, u)
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	}
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
-	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID}
+	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
 	}
@@ -156,8 +156,11 @@ func (a *agent) admitLocked(added *use) error {
 
 // deliver copies the master mount for u. The record comes first, so that no agent
 // ever finds a mount that it doesn't know.
-func (a *agent) deliver(ctx context.Context, caller *local.Caller, m *mounted, u *use, dir *os.File) error {
-	top := path.Join(m.master, fusefs.Top)
+func (a *agent) deliver(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, m *mounted, u *use, dir *os.File) error {
+	top, err := a.topFor(ctx, caller, r, m, u)
+	if err != nil {
+		return err
+	}
 	tree, err := mounts.Copy(ctx, top, scratchWithin(a.scratch, string(m.Pin.Subtree)), dir == nil && caller.UID != 0)
 	if err != nil {
 		return err

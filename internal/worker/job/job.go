@@ -45,6 +45,7 @@ type Job struct {
 	at    string
 	grant *pb.ViewGrant
 	tree  *os.File
+	keep  []byte // the directory that keeps its writes, if any
 	// signals has those that came since Prepare began, and that the program would otherwise forget.
 	signals  chan os.Signal
 	outlived bool
@@ -79,10 +80,12 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}
 	r.Path = []byte(at)
-	j := &Job{cfg: cfg, at: at, signals: signals, shell: r.Shell}
+	j := &Job{cfg: cfg, at: at, keep: r.Writable.GetKeep(), signals: signals, shell: r.Shell}
 	// A view whose grant was lost ends with this process too.
 	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
-		j.grant, j.tree, err = c.Borrow(ctx, r)
+		if err = c.GiveKept(j.keep); err == nil {
+			j.grant, j.tree, err = c.Borrow(ctx, r)
+		}
 		return err
 	})
 }
@@ -135,6 +138,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	if err == nil && lost {
 		err = fmt.Errorf("%q was removed while the job ran, or the way to it changed, which took its view away; give --at a directory that stays, and run it again", j.at)
 	}
+	err = errors.Join(err, j.endLayer())
 
 	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
 	defer cancel()

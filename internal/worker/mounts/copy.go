@@ -21,6 +21,13 @@ import (
 // until one has been refused, and no signal ends the wait for that. It mustn't be a job that sends it.
 const Primer = "primer"
 
+// Prime opens and closes the Primer beside top. Only a helper may, since that asks the agent.
+func Prime(top string) {
+	if fd, err := unix.Open(filepath.Join(filepath.Dir(top), Primer), unix.O_RDONLY, 0); err == nil { // The view works without.
+		unix.Close(fd)
+	}
+}
+
 // Copy returns a mount of top, a directory of a master, that is attached nowhere.
 // Each of scratch is bound over its path, which is relative to top. A path that
 // isn't a directory there, or leads through a symbolic link, is left out.
@@ -109,9 +116,7 @@ var copier = helper.Define("farsnap-copy-mount", func(args []string) error {
 	if err != nil {
 		return err
 	}
-	if fd, err := unix.Open(filepath.Join(filepath.Dir(args[0]), Primer), unix.O_RDONLY, 0); err == nil { // The view works without.
-		unix.Close(fd)
-	}
+	Prime(args[0])
 	for pair := args[1:]; len(pair) > 0; pair = pair[2:] {
 		if err := bindScratch(top, pair[0], pair[1]); err != nil {
 			return fmt.Errorf("%w; check agent.scratch in the agent's config", err)

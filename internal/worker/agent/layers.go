@@ -1,0 +1,131 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/fusefs"
+	"farsnap/internal/worker/layer"
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// topFor returns the directory of which a use gets a copy: the view's top, or a writable layer's.
+func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, m *mounted, u *use) (_ string, err error) {
+	w, top := r.Writable, path.Join(m.master, fusefs.Top)
+	switch {
+	case w == nil:
+		return top, nil
+	case u.isMount():
+		return "", errors.New("a mount can't be writable; use `farsnap run` or `farsnap shell`")
+	case (w.JobFile != "") != (r.Borrower != nil) || len(caller.GIDs) == 0:
+		return "", errors.New("a scheduler, and nobody else, must name the file and groups of a writable job")
+	case len(w.Keep) >= unix.PathMax || len(w.Keep) > 0 && w.Keep[0] != '/':
+		return "", errors.New("the directory that keeps the writes needs an absolute path of under 4096 bytes")
+	}
+	snapshot := m.Pin.Snapshot.Tree()
+	request := layer.Request{Lower: top, Rebase: w.Rebase, Spec: layer.Spec{
+		UID: caller.UID, GIDs: caller.GIDs, View: m.id, Size: w.Size, Since: time.Now(), Process: u.Process, JobFile: w.JobFile, Keep: w.Keep,
+		Base: layer.Base{Snapshot: snapshot.UUID, Number: snapshot.Number, Subtree: m.Pin.Subtree},
+	}}
+	if len(w.Keep) > 0 && r.Borrower == nil {
+		if request.Proof = caller.Conn.Take(); request.Proof == nil {
+			return "", errNoKept
+		}
+		defer request.Proof.Close()
+	}
+	if w.JobFile != "" {
+		request.Hold = func(id string) error { return a.holdFor(id, m, u) }
+	}
+	u.layer, top, err = a.layers.Join(ctx, request)
+	return top, err
+}
+
+var errNoKept = errors.New("the directory that keeps the writes didn't come with the call")
+
+// holdFor keeps a view between a job's steps, by a use that has the id of the job's layer.
+// Its process is the machine's first, so only releaseHold ends it.
+func (a *agent) holdFor(id string, m *mounted, step *use) error {
+	first, err := local.FindProcess(1)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	if a.views[m.id] != nil {
+		hold := &use{ID: id, Owner: step.Owner, Path: step.Path, Since: step.Since, Process: first, ForJob: true}
+		m.Uses = append(m.Uses, hold)
+		a.watchLocked(m, hold)
+	}
+	a.mu.Unlock()
+	return a.save(m)
+}
+
+func (a *agent) releaseHold(id string) {
+	if m, u := a.findUse(func(_ *mounted, u *use) bool { return u.ID == id }); u != nil {
+		a.endUse(m, u)
+	}
+}
+
+// layerService implements pb.LayersServer.
+type layerService struct {
+	pb.UnimplementedLayersServer
+	layers *layer.Set
+}
+
+func (s layerService) List(ctx context.Context, _ *pb.Empty) (*pb.LayerList, error) {
+	return &pb.LayerList{Layers: s.layers.List(local.CallerOf(ctx).UID)}, nil
+}
+
+func (s layerService) Save(ctx context.Context, r *pb.LayerRequest) (*pb.Layer, error) {
+	return s.layers.Save(local.CallerOf(ctx).UID, r), nil
+}
+
+func (s layerService) End(ctx context.Context, r *pb.LayerRequest) (*pb.Layer, error) {
+	return s.layers.End(local.CallerOf(ctx).UID, r), nil
+}
+
+func (s layerService) Rescue(ctx context.Context, r *pb.LayerRequest) (*pb.Layer, error) {
+	caller := local.CallerOf(ctx)
+	proof := caller.Conn.Take()
+	defer proof.Close()
+	if len(r.Keep) > 0 && proof == nil {
+		return nil, errNoKept
+	}
+	return s.layers.Rescue(caller.UID, r, proof)
+}
+
+func (s layerService) Discard(ctx context.Context, r *pb.LayerRequest) (*pb.Empty, error) {
+	return &pb.Empty{}, s.layers.Discard(local.CallerOf(ctx).UID, r.Id)
+}
+
+// GiveKept opens the directory that keeps a layer's writes, if there is one, for the next call.
+func (c *Client) GiveKept(path []byte) error {
+	if len(path) == 0 {
+		return nil
+	}
+	dir, err := mounts.OpenDir(string(path))
+	c.socket.Give(dir)
+	return err
+}
+
+// CallLayers calls a method of pb.LayersClient, past a restart of the agent.
+func CallLayers[Request, Reply any](ctx context.Context, cfg *config.Config,
+	method func(pb.LayersClient, context.Context, Request, ...grpc.CallOption) (Reply, error), r Request,
+) (reply Reply, err error) {
+	err = CallPastRestart(ctx, cfg, func(c *Client) (err error) {
+		request, _ := any(r).(*pb.LayerRequest)
+		if err := c.GiveKept(request.GetKeep()); err != nil {
+			return err
+		}
+		reply, err = method(pb.NewLayersClient(c.conn), ctx, r)
+		return Plain(err)
+	})
+	return reply, err
+}

@@ -1,0 +1,160 @@
+package layer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/durable"
+)
+
+// The names that are ours in a kept directory. All else there is the job's files, at their paths in the view.
+const (
+	ownDir       = ".farsnap-layer"
+	manifestFile = ownDir + "/manifest.json"
+	lockFile     = ownDir + "/lock"
+	partFile     = ownDir + "/part" // a file on its way in
+	// savingPrefix and a layer's id name a file that is there while that layer's copy is incomplete.
+	savingPrefix = "saving-"
+)
+
+// Base is the tree that a layer lies over.
+type Base struct {
+	Snapshot uuid.UUID `json:"snapshot"`
+	Number   uint64    `json:"number"`
+	Subtree  []byte    `json:"subtree,omitempty"`
+}
+
+// manifest is what a kept directory can't say with files.
+type manifest struct {
+	// ID tells the directory from another that has taken its path.
+	ID   uuid.UUID `json:"id"`
+	Base Base      `json:"base"`
+	// Removed has the snapshot's paths that jobs have removed, with all below them. A file or
+	// directory that is kept at such a path was made afterwards.
+	Removed [][]byte `json:"removed,omitempty"`
+}
+
+// target names a kept directory to a task.
+type target struct {
+	Path []byte
+	// proof, unless nil, is the directory as the caller opened it.
+	proof *os.File
+}
+
+// inheritedProof returns the second file that a task was given, if it was given one.
+func inheritedProof(given bool) *os.File {
+	if !given {
+		return nil
+	}
+	return os.NewFile(firstFile+1, "directory")
+}
+
+// kept is a kept directory, which is this process's working directory. Only a task with the user's ids opens one.
+type kept struct {
+	manifest
+	root *os.Root
+	lock *os.File
+}
+
+// openKept locks a directory against other jobs' copies, on this machine and others. It makes a
+// missing or empty one a kept directory over base.
+func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) && proof == nil {
+		return k, err
+	}
+	err = os.Chdir(dir)
+	if proof != nil && (err != nil || !isWorkingDir(proof)) {
+		return k, errors.New("the agent doesn't find that directory at its path; give one outside of any view, container or private /tmp")
+	} else if proof != nil {
+		err = unix.Faccessat(int(proof.Fd()), ".", unix.W_OK, 0) // The caller's mount of it may be read-only.
+	}
+	if err == nil {
+		k.root, err = os.OpenRoot(".")
+	}
+	if err != nil {
+		return k, fmt.Errorf("%w; give a directory that you can write", err)
+	}
+	names, err := namesIn(k.root, ".")
+	if err != nil {
+		return k, err
+	} else if len(names) > 0 && !slices.Contains(names, ownDir) {
+		return k, errors.New("it has files that no job kept there; give a new or empty directory")
+	}
+	if err := os.MkdirAll(ownDir, 0o755); err != nil {
+		return k, err
+	}
+	if k.lock, err = k.root.OpenFile(lockFile, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return k, err
+	}
+	if err := k.flock(unix.LOCK_EX); err != nil {
+		return k, err
+	}
+	if err = durable.Load(manifestFile, format, &k.manifest); !errors.Is(err, fs.ErrNotExist) {
+		return k, err
+	} else if len(names) > 1 {
+		return k, fmt.Errorf("it has lost %s, which names its snapshot; give a new or empty directory", manifestFile)
+	}
+	k.manifest = manifest{ID: uuid.New(), Base: base}
+	return k, k.saveManifest()
+}
+
+func isWorkingDir(dir *os.File) bool {
+	given, givenErr := dir.Stat()
+	found, foundErr := os.Stat(".")
+	return givenErr == nil && foundErr == nil && os.SameFile(given, found)
+}
+
+func (k kept) flock(how int) error {
+	return os.NewSyscallError("flock", unix.Flock(int(k.lock.Fd()), how))
+}
+
+func (k kept) saveManifest() error { return durable.Save(manifestFile, format, k.manifest) }
+
+// checkBase refuses to mix writes with a tree that they weren't made on.
+func (k kept) checkBase(base Base, rebase bool) error {
+	switch {
+	case !bytes.Equal(k.Base.Subtree, base.Subtree):
+		return fmt.Errorf("it was kept over the subtree %q, and this job has %q; give that subtree, or another directory",
+			"/"+string(k.Base.Subtree), "/"+string(base.Subtree))
+	case k.Base.Snapshot != base.Snapshot && !rebase:
+		return fmt.Errorf("it was kept over snapshot %d, and this job has snapshot %d; give a pin of the first, another directory, "+
+			"or --writable-rebase (--farsnap-writable-rebase in Slurm) to lay it over this one", k.Base.Number, base.Number)
+	}
+	return nil
+}
+
+// checkWhole refuses a directory that has only a part of some job's writes.
+func (k kept) checkWhole() error {
+	names, err := namesIn(k.root, ownDir)
+	for _, name := range names {
+		if id, found := strings.CutPrefix(name, savingPrefix); found {
+			host, _ := k.root.ReadFile(path.Join(ownDir, name)) // A full disk leaves it empty.
+			return fmt.Errorf("it has only a part of an earlier job's writes; run `farsnap layers save %s` on the worker %.64q, or remove %s from it to use it as it is",
+				id, host, path.Join(ownDir, name))
+		}
+	}
+	return err
+}
+
+// keptPath returns where a kept directory has a path of the view. One that begins with our own name goes inside ours.
+func keptPath(name string) string {
+	if strings.HasPrefix(name+"/", ownDir+"/") {
+		return ownDir + "/" + name
+	}
+	return name
+}
+
+// viewPath is the inverse of keptPath. It reports false for our own files.
+func viewPath(name string) (string, bool) {
+	inner := strings.TrimPrefix(name, ownDir+"/")
+	return inner, keptPath(inner) == name
+}

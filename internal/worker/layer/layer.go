@@ -1,0 +1,290 @@
+// Package layer gives a job a place for its writes, over its view.
+//
+// A layer is an ext4 file system in an image of a fixed size, which only root can reach. The
+// kernel's overlayfs lays it over the view, and checks each write against the source's permissions.
+//
+// A user can have the writes kept in a directory. That directory is never mounted, since a
+// directory that the user planted there would lend its owner and mode to a closed one below. A process
+// with the user's ids copies it in through the overlay, and so can do only what the job could.
+package layer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/access"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
+)
+
+const (
+	// format is that of a layer's record and baseline, and of a kept directory's manifest.
+	format = 1
+
+	layersDir = "layers" // in agent.dir, with a directory for each layer
+
+	// The names in a layer's directory.
+	recordFile   = "layer.json"
+	baselineFile = "baseline.json"
+	imageFile    = "image"
+	diskDir      = "disk" // the image's mount
+	upperDir     = "disk/upper"
+	workDir      = "disk/work"
+	topDir       = "top" // the overlay's mount
+
+	jobCheckInterval = 5 * time.Second
+)
+
+// Spec describes a layer. It is also the layer's record, which is written once the layer is whole.
+type Spec struct {
+	UID   uint32    `json:"uid"`
+	GIDs  []uint32  `json:"gids"`
+	View  string    `json:"view"`
+	Size  int64     `json:"size"` // Join chooses one for 0.
+	Since time.Time `json:"since"`
+	// The layer ends with its Process, or when its JobFile goes.
+	Process local.Process `json:"process,omitzero"`
+	JobFile string        `json:"job_file,omitzero"`
+	// Keep is the directory that keeps the writes, if any.
+	Keep []byte `json:"keep,omitempty"`
+	Base Base   `json:"base"`
+}
+
+func (s Spec) user() access.User { return access.User{UID: s.UID, GIDs: s.GIDs} }
+
+func (s Spec) isKept() bool { return len(s.Keep) > 0 }
+
+// Request is what it takes to make a layer.
+type Request struct {
+	Spec
+	Lower  string   // the top of the view's master mount
+	Rebase bool     // Keep may have been kept over another snapshot.
+	Proof  *os.File // Keep as the caller opened it, or nil if root vouches for the path
+	// Hold, unless nil, keeps the view until the new layer with that id is released.
+	Hold func(id string) error
+}
+
+// Set is the layers of one agent.
+type Set struct {
+	dir     string
+	limit   int64
+	release func(id string)
+
+	// mu guards the map and each layer's state. It is never held across a copy.
+	mu     sync.Mutex
+	layers map[string]*layer
+}
+
+type layer struct {
+	Spec
+	id, dir string
+	// busy is held while the layer is made, saved or removed. Only its own user waits for that.
+	busy sync.Mutex
+
+	ended, gone bool
+	failure     error // why it stays after its end
+}
+
+func (l *layer) path(name string) string { return filepath.Join(l.dir, name) }
+
+// Open finds the layers that the last agent left in agentDir. With a limit of 0, all layers may
+// take half of the free space. release is called when a layer's job has ended, perhaps repeatedly.
+func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
+	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, release: release, layers: map[string]*layer{}}
+	dirs, err := os.ReadDir(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	}
+	for _, dir := range dirs {
+		l := &layer{id: dir.Name(), dir: filepath.Join(s.dir, dir.Name())}
+		err := durable.Load(l.path(recordFile), format, &l.Spec)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		// One without a record never had a job. One without its overlay has failed to save, or has been
+		// through a reboot. That waits for its user, since a later job may have kept newer files.
+		if l.ended = err != nil || !isMounted(l.path(topDir)); l.ended && l.isKept() {
+			l.failure = errUnsaved
+		}
+		s.layers[l.id] = l
+	}
+	return s, err
+}
+
+// Resume sees to it that each layer that Open found ends with its job.
+func (s *Set) Resume() {
+	for _, l := range s.matching(func(*layer) bool { return true }) {
+		go s.watch(l)
+	}
+}
+
+// Join returns a layer's id, and the path of its overlay. It makes the layer, unless an earlier
+// step of the job has.
+func (s *Set) Join(ctx context.Context, r Request) (id, top string, err error) {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return "", "", err
+	}
+	free, err := freeSpace(s.dir)
+	if err != nil {
+		return "", "", err
+	}
+	l, isNew, err := s.admit(r.Spec, free)
+	if err != nil {
+		return "", "", err
+	}
+	if isNew {
+		err = s.create(ctx, l, r)
+	} else {
+		err = s.share(l, r.Spec)
+	}
+	return l.id, l.path(topDir), err
+}
+
+// admit returns the job's layer, or else a new one, which is busy.
+func (s *Set) admit(spec Spec, free int64) (l *layer, isNew bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	space := room{limit: s.limit, free: free}
+	for _, l := range s.layers {
+		switch {
+		case l.UID != spec.UID:
+			space.others += l.Size
+		case spec.JobFile != "" && l.JobFile == spec.JobFile && !l.ended:
+			return l, false, nil
+		default:
+			space.own += l.Size
+		}
+	}
+	if spec.Size, err = space.grant(spec.Size); err != nil {
+		return nil, false, err
+	}
+	id := uuid.NewString()[24:]
+	l = &layer{Spec: spec, id: id, dir: filepath.Join(s.dir, id)}
+	l.busy.Lock()
+	s.layers[id] = l
+	return l, true, nil
+}
+
+// share waits until the layer that another step is making is whole.
+func (s *Set) share(l *layer, spec Spec) error {
+	if _, err := os.Stat(l.path(recordFile)); err != nil {
+		l.busy.Lock()
+		defer l.busy.Unlock()
+	}
+	if s.hasEnded(l) || l.View != spec.View {
+		return errors.New("the job's writable layer on this node has ended, or lost its view; submit the job again")
+	}
+	return nil
+}
+
+func (s *Set) create(ctx context.Context, l *layer, r Request) error {
+	defer l.busy.Unlock()
+	if err := l.build(ctx, r); err != nil {
+		s.markEnded(l)
+		return errors.Join(err, s.remove(l))
+	}
+	go s.watch(l)
+	return nil
+}
+
+func (l *layer) build(ctx context.Context, r Request) error {
+	if err := l.makeDisk(ctx); err != nil {
+		return fmt.Errorf("--writable: make the layer: %w; the worker needs mkfs.ext4, loop devices, and room in agent.dir", err)
+	}
+	if err := l.mountOverlay(ctx, r.Lower); err != nil {
+		return fmt.Errorf("--writable: %w; the worker needs overlayfs, so root should run `modprobe overlay`", err)
+	}
+	if l.isKept() {
+		if err := l.load(ctx, r); err != nil {
+			return fmt.Errorf("--writable=%q: %w", l.Keep, err)
+		}
+		if err := durable.SyncDir(filepath.Dir(l.dir)); err != nil {
+			return err
+		}
+	}
+	if r.Hold != nil {
+		if err := r.Hold(l.id); err != nil {
+			return err
+		}
+	}
+	return durable.Save(l.path(recordFile), format, l.Spec)
+}
+
+// watch ends a layer whose job didn't, because it was killed or no agent ran.
+func (s *Set) watch(l *layer) {
+	ctx := context.Background()
+	if l.JobFile == "" && !s.hasEnded(l) {
+		_ = l.Process.Wait(ctx) // It fails only when its context ends.
+	}
+	for ; l.JobFile != "" && !s.hasEnded(l); monitor.Sleep(ctx, jobCheckInterval) {
+		if _, err := os.Stat(l.JobFile); errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	l.busy.Lock()
+	defer l.busy.Unlock()
+	if l.failure == nil {
+		_, _ = s.end(l, target{Path: l.Keep}) // It logs a failure, and List shows it.
+	}
+}
+
+func (s *Set) hasEnded(l *layer) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return l.ended
+}
+
+func (s *Set) markEnded(l *layer) {
+	s.mu.Lock()
+	l.ended = true
+	s.mu.Unlock()
+	s.release(l.id)
+}
+
+// matching returns layers, oldest first. It calls match with mu held.
+func (s *Set) matching(match func(*layer) bool) (found []*layer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.layers {
+		if match(l) {
+			found = append(found, l)
+		}
+	}
+	slices.SortFunc(found, func(a, b *layer) int { return a.Since.Compare(b.Since) })
+	return found
+}
+
+func (l *layer) isOpenTo(uid uint32) bool { return uid == 0 || uid == l.UID }
+
+// List describes a user's layers, or all of them to root.
+func (s *Set) List(uid uint32) (reports []*pb.Layer) {
+	for _, l := range s.matching(func(l *layer) bool { return l.isOpenTo(uid) }) {
+		reports = append(reports, s.report(l))
+	}
+	return reports
+}
+
+func (s *Set) report(l *layer) *pb.Layer {
+	report := &pb.Layer{Id: l.id, Uid: l.UID, Size: l.Size, Keep: l.Keep, SinceUnix: l.Since.Unix()}
+	if isMounted(l.path(diskDir)) {
+		report.Free, _ = freeSpace(l.path(diskDir)) // It may have just gone.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if report.Ended = l.ended; l.failure != nil {
+		report.Failure = strings.ToValidUTF8(l.failure.Error(), "?")
+	}
+	return report
+}

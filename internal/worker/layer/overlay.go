@@ -1,0 +1,84 @@
+package layer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
+)
+
+// maxXattr is the kernel's limit on a value, and on a list of names.
+const maxXattr = 64 << 10
+
+type overlayOrder struct {
+	Dir, Lower string
+	Kept       bool
+}
+
+func (l *layer) mountOverlay(ctx context.Context, lower string) error {
+	return overlayer.run(ctx, overlayOrder{Dir: l.dir, Lower: lower, Kept: l.isKept()}, nil, nil)
+}
+
+// overlayer makes the lookups in the view that the agent, which serves them, must not.
+var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{}, err error) {
+	lower, err := mounts.OpenDir(o.Lower)
+	if err != nil {
+		return none, err
+	}
+	defer lower.Close()
+	mounts.Prime(o.Lower)
+	// Relative paths need no escapes among the options.
+	if err := os.Chdir(o.Dir); err != nil {
+		return none, err
+	}
+	if err := cmp.Or(os.Mkdir(upperDir, 0o700), os.Mkdir(workDir, 0o700), os.Mkdir(topDir, 0o700), imitate(o.Lower, upperDir)); err != nil {
+		return none, err
+	}
+	// Redirects let a job rename the snapshot's directories, and xino gives all files one device number.
+	// A kept directory can't express a redirect, and either feature marks each new directory as
+	// one that replaces the snapshot's. Without them, such a rename gives EXDEV, and mv copies.
+	features := "redirect_dir=on,xino=on"
+	if o.Kept {
+		features = "redirect_dir=nofollow,xino=off"
+	}
+	return none, mount(mounts.LayerSource, topDir, "overlay", fmt.Sprintf(
+		"lowerdir=%s,upperdir=%s,workdir=%s,index=off,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
+})
+
+// imitate gives the upper directory the owner, mode, ACLs and times of the view's top. The overlay
+// takes those of its own top from there, and copies them by itself only further down.
+func imitate(lower, upper string) error {
+	var stat unix.Stat_t
+	if err := unix.Stat(lower, &stat); err != nil {
+		return os.NewSyscallError("stat the view's top", err)
+	}
+	if err := cmp.Or(unix.Chown(upper, int(stat.Uid), int(stat.Gid)), unix.Chmod(upper, stat.Mode&^unix.S_IFMT)); err != nil {
+		return err
+	}
+	names, value := make([]byte, maxXattr), make([]byte, maxXattr)
+	size, err := unix.Listxattr(lower, names)
+	if err != nil {
+		return os.NewSyscallError("list the xattrs of the view's top", err)
+	}
+	for name := range strings.SplitSeq(string(names[:size]), "\x00") {
+		if name == "" || strings.HasPrefix(name, "trusted.overlay.") {
+			continue
+		}
+		size, err := unix.Getxattr(lower, name, value)
+		if err == nil {
+			err = unix.Setxattr(upper, name, value[:size], 0)
+		}
+		// ext4 has no NFSv4 ACLs, for which the view has narrowed the mode.
+		if err != nil && (!errors.Is(err, unix.ENOTSUP) || strings.HasPrefix(name, "system.posix_acl")) {
+			return fmt.Errorf("copy the xattr %q of the view's top: %w", name, err)
+		}
+	}
+	return unix.UtimesNano(upper, []unix.Timespec{stat.Atim, stat.Mtim})
+}

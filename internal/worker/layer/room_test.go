@@ -1,0 +1,26 @@
+package layer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOneUserLeavesRoomForOthers(t *testing.T) {
+	const disk = 100 << 30
+	for limit, allowed := range map[int64]int64{0: disk / 2, 40 << 30: 40 << 30, 2 * disk: disk - agentsRoom} {
+		r, jobs := room{limit: limit, free: disk}, 0
+		for size, err := r.grant(0); err == nil; size, err = r.grant(0) {
+			r.own, r.free, jobs = r.own+size, r.free-size, jobs+1
+		}
+		require.Greater(t, jobs, 32)
+		require.InDelta(t, allowed/2-minSize/2, r.own, minSize/2)
+		r.own, r.others = 0, r.own
+		_, err := r.grant(allowed / 4)
+		require.NoError(t, err)
+		_, err = r.grant(allowed / 3)
+		require.ErrorContains(t, err, "give a smaller --writable-size")
+		_, err = r.grant(-1)
+		require.ErrorContains(t, err, "too small")
+	}
+}
