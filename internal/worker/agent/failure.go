@@ -67,7 +67,7 @@ func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*us
 	if slices.ContainsFunc(m.Uses, (*use).isMount) {
 		return m.Uses
 	}
-	hasCopy := func(id uint64) bool { return table.View(id) == m.id }
+	hasCopy := func(id uint64) bool { return table.View(id) == m.id || table.Under(id) == m.id }
 	for _, u := range m.Uses {
 		if hasCopy(u.Copy) { // An orphan still has its job's copy of the mount.
 			reader = append(reader, u.Process)
@@ -79,7 +79,7 @@ func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*us
 			return uses
 		}
 	}
-	if slices.ContainsFunc(m.returned, hasCopy) || !table.ShowsDir(m.id, fusefs.Top) {
+	if slices.ContainsFunc(m.returned, hasCopy) || !table.ShowsDir(m.id, fusefs.Top) && table.LayersOver(m.id) == nil {
 		return nil // It has outlived its job, or never had one.
 	}
 	return m.Uses // An orphan in a namespace of its own may be any job's, and that one mustn't succeed.

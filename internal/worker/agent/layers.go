@@ -73,6 +73,15 @@ func (a *agent) releaseHold(id string) {
 	}
 }
 
+// overlaysOf returns the mounts through which a thread writes over a view.
+func (a *agent) overlaysOf(thread int, view string) []uint64 {
+	if !a.layers.AnyOver(view) {
+		return nil
+	}
+	table, _ := mounts.ReadOf(thread) // The thread may have ended.
+	return table.LayersOver(view)
+}
+
 // layerService implements pb.LayersServer.
 type layerService struct {
 	pb.UnimplementedLayersServer

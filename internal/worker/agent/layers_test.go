@@ -245,3 +245,42 @@ func TestLayersAndKills(t *testing.T) {
 	r.awaitNoLoopDevice(t)
 	r.awaitNothing(t)
 }
+
+func TestFailedReadsThroughALayer(t *testing.T) {
+	base := newRig(t, func(top string) {
+		fillWritable(t, top)
+		write(t, top+"/alice/big", 0o644, alice, noise(1, 64<<20))
+	})
+	r := writableRig{rig: base, at: emptyDir(t, alice)}
+	gated := func(script string, flags ...string) func() (int, string) {
+		own := r
+		own.home = emptyDir(t, alice)
+		job := own.startToGate(t, "ls -lR alice >/dev/null; head -c1 alice/big >/dev/null; "+script, append(flags, "--pin=one")...)
+		return func() (int, string) { own.openGate(t); return job.wait(t), job.output.String() }
+	}
+	const readAll = "dd bs=64M count=1 of=/dev/null"
+	var afterUnpin, afterStop []func() (int, string)
+	for _, flag := range []string{"--writable", "--writable=" + emptyDir(t, alice)} {
+		afterUnpin = append(afterUnpin,
+			gated("GATE; "+readAll+" <alice/big || true", flag),
+			gated("GATE; touch alice/big || true", flag),
+			gated("( (GATE; cat alice/big >/dev/null || touch $HOME/read) & ); until [ -e $HOME/read ]; do sleep 0.02; done", flag))
+		afterStop = append(afterStop, gated("GATE", flag), gated("exec <alice/big; GATE; "+readAll, flag, "--read-timeout=1h"))
+	}
+	innocent := gated("GATE", "--writable")
+	r.link(t, lab.LinkCut)
+	ok(t, r.farsnap(alice, "unpin", "one"))
+	for i, finish := range afterUnpin {
+		status, output := finish()
+		assert.Equal(t, 1, status, "job %d", i)
+		assert.Regexp(t, `a read of (".*big"|inode \d+) failed`, output, "job %d", i)
+	}
+	status, output := innocent()
+	assert.Zero(t, status, output)
+	ok(t, r.farsnap(root, "agent", "--stop"))
+	for i, finish := range afterStop {
+		status, output := finish()
+		assert.NotZero(t, status, "job %d", i)
+		assert.Regexp(t, "the view ended while the job ran|not connected", output, "job %d", i)
+	}
+}

@@ -106,6 +106,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), a.entries)
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
+	m.fs.FindOverlays(func(thread int) []uint64 { return a.overlaysOf(thread, m.id) })
 	a.guardLocked(m)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {

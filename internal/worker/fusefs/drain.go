@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,11 +42,23 @@ func (f *FS) Drain() error {
 	return err
 }
 
+// FindOverlays has fn asked for the ids of a thread's mounts that lie over this one. Call it before Serve.
+func (f *FS) FindOverlays(fn func(thread int) []uint64) { f.overlays = fn }
+
 // filesOf returns the nodes of this mount's regular files among the links in one of a thread's directories in /proc.
 func (f *FS) filesOf(t thread, dir string) (nodes []uint64) {
+	const overlayBits = 3 << 62 // with which an overlay marks its layers' inode numbers
+	var overlays []uint64
+	if f.overlays != nil {
+		overlays = f.overlays(int(t))
+	}
 	for _, link := range t.links(dir) {
-		if stat, _ := cachedStat(unix.AT_FDCWD, link); unix.Mkdev(stat.Dev_major, stat.Dev_minor) == f.dev && stat.Mode&unix.S_IFMT == unix.S_IFREG {
+		switch stat, _ := cachedStat(unix.AT_FDCWD, link); {
+		case stat.Mode&unix.S_IFMT != unix.S_IFREG:
+		case unix.Mkdev(stat.Dev_major, stat.Dev_minor) == f.dev:
 			nodes = append(nodes, stat.Ino)
+		case slices.Contains(overlays, stat.Mnt_id):
+			nodes = append(nodes, stat.Ino, stat.Ino&^overlayBits)
 		}
 	}
 	return nodes

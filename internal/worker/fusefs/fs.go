@@ -91,6 +91,7 @@ type FS struct {
 	browsing browsing
 	admit    func(access.User) bool // nil without a guard
 	known    sync.Map               // of tree.Link to tree.Entry
+	overlays func(thread int) []uint64
 	device   *os.File
 	waiting  waiting
 	dev      uint64

@@ -110,7 +110,7 @@ func (t thread) age() time.Duration {
 func (t thread) pathOf(file *tree.Attr, dirs ...string) (path string) {
 	for _, dir := range dirs {
 		for _, link := range t.links(dir) {
-			if stat, _ := cachedStat(unix.AT_FDCWD, link); stat.Ino == file.Ino.Shown() && int64(stat.Size) == file.Size {
+			if stat, _ := cachedStat(unix.AT_FDCWD, link); uint32(stat.Ino) == uint32(file.Ino.Shown()) && int64(stat.Size) == file.Size {
 				path, _ = os.Readlink(link)
 				return path
 			}

@@ -47,7 +47,7 @@ func WatchReads(ctx context.Context, cfg *config.Config, use string, tree *os.Fi
 // hasEnded waits while no agent runs. So do reads, and so none fails unheard.
 func hasEnded(tree *os.File) (ended bool) {
 	if raw, err := tree.SyscallConn(); err == nil { // These fail once the job is over.
-		_ = raw.Control(func(fd uintptr) { ended = errors.Is(unix.Fstatfs(int(fd), &unix.Statfs_t{}), unix.ENOTCONN) })
+		_ = raw.Control(func(fd uintptr) { ended = errors.Is(probe(int(fd)), unix.ENOTCONN) })
 	}
 	return ended
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/rpc/pb"
@@ -34,7 +35,9 @@ func (j *Job) endLayer() error {
 		ctx, cancel = context.WithTimeout(ctx, returnTimeout)
 		defer cancel()
 	} else {
-		defer time.AfterFunc(quietCopy, func() { fmt.Fprintf(os.Stderr, "farsnap: waiting for the agent to copy the job's writes to %q\n", j.keep) }).Stop()
+		defer time.AfterFunc(quietCopy, func() {
+			fmt.Fprintf(os.Stderr, "farsnap: waiting for the agent to copy the job's writes to %q\n", j.keep)
+		}).Stop()
 	}
 	request := &pb.LayerRequest{Id: j.grant.Layer}
 	report, err := agent.CallLayers(ctx, j.cfg, pb.LayersClient.End, request)
@@ -48,6 +51,15 @@ func (j *Job) endLayer() error {
 		return fmt.Errorf("the job's writes may not be in %q yet (%w); the agent copies them when it can, and `farsnap layers` lists them until then", j.keep, err)
 	}
 	return nil
+}
+
+// probe asks a view something. An overlay answers statfs by itself, but not the lookup of a new name.
+func probe(tree int) error {
+	var stat unix.Statfs_t
+	if err := unix.Fstatfs(tree, &stat); err != nil || stat.Type != unix.OVERLAYFS_SUPER_MAGIC {
+		return err
+	}
+	return unix.Fstatat(tree, uuid.NewString(), &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 // JudgeLayer returns an error if a copy has left something out, and warns of a layer that is full.

@@ -266,6 +266,11 @@ func (s *Set) matching(match func(*layer) bool) (found []*layer) {
 	return found
 }
 
+// AnyOver reports whether a view has a layer.
+func (s *Set) AnyOver(view string) bool {
+	return len(s.matching(func(l *layer) bool { return l.View == view })) > 0
+}
+
 func (l *layer) isOpenTo(uid uint32) bool { return uid == 0 || uid == l.UID }
 
 // List describes a user's layers, or all of them to root.

@@ -18,12 +18,12 @@ import (
 const maxXattr = 64 << 10
 
 type overlayOrder struct {
-	Dir, Lower string
-	Kept       bool
+	Dir, Lower, View string
+	Kept             bool
 }
 
 func (l *layer) mountOverlay(ctx context.Context, lower string) error {
-	return overlayer.run(ctx, overlayOrder{Dir: l.dir, Lower: lower, Kept: l.isKept()}, nil, nil)
+	return overlayer.run(ctx, overlayOrder{Dir: l.dir, Lower: lower, View: l.View, Kept: l.isKept()}, nil, nil)
 }
 
 // overlayer makes the lookups in the view that the agent, which serves them, must not.
@@ -48,7 +48,7 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	if o.Kept {
 		features = "redirect_dir=nofollow,xino=off"
 	}
-	return none, mount(mounts.LayerSource, topDir, "overlay", fmt.Sprintf(
+	return none, mount(mounts.LayerSource(o.View), topDir, "overlay", fmt.Sprintf(
 		"lowerdir=%s,upperdir=%s,workdir=%s,index=off,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
 })
 

@@ -1,8 +1,28 @@
 package mounts
 
-// LayerSource is the source of each overlay that makes a view writable.
-const LayerSource = "farsnap-layer"
+import "strings"
 
-func (t Table) isLayer(id uint64) bool {
-	return t[id] != nil && t[id].FSType == "overlay" && t[id].Source == LayerSource
+// LayerSource returns the source of an overlay that makes a view writable.
+func LayerSource(view string) string { return layerPrefix + view }
+
+const layerPrefix = "farsnap-layer:"
+
+// Under returns the id of the view that a mount makes writable, or "".
+func (t Table) Under(id uint64) string {
+	if mount := t[id]; mount != nil && mount.FSType == "overlay" {
+		if view, found := strings.CutPrefix(mount.Source, layerPrefix); found {
+			return view
+		}
+	}
+	return ""
+}
+
+// LayersOver returns the ids of the mounts that make a view writable.
+func (t Table) LayersOver(view string) (ids []uint64) {
+	for id := range t {
+		if t.Under(id) == view {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -208,7 +208,7 @@ func AttachView(tree, dir *os.File) error {
 		return err
 	}
 	table, err := tableOf(mounttable.Parse(list, nil))
-	if err == nil && table.View(spot.Mount) == "" && !table.isLayer(spot.Mount) {
+	if err == nil && table.View(spot.Mount) == "" && table.Under(spot.Mount) == "" {
 		return errors.New("that mount is not a view; use `farsnap run`")
 	}
 	return err
