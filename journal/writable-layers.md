@@ -22,6 +22,7 @@ So a job gets an eighth of what its user has left: with 100 GiB free, the first 
 - Its top takes its owner, mode and ACL from the upper directory, so those are copied from the view's top. Otherwise `--subtree` of a closed directory would open it.
 - A file that a user may write but not read is copied up whole. Root reads the upper directory, so it checks each file of another owner before it passes that on.
 - A process that outlives its job keeps the loop device. The file system is shut down, and the device and image are cut short. The first version shut every layer down, and the kernel logged "Aborting journal" for each kept one, which looks like a failing disk. A kept layer is now shut down only if its device is still busy after the unmount.
+- The rule that no job succeeds after a failed read knew a view by its mount, its device and its answer to `statfs`. An overlay has its own of each. `TestFailedReadsThroughALayer` showed three wrong successes: after an orphan's failed read, after the view's end, and with a read cut short by that. The overlay's source now names its view.
 
 ## Kept directories
 

@@ -1,16 +1,22 @@
 package layer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
+	"time"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 )
+
+// stopTimeout bounds Stop's copies, which a user's lock or a dead file server could hold up for ever.
+const stopTimeout = 30 * time.Second
 
 var (
 	errRunning = errors.New("that layer's job is still running; end the job first")
@@ -53,7 +59,7 @@ func (s *Set) copyOut(l *layer, to target, save func(*layer, target) (unreadable
 
 // Save copies a running job's writes so far to the directory that keeps them.
 func (s *Set) Save(uid uint32, r *pb.LayerRequest) *pb.Layer {
-	return s.copyOut(s.take(uid, r), target{}, func(l *layer, to target) (int64, error) { return l.save(to, false) })
+	return s.copyOut(s.take(uid, r), target{}, func(l *layer, to target) (int64, error) { return l.save(s.saving, to, false) })
 }
 
 // End saves a layer if it is kept, and then removes it. If the save fails, the layer stays.
@@ -96,10 +102,18 @@ func Stop(agentDir string) error {
 	if err != nil {
 		return err
 	}
-	for _, l := range s.matching(func(*layer) bool { return true }) {
+	var cancel context.CancelFunc
+	s.saving, cancel = context.WithTimeout(s.saving, stopTimeout)
+	defer cancel()
+	var ending sync.WaitGroup
+	all := s.matching(func(*layer) bool { return true })
+	for _, l := range all {
 		if l.failure == nil {
-			_, _ = s.end(l, target{Path: l.Keep}) // It logs a failure.
+			ending.Go(func() { _, _ = s.end(l, target{Path: l.Keep}) }) // It logs a failure.
 		}
+	}
+	ending.Wait()
+	for _, l := range all {
 		err = errors.Join(err, unmount(l.path(diskDir)))
 	}
 	return err
@@ -111,7 +125,7 @@ func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
 		return 0, nil
 	}
 	s.markEnded(l)
-	if unreadable, err = l.save(to, true); err != nil {
+	if unreadable, err = l.save(s.saving, to, true); err != nil {
 		err = errors.Join(err, unmount(l.path(topDir)), syncFileSystem(l.path(diskDir)))
 	} else {
 		err = s.remove(l)

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,6 +26,9 @@ const (
 	// savingPrefix and a layer's id name a file that is there while that layer's copy is incomplete.
 	savingPrefix = "saving-"
 )
+
+// maxManifest has room for some ten million removed paths.
+const maxManifest = 1 << 30
 
 // Base is the tree that a layer lies over.
 type Base struct {
@@ -68,10 +72,10 @@ type kept struct {
 // openKept locks a directory against other jobs' copies, on this machine and others. It makes a
 // missing or empty one a kept directory over base.
 func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) && proof == nil {
-		return k, err
+	if proof == nil {
+		err = os.MkdirAll(dir, 0o700)
 	}
-	err = os.Chdir(dir)
+	err = cmp.Or(err, os.Chdir(dir))
 	if proof != nil && (err != nil || !isWorkingDir(proof)) {
 		return k, errors.New("the agent doesn't find that directory at its path; give one outside of any view, container or private /tmp")
 	} else if proof != nil {
@@ -97,6 +101,9 @@ func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
 	}
 	if err := k.flock(unix.LOCK_EX); err != nil {
 		return k, err
+	}
+	if info, err := os.Lstat(manifestFile); err == nil && (!info.Mode().IsRegular() || info.Size() > maxManifest) {
+		return k, fmt.Errorf("its %s is no file of under 1 GiB; give another directory", manifestFile)
 	}
 	if err = durable.Load(manifestFile, format, &k.manifest); !errors.Is(err, fs.ErrNotExist) {
 		return k, err

@@ -81,6 +81,7 @@ type Set struct {
 	dir     string
 	limit   int64
 	release func(id string)
+	saving  context.Context // of each copy out, which goes on when its caller has left
 
 	// mu guards the map and each layer's state. It is never held across a copy.
 	mu     sync.Mutex
@@ -102,7 +103,7 @@ func (l *layer) path(name string) string { return filepath.Join(l.dir, name) }
 // Open finds the layers that the last agent left in agentDir. With a limit of 0, all layers may
 // take half of the free space. release is called when a layer's job has ended, perhaps repeatedly.
 func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
-	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, release: release, layers: map[string]*layer{}}
+	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, release: release, saving: context.Background(), layers: map[string]*layer{}}
 	dirs, err := os.ReadDir(s.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil

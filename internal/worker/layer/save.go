@@ -27,15 +27,14 @@ type saveOrder struct {
 }
 
 // save copies a kept layer's changes out, and counts the files that the user may not read.
-// Once begun it goes on, whoever waits for it.
-func (l *layer) save(to target, last bool) (unreadable int64, err error) {
+func (l *layer) save(ctx context.Context, to target, last bool) (unreadable int64, err error) {
 	if !l.isKept() {
 		return 0, nil
 	}
 	order := saveOrder{Spec: l.Spec, ID: l.id, Dir: l.dir, Last: last, HasProof: to.proof != nil}
 	order.Keep = to.Path
 	if err = l.mountDisk(); err == nil {
-		err = saver.run(context.Background(), order, &unreadable, nil, nil, to.proof)
+		err = saver.run(ctx, order, &unreadable, nil, nil, to.proof)
 	}
 	if err != nil {
 		host, _ := os.Hostname()

@@ -26,6 +26,8 @@ type task[Order, Result any] struct{ helper helper.Helper }
 // defineTask must initialise a package-level variable, like helper.Define.
 func defineTask[Order, Result any](name string, do func(Order) (Result, error)) task[Order, Result] {
 	return task[Order, Result]{helper.Define(name, func([]string) error {
+		// A user decides how much memory a task needs, so it doesn't share the agent's protection.
+		_ = os.WriteFile("/proc/self/oom_score_adj", []byte("0"), 0)
 		var order Order
 		if err := json.NewDecoder(os.Stdin).Decode(&order); err != nil {
 			return err
