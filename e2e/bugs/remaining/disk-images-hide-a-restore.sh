@@ -1,6 +1,6 @@
 #!/bin/bash
 # Images of the whole disks of the catalog node and the store are put back, with the link cut and the one worker that saw the
-# newer snapshot off. That is byte for byte a blackout at the time of the images, and a new job gets their snapshot. Breaks B2, TREE4.
+# newer snapshot off. A new job on the idle worker gets their snapshot, unless its agent was told of the newer. Breaks B2, TREE4.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 btrfs_source

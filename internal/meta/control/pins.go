@@ -265,7 +265,7 @@ func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64, claim
 				switch live := getPin(tx, pin.Id); {
 				case changed[pin.Name]:
 				case live != nil:
-					if claims && live.Name != "" && !knownSince(live, thisSpan(tx).Epoch) {
+					if claims && !pin.Unclaimed && live.Name != "" && !knownSince(live, thisSpan(tx).Epoch) {
 						live.Claimed = revision(tx)
 						tx.Put(pinPrefix+live.Id, live)
 					}
