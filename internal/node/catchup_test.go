@@ -140,7 +140,7 @@ func TestAWipedDestinationIsSeededAgain(t *testing.T) {
 	}
 	start(c.destination()...)
 	assert.True(t, before.Same(c.awaitHead(0)))
-	c.pin("fresh").end()
+	c.pinAfresh("fresh").end()
 
 	// Nothing shows that it is the same site, so the first one's hold stays until the operator's word.
 	newest := c.snapshot()

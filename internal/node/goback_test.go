@@ -134,7 +134,7 @@ func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
 				store.wipe()
 			}
 			c.startAll()
-			fresh := c.pin("fresh")
+			fresh := c.pinAfresh("fresh")
 			require.Greater(t, fresh.snapshot.Number, shown.Number)
 			c.snapshot()
 

@@ -37,10 +37,22 @@ func (c *cluster) pin(name string) *job {
 
 func (c *cluster) pinSubtree(name, subtree string) *job {
 	c.t.Helper()
-	reply, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: uuid.NewString(), Name: name, Subtree: []byte(subtree), Owner: &pb.Owner{User: "root"}})
+	return c.jobFor(&pb.PinRequest{Name: name, Subtree: []byte(subtree)})
+}
+
+// pinAfresh is pin at a site that was restored with its stores.
+func (c *cluster) pinAfresh(name string) *job {
+	c.t.Helper()
+	return c.jobFor(&pb.PinRequest{Name: name, Subtree: []byte(synthetic.SharedSet), DespiteRestore: true})
+}
+
+func (c *cluster) jobFor(request *pb.PinRequest) *job {
+	c.t.Helper()
+	request.Id, request.Owner = uuid.NewString(), &pb.Owner{User: "root"}
+	reply, err := c.site.Control().Pin(c.ctx, request)
 	require.NoError(c.t, err)
 	snapshot := reply.Pin.Snapshot.Tree()
-	return &job{c: c, name: name, subtree: subtree, snapshot: snapshot, uuid: snapshot.UUID, model: c.fs.Model()}
+	return &job{c: c, name: request.Name, subtree: string(request.Subtree), snapshot: snapshot, uuid: snapshot.UUID, model: c.fs.Model()}
 }
 
 func (j *job) end() {

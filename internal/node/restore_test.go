@@ -204,7 +204,7 @@ func TestAnyOneWitnessShowsARestore(t *testing.T) {
 			c.requireNoNewPin()
 			c.awaitProblem(fmt.Sprint("has seen ", head.Number))
 			c.link.Heal()
-			assert.True(t, head.Same(c.pin("next").snapshot))
+			assert.True(t, head.Same(c.pinAfresh("next").snapshot))
 		})
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// This source keeps no names beside its holds.
+// The operator has given their word too early.
 func TestANameThatOnlyAWorkerRemembersGetsNoSecondTree(t *testing.T) {
 	t.Parallel()
 	c, dir := up(t, options{stores: 1}), t.TempDir()
@@ -31,6 +31,9 @@ func TestANameThatOnlyAWorkerRemembersGetsNoSecondTree(t *testing.T) {
 	require.NoError(t, step("asked-elsewhere"))
 	restore()
 	start(all...)
+	require.ErrorContains(t, step("new"), pb.NamesUnknown)
+	_, err := c.site.Control().Dismiss(c.ctx, &pb.DismissRequest{Names: true})
+	require.NoError(t, err)
 	require.ErrorContains(t, step("asked-here"), "ended")
 
 	agent, err := lease.NewManager(c.site, dir)
