@@ -140,6 +140,7 @@ func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
 
 			_, err = c.site.Control().Renew(c.ctx, &pb.RenewRequest{Pins: []*pb.Pin{made.Pin}})
 			require.NoError(t, err)
+			c.jobFor(&pb.PinRequest{Name: long.name, Claim: true})
 			for _, j := range []*job{late, long, fresh} {
 				j.readAll()
 			}

@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 )
 
 // The operator has given their word too early.
@@ -32,7 +33,7 @@ func TestANameThatOnlyAWorkerRemembersGetsNoSecondTree(t *testing.T) {
 	restore()
 	start(all...)
 	require.ErrorContains(t, step("new"), pb.NamesUnknown)
-	_, err := c.site.Control().Dismiss(c.ctx, &pb.DismissRequest{Names: true})
+	_, err := pb.NewControlClient(c.ca.Dial(c.catalogs[0].cfg.Node.Listen, pki.Catalog, pki.Catalog)).Dismiss(c.ctx, &pb.DismissRequest{Names: true})
 	require.NoError(t, err)
 	require.ErrorContains(t, step("asked-here"), "ended")
 

@@ -1,5 +1,7 @@
 # A pin that was once handed back returns after a restore
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 **Found by** a tester of the last changes. Script: `e2e/bugs/pins/handed-back-pin-returns-after-a-restore.sh`.
 
 An agent handed a pin back after a restore of all catalog nodes and stores. After another backup the pin was ended, and a job saw snapshot 3. After a restore of that backup, `farsnap pin NAME` gave snapshot 1.

@@ -1,5 +1,7 @@
 # Lost files wait for stores that don't exist
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 **Found by** a tester of the operator's tools. Script: `e2e/bugs/operator/lone-nodes-lost-files-wait-for-no-store.sh`.
 
 A site's only node loses its disk, or all three do. Reads of an evacuated pin's lost files wait, where the manual promises `EIO`. `status` says to start or retire the stores that are down, but all are up,

@@ -1,5 +1,7 @@
 # A site that is added while its namesake is away refuses that one's names
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 What remains of [second-site-inherits-ended-names](second-site-inherits-ended-names.md), **found by** its fixer. Script: `e2e/bugs/sites/namesake-of-an-absent-site-inherits-ended-names.sh`.
 
 The first site is down, and a second is added under its `destination.name`. A job there with a name that is live at the first is refused, until `farsnap pin NAME`. That is against PIN7 and PIN16.

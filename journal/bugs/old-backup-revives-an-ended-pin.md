@@ -1,5 +1,7 @@
 # A backup from before the upgrade revives an ended pin
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 **Found by** a tester of restores. Script: `e2e/bugs/operator/old-backup-revives-an-ended-pin.sh`.
 
 Three nodes with both roles are backed up under d25255d, and the site is upgraded. A named pin is ended, and the source releases its snapshot. The nodes are then restored, with the link up.

@@ -1,5 +1,7 @@
 # A pin at one site ends a live pin of that name at another
 
+The source's list of names has since been replaced by [claims](../claims.md).
+
 Found by a tester of the operator's tools. Script: `e2e/bugs/sites/other-sites-name-ends-a-live-pin.sh`.
 
 Two sites have the default `destination.name`, and one user has a pin `train` at each. `source.dir` is lost, and the second site gets a new leader. That site's pin then ends under its job,

@@ -1,5 +1,7 @@
 # A restore gives a live pin's name another tree
 
+The source's list of names has since been replaced by [claims](../claims.md).
+
 **Found by** a tester of the operator's tools. Three nodes that are each catalog node and store were restored from a `tar` backup, with the link up. A job that began after the backup was
 between two steps, so no agent had its pin. The next step got a newer tree under the same name, with no message. `farsnap holds` still listed the name and its snapshot.
 

@@ -1,5 +1,7 @@
 # A restore of all nodes revives an ended pin
 
+The source's list of names has since been replaced by [claims](../claims.md).
+
 **Found by** a tester of the operator's tools. Script: `e2e/bugs/operator/restore-of-all-nodes-revives-an-ended-pin.sh`.
 
 Three nodes with both roles, as `init` proposes, are restored from a `tar` backup. The source is intact and the link is up. A pin that was ended since the backup is live again, on a released snapshot.

@@ -1,5 +1,7 @@
 # A restore of all nodes shares a closed pin again
 
+The source's list of names has since been replaced by [claims](../claims.md).
+
 **Found by** a tester of restores. Script: `e2e/bugs/operator/restore-of-all-nodes-shares-a-closed-pin.sh`.
 
 A shared pin is closed with `pin --share=false`. Three nodes with both roles are then restored from an earlier backup, with the source intact and the link up.

@@ -1,5 +1,7 @@
 # A restore of both sites gives a live pin's name another tree
 
+The source's list of names has since been replaced by [claims](../claims.md).
+
 **Found by** a tester of the operator's tools. Script: `e2e/bugs/operator/restore-of-both-gives-a-name-another-tree.sh`.
 
 One night's backups of `source.dir` and of three nodes with both roles are put back. A job that began after them is between two steps, and its worker stays up. The next step gets a newer tree under

@@ -1,5 +1,7 @@
 # A restore revives a pin that was ended in an outage
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 **Found by** a tester of restores, from a lead in [restore-of-all-nodes-revives-an-ended-pin](restore-of-all-nodes-revives-an-ended-pin.md). Script: `e2e/bugs/operator/restore-revives-a-pin-ended-in-an-outage.sh`.
 
 A named pin is ended while the source is down. All nodes, with both roles, are restored from a backup before they reach it again. The pin is then live, and `farsnap pin NAME` gives snapshot 1 after a job has seen 2,

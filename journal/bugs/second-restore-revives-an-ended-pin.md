@@ -1,5 +1,7 @@
 # A second restore revives an ended pin
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 **Found by** a tester of restores. Script: `e2e/bugs/operator/second-restore-revives-an-ended-pin.sh`.
 
 Three nodes with both roles have two backups, and a named pin is ended after both. They are restored from the older, run, and are then restored from the newer, with the link up throughout.

@@ -1,5 +1,7 @@
 # An old node that nobody can tell of a move releases live holds
 
+The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
+
 **Found by** a fixer, as what is left of [unheard-move-releases-live-holds](unheard-move-releases-live-holds.md). Script: `e2e/bugs/pins/untold-old-node-releases-live-holds.sh`.
 
 As there, but the new node and every agent are down, or cut off from the old machine, for the whole pin lifetime in which that runs. The source releases a live pin's snapshot, against PIN1 and HOLD1.

@@ -214,9 +214,9 @@ func TestALapseThatNoWorkerHasSeenEndsNothingUntilRoomIsNeeded(t *testing.T) {
 	require.False(t, n.pins().Pins[0].Overdue)
 }
 
-func TestEveryAgentIsToldOfEachHead(t *testing.T) {
+func TestEveryAgentIsToldOfEachHeadAndOfWhatNamesWaitFor(t *testing.T) {
 	t.Parallel()
-	n, _ := witnessed(t, 1)
+	n, stores := witnessed(t, 1)
 	stream, err := n.rpc.WatchNews(n.c.ctx, &pb.Empty{})
 	require.NoError(t, err)
 	for head := uint64(1); head <= 3; head++ {
@@ -225,4 +225,14 @@ func TestEveryAgentIsToldOfEachHead(t *testing.T) {
 		require.Equal(t, head, news.Head)
 		n.publish(head, head+1)
 	}
+	stores[0].stop()
+	pinned := n.c.begin(func() error { _, err := n.tryPin(&pb.PinRequest{Name: "job"}); return err })
+	var news *pb.News
+	for news.GetWaiting() == nil {
+		news, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	require.Contains(t, news.Waiting.What, stores[0].name)
+	stores[0].start()
+	<-pinned
 }
