@@ -1,0 +1,83 @@
+# Pins must be claimed after a restore that nothing vouches for
+
+This replaces the source's list of named pins, and its copy beside the holds. [The stores as witnesses](head-without-witnesses.md) stay.
+
+## The problem
+
+When the catalog nodes and the stores go back together, nobody at the site knows which names were made, ended or closed since. The site tried to prove each such
+change from the source's list of pins. Five scripts showed gaps in that proof: a second restore, a pin that an agent had handed back, a backup from an older release, an end
+that the source never heard of, and a lost ledger. `one-pin-name-gives-two-trees` showed the reverse: a name made in an outage was on no list, so it counted as new. No list can
+close these, since a name can change while the link is cut.
+
+## The rule
+
+One record, the *amnesia*, holds the first revision after the restore (`internal/meta/control/amnesia.go`).
+
+- A named pin that was neither made nor claimed since is unclaimed. One whose sharing wasn't set since is private.
+- For a pin lifetime, or until `dismiss --names`, a name is made only with `pin --afresh`, or if the caller knows it to be new.
+
+An amnesia begins in three cases:
+
+1. No store has an intact copy, or a loss has been shown and most have none. Stores that were retired during the wait count as lacking one.
+2. The operator runs `dismiss --witnesses`.
+3. The source or an agent knows of a confirmed revision that the stores lack. That catches disk images, and is all that is left of the source's list: one number.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| An idle pin | Keeps its hold, unclaimed | A 12-line prototype ended it. The five scripts held, but a queued job lost its tree |
+| How pins are marked | By comparing revisions with one record | Rewriting every pin costs in proportion to all pins, and can stop half way |
+| The owner's word | `pin --claim` | Plain `pin NAME` is what a nightly script runs, so it would revive the ended pin as before |
+| Slurm's sweep | Renews, but claims nothing | It has its pins from the restored list, so it knows no more than the site |
+| A job tied to a user's name | Refused until the claim | The name may have been started afresh for another job. A job does claim its own pin |
+| A blackout that costs one store of two | No amnesia, unless a loss is shown | A fault must need no operator. With one store, or all lost, it can't be told from a restore, and needs claims |
+| Telling a restored catalog disk by its inode | Not built | A restore that leaves unchanged files alone keeps the inode. It would be one more inference with a gap |
+| An agent's last 256 names | Kept | They still help after `dismiss --names`, and against disk images with the link cut |
+
+**Slurm.** A job submitted after the restore is new. For any other, the step asks the controller, but only after a refusal, so other times cost nothing. A job had no view if all its
+restarts were farnsap's own requeues, which note their count in `AdminComment`. Without that note, the outage of the restore itself would requeue the queue and then fail it.
+An array needs all its tasks listed, and none started before the restore. Noting every job's start in Slurm was rejected: it costs two calls for each job, and a
+site that overwrites the comment would get a second tree, not a refusal. The times come from two machines' clocks.
+
+**A lapse that no worker has seen** (`overdue.go`). This was rejected once, because a site between bursts would evacuate dead pins until it was full. Now such a pin ends in place of its evacuation,
+or when the stores have no room for its next move. An old copy of a site can still release a live hold, if a worker that never heard of the move calls it, or if the source is over its budget.
+The source then sees exactly what it sees when the workers have died.
+
+**Telling agents of each head.** `Site` is too large to send for each head, and a renewal comes only every 30 s. So each agent has a stream of a few bytes, fed from the node's memory. With 2,000 connections,
+both ends in one process on a loaded machine, five heads took 307, 79, 73, 76 and 82 ms of CPU, against 3 ms with none. That is about 40 µs an agent, so about 0.4 s a head for 10,000, over all nodes and workers.
+A trial with 10,000 timed out in its handshakes. Each agent also syncs one small file for each head, which a job's start used to do. An idle agent of an earlier set-up now remembers too much, as a busy one did.
+
+## Why disk images have no full fix
+
+Take a blackout at time T, and a restore of every disk to its image from T. Cut the link in both, and let every agent that ran after T be off. Each process then reads the same bytes and gets the same
+messages in both, and a blackout can last as long as the images are old, so the clocks agree too. The site must act alike in both. After the blackout jobs must start on the head of T without the source.
+After the restore that head is older than one that was shown. Only somebody who was there after T can tell them apart: the source, an agent, or the operator, who
+[marks the stores](../docs/failures.md#restoring-disk-images). [Other ideas](bugs/disk-images-hide-a-restore.md) were weighed before.
+
+The same holds if the catalog nodes are restored, most stores are wiped, and one store has been down since the backup, while the source heard of no change. That is a blackout with lost disks, byte for byte.
+
+## Wrong guesses
+
+- A store's copy of format 1 was first counted as vouching, for the sake of upgrades. `old-backup-revives-an-ended-pin` failed. Such a state lists no voters, so it needs no exception.
+- When the source is wiped with the catalog nodes, the site may get a new id, and whole stores look like another site's. Their pins came back unclaimed. Most of them being intact now counts.
+- The Slurm step first asked again on the same connection, and hung. It now opens another, with a new pidfd.
+
+## Scripts and tests that changed
+
+| What | Change, and why |
+|---|---|
+| `second-restore-revives-an-ended-pin`, `old-backup-revives-an-ended-pin`, `restore-revives-a-pin-ended-in-an-outage`, `restore-of-all-nodes-revives-an-ended-pin`, `handed-back-pin-returns-after-a-restore` | `pin NAME` is repeated with `--afresh` only if its refusal says so. A plain `pin` that gives the old snapshot is still a bug |
+| `lone-nodes-lost-files-wait-for-no-store` | `dismiss --stores` in place of `--witnesses`, and `status` must name it. `--witnesses` is used while stores are only down |
+| `namesake-of-an-absent-site-inherits-ended-names` | `dismiss --names` first, if `status` asks for it. Nothing else tells that site from a wiped one |
+| `marked-disk-images-wait-for-the-source`, `disk-images-free-a-name`, `wipe-of-both-sites-frees-a-name` | New. The last two cover what the source's list did |
+| `control/unlisted_test.go`, `TestARestoreGivesNoSecondTreeToANameThatTheSourceKnows`, `source/keptnames_test.go`, the names in `source.TestFrozen` | Deleted with the list. `amnesia_test.go` checks the promises |
+| `control/untold_test.go` | Deleted with the doubt about numbers, which only a source without a second place raised |
+| `TestWithEveryDiskLostALivePinsNameGivesNoSecondTree`, `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything` | The refusal has new words |
+| `TestAStoreThatWasRestoredTooIsNoWitness`, `TestARestoreThatWipedStoresHideReleasesNothing` | The new pin has no name, and the lost name must be refused |
+| `TestAfterARestoreANameWaitsForTheAgents`, `TestAWipedDestinationIsSeededAgain`, `TestAnyOneWitnessShowsARestore`, `TestAPinThatIsHeardOfLateGetsItsTreeBack` | The new name is made afresh. The last also claims its idle pin |
+| `TestAPinThatWasEndedWhileLostKeepsItsNameEnded`, `TestANameThatOnlyAWorkerRemembersGetsNoSecondTree`, `control.TestFrozen` | `dismiss --names` comes before the same checks. The last also claims its pin |
+| `TestDowntimeDoesNotAgeAPin`, `TestAfterARestoreEachPinHasAWholeLifetime` | A worker calls after the restart |
+| `lab check` | `restore-site` must refuse a new name, and then claims and dismisses. `jobs-start` excuses those two refusals during that fault alone |
+
+`e2e/record` is unchanged: none of its faults loses most stores with the catalog nodes.
