@@ -64,7 +64,7 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 
 // usesOfLocked returns the uses that a reader belongs to, given its ancestry and its mounts.
 func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*use {
-	if slices.ContainsFunc(m.Uses, (*use).isMount) {
+	if m.public {
 		return m.Uses
 	}
 	hasCopy := func(id uint64) bool { return table.View(id) == m.id || table.Under(id) == m.id }

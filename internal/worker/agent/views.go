@@ -29,6 +29,7 @@ type mounted struct {
 	view       *view.View
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
+	public     bool       // it is a `mount`
 	failed     failedReads
 	returned   []uint64 // the copies of the latest jobs that have ended
 }
@@ -105,6 +106,7 @@ func (a *agent) newMounted(id string, r record) *mounted {
 func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), a.entries)
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
+	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.FindOverlays(func(thread int) []uint64 { return a.overlaysOf(thread, m.id) })
 	a.guardLocked(m)
@@ -195,7 +197,7 @@ func (a *agent) dropLocked(m *mounted) (live bool) {
 
 func (m *mounted) unmount() {
 	if m.fs != nil && m.fs.Live().Err() == nil {
-		if err := m.fs.Drain(); err != nil {
+		if err := m.fs.Drain(m.public); err != nil {
 			slog.Warn("later reads of an ended view's open files may be cut short", "view", m.id, "error", err)
 		}
 	}

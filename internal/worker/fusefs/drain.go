@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,13 +25,11 @@ const (
 // Drain comes before the end of the mount. Once the connection has ended, the kernel
 // cuts a read short at the first page that it lacks, and no agent hears of it. So Drain fails all requests while their
 // readers can still be signalled, and has the kernel drop the pages of open files, whose later reads then fail whole.
-func (f *FS) Drain() error {
+// It looks for those in every process if the mount was public, and otherwise in the namespaces that show it.
+func (f *FS) Drain(public bool) error {
 	waited := f.waiting.any()
 	f.end()
-	var open []uint64
-	for _, process := range threadsIn("/proc") {
-		open = append(open, f.filesOf(process, "fd")...)
-	}
+	open := f.openFiles(public)
 	if len(open) == 0 && !waited {
 		return nil
 	}
@@ -42,16 +41,31 @@ func (f *FS) Drain() error {
 	return err
 }
 
+func (f *FS) openFiles(public bool) (nodes []uint64) {
+	byNamespace := map[string][]thread{}
+	for _, process := range threadsIn("/proc") {
+		if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process)); err == nil {
+			byNamespace[namespace] = append(byNamespace[namespace], process)
+		}
+	}
+	top := fmt.Sprintf(" %d:%d /%s", unix.Major(f.dev), unix.Minor(f.dev), Top)
+	for _, processes := range byNamespace {
+		table, _ := processes[0].read("mountinfo")
+		if overlays := f.overlays(int(processes[0])); public || overlays != nil || strings.Contains(table, top) {
+			for _, process := range processes {
+				nodes = append(nodes, f.filesOf(process, "fd", overlays)...)
+			}
+		}
+	}
+	return nodes
+}
+
 // FindOverlays has fn asked for the ids of a thread's mounts that lie over this one. Call it before Serve.
 func (f *FS) FindOverlays(fn func(thread int) []uint64) { f.overlays = fn }
 
 // filesOf returns the nodes of this mount's regular files among the links in one of a thread's directories in /proc.
-func (f *FS) filesOf(t thread, dir string) (nodes []uint64) {
+func (f *FS) filesOf(t thread, dir string, overlays []uint64) (nodes []uint64) {
 	const overlayBits = 3 << 62 // with which an overlay marks its layers' inode numbers
-	var overlays []uint64
-	if f.overlays != nil {
-		overlays = f.overlays(int(t))
-	}
 	for _, link := range t.links(dir) {
 		switch stat, _ := cachedStat(unix.AT_FDCWD, link); {
 		case stat.Mode&unix.S_IFMT != unix.S_IFREG:

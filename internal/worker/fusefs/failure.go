@@ -60,8 +60,7 @@ func (f *FS) fail(c *call, request []byte, err error) {
 		return
 	}
 	c.Done()
-	// A direct read needs no signal: the kernel asks again for the rest of it, through its cache.
-	if c.mayBeReadAhead() {
+	if c.in.Opcode == opRead {
 		at, awaited := f.awaited(c)
 		if !awaited {
 			return
@@ -83,6 +82,9 @@ func (c *call) readsOnePage() bool { return c.mayBeReadAhead() && c.in.Size <= p
 // read-ahead can be of one page too. So the thread must stay in one sleep for a page, and have made no later request for one.
 func (f *FS) awaited(c *call) (at position, awaited bool) {
 	t := thread(c.in.Pid)
+	if !c.mayBeReadAhead() { // Without CAP_ASYNC_DIO, a thread waits for each of its direct reads.
+		return t.settle(), true
+	}
 	if !c.readsOnePage() || time.Since(f.waiting.since(c)) > t.age() { // The id of read-ahead's thread may have been reused.
 		return at, false
 	}
@@ -152,7 +154,7 @@ func (f *FS) signal(c *call, at position) unix.Signal {
 // with a signal to take leaves the kernel when it is woken, and so loses the page to any reader that tries again.
 func (f *FS) failStarved(c *call, timeout time.Duration) {
 	for _, t := range sleepers.starved(timeout) {
-		if t.settle().faulting() && slices.Contains(f.filesOf(t, "map_files"), c.in.NodeId) {
+		if t.settle().faulting() && slices.Contains(f.filesOf(t, "map_files", f.overlays(int(t))), c.in.NodeId) {
 			f.report(Failure{Thread: int(t), File: f.name(c, t), Err: view.ErrTimeout, Signal: unix.SIGBUS})
 			t.fault()
 		}

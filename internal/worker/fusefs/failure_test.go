@@ -57,6 +57,7 @@ func TestAReadIsWholeOrFailsWholeOrEndsItsReader(t *testing.T) {
 		"os.lseek(f, B, 0); os.readv(f, [bytearray(B)])":      failed,
 		"os.lseek(f, B, 0); os.sendfile(sink, f, None, B)":    failed,
 		"os.pread(f, 2, B - 1)":                               bus,
+		"os.read(os.open(sys.argv[1], os.O_DIRECT), 8 * B)":   failed,
 		"os.read(f, 2 * B)":                                   bus,
 		"os.readv(f, [bytearray(B), bytearray(1)])":           bus,
 		"os.preadv(f, [bytearray(B)], 1)":                     bus,
@@ -103,7 +104,7 @@ func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 		return thread(idle.Process.Pid).settle().within("sigtimedwait") &&
 			thread(begun.Process.Pid).settle().within("fuse_file_read") && thread(fresh.Process.Pid).settle().within("fuse_file_read")
 	}, soon, tick)
-	require.NoError(t, r.fs.Drain())
+	require.NoError(t, r.fs.Drain(true))
 	require.NoError(t, mounts.Abort(viewID(t)))
 	require.NoError(t, idle.Process.Signal(unix.SIGHUP))
 	assert.Contains(t, r.await(idle), "not connected")

@@ -105,7 +105,7 @@ type FS struct {
 
 // New returns the file system of a view of snapshot.
 func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
-	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount(), report: func(Failure) {}}
+	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount(), report: func(Failure) {}, overlays: func(int) []uint64 { return nil }}
 	f.live, f.end = context.WithCancel(context.Background())
 	return f
 }

@@ -45,7 +45,7 @@ type position struct{ place, stack, switches string }
 
 // settle returns where the thread next sleeps. It is zero if the thread has ended, or keeps a core busy.
 func (t thread) settle() position {
-	for first := t.ticks(); ; time.Sleep(lookPause) {
+	for first, pause := t.ticks(), lookPause; ; pause = min(2*pause, sleepTime) {
 		p := position{switches: t.switches(), place: t.readStart("syscall")}
 		p.stack, _ = t.read("stack")
 		if p.switches != "" && p.place != running && t.switches() == p.switches {
@@ -53,6 +53,7 @@ func (t thread) settle() position {
 		} else if now := t.ticks(); now < 0 || now-first >= busyTicks {
 			return position{}
 		}
+		time.Sleep(pause)
 	}
 }
 
