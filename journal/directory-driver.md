@@ -1,5 +1,7 @@
 # The directory driver's manifests
 
+*How the driver tells that a copy is whole, and which is newest, is replaced by [publishing](publishing.md).*
+
 ## The problem
 
 A plain copy can be edited, its inode numbers and ctimes differ from the last copy's, and a real snapshot's times can

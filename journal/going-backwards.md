@@ -1,5 +1,7 @@
 # One guard against publishing an older snapshot
 
+*How the `directory` driver dates a match is replaced by [publishing](publishing.md).*
+
 Found by a tester of the source's answers and by a tester of ZFS. Scripts: `source-answers/new-pattern-goes-backwards.sh`, `late-copy-goes-backwards.sh`, and `zfs/follow-goes-backwards.sh`.
 
 Each driver remembered in its own way what it had adopted, and forgot at a new pattern, a new driver or the loss of its holds. Now each says how old a snapshot is, and

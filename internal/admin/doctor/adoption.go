@@ -7,8 +7,8 @@ import (
 	"farsnap/internal/source/driver/directory"
 )
 
-// adoption checks that a directory source would start, and would adopt what the site makes.
-func (r *Report) adoption(check string, d *config.Directory) {
+// adoption checks that a directory source would start, and would adopt what the site makes. It returns the matches, the newest first.
+func (r *Report) adoption(check string, d *config.Directory) []directory.Match {
 	if err := d.CheckHolding(); err != nil {
 		r.explained(check, Failure, err.Error())
 	}
@@ -18,7 +18,7 @@ func (r *Report) adoption(check string, d *config.Directory) {
 	}
 	refused := slices.DeleteFunc(slices.Clone(matches), func(m directory.Match) bool { return m.Refusal == nil })
 	if len(refused) == 0 {
-		return
+		return matches
 	}
 	verdict := Warning
 	if len(refused) == len(matches) {
@@ -26,4 +26,5 @@ func (r *Report) adoption(check string, d *config.Directory) {
 	}
 	r.add(check, verdict, refused[0].Remedy+"; each new match needs the same", "the source wouldn't adopt %d of the %d matches, such as %q: %v",
 		len(refused), len(matches), refused[0].Path, refused[0].Refusal)
+	return matches
 }

@@ -58,11 +58,11 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 		}
 	}
 	if d := s.Directory; d != nil {
-		if matches, _ := filepath.Glob(d.Follow); len(matches) == 0 {
+		if matches := r.adoption(check, d); len(matches) == 0 {
 			r.add(check, Failure, "take a snapshot, or correct source.directory.follow", "%q matches nothing", d.Follow)
 		} else {
 			r.ok(check, "%q has %d matches, and each new one is walked in full", d.Follow, len(matches))
-			last := matches[len(matches)-1]
+			last := matches[0].Path
 			open := *d
 			open.IgnoreFolderMode = true
 			ways, err := directory.WaysTo(open, last)
@@ -72,7 +72,6 @@ func (r *Report) fileSystem(ctx context.Context, s *config.Source) {
 					"the folder that has %s keeps some users out of it, and so out of every view", last)
 			}
 		}
-		r.adoption(check, d)
 		for _, command := range [][]string{d.Hold, d.Release} {
 			if len(command) == 0 {
 				continue

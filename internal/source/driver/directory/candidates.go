@@ -35,7 +35,7 @@ func (r *round) heldAt(path string) *checked {
 
 // isLast reports whether m has the name or the seal last adopted, and no hold to show for all of it that reads.
 func (r *round) isLast(m match) bool {
-	if s := r.state.get(); m.path != string(s.Newest) && !(m.mounted && m.hasSealOf(s.Last.Time)) {
+	if s := r.state.get(); m.path != string(s.Newest) && (!m.mounted || !m.hasSealOf(s.Last.Time)) {
 		return false
 	}
 	h := r.heldAt(m.path)
@@ -86,8 +86,8 @@ func (r *round) startLooked() {
 // that may have been written to or replaced since they had it.
 func (r *round) candidates() []match {
 	fit := slices.IndexFunc(r.matches, func(m match) bool { return m.unfit() == nil })
-	if fit < 0 { // None will ever be adopted, which mustn't pass in silence.
-		return r.matches
+	if fit < 0 { // A site that neither publishes nor dates its snapshots must hear of that, even if it only rotates old names.
+		return slices.DeleteFunc(slices.Clone(r.matches), func(m match) bool { return m.kind == plainCopy && !r.hasTurn(m) && r.hasLooked(m.look) })
 	}
 	if r.goingBack && !slices.ContainsFunc(r.matches, func(m match) bool { return m.unfit() == nil && r.hasTurn(m) }) {
 		return r.matches[fit : fit+1]

@@ -31,11 +31,6 @@ func isWild(name string) bool { return strings.ContainsAny(name, `*?[\`) }
 
 func (p pattern) String() string { return "/" + strings.Join(p, "/") }
 
-func (p pattern) has(path string) bool {
-	matches, _ := filepath.Match(p.String(), path) // Open has checked the pattern.
-	return matches
-}
-
 // fixed is how many names all the matches start with. The directories below those are a match's own.
 func (p pattern) fixed() int {
 	if i := slices.IndexFunc(p, isWild); i >= 0 {
@@ -179,8 +174,6 @@ func (p pattern) match(path string) (*match, error) {
 	}
 	if p.date(m); m.seal != nil {
 		m.turn = hash(m.turn, m.seal.Published.UnixNano())
-	} else if m.made.IsZero() { // It gets a turn when its name gets a date.
-		m.turn = hash(m.turn)
 	}
 	return m, nil
 }

@@ -168,10 +168,13 @@ func TestCopiesThatWereAdoptedWithoutASealStayHeld(t *testing.T) {
 		require.NoError(t, durable.Save(s.stateDir+"/directory.json", 3, old))
 	})
 	requireNothingNew(t, h)
+	requireProblem(t, h, "")
 	h.RequireHeld(a, b)
 	h.ReadAll(a)
 	_, err := h.Driver.(driver.Repeater).TakeAgain(t.Context())
 	require.NoError(t, err)
+	s.shell("mv snaps/0 snaps/recycled")
+	requireRefused(t, h, "recycled", errUnsealed)
 	require.True(t, h.Changes(b, h.Take())[b.Inos["f"]].SameContents)
 	requireProblem(t, h, "")
 }
