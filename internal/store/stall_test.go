@@ -31,11 +31,9 @@ func TestReadsGoRoundADiskThatStalls(t *testing.T) {
 	stalling.Store(true)
 	r.read("job", files(40, 2*block.Size))
 	assert.Contains(t, fmt.Sprint(n.Report().Problems), "has been stuck")
-	assert.True(t, n.Stuck())
 
 	resume()
 	r.eventually("the store to be well", func() bool { return len(n.Report().Problems) == 0 })
-	r.eventually("the disk to count as answering", func() bool { return !n.Stuck() })
 	_, err := n.readFrom(r.ctx, waited, "job", mixed())
 	assert.NoError(t, err)
 }

@@ -180,12 +180,6 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-// Charge counts that many bytes of other files in node.dir against the capacity, in place of the last figure.
-func (s *Store) Charge(bytes int64) { s.disk.Charge(bytes) }
-
-// Stuck reports whether the disk under node.dir hangs.
-func (s *Store) Stuck() bool { return s.disk.Stuck() }
-
 // Catalogs returns the addresses of the catalog nodes that the store follows.
 func (s *Store) Catalogs() []string { return s.site.Catalogs() }
 

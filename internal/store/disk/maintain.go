@@ -50,15 +50,12 @@ func (d *Disk) saveIndex() {
 	}
 }
 
-// Charge counts that many bytes outside the directory against the capacity, in place of the last figure.
-func (d *Disk) Charge(bytes int64) { d.space.charged.Store(bytes) }
-
 // survey measures what the segments don't account for. Refused says that a
 // write has just met a full disk, whatever the file system reports.
 func (d *Disk) survey(refused bool) {
 	slot := d.reads.begin()
 	defer d.reads.endProbe(slot)
-	other, free := d.claims.fileBytes.Load()+d.space.charged.Load(), int64(math.MaxInt64)
+	other, free := d.claims.fileBytes.Load(), int64(math.MaxInt64)
 	names, _ := d.opts.FS.List(d.path(indexDir))
 	for _, name := range names {
 		if info, err := d.opts.FS.Stat(d.opts.FS.PathJoin(d.path(indexDir), name)); err == nil {

@@ -14,7 +14,6 @@ type space struct {
 	segmentSize int64
 	wake        chan struct{} // tells the evictor to look
 	someUnread  atomic.Bool
-	charged     atomic.Int64 // see Disk.Charge
 
 	mu       sync.Mutex
 	freed    sync.Cond

@@ -14,9 +14,6 @@ const stallLimit = 6 * time.Second
 
 var errStuck = errors.New("stuck")
 
-// Stuck reports whether the disk has left a write, or all reads, unanswered for some seconds.
-func (d *Disk) Stuck() bool { return errors.Is(d.WriteFailure(), errStuck) || d.Hung() }
-
 // watched runs a batch, and tells its writes the outcome. While it has stalled, the
 // writes that queue behind it fail too.
 func (d *Disk) watched(l *lane, batch []write, run func() error) {
