@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -23,7 +24,7 @@ func (c *Catalog) Checkpoint(dir string) (tree.History, error) {
 		return nil, err
 	}
 	before := tree.History(c.Snapshots())
-	if err := db.Flush(); err != nil { // There is no log for the copy to replay.
+	if err := db.Save(context.Background()); err != nil { // There is no log for the copy to replay.
 		return nil, c.check(err)
 	}
 	if err := db.Checkpoint(c.fs.PathJoin(dir, formatDir)); err != nil {

@@ -150,6 +150,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			if p := s.contestProblemLocked(name, c); p != nil {
 				problems = append(problems, p)
 			}
+			problems = append(problems, s.lagProblemsLocked(name, c)...)
 			if c.stuck != nil {
 				problems = append(problems, c.stuck)
 			}

@@ -50,6 +50,7 @@ type contact struct {
 	incomplete  bool      // its last word was not complete
 	term        uint64    // of its last word
 	terms       terms
+	lag         lag
 	catalogSet  *pb.CatalogSet // of its last call
 	conflict    *pb.Problem
 	stuck       *pb.Problem // see pb.SyncRequest

@@ -29,6 +29,7 @@ var owners = []struct {
 	roles  []string
 }{
 	{"farsnap_link_sessions_lost", []string{store}},
+	{"farsnap_link_fetches_repeated", []string{store}},
 	{"farsnap_link_", []string{source}},
 	{"farsnap_source_", []string{source}},
 	{"farsnap_transfer_", []string{source, catalog}},
