@@ -144,6 +144,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
 	}
+	run = append(run, func(ctx context.Context) error { return dropOldTrees(ctx, cfg, id) })
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range run {

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"farsnap/internal/base/config"
+	"farsnap/internal/node"
 	"farsnap/internal/source"
 	"farsnap/internal/store"
 )
@@ -16,5 +17,9 @@ func (r *Report) rechecks(cfg *config.Config) {
 	if cfg.Node != nil && cfg.Node.Store != nil && store.RecheckIsDue(cfg.Node) {
 		r.add(check, Warning, "run this release with the link up until `farsnap status` no longer shows the store as rechecking; source.read_rate caps the reading",
 			"the blocks that an earlier release stored have yet to be rechecked, for which the source reads each of them")
+	}
+	if cfg.Node != nil && node.HasOldTrees(cfg.Node) {
+		r.add(check, Warning, "if both sites have lost their catalogs, let the earlier release recover the pins first; otherwise upgrade, and the store deletes the trees once the source has its own copy",
+			"this store keeps the pinned trees for the source, and this release can't give them back")
 	}
 }
