@@ -79,7 +79,7 @@ func main() {
 	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
-	flag.BoolVar(&o.readOnly, "read-only", false, "for directory, leave the source no place for a copy of its catalog")
+	flag.BoolVar(&o.readOnly, "read-only", false, "for directory, mount the snapshots read-only, so that the source needs catalog_copy")
 	flag.BoolVar(&o.library, "library", false, "add jobs that use the Go client, which is built from the checkout")
 	flag.BoolVar(&o.sparse, "sparse", true, "have huge sparse files, which keep an emulated source busy")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks of a run that passes")

@@ -95,7 +95,12 @@ func (t *tree) toggleLink() {
 func (t *tree) config() string {
 	switch t.driver {
 	case "directory":
-		return fmt.Sprintf(`[source.directory]
+		place := ""
+		if t.readOnly {
+			must(os.MkdirAll(t.path("kept"), 0o700))
+			place = fmt.Sprintf("catalog_copy = '%s'\n", t.path("kept"))
+		}
+		return place + fmt.Sprintf(`[source.directory]
 follow = '%s/*'
 hold = ['sh', '-c', 'touch %[2]s/${0##*/} && test -d $0']
 release = ['sh', '-c', 'rm -f %[2]s/${0##*/}']

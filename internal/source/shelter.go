@@ -121,11 +121,10 @@ func (s *daemon) recallGiven(ctx context.Context) error {
 	return s.syncShelter(ctx)
 }
 
-// keepGiven comes before a number is offered.
+// keepGiven ends each round, and so comes before its number is offered. It also mends a shelter that was deleted.
 func (s *daemon) keepGiven(ctx context.Context, number uint64) {
-	var news bool
-	s.mu.Update(func() { news, s.sheltered.number = number > s.sheltered.number, max(number, s.sheltered.number) })
-	if news && s.keepsRoll() {
+	s.mu.Update(func() { s.sheltered.number = max(number, s.sheltered.number) })
+	if s.keepsRoll() {
 		_ = s.syncShelter(ctx) // A refusal ends the daemon.
 	}
 }

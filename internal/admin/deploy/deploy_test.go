@@ -220,7 +220,7 @@ func TestFaultyDescriptionsAreExplained(t *testing.T) {
 		{`# rack = "a7`, `rack = "` + strings.Repeat("r", 65), "node.rack"},
 		{"/tank/data", "data", "is a relative path"},
 		{`"2 TiB"`, "2", "give it a unit"},
-		{"subvolume", "subvol", `sites.toml:10: unknown key`},
+		{"subvolume", "subvol", `sites.toml:11: unknown key`},
 	} {
 		_, err := describe(t, strings.ReplaceAll(chosen, c.old, c.new))
 		assert.ErrorContains(t, err, c.want)

@@ -57,6 +57,7 @@ func TestFrozen(t *testing.T) {
 	h.Made, h.Age.Series, h.Age.Rank = at(2), dateSeries, "20010909014640"
 	sample := third
 	sample.Holds, sample.Last, sample.Looked = []hold{h, third.Holds[1]}, h.Age, []uint64{7, 1 << 63}
+	kept := keptHolds{Gaps: []gap{{at(1), at(2)}}, Paths: map[uuid.UUID][]byte{{7}: []byte("/snapshots/0")}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			d, err := Open(cfg, dir)
@@ -72,6 +73,8 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, batch.Commit(pebble.NoSync))
 			require.NoError(t, d.manifests.seal(t.Context(), &h))
 			require.NoError(t, d.state.update(func(s *state) { *s = sample }))
+			d.kept.read, d.kept.earlier = true, kept
+			require.NoError(t, d.keepIn(t.Context(), dir, dir+"/farsnap.toml", &keptHolds{}))
 			require.NoError(t, d.Close())
 		},
 		Read: func(t *testing.T, dir string) error {
@@ -83,6 +86,9 @@ func TestFrozen(t *testing.T) {
 			want, earlier := map[string]state{"1.zip": first, "2.zip": second, "3.zip": third}[filepath.Base(t.Name())]
 			if !earlier {
 				want = sample
+				copied, err := d.loadKept(filepath.Join(dir, ".farsnap-holds.json"))
+				require.NoError(t, err)
+				require.Equal(t, keptHolds{sample.Holds, sample.LastIno, kept.Gaps, kept.Paths}, copied)
 			}
 			require.Equal(t, want, *d.state.get())
 			require.NoError(t, d.manifests.check(&want.Holds[0]))

@@ -126,11 +126,7 @@ func (d *Driver) keepHolds(ctx context.Context, configPath string) {
 		k.Update(func() { pass, k.began = k.asked, time.Now() })
 		err := d.Shelter(ctx, true, func(dir string) error { return d.keepIn(ctx, dir, configPath, &written) })
 		k.Update(func() { k.done, k.began, k.failed = pass, time.Time{}, err })
-		if due := func() bool { return k.asked > pass }; err != nil {
-			k.AwaitFor(ctx, keptRetry, due)
-		} else {
-			k.Await(ctx, due)
-		}
+		k.AwaitFor(ctx, keptRetry, func() bool { return k.asked > pass }) // It may have failed, or be deleted.
 	}
 }
 
@@ -152,7 +148,7 @@ func (d *Driver) keepIn(ctx context.Context, dir, configPath string, written *ke
 		next = k.earlier
 		next.Holds, next.LastIno = slices.Concat(next.Holds, s.Holds), max(next.LastIno, s.LastIno)
 	})
-	if ctx.Err() != nil || reflect.DeepEqual(next, *written) {
+	if _, missing := lstat(path); ctx.Err() != nil || missing == nil && reflect.DeepEqual(next, *written) {
 		return ctx.Err()
 	}
 	if err := backup.WithRoom(dir, func() error { return durable.Save(path, keptFormat, next) }); err != nil {
