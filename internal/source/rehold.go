@@ -103,7 +103,7 @@ func (s *daemon) noteReholdLocked(snapshot tree.Snapshot, err error) {
 	case err == nil:
 		s.held[i].Doubt = nil
 		s.swept = false
-	case errors.Is(err, driver.ErrGone):
+	case errors.Is(err, driver.ErrGone), errors.Is(err, driver.ErrUnrecorded) && s.takesOverLocked(snapshot):
 		slog.Info("a snapshot can't be held again", "snapshot", snapshot.Number, "why", err)
 		s.held = slices.Delete(s.held, i, i+1)
 		s.loseLocked(snapshot.UUID)
@@ -111,6 +111,11 @@ func (s *daemon) noteReholdLocked(snapshot tree.Snapshot, err error) {
 		s.held[i].Doubt = fmt.Errorf("%w: %w", driver.ErrForgotten, err)
 	}
 	s.refreshLocked()
+}
+
+// takesOverLocked reports whether the operator has just said that a snapshot is of another source's history.
+func (s *daemon) takesOverLocked(snapshot tree.Snapshot) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool { return c.takeOver && c.catalog.Has(snapshot) })
 }
 
 // reholdIfDue is for the retention loop. A recovery has the catalog meanwhile, and ends with a call of its own.

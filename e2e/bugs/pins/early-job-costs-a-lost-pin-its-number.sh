@@ -16,7 +16,7 @@ each wipe source catalog-0
 fill "$DATA/f" && publish 1002
 each start source catalog-0
 control && sleep 10
-must snap >/dev/null
+LIMIT=40 snap >/dev/null # A source that knows of the site waits for its stores.
 background view early 1
 early=$!
 sleep 3

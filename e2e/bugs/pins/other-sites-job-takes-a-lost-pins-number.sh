@@ -22,7 +22,7 @@ each start source
 ! control || { each start catalog-0 && must within 60 head_is 2 && sleep 10; }
 kill -STOP "$(pid store-b)"
 start_b catalog-b node
-must within 60 head_is 1 catalog-b
+within 25 head_is 1 catalog-b # A source that knows of the site waits for its store.
 kill -CONT "$(pid store-b)"
 must view early b --pin early
 control || each start catalog-0

@@ -54,6 +54,9 @@ type Repeater interface {
 // ErrForgotten is a Reholder's doubt about a hold whose record it has found damaged.
 var ErrForgotten = errors.New("the driver has lost its record of the snapshot")
 
+// ErrUnrecorded is a Reholder's doubt about a snapshot that it can't find, and may once have held.
+var ErrUnrecorded = errors.New("it isn't under its first name, and neither source.dir nor the second place has its identity")
+
 // Reholder is a Driver that keeps its record of the holds in the source's directory,
 // and can rebuild it from the catalog. The source gives it again each snapshot that it
 // needs, and that Held lacks or lists with ErrForgotten.

@@ -38,7 +38,7 @@ func TestASnapshotOnNoRecordIsInDoubtUntilItIsFound(t *testing.T) {
 	h.Take()
 	loseState(s, h, "mv snaps/1 attic; rm -r "+string(s.shelter))
 	d := loseState(s, h, "true")
-	require.ErrorIs(t, d.Rehold(t.Context(), a.Snapshot, h.Listing(a)), errUnrecorded)
+	require.ErrorIs(t, d.Rehold(t.Context(), a.Snapshot, h.Listing(a)), driver.ErrUnrecorded)
 	s.shell("mv attic snaps/1")
 	rehold(t, h, a)
 	h.ReadAll(a)

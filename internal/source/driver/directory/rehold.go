@@ -87,12 +87,10 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 		}
 	}
 	if _, unheld := d.find(snapshot.UUID); unheld != nil && d.recall().mayLack(snapshot.Taken) {
-		return errUnrecorded
+		return driver.ErrUnrecorded
 	}
 	return cmp.Or(d.showsAll(matches, unanswered), err)
 }
-
-var errUnrecorded = errors.New("it isn't under its first name, and its identity was lost with both source.dir and the second place")
 
 // putBack gives the state a hold that it has lost, unless its snapshot is gone. The hold has no manifest yet.
 func (d *Driver) putBack(ctx context.Context, h *hold) error {
