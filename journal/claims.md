@@ -73,7 +73,7 @@ The same holds if the catalog nodes are restored, most stores are wiped, and one
 | `marked-disk-images-wait-for-the-source`, `disk-images-free-a-name`, `wipe-of-both-sites-frees-a-name` | New. The last two cover what the source's list did |
 | `control/unlisted_test.go`, `TestARestoreGivesNoSecondTreeToANameThatTheSourceKnows`, `source/keptnames_test.go`, the names in `source.TestFrozen` | Deleted with the list. `amnesia_test.go` checks the promises |
 | `control/untold_test.go` | Deleted with the doubt about numbers, which only a source without a second place raised |
-| `TestWithEveryDiskLostALivePinsNameGivesNoSecondTree`, `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything` | The refusal has new words |
+| `TestWithEveryDiskLostALivePinsNameGivesNoSecondTree`, `TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything` | The refusal has new words. In the second, the pin that must still start has no name |
 | `TestAStoreThatWasRestoredTooIsNoWitness`, `TestARestoreThatWipedStoresHideReleasesNothing` | The new pin has no name, and the lost name must be refused |
 | `TestAfterARestoreANameWaitsForTheAgents`, `TestAWipedDestinationIsSeededAgain`, `TestAnyOneWitnessShowsARestore`, `TestAPinThatIsHeardOfLateGetsItsTreeBack` | The new name is made afresh. The last also claims its idle pin |
 | `TestAPinThatWasEndedWhileLostKeepsItsNameEnded`, `TestANameThatOnlyAWorkerRemembersGetsNoSecondTree`, `control.TestFrozen` | `dismiss --names` comes before the same checks. The last also claims its pin |

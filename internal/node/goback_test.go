@@ -145,7 +145,7 @@ func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
 				j.readAll()
 			}
 			c.snapshot()
-			c.pin("last").readAll()
+			c.pinAfresh("last").readAll()
 		})
 	}
 }

@@ -86,7 +86,7 @@ func TestALiveNameGetsNoSecondTreeAfterARestoreOfEverything(t *testing.T) {
 	require.NoError(t, a.Wipe("store-0"))
 	restore()
 	require.NoError(t, a.Start(t.Context(), "store-0"))
-	a.pin("other", 0)
+	a.pin("", 0)
 	_, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: "job"})
 	require.ErrorContains(t, err, pb.NamesUnknown)
 }
