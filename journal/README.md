@@ -30,6 +30,7 @@ Each file here records one design decision: the problem, the options with their 
 | [directory-driver](directory-driver.md) | The driver keeps a manifest of each snapshot, and checksums of plain copies |
 | [going-backwards](going-backwards.md) | One guard, in the source, refuses an older snapshot |
 | [source-recovery](source-recovery.md) | What is held at a start stays until the destination has listed its pins |
+| [second-place](second-place.md) | The source refuses to run without a second place for its state |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
 | [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
 

@@ -1,5 +1,7 @@
 # An empty store hides a lost pin's number
 
+*Replaced by [second-place](../second-place.md).*
+
 What remains of [late-stores-cost-a-pin-its-number](late-stores-cost-a-pin-its-number.md), **found by** its fixer. Script: `e2e/bugs/pins/empty-store-hides-a-lost-pins-number.sh`.
 
 A store has lost its disk too, and answers while every store and worker that knows of the pin is silent. A job then pins the new tree under that pin's number. If it runs for a pin lifetime, the old pin ends with `ESTALE`, against PIN1.

@@ -1,5 +1,7 @@
 # Without a place for a copy, a job on a lost fork waits for another site's job
 
+*Replaced by [second-place](../second-place.md).*
+
 What is left of [the forked pin](forked-pin-waits-for-anothers-job.md), found while fixing that. Script: `e2e/bugs/remaining/forked-pin-waits-without-a-place-for-a-copy.sh`.
 
 A `directory` source had no copy of its catalog, and lost `source.dir` while the destination that was ahead was cut off. It gave that one's numbers again. While the other destination pinned such a snapshot, the first one's

@@ -1,5 +1,7 @@
 # Another site's job takes a lost pin's number
 
+*Replaced by [second-place](../second-place.md).*
+
 **Found by** a tester of the fix for [late-stores-cost-a-pin-its-number](late-stores-cost-a-pin-its-number.md). Script: `e2e/bugs/pins/other-sites-job-takes-a-lost-pins-number.sh`.
 
 A `directory` source has no place for a copy of its catalog. `source.dir` and the catalog nodes of both sites are lost. The second site's node gets a new snapshot 1 before its store answers, and a job then pins that.

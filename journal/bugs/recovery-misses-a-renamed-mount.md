@@ -1,5 +1,7 @@
 # A recovery misses a renamed mount
 
+*Replaced by [second-place](../second-place.md).*
+
 **Found by** the fixer of [recovery-misses-a-renamed-snapshot](recovery-misses-a-renamed-snapshot.md), of which it remains. Script: `e2e/bugs/drivers/recovery-misses-a-renamed-mount.sh`.
 
 A pinned block snapshot was mounted at `daily-1` instead of `hourly-1`. After a loss of `source.dir` it counted as released, and the job got `EIO` for a cold file.

@@ -1,5 +1,7 @@
 # A `directory` source that restarts before late stores answer waits for a new copy
 
+*Replaced by [second-place](../second-place.md).*
+
 **Found by** a tester, in what [an earlier fix](both-catalogs-lost-waits-for-a-new-copy.md) left. A source with no copy of its catalog lost `source.dir` together with the catalog node. It made its first offer and was restarted,
 and then the stores started. No job started until the site made another copy.
 

@@ -1,5 +1,7 @@
 # A `directory` source with no place for a copy, restored while the stores are wiped
 
+*Replaced by [second-place](../second-place.md).*
+
 What remains of [restore-passes-a-late-pin-of-plain-copies](restore-passes-a-late-pin-of-plain-copies.md), **found by** its fixer. Script: `e2e/bugs/remaining/restore-is-missed-without-a-place-for-a-copy.sh`.
 
 The source can't write beside its snapshots, and `catalog_copy` isn't set. `source.dir` and the catalog node are restored, the only store is wiped, and the worker of a newer pin is paused.

@@ -15,8 +15,11 @@ at n1 wait >/dev/null || broken "the first snapshot"
 stop source n1
 
 fill "$DATA/f" && publish 1002
-use_new
+must mkdir "$W/kept"
+SOURCE_KEYS="catalog_copy = '$W/kept'" upgrade_with_a_place
+needs_catalog_copy
 start source n1
 adopted() { snapshot && [ "$(at n1 status --json | jq .head.number)" -gt 1 ]; }
 within 15 adopted 2>/dev/null || bug "the whole copy isn't adopted: $(problems source | sed "s|$W/||g" | cut -c1-140)"
+! compgen -G "$W/etc/source/farsnap.toml.*" || bug "the source wrote beside its config"
 held "the copy was adopted"

@@ -69,7 +69,7 @@ needed() { { at n1 pins --json | jq '.[].hold' && head_number; } | sort -nu | pa
 head_number() { at w1 status --json | jq .head.number; }
 holds_needed() { [ "$(holds)" = "$(needed)" ] && [ "$(on_disk)" = "$(holds | wc -w)" ]; }
 holds_are() { [ "$(holds)" = "$1" ]; }
-on_disk() { if [ "$DRIVER" = btrfs ]; then find "$FS/.farsnap-data" -mindepth 1 -maxdepth 1 -type d; else find "$W/marks" -type f; fi | wc -l; }
+on_disk() { if [ "$DRIVER" = btrfs ]; then find "$FS/.farsnap-data" -mindepth 1 -maxdepth 1 -type d ! -name .farsnap-room; else find "$W/marks" -type f; fi | wc -l; }
 pins() { at n1 pins --json | jq -c '[.[] | select(.name // "" | startswith("restart-") | not) | {id, name, snapshot, subtree, uid}] | sort_by(.id)'; }
 # listing DIR: all that a tree has but contents.
 listing() {

@@ -28,6 +28,8 @@ func TestTheShelterOutlastsTheSourcesDirectory(t *testing.T) {
 		require.ErrorIs(t, with(false, os.Remove), driver.ErrNoShelter)
 		if options != "" {
 			require.ErrorContains(t, with(true, os.Remove), "first child")
+			_, err := FindShelter(t.Context(), s.config.Dataset)
+			require.ErrorIs(t, err, driver.ErrNoShelter)
 			s.shell("zfs create -o canmount=off $D/empty")
 		}
 		require.NoError(t, with(true, func(file string) error { return os.WriteFile(file, []byte("kept"), 0o600) }))

@@ -1,0 +1,86 @@
+# The source always has a second place for its state
+
+## The problem
+
+A `directory` source that couldn't write beside its snapshots ran with only `source.dir`. Each thing that it lost with that directory had got a stand-in of its own:
+
+| Lost | Stand-in |
+|---|---|
+| The highest number | A leap of 1,000 and one for each interval; a `young` file; adopting the head again when a pin had its number |
+| Retirements, and the first names of holds | Three files beside the config |
+| The catalog | Two stores that kept the trees, and lent them back |
+
+Nine open scripts were gaps between those. The audit's remedy was to refuse such a source.
+
+## The rule
+
+The place is `source.catalog_copy`, or else beside the holds. A look for it has three answers.
+
+| Answer | Examples | The source |
+|---|---|---|
+| Here | | Runs |
+| None | `.zfs/snapshot`, a read-only mount, a folder inside the tree, a missing `catalog_copy`, a lone encrypted dataset | Exits with a remedy |
+| Can't tell | No snapshot in sight, a full, failing or hung disk | Runs, and has a problem in `status`. It asks again before it gives a number, and exits if the answer is then "none" |
+
+Refusing in doubt too would have kept a source down after a boot with its snapshots unmounted, or with a full disk, which only its releases can empty.
+`lab up` sets `catalog_copy` inside the lab where there is no place, so a trial stays one command.
+
+## What is kept there
+
+**The highest number is a file's name**, as in Pebble's `atomicfs.Marker`. It used to be the copy's newest number, which is too low just when the disk is full. A rename needs no block.
+
+**The holds are a verbatim copy of the driver's records.** After a loss each is put back, and is then sought by the code that a restart uses. That replaced the lists of origins and places,
+and the trial of every pair of rotated names. Strays are now released exactly, where the source guessed by age and named the rest.
+The copy also notes the times that it doesn't cover. A snapshot from such a time that isn't found is in doubt. I first meant to doubt every snapshot that is on no record, but a restored site asks for
+holds that were released long ago, and their pins' rescue waits for the answer "gone".
+
+**Not found is not gone.** A removed mount point is now doubt, since a rotation may mount the device again. A copy that is moved out of the pattern is followed by its file handle.
+
+## The room
+
+Only the last option was built. The others were rejected by reasoning, and not measured.
+
+| Option | |
+|---|---|
+| Keep the copy always on btrfs and ZFS too | Simplest, but each snapshot would write to the site's file system, and each compaction would be copied |
+| One `fallocate`d file | ZFS reserves nothing for it, NFSv3 lacks it, and btrfs frees only whole extents |
+| One preallocated container, written in place | No race with the site's writers, but a new format and an allocator |
+| **Files of random bytes, rising from 32 KiB to 64 MiB** | One way on every file system. The smallest are deleted first, as the copy needs them |
+
+The copy and its room take 2.25 times the catalog, and 576 KiB: a compaction may replace every file while the last copy must stay. At 60 bytes an entry that is 135, written once.
+A writer that is filling the disk at that moment can take what was just freed. The copy then fails, and `status` says so.
+
+## What went wrong
+
+- **Having a place wasn't enough.** With `source.dir` lost, and catalog nodes that had lost their trees but knew their head, the source refused the site and never looked at its copy. Only sites with reserves had survived that.
+  A `directory` source now restores its copy before it answers anyone.
+- After a `takeover`, the other source's head was on no record, so it stayed in doubt and snapshots failed. The takeover now counts as the operator's word.
+- A block snapshot with no birth time passed for one of the root file system, which had cost only a copy, and now would have been a refusal. Birth times must now be equal.
+
+## Costs and limits
+
+- If the place can't be written for another reason than space, or the room was never got, pins that the copy lacks end when both sites lose their catalogs. Two stores used to cover that.
+  A btrfs that has too little unallocated space from the source's first start is such a case.
+- If the place hangs or fails, snapshots go on, and their numbers aren't on record. With `source.dir` and the catalog nodes then restored and the stores wiped, nothing shows the restore. Stopping replication for one disk seemed worse.
+- If the place is lost along with `source.dir`, numbers may be given again, and the code for forks deals with that.
+- A source that isn't root can't tell a snapshot that was moved out of its folder from a deleted one, and takes it for gone.
+- `doctor` follows partitions, volumes and arrays to their disks, but not a ZFS pool or the other devices of a btrfs.
+
+Two scripts stay open. Both start from a release before c593eaaa, which recorded nothing that could prove the answer, and both end in a wait with a remedy:
+
+- `state-lost-before-the-upgrade-needs-a-takeover`: 0.1.0's UUIDs are random, and an old replica of the file system has the same files and times.
+- `upgrade-loses-an-edited-mount`: d25255d saved no mount id, so an edited snapshot looks just like another one at that mount point.
+
+## Scripts and tests that changed
+
+| Which | Change, and why |
+|---|---|
+| All scripts that call `read_only_copies`, and `list-beside-the-config-hides-a-rename` | They run with `catalog_copy`, and end with `HELD` only if `doctor` and the source refuse the same config without it |
+| `both-catalogs-lost-and-the-reserves-are-late`, `early-job-costs-a-lost-pin-its-number`, `other-sites-job-takes-a-lost-pins-number`, `restart-before-late-stores-waits-for-a-copy`, `restore-without-a-copy-shows-an-older-snapshot` | Their set-up required an offer before the stores had answered. A source that knows of the site makes none, so they give it 25 or 40 s to. The verdicts are as before |
+| `evacuation-outruns-the-reserves`, `old-copy-dismisses-the-reserves` | The place's disk is filled, where an immutable file blocked the copy. Surviving that is withdrawn with the reserves |
+| `new-catalog-copy-costs-a-lost-pin`, `pin-ends-with-both-catalogs-and-no-place-for-a-copy` | The operator moves the place, where they set the first one |
+| `site-upgrades-whole` | It doesn't count the room as a hold |
+| `TestNoTakeoverIsAdvised…`, `TestASourceWithoutAShelter…`, `TestADirectorySourceRemembersThatItsCatalogIsNew`, `TestABackupOfAWorkingSource…`, `TestTheShelterHidesNoRename`, `places_test.go` | Deleted with their mechanisms |
+| `TestADirectorySourceWithoutACopySkips…`, `TestPinsKeepTheirTrees…`, `origins_test.go`, `TestAfterALossOfStateOnlyStrays…`, `TestReholdNeedsProofOfALoss` | The same losses with a place, and exact numbers and releases |
+| `TestAnUnmountedSnapshotStaysHeld`, `TestAReusedMountPoint…` | A removed mount point gives doubt |
+| `TestADirectorySourceGoesOnAfterLosingItsState`, and three tests of forks in `internal/node` | They also lose the place, or its files, or the case no longer arises |
