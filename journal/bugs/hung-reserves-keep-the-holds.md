@@ -1,5 +1,7 @@
 # Reserves whose disks hang keep the source's holds
 
+**Replaced:** [the reserves are deleted](../no-reserves.md), with their scripts and tests.
+
 **Found by** a developer, from a lead. Script: `e2e/bugs/stores/hung-reserves-keep-the-holds.sh`.
 The source had no copy of its catalog. With one reserve's disk frozen, an evacuated snapshot's hold went in 7 s. With both frozen it stayed for about 6 minutes, and a larger tree waits longer.
 

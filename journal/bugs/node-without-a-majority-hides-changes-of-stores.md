@@ -14,3 +14,5 @@ than what it has, and moves to the next node after 2 s. The file is saved by a t
 **The tests.** `TestReadersLeaveANodeWithoutAMajority` and `TestANodeThatLogsNothingIsNotCountedOn`. `TestSiteIsKnownWithoutAMajority` now expects the mark.
 
 **The cost.** While there is no majority, each reader opens a stream every 2 s.
+
+The script later failed 3 runs of 28 for another reason: [the frozen node kept the lead](../hung-leader.md).

@@ -30,4 +30,5 @@ Reading the link's queue, the direct connections, the stores' flights and the si
 The count of waves is less sure than it seemed: a case's time includes its wait for one of eight clusters. With the source made to doubt its older snapshots, 56 reads hung, in two waves.
 So that cause fits too, if the case waited three minutes for its turn. A failed read now prints the source's report as well.
 
-Open. `e2e/bugs/source-holds/read-hangs-after-a-lost-catalog.sh` runs the steps on real processes, and held for 25 rounds. The Go test is not marked as expected to fail, since that would hide the next sighting.
+The cause is still unknown, but [a fetch that stalls is now logged and made again](../stalled-fetches.md). That bounds the wait if the source lost the requests or hung in their reads.
+`e2e/bugs/source-holds/read-hangs-after-a-lost-catalog.sh` runs the steps on real processes, and held for 25 rounds. The Go test is not marked as expected to fail, since that would hide the next sighting.

@@ -1,5 +1,7 @@
 # The remedy for a missing tree leaves out the stores that have it
 
+**Replaced:** [the reserves are deleted](../no-reserves.md), with their scripts and tests.
+
 **Found by** a fixer. When no catalog node had a pinned tree, `status` said to start the catalog nodes that were down, and failing that to end the pins.
 If a stopped reserve had the tree, an operator who obeyed ended jobs that could have gone on.
 

@@ -1,5 +1,7 @@
 # A reserve refuses a tree that fits
 
+**Replaced:** [the reserves are deleted](../no-reserves.md), with their scripts and tests.
+
 **Found by** a tester of the reserves. Script: `e2e/bugs/pins/reserve-refuses-a-tree-that-fits.sh`.
 
 A tree of 200,000 files takes 11.9 MB, which is the manual's 60 bytes an entry. Stores that may give it 14 MB refuse it as too large, and `status` says so.

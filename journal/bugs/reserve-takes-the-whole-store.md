@@ -1,5 +1,7 @@
 # The trees that a store keeps can take all its capacity
 
+**Replaced:** [the reserves are deleted](../no-reserves.md), with their scripts and tests.
+
 **Found by** a tester of the source. Script: `e2e/bugs/stores/reserve-takes-the-whole-store.sh`.
 
 A `directory` source has no place for a copy of its catalog, so both stores are reserves. The tree has 25,000 files with 3 KB of xattrs each, and a store has 61 MiB. Each reserve takes 75 MiB.

@@ -1,5 +1,7 @@
 # A retiring reserve leaves before another has its trees
 
+**Replaced:** [the reserves are deleted](../no-reserves.md), with their scripts and tests.
+
 **Found by** a fixer, by reading. `retire` of both reserves returned while no other store had the pinned trees. A loss of both catalogs just then would end the pins, against PIN1.
 
 **Cause.** A retiring store was dismissed at once, and its last word waited only for its blocks and its vote.

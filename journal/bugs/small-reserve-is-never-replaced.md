@@ -1,5 +1,7 @@
 # A reserve that is too small is never replaced
 
+**Replaced:** [the reserves are deleted](../no-reserves.md), with their scripts and tests.
+
 **Found by** a fixer, by reading. Two small stores stayed reserves beside one with room, so nobody kept the trees.
 
 **Cause.** Only silence cost a reserve its place.
