@@ -9,6 +9,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <mntent.h>
 #include <pthread.h>
 #include <sched.h>
@@ -35,6 +36,8 @@ SPANK_PLUGIN(farsnap, 1)
 
 #define SEEN "SLURM_FARSNAP_SEEN"
 #define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has ended */
+#define UNSAVED "farsnap:unsaved" /* likewise, of one whose writes couldn't be copied out */
+#define KEEP_NOTHING "/dev/null" /* the value of a bare --farsnap-writable */
 
 #define MAX_COMPONENTS 128 /* Slurm's limit for a heterogeneous job */
 
@@ -42,7 +45,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define ADVICE_FD 4
 #define WATCH_FD 5
 
-enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, FLAGS };
+enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, FLAGS };
 
 extern slurm_conf_t slurm_conf;
 
@@ -57,10 +60,12 @@ static int container = -1; /* the namespace that Slurm enters from the view's, i
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
 static uint32_t launched[MAX_COMPONENTS]; /* in srun, the job of each component */
 static _Atomic unsigned launches;
+static int keeps_writes; /* the job has a directory for its writes */
 static char warnings[1024]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
-static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE" };
+static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE",
+	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE" };
 
 /*
  * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
@@ -69,7 +74,7 @@ static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE",
 static void forget_replayed_flags(void)
 {
 	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
-	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age" };
+	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase" };
 	char name[128];
 
 	for (int i = 0; i < 2 * FLAGS; i++) {
@@ -114,12 +119,29 @@ static int refuse_repeat(int which, const char *value)
 	return 0;
 }
 
+/* A relative directory is taken from where the job is submitted. */
+static int take_writable(const char *dir)
+{
+	char path[2 * PATH_MAX], here[PATH_MAX] = "";
+
+	if (!*dir || strlen(dir) >= PATH_MAX) {
+		slurm_error("farsnap: --farsnap-writable= is empty or too long; check the variable that it comes from");
+		return -1;
+	}
+	if (refuse_repeat(WRITABLE, dir) || (*dir != '/' && !getcwd(here, sizeof(here))))
+		return -1;
+	snprintf(path, sizeof(path), "%s%s%s", here, *here ? "/" : "", dir);
+	return setenv(variables[WRITABLE], path, 1);
+}
+
 static int take_flag(int which, const char *value, int remote)
 {
 	if (remote)
 		return 0;
 	forget_replayed_flags(); /* An earlier component's would beat this one's #SBATCH line too. */
-	if (which == LOOK_AHEAD)
+	if (which == WRITABLE)
+		return take_writable(value ?: KEEP_NOTHING);
+	if (which == LOOK_AHEAD || which == WRITABLE_REBASE)
 		value = "1";
 	return *value && !refuse_repeat(which, value) ? setenv(variables[which], value, 1) : -1;
 }
@@ -129,6 +151,9 @@ static struct spank_option flags[FLAGS] = {
 	{ "farsnap-subtree", "DIR", "Show and pin only this directory of the tree.", 1, SUBTREE, take_flag },
 	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, LOOK_AHEAD, take_flag },
 	{ "farsnap-max-age", "DURATION", "Refuse a snapshot that is older than this, such as 30m.", 1, MAX_AGE, take_flag },
+	{ "farsnap-writable", "DIR", "Let the job write over its view. DIR keeps the writes.", 2, WRITABLE, take_flag },
+	{ "farsnap-writable-size", "SIZE", "The room for those writes on each node, such as 50GiB.", 1, WRITABLE_SIZE, take_flag },
+	{ "farsnap-writable-rebase", NULL, "Lay DIR over this snapshot though it was kept over another.", 0, WRITABLE_REBASE, take_flag },
 };
 
 static void describe(spank_t sp, const char *hook, int fd)
@@ -207,6 +232,7 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 	for (char *name = reply, *value; name < reply + size && (value = strchr(name, '=')); name = strchr(value, 0) + 1) {
 		*value++ = 0;
 		spank_setenv(sp, name, value, 1);
+		keeps_writes |= !strcmp(name, variables[WRITABLE]) && strcmp(value, KEEP_NOTHING);
 	}
 	posix_spawn_file_actions_destroy(&files);
 	for (int i = 0; i < 3; i++)
@@ -481,10 +507,31 @@ int slurm_spank_task_init(spank_t sp, int, char **)
 }
 
 /*
+ * After a step's last task here, the job's writes are copied out, while that can still fail the job.
+ * A step that was killed leaves it to the epilog, since Slurm drains a node on which one is slow to end.
+ */
+static void save_writes(spank_t sp, int argc, char **argv)
+{
+	static uint32_t ended, killed;
+	uint32_t tasks = 0;
+	int status = 0;
+
+	spank_get_item(sp, S_JOB_LOCAL_TASK_COUNT, &tasks);
+	spank_get_item(sp, S_TASK_EXIT_STATUS, &status);
+	killed += WIFSIGNALED(status);
+	if (++ended < tasks || killed || !keeps_writes || *failure)
+		return;
+	run(sp, "save", argc, argv);
+	log_failure();
+	if (*failure)
+		fail_job();
+}
+
+/*
  * Slurm has yet to report the task's status. The watcher takes a look, and answers with
  * a NUL, or with the reason why it has ended the job.
  */
-int slurm_spank_task_exit(spank_t, int, char **)
+int slurm_spank_task_exit(spank_t sp, int argc, char **argv)
 {
 	char reason[1024] = "";
 
@@ -492,6 +539,8 @@ int slurm_spank_task_exit(spank_t, int, char **)
 	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason) {
 		fail_job();
 		slurm_error("farsnap: %s", reason);
+	} else {
+		save_writes(sp, argc, argv);
 	}
 	return 0;
 }
@@ -502,7 +551,7 @@ int slurm_spank_local_user_init(spank_t sp, int, char **)
 	return 0;
 }
 
-static int lost_view(uint32_t id)
+static int was_ended(uint32_t id, const char *mark)
 {
 	job_info_msg_t *jobs;
 	int lost = 0;
@@ -511,7 +560,7 @@ static int lost_view(uint32_t id)
 		return 0; /* No task that has lost its view ends while the controller is down. */
 	for (slurm_job_info_t *job = jobs->job_array; job < jobs->job_array + jobs->record_count; job++)
 		lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) > JOB_COMPLETE &&
-			job->admin_comment && strstr(job->admin_comment, LOST_VIEW);
+			job->admin_comment && strstr(job->admin_comment, mark);
 	slurm_free_job_info_msg(jobs);
 	return lost;
 }
@@ -520,8 +569,11 @@ static int lost_view(uint32_t id)
 int slurm_spank_exit(spank_t, int, char **)
 {
 	for (int i = 0; i < MAX_COMPONENTS && launched[i]; i++)
-		if (lost_view(launched[i])) {
+		if (was_ended(launched[i], LOST_VIEW)) {
 			slurm_error("farsnap: job %u has lost its view, or a read of it has failed; discard its results", launched[i]);
+			_exit(1);
+		} else if (getenv(variables[WRITABLE]) && was_ended(launched[i], UNSAVED)) {
+			slurm_error("farsnap: not all of job %u's writes were copied out; see `farsnap layers` on its nodes", launched[i]);
 			_exit(1);
 		}
 	return 0;

@@ -28,8 +28,8 @@ type loadOrder struct {
 
 // load copies the kept directory into a new layer, and notes what that then holds.
 func (l *layer) load(ctx context.Context, r Request) error {
-	// A scheduler would take silence for an outage, and requeue the job for ever.
-	if deadline, ok := ctx.Deadline(); ok {
+	// A scheduler would take silence for an outage, and requeue the job for ever. If little time is left, there was one.
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) > 5*answerTime {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadlineCause(ctx, deadline.Add(-answerTime), errSlowLoad)
 		defer cancel()

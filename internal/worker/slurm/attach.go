@@ -64,7 +64,9 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	case "prolog":
 		return s.submitted.save(cfg, s.job)
 	case "epilog":
-		return retire(cfg, s.job)
+		return errors.Join(retire(cfg, s.job), s.endLayer(ctx, cfg))
+	case "save":
+		return s.saveLayer(ctx, cfg, options.StartTimeout)
 	}
 	attempt, cancel := context.WithTimeout(ctx, options.StartTimeout)
 	defer cancel()
@@ -90,6 +92,9 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 		return fmt.Errorf("watch the view: %w", err)
 	}
 	given := job.Variables(cfg, top, pin, s.borrower.Uid)
+	if dir := s.submitted.Writable.Dir; len(dir) > 0 { // The plug-in learns from this that it must save.
+		given[writableVariable] = string(dir)
+	}
 	if s.batch { // `sbatch --export-file` has dropped them.
 		maps.Copy(given, s.submitted.variables())
 	}
@@ -152,11 +157,16 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 	// An earlier run, or an earlier job with this id, may have ended the name. No later step may
 	// start it again, since that would be a second tree.
 	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own
-	grant, tree, err := client.BorrowFor(ctx, stepd, &pb.ViewRequest{
+	request := &pb.ViewRequest{
 		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
 		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge), FirstUseUnix: firstUse,
-	})
+	}
+	if err := s.askForLayer(cfg, request); err != nil {
+		stepd.Close()
+		return nil, nil, err
+	}
+	grant, tree, err := client.BorrowFor(ctx, stepd, request)
 	if err == nil {
 		if err := s.checkAge(grant.View.Pin.Snapshot, time.Duration(maxAge)); err != nil {
 			tree.Close()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	recordFormat = 2
+	recordFormat = 3
 	// Slurm can skip the prolog of a requeued job that comes back while the node still
 	// knows its credential, which is for minutes. So a record outlasts the epilog.
 	afterlife = time.Hour
@@ -32,6 +32,8 @@ type record struct {
 	Subtree   []byte  `json:"subtree,omitempty"`
 	LookAhead bool    `json:"look_ahead,omitzero"`
 	MaxAge    string  `json:"max_age,omitzero"`
+	// Writable is absent before format 3.
+	Writable writable `json:"writable"`
 	// Submission is when the job was submitted, in Unix seconds, or 0 if that isn't known.
 	// If the plug-in didn't see that, the node's first step fills it in.
 	Submission uint64 `json:"submission,omitzero"`
@@ -60,6 +62,7 @@ func (r record) variables() map[string]string {
 	if r.LookAhead {
 		flags[lookAheadVariable] = "1"
 	}
+	r.Writable.addVariables(flags)
 	maps.DeleteFunc(flags, func(_, value string) bool { return value == "" })
 	return flags
 }

@@ -35,7 +35,7 @@ const maxDescription = 2 << 20
 // step is one job step on this node. For the job's prolog or epilog, it has only
 // the first three fields.
 type step struct {
-	hook      string // "prolog", "step" or "epilog"
+	hook      string // "prolog", "step", "save" or "epilog"
 	job       string
 	submitted record       // without Own
 	alloc     bool         // PrologFlags has Alloc
@@ -83,7 +83,7 @@ func readStep(r io.Reader) (*step, error) {
 	}
 	needed := []string{"job", "alloc", "batch", "pid", "uid"}
 	if s.hook == "prolog" || s.hook == "epilog" {
-		needed = needed[:1]
+		needed, s.submitted.Writable = needed[:1], submittedWritable()
 		s.submitted.Submission, _ = strconv.ParseUint(os.Getenv(submissionVariable), 10, 64)
 	}
 	for _, name := range needed {
