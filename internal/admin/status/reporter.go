@@ -107,6 +107,9 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 	if disk := own.Disk; disk != nil {
 		report.problem(disk.Remedy, "no job can start on this worker: %s", disk.What)
 	}
+	if own.UnsavedLayers > 0 {
+		report.problem("`farsnap layers` lists them, and saves or discards each", "ended jobs have writes that are only on this worker: %d", own.UnsavedLayers)
+	}
 	if own.DeadViews > 0 {
 		report.problem("`df` names them; give each to `farsnap unmount`, and mount it again", "mounts on this worker have died, and give ENOTCONN: %d", own.DeadViews)
 	}

@@ -467,11 +467,12 @@ func (x *FailedReadReply) GetWhat() string {
 type AgentStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Views         []*AgentView           `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
-	Disk          *Problem               `protobuf:"bytes,2,opt,name=disk,proto3" json:"disk,omitempty"`                              // agent.dir takes no writes, so no view can start
-	SlowDisk      bool                   `protobuf:"varint,3,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`     // a write there has waited for some seconds
-	DeadViews     int32                  `protobuf:"varint,4,opt,name=dead_views,json=deadViews,proto3" json:"dead_views,omitempty"`  // that are still mounted
-	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"` // no catalog node answers this agent
-	Waiting       *Problem               `protobuf:"bytes,61,opt,name=waiting,proto3" json:"waiting,omitempty"`                       // as in News
+	Disk          *Problem               `protobuf:"bytes,2,opt,name=disk,proto3" json:"disk,omitempty"`                                          // agent.dir takes no writes, so no view can start
+	SlowDisk      bool                   `protobuf:"varint,3,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`                 // a write there has waited for some seconds
+	DeadViews     int32                  `protobuf:"varint,4,opt,name=dead_views,json=deadViews,proto3" json:"dead_views,omitempty"`              // that are still mounted
+	UnsavedLayers int32                  `protobuf:"varint,15,opt,name=unsaved_layers,json=unsavedLayers,proto3" json:"unsaved_layers,omitempty"` // whose writes are on this worker alone
+	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"`             // no catalog node answers this agent
+	Waiting       *Problem               `protobuf:"bytes,61,opt,name=waiting,proto3" json:"waiting,omitempty"`                                   // as in News
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +531,13 @@ func (x *AgentStatus) GetSlowDisk() bool {
 func (x *AgentStatus) GetDeadViews() int32 {
 	if x != nil {
 		return x.DeadViews
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetUnsavedLayers() int32 {
+	if x != nil {
+		return x.UnsavedLayers
 	}
 	return 0
 }
@@ -742,13 +750,14 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"%\n" +
 	"\x0fFailedReadReply\x12\x12\n" +
-	"\x04what\x18\x01 \x01(\tR\x04what\"\xed\x01\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\"\x94\x02\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\x04disk\x12\x1b\n" +
 	"\tslow_disk\x18\x03 \x01(\bR\bslowDisk\x12\x1d\n" +
 	"\n" +
-	"dead_views\x18\x04 \x01(\x05R\tdeadViews\x12\x1d\n" +
+	"dead_views\x18\x04 \x01(\x05R\tdeadViews\x12%\n" +
+	"\x0eunsaved_layers\x18\x0f \x01(\x05R\runsavedLayers\x12\x1d\n" +
 	"\n" +
 	"no_catalog\x182 \x01(\bR\tnoCatalog\x12-\n" +
 	"\awaiting\x18= \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xfe\x01\n" +

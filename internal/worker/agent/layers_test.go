@@ -187,6 +187,8 @@ func TestKeptWrites(t *testing.T) {
 		require.NoError(t, r.Start(t.Context(), worker))
 		unsaved := r.layers(t, alice)[0]
 		assert.Equal(t, "unsaved", unsaved.State)
+		status, _ := r.farsnap(root, "status").CombinedOutput()
+		assert.Contains(t, string(status), "writes that are only on this worker: 1")
 		refused(t, r.farsnap(alice, "layers", "save", unsaved.ID), "no space left on device")
 		ok(t, r.farsnap(alice, "layers", "save", unsaved.ID, "--to", r.home+"/rescued"))
 		assert.Equal(t, "first\n300000", ok(t, r.job("cat alice/a; tail -1 alice/big", "--writable="+r.home+"/rescued")))

@@ -159,7 +159,7 @@ func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, err
 
 func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, error) {
 	catalogUp, _ := s.site.Answering()
-	reply := &pb.AgentStatus{NoCatalog: !catalogUp, Waiting: s.leases.PinsWaitFor()}
+	reply := &pb.AgentStatus{NoCatalog: !catalogUp, UnsavedLayers: int32(s.layers.Unsaved()), Waiting: s.leases.PinsWaitFor()}
 	reply.Disk, reply.SlowDisk = s.disk.check(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()

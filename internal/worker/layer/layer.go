@@ -272,6 +272,9 @@ func (s *Set) AnyOver(view string) bool {
 	return len(s.matching(func(l *layer) bool { return l.View == view })) > 0
 }
 
+// Unsaved counts the layers that have stayed after their jobs.
+func (s *Set) Unsaved() int { return len(s.matching(func(l *layer) bool { return l.failure != nil })) }
+
 func (l *layer) isOpenTo(uid uint32) bool { return uid == 0 || uid == l.UID }
 
 // List describes a user's layers, or all of them to root.
