@@ -50,6 +50,10 @@ func (t task[Order, Result]) run(ctx context.Context, order Order, result *Resul
 	cmd := t.helper.Command()
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(input), &stdout, &stderr, files
 	cmd.Dir, cmd.Env = "/", []string{}
+	// A user can read their task's environment, so it gets only the runtime's settings.
+	for _, name := range []string{"GODEBUG", "GORACE", "GOTRACEBACK"} {
+		cmd.Env = append(cmd.Env, name+"="+os.Getenv(name))
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	if user != nil {
 		primary := user.GIDs[len(user.GIDs)-1] // as in local.Caller
