@@ -82,7 +82,11 @@ func (f *FS) evict(nodes []uint64) error {
 	list, _ := binary.Append(nil, binary.NativeEndian, nodes) // Numbers always encode.
 	cmd := evictor.Command()
 	cmd.Stdin, cmd.ExtraFiles = bytes.NewReader(list), []*os.File{f.device}
-	err := cmd.Start()
+	device, err := f.device.SyscallConn()
+	// Control keeps the device open, though the mount may end meanwhile.
+	if err == nil && device.Control(func(uintptr) { err = cmd.Start() }) != nil {
+		return nil
+	}
 	if err == nil {
 		ended := make(chan error, 1)
 		go func() { ended <- cmd.Wait() }()
