@@ -54,3 +54,9 @@ Milliseconds, as median (range). The variants took turns, 15 times for the first
 | Again | 41 (35-44) | 54 (49-65) | 56 (52-66) |
 
 The first reading of a small file takes twice as long. The agent's counters show why: overlayfs asks for two xattrs of each file, so there are three requests in place of one. Nothing was tried against that.
+
+Copying in a `DIR` of 20,480 files and 200 MiB took 2.9 s, in one run.
+
+## Tests that were changed
+
+`TestTheManualsFlagsExist` now understands `--flag=value`. Slurm's `TestFrozen` has one more sample, for format 3.
