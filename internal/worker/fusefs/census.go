@@ -32,9 +32,6 @@ type sleep struct {
 	call    string
 	since   time.Time
 	excused int // requests
-	// wakings counts the timeouts that found it woken since the last, by its switches.
-	wakings  int
-	switches string
 }
 
 // sleepers is for all mounts, since a count looks at the whole machine.
@@ -54,7 +51,7 @@ func (c *census) count() {
 	asleep := map[thread]sleep{}
 	for _, t := range allThreads() {
 		if t.waitsForPage() {
-			asleep[t] = sleep{call: t.call(), since: time.Now(), switches: t.switches()}
+			asleep[t] = sleep{call: t.call(), since: time.Now()}
 		}
 	}
 	c.record(asleep, time.Since(began))
@@ -97,28 +94,17 @@ func (c *census) excuse(t thread, timeout time.Duration) bool {
 	return call == seen.call
 }
 
-// starved returns the threads that have been in one call for at least that long, and are woken
-// each time that a page is unlocked, only to find that another reader has locked it again.
-func (c *census) starved(timeout time.Duration) (threads []thread) {
+// anyOverdue reports whether a thread that matches has been in its present call for at least that long.
+func (c *census) anyOverdue(timeout time.Duration, match func(thread) bool) bool {
 	c.mu.Lock()
 	asleep := maps.Clone(c.asleep)
 	c.mu.Unlock()
 	for t, seen := range asleep {
-		woken := seen
-		if woken.switches = t.switches(); woken.switches == seen.switches || !t.waitsForPage() || t.call() != seen.call {
-			continue
-		}
-		woken.wakings++
-		c.mu.Lock()
-		if c.asleep[t] == seen {
-			c.asleep[t] = woken
-		}
-		c.mu.Unlock()
-		if woken.wakings >= 2 && time.Since(seen.since) >= timeout {
-			threads = append(threads, t)
+		if time.Since(seen.since) >= timeout && seen.call != "" && t.call() == seen.call && match(t) {
+			return true
 		}
 	}
-	return threads
+	return false
 }
 
 // waitsForPage knows the names of kernels before and since folios.

@@ -150,17 +150,6 @@ func (f *FS) signal(c *call, at position) unix.Signal {
 	return t.end()
 }
 
-// failStarved ends the page faults that never get to ask for the page that has just timed out. A thread
-// with a signal to take leaves the kernel when it is woken, and so loses the page to any reader that tries again.
-func (f *FS) failStarved(c *call, timeout time.Duration) {
-	for _, t := range sleepers.starved(timeout) {
-		if t.settle().faulting() && slices.Contains(f.filesOf(t, "map_files", f.overlays(int(t))), c.in.NodeId) {
-			f.report(Failure{Thread: int(t), File: f.name(c, t), Err: view.ErrTimeout, Signal: unix.SIGBUS})
-			t.fault()
-		}
-	}
-}
-
 // name says which file a request is for, by the path at which a thread has it if it can.
 func (f *FS) name(c *call, t thread) string {
 	ino := f.ino(c.in.NodeId)

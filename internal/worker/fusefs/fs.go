@@ -91,6 +91,7 @@ type FS struct {
 	browsing browsing
 	admit    func(access.User) bool // nil without a guard
 	known    sync.Map               // of tree.Link to tree.Entry
+	inTheWay sync.Map               // of pageUser to *reader: see askToGiveWay
 	overlays func(thread int) []uint64
 	device   *os.File
 	waiting  waiting
