@@ -1,5 +1,7 @@
 # `status` calls a pin's blocks lost, though no read fails
 
+**Three reruns of the seed [found no loss and no such report](#the-reruns).**
+
 The last tester of the promises saw this once, in seed 95111 of `e2e/record`, on emulated OpenZFS ([the options](../promise-record.md#the-last-runs)). It has no script, and d25255d wasn't tried.
 
 About a minute after `source.dir` was lost, a store was retiring and [the others had no room for evacuated data](busy-source-fills-the-evacuated-share.md). One of those then reported
@@ -8,7 +10,7 @@ The record has no failed call of that pin, and 22 good reads after the report.
 
 The report comes from `reportLosses` in `internal/store/losses.go`, after `collect` in `await.go` has told a waiting read that a block is gone. Why it did is unknown.
 Either the report is false, against `true-status`, or a block was missing that no recorded call needed, against `pinned-stays`.
-**A loss isn't ruled out:** the run stopped before the long pins read their whole trees, and the recorder deleted its disks.
+That run couldn't rule out a loss: it stopped before the long pins read their whole trees, and the recorder deleted its disks.
 
 ## What reading the code showed
 
@@ -41,3 +43,25 @@ A pin on an older snapshot had ended ten seconds before, which fits a reading li
 - [A store with an old list of stores](old-list-of-stores-gives-eio.md) did call blocks gone that others had, against the reading above. The read then fails, and that record has no failed call.
 
 Both are fixed. Neither is proved for that run.
+
+## The reruns
+
+Seed 95111 ran three more times with the same options, on emulated OpenZFS 2.3. The released program no longer fills the share for evacuated data, so it can't reach the state of the sighting.
+Two runs therefore used the program and recorder of cc604cf0, the commit that reported it. That program was changed only to log every block that a store calls gone.
+
+| Program | Checked calls | Evacuated | Reports of a loss | Blocks called gone | Whole trees at the end | `verify --contents` |
+|---|---|---|---|---|---|---|
+| c593eaaa | 24,686 | 92 MB | 0 of 314 | Not logged | 5 pins, 799 reads, all right | Sound |
+| cc604cf0 | 18,604 | 748 MB | 0 of 306 | 0 | 4 pins, 616 reads, all right | Not reached |
+| cc604cf0 | 21,210 | 406 MB | 0 of 310 | 0 | 4 pins, 623 reads, all right | Sound |
+
+The first run passed every check. Its whole trees were read after an eviction, with one store down.
+
+The second reached the very state of the sighting. After `source.dir` was lost, a store's retirement was stuck for ten minutes because the others had no room. `name5-0` then read its whole tree, and every byte was right.
+So that state alone loses nothing. That recorder deleted its disks afterwards; the other two runs kept theirs.
+
+The third broke `hydrated-stays` twice: with the source and one store down, a read waited for the source, and was then right. One was of a sparse file, and the other of a small warmed one.
+Neither was traced, since the released program passed that check.
+
+**The finding.** Nothing was lost, and the report didn't return, so no fix was made. It was most likely false in one of the ways above, which are all fixed. Which one can't be proved, as the seed doesn't fix the timing.
+The recorder now reads the whole trees even when a run fails to recover, so a next sighting will settle itself.
