@@ -26,11 +26,27 @@ func (s *daemon) hasSpent(h driver.Snapshot, part float64) bool {
 	return s.keptFor() > 0 && !h.Made.IsZero() && time.Since(h.Made).Seconds() > part*s.keptFor().Seconds()
 }
 
+// expiresLocked reports whether a hold must be evacuated now, before the site deletes it.
+func (s *daemon) expiresLocked(hold uint64) bool {
+	snapshot, _ := s.history.Numbered(hold)
+	i := slices.IndexFunc(s.held, is(snapshot.UUID))
+	return i >= 0 && s.hasSpent(s.held[i], evacuateAfter)
+}
+
+// expiringLocked returns the holds of a destination that expire.
+func (s *daemon) expiringLocked(d *pb.DestinationLedger) (holds []uint64) {
+	for _, need := range d.GetNeeds() {
+		if s.expiresLocked(need.Hold) {
+			holds = append(holds, need.Hold)
+		}
+	}
+	return holds
+}
+
 // dueByAgeLocked returns how many of those holds, from the oldest on, must be evacuated before the site deletes them.
 func (s *daemon) dueByAgeLocked(holds []uint64) (count uint32) {
-	for i, number := range holds {
-		snapshot, _ := s.history.Numbered(number)
-		if j := slices.IndexFunc(s.held, is(snapshot.UUID)); j >= 0 && s.hasSpent(s.held[j], evacuateAfter) {
+	for i, hold := range holds {
+		if s.expiresLocked(hold) {
 			count = uint32(i + 1)
 		}
 	}

@@ -23,7 +23,9 @@ func TestPinsLeaveASnapshotWellBeforeTheSiteDeletesIt(t *testing.T) {
 	}
 	assert.Zero(t, due(0), "the site holds them")
 	assert.Zero(t, due(15))
+	assert.Empty(t, s.expiringLocked(d))
 	assert.EqualValues(t, 2, due(10))
+	assert.Equal(t, []uint64{1, 2}, s.expiringLocked(d))
 	assert.Empty(t, s.expiryProblemsLocked())
 	assert.EqualValues(t, 2, due(9))
 	assert.Contains(t, fmt.Sprint(s.expiryProblemsLocked()), "job-1")

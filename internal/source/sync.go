@@ -177,6 +177,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Intact:        intact,
 		Broken:        broken,
 		Rescue:        rescue,
+		Expiring:      s.expiringLocked(d),
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),
 		BaseUnknown:   !s.history.Has(t.catalog.Newest()),

@@ -58,7 +58,7 @@ type Move struct {
 	Number int64 // see pb.Pin
 	UID    uint32
 	Pins   []string
-	// Rescue says that the source no longer has the pins' hold, so that one copy is better than waiting for a second store.
+	// Rescue says that the pins' hold is gone or can't stay, so that one copy is better than waiting for a second store.
 	Rescue bool
 }
 

@@ -7,7 +7,7 @@
 btrfs_source
 files "$DATA/d" 20 300000
 SOURCE_KEYS='hold_budget = "1 MB"'
-describe "$DATA" && node n1 11 "$BOTH" && worker w1
+describe "$DATA" 'accept_one_copy = true' && node n1 11 "$BOTH" && worker w1
 init && deploy source n1 w1
 must at w1 wait >/dev/null
 must mount_at job w1 --pin train

@@ -182,7 +182,7 @@ func (e *Evacuator) stillHeld(ctx context.Context, hold uint64) bool {
 func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err error) {
 	lossy, err := s.await(ctx)
 	// The one copy that was made to rescue another slice is too few to give up a hold for.
-	if err == nil && slices.ContainsFunc(s.parts, func(p *part) bool { return p.move.Rescue }) && !e.holdIsLost(ctx, s) {
+	if err == nil && slices.ContainsFunc(s.parts, func(p *part) bool { return p.move.Rescue }) && !e.needRescue(ctx, s) {
 		return false, store.ErrOneStore
 	}
 	// A source that restarts has no word on the broken hold of a pin that has lost files.

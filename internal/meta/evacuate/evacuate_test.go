@@ -257,7 +257,7 @@ func TestAUserWithoutRoomStopsAtOneBatchAndHoldsUpNoOther(t *testing.T) {
 	assert.Equal(t, outcome{arrived: true, lostFiles: true}, stores.outcome(lossy))
 }
 
-func TestWithOneStoreOnlyAPinWhoseHoldIsLostMoves(t *testing.T) {
+func TestWithOneStoreOnlyAPinWhoseHoldCannotStayMoves(t *testing.T) {
 	e, stores := newEvacuator(t)
 	model := catalogtest.New(1)
 	dir := model.Fill("data", 10)
@@ -282,6 +282,12 @@ func TestWithOneStoreOnlyAPinWhoseHoldIsLostMoves(t *testing.T) {
 		require.ErrorIs(t, stores.outcome(pin).err, store.ErrOneStore)
 		assert.False(t, stores.outcome(pin).arrived)
 	}
+
+	stores.word = func() *pb.SyncReply {
+		return &pb.SyncReply{Expiring: []uint64{held.Hold}, Intact: []uint64{held.Hold, held.NextHold}}
+	}
+	e.Move(t.Context(), []*pb.Pin{held})
+	assert.Equal(t, outcome{arrived: true}, stores.outcome(held))
 }
 
 func TestAPinDoesNotMoveToASnapshotThatThisNodeLacks(t *testing.T) {

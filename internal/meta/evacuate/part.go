@@ -50,7 +50,7 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 		case turns <- struct{}{}:
 			giveWay := sync.OnceFunc(func() { <-turns })
 			timer := time.AfterFunc(turn, giveWay)
-			if p.lost, p.err = e.ship(ctx, p); errors.Is(p.err, store.ErrOneStore) && e.hasLostAHold(ctx, p) {
+			if p.lost, p.err = e.ship(ctx, p); errors.Is(p.err, store.ErrOneStore) && e.needRescue(ctx, p.members...) {
 				p.move.Rescue = true
 				p.lost, p.err = e.ship(ctx, p)
 			}
@@ -64,14 +64,13 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 	}()
 }
 
-// hasLostAHold reports whether the source says that it no longer has the hold of one of the part's members.
-func (e *Evacuator) hasLostAHold(ctx context.Context, p *part) bool {
-	return slices.ContainsFunc(p.members, func(s *slice) bool { return e.holdIsLost(ctx, s) })
-}
-
-func (e *Evacuator) holdIsLost(ctx context.Context, s *slice) bool {
-	intact, err := e.awaitVerdict(ctx, s.from)
-	return err == nil && !intact
+// needRescue reports whether the source says that the hold of any of the slices is gone, or soon will be.
+func (e *Evacuator) needRescue(ctx context.Context, some ...*slice) bool {
+	ctx, cancel := context.WithTimeout(ctx, doubtLimit)
+	defer cancel()
+	word, _ := e.Leader.AskSource(ctx) // Without an answer the move fails, and is tried again.
+	doomed := slices.Concat(word.GetBroken(), word.GetRescue(), word.GetExpiring())
+	return slices.ContainsFunc(some, func(s *slice) bool { return slices.Contains(doomed, s.from) })
 }
 
 // leave is called once for each member, before its move ends.

@@ -430,6 +430,7 @@ type SyncReply struct {
 	// Holds that the source no longer has. Their pins may have been evacuated before a
 	// restore, and must be again, whatever the budget.
 	Rescue        []uint64 `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
+	Expiring      []uint64 `protobuf:"varint,50,rep,packed,name=expiring,proto3" json:"expiring,omitempty"`           // holds that the site will soon delete, whether or not their pins have left
 	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
 	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
 	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
@@ -518,6 +519,13 @@ func (x *SyncReply) GetEvacuateCount() uint32 {
 func (x *SyncReply) GetRescue() []uint64 {
 	if x != nil {
 		return x.Rescue
+	}
+	return nil
+}
+
+func (x *SyncReply) GetExpiring() []uint64 {
+	if x != nil {
+		return x.Expiring
 	}
 	return nil
 }
@@ -1587,7 +1595,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x03uid\x18\x14 \x01(\rR\x03uid\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\x1e \x01(\bR\tlostFilesJ\x04\b\x1f\x10 J\x04\b \x10!\"\x90\x04\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFilesJ\x04\b\x1f\x10 J\x04\b \x10!\"\xac\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
@@ -1595,7 +1603,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12\x1a\n" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
 	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x16\n" +
-	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x12\n" +
+	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x1a\n" +
+	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
 	"\bconflict\x18\a \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\x122\n" +
 	"\n" +
