@@ -279,7 +279,7 @@ func TestADirectorySourceGoesOnAfterLosingItsState(t *testing.T) {
 	shell("echo 8 >copies/7/changing; mkdir copies/8")
 	_, err := seventh.ReadFile("changing")
 	require.Error(t, err)
-	a.Run(lab.Source, "snapshot")
+	require.Error(t, a.Command(lab.Source, "snapshot").Run())
 	problems := fmt.Sprint(a.report().Problems)
 	require.Contains(t, problems, "changing")
 	require.Contains(t, problems, "half made")

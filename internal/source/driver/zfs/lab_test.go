@@ -59,7 +59,7 @@ func labIn(s *site, dir string) *labSite {
 
 func (l *labSite) up(flags ...string) {
 	farsnap(l.t, append([]string{
-		"lab", "up", l.dir, "--source", "zfs:" + l.config.Dataset, "--catalogs=1", "--stores=1", "--copies=1", "--workers=1", "--rtt=2ms", "--interval=1h", "--store-capacity=256MiB",
+		"lab", "up", l.dir, "--source", "zfs:" + l.config.Dataset, "--catalogs=1", "--stores=1", "--accept-one-copy", "--copies=1", "--workers=1", "--rtt=2ms", "--interval=1h", "--store-capacity=256MiB",
 	}, flags...)...)
 }
 
