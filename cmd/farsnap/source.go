@@ -73,6 +73,7 @@ func openDriver(cfg *config.Source, files config.TLS, configPath, stateDir strin
 		if err != nil {
 			return nil, err
 		}
+		d.UseExclusions(cfg.ExcludeNested)
 		d.UseShelter(driver.ChosenFolder(cfg, deployment), deployment, configPath)
 		return d, nil
 	case cfg.Synthetic != nil:

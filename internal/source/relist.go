@@ -40,10 +40,15 @@ func (s *daemon) reusedLocked() bool {
 // takeFunc returns the driver's way to the next snapshot. If the shelter was lost too, a site whose witnesses spoke
 // only after the offer starts no job until it has a higher number, and a Follower may have nothing new to give that to.
 // An old catalog is not helped so: the snapshots that it has missed may have been deleted.
+// For the same reason, an outdated snapshot is adopted again only if no later number was given.
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
+	repeater, ok := s.driver.(driver.Repeater)
+	outdated := ok && repeater.Outdated()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if repeater, ok := s.driver.(driver.Repeater); ok && s.loop.afresh > 0 && s.history.Newest().Number < s.loop.seen {
+	newest := s.history.Newest().Number
+	isLast := s.sheltered.made && newest > 0 && newest >= max(s.loop.taken, s.ledger.Highest, s.sheltered.number)
+	if ok && s.loop.afresh > 0 && newest < s.loop.seen || outdated && isLast {
 		return repeater.TakeAgain
 	}
 	return s.driver.Take

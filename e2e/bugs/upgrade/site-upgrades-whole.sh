@@ -67,7 +67,9 @@ holds() { at source holds --json | jq -r '[.[].number] | join(" ")'; }
 # needed: the holds of the pins and the head. A btrfs source takes a snapshot at each start, so the numbers aren't the versions.
 needed() { { at n1 pins --json | jq '.[].hold' && head_number; } | sort -nu | paste -sd' '; }
 head_number() { at w1 status --json | jq .head.number; }
-holds_needed() { [ "$(holds)" = "$(needed)" ] && [ "$(on_disk)" = "$(holds | wc -w)" ]; }
+# snapshots: how many the holds have. At the upgrade the directory driver adopts the head's again, under the next number.
+snapshots() { if [ "$DRIVER" = directory ] && [ -n "${HEAD:-}" ] && ! control; then holds | sed "s/\b$HEAD $((HEAD + 1))\b/$HEAD/"; else holds; fi | wc -w; }
+holds_needed() { [ "$(holds)" = "$(needed)" ] && [ "$(on_disk)" = "$(snapshots)" ]; }
 holds_are() { [ "$(holds)" = "$1" ]; }
 on_disk() { if [ "$DRIVER" = btrfs ]; then find "$FS/.farsnap-data" -mindepth 1 -maxdepth 1 -type d ! -name .farsnap-room; else find "$W/marks" -type f; fi | wc -l; }
 pins() { at n1 pins --json | jq -c '[.[] | select(.name // "" | startswith("restart-") | not) | {id, name, snapshot, subtree, uid}] | sort_by(.id)'; }

@@ -28,6 +28,7 @@ must test "$(newest settings)" = "rate = $(control && echo 2 || echo 1)"
 
 for who in worker-0 destination source; do must lab kill $who; done
 FARSNAP=$NEW
+state_keeping "$LAB/source.toml"
 told=$(on store-0 doctor 2>&1 | grep -c 'yet to be rechecked')
 must lab link cut
 must lab start all

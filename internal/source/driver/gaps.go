@@ -39,13 +39,13 @@ type Gapped interface {
 	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)
 }
 
-// IsExcluded reports whether a gap should show as the snapshot has it, and give no errors. Snapper's folder and
-// farsnap's own do, and so does any at or below a match of the patterns.
+// IsExcluded reports whether a gap should show as the snapshot has it, and give no errors. The folders of
+// snapshots do, such as snapper's and farsnap's own, and so does any gap at or below a match of the patterns.
 func IsExcluded(patterns []string, gap string) bool {
-	if gap == ".snapshots" || strings.HasPrefix(path.Base(gap)+"-", ".farsnap-") {
+	names := strings.Split(gap, "/")
+	if slices.Contains([]string{".snapshots", ".snapshot", ".snap", ".zfs"}, names[0]) || strings.HasPrefix(path.Base(gap)+"-", ".farsnap-") {
 		return true
 	}
-	names := strings.Split(gap, "/")
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		depth := min(strings.Count(pattern, "/")+1, len(names))
 		matches, _ := path.Match(pattern, strings.Join(names[:depth], "/")) // The config has checked the pattern.

@@ -9,7 +9,7 @@ import (
 
 func TestWhichGapsAreExcluded(t *testing.T) {
 	for gap, excluded := range map[string]bool{
-		".snapshots": true, ".farsnap": true, "team/.farsnap-data": true, "scratch": true, "scratch/a/b": true, "home/ada/.cache": true,
+		".snapshots": true, ".snap/1": true, ".farsnap": true, "team/.farsnap-data": true, "scratch": true, "scratch/a/b": true, "home/ada/.cache": true,
 		"team/.snapshots": false, ".farsnapper": false, "scratch2": false, "team/scratch": false, "home": false, "home/ada": false, "": false,
 	} {
 		assert.Equal(t, excluded, IsExcluded([]string{"scratch", "home/*/.cache"}, gap), gap)

@@ -49,6 +49,9 @@ type Follower interface {
 type Repeater interface {
 	// TakeAgain is a Take for which that snapshot counts as new.
 	TakeAgain(ctx context.Context) (Snapshot, error)
+	// Outdated reports whether another release or config adopted it, so that its gaps or ways may
+	// differ now. Calls overlap no Take.
+	Outdated() bool
 }
 
 // ErrForgotten is a Reholder's doubt about a hold whose record it has found damaged.

@@ -26,6 +26,7 @@ import (
 type Driver struct {
 	config    config.Directory
 	pattern   pattern
+	rules     string // see UseExclusions
 	state     *stateFile
 	manifests *manifests
 	opened    time.Time
@@ -42,7 +43,8 @@ type Driver struct {
 	releasing sync.Mutex // so that a hold's release command runs once
 
 	// This belongs to Take, Rehold and ReleaseStrays, which don't overlap.
-	inherited map[string]bool // the paths that were there at first, which an earlier run may hold
+	rulesTried bool            // the last snapshot can't be adopted under this run's rules
+	inherited  map[string]bool // the paths that were there at first, which an earlier run may hold
 
 	stalled atomic.Pointer[driver.Problem] // what the last Take found amiss
 	passed  atomic.Pointer[[]string]       // its notes on the matches that it passed over

@@ -1,0 +1,19 @@
+# A closed folder of copies guards them
+
+**Problem.** The `directory` driver left a folder that only root may enter out of the users' way, guessing that they reach the live tree elsewhere.
+In `wrong/root-only-copies-are-readable`, uid 65534 could read neither the live file nor its copy, and read it in a view.
+
+**Rule.** The folder counts, unless `ignore_folder_mode` is set. That key ignores it whatever its mode, so no mode is interpreted any more.
+
+The same leak was open under any folder named `.snapshots`, `.snapshot` or `.snap`, which was always ignored.
+
+| For those | Result |
+|---|---|
+| Go on ignoring them | A leak wherever the folder lies beside a closed tree |
+| Always count them | Snapper makes its folder 0750, so all its users would lose their views |
+| **Count them, unless btrfs says that the match is a snapshot of the folder's parent** | The live tree is then known, and its own way decides |
+
+**Cost.** Sites with a root-only folder and an open tree must set the key. `doctor` names the folder. Pins from before the upgrade keep their ways, since a view never changes.
+
+**Tests replaced.** Three cases of `TestOnlyTheUsersWayGuards` now want a guard: root's folder of copies, the hidden folder, and the one that only looks like snapper's.
+New cases have the key, and `TestSnappersFolderGuardsOnlySnapshotsOfAnotherTree` has real snapshots.

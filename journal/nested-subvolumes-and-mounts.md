@@ -1,0 +1,53 @@
+# Nested subvolumes and mounts give errors
+
+**Problem.** A snapshot has an empty directory where the live tree has a nested subvolume, and the hidden directory where it has a mount.
+`wrong/nested-subvolume-shows-as-empty` showed `find` seeing 5 of 10 files, and exiting with 0.
+
+**Rule.** Such a directory is a *gap*. It has the xattr `farsnap.unreadable=nested`, and catalog nodes refuse to list it. Drivers only say where the gaps are.
+`source/gaps.go` applies the exclusions and sets the marks.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who marks | The source. Each diff judges again every directory that is or was a gap, since a mount, a rename above and a new config change no inode. That also mends catalogs of c593eaaa, without a scan | Each driver: three copies of the logic. A full scan when the config changes: every file would cross again |
+| What a mount hides | It stays in the catalog, and nodes refuse it | Deleting it: an unmount would need a scan of that subtree, which the btrfs diff can't do, and any user could cause one |
+| Where nodes check | For the directories that a request names, cached by snapshot. A page leaves gaps out of the directories that a walk enters | A look at each listed directory, which would undo the sharing of pages between snapshots |
+| Finding a btrfs mount point | A look-up in the live B-tree. It sees under the mount, and calls no user's file system | `open_tree`, which refuses unbindable mounts. The path in the snapshot, which a rename since makes wrong |
+| `warm` | It passes over a gap, counts it and exits with 0. Naming one is an error | Failing, as for a damaged directory: one user's subvolume would stop others' warms |
+| A followed site with no new snapshot | The `directory` driver adopts the last again, once for each change of release or setting, and only if no later number was given | Deciding that in the driver, as I first did: with an old `source.dir` it could give an old tree a new number |
+
+The rejected ones were reasoned about, not built, except the last.
+
+## Costs
+
+`BenchmarkList`, in CPU ns an entry, three alternating runs on a shared machine. The difference is within the noise. It has large requests; small ones pay one more `Stat` for each directory and snapshot, which I didn't measure.
+
+| | c593eaaa | Now |
+|---|---|---|
+| names, cached | 28.9–29.5 | 26.1–31.8 |
+| names, cold | 710–777 | 667–821 |
+| attributes, cached | 34.6–40.4 | 38.7–39.3 |
+| attributes, cold | 853–1,160 | 944–1,008 |
+
+Each diff does a little work for each gap, excluded or not, so that cost follows their number and not the change. A gap is a problem in `status`, which any user can thus raise.
+
+## Found on the way
+
+- A user's FUSE mount refuses root or hangs, so the `directory` walk no longer asks one anything. A `statx` with an empty mask needs no server.
+- Excluding only `.snapshots` itself broke `drivers/catalog-copy-lands-in-the-tree`, whose block snapshots are mounted below it. All below the folders of snapshots is excluded now, and the script is unchanged.
+
+## Left
+
+A mount on a single file of the live tree isn't noticed. Mounts count as they are at adoption, not when the site took the snapshot. With `follow` on btrfs or ZFS, a change waits for the site's next snapshot.
+
+## Tests replaced
+
+| Test | Why |
+|---|---|
+| `source-answers/bind-mount-is-not-empty` | It wanted no names, and now wants `EIO` |
+| `TestNestedSubvolumesAreDistinctEmptyDirectories` | Renamed. It wants `EIO`, and still distinct numbers |
+| `TestNestedSubvolumesHaveInodeNumbersOf32Bits` | It lists `.snapshots`, which is excluded, in place of `a` |
+| `TestMountPointsAreEmptyAndNamed`, btrfs's `TestNestedSubvolumes` | The note is gone, so they ask for the gaps |
+| `TestReportsNameNothingInAnotherUsersDirectory` | It looks for the problem's words in place of the note's |
+| `upgrade/site-upgrades-whole` | It wanted one snapshot on disk for each hold. The old head and its second adoption now share one, and the count is still exact |

@@ -1,0 +1,30 @@
+# An upgrade rechecks by itself
+
+**Problem.** d25255d could store wrong blocks (`nodatacow` files, images) and miss ZFS ACLs. c593eaaa stopped that, but left what was there until somebody ran `verify`.
+Nothing records whether they did, so every site without a record is rechecked.
+
+## Blocks
+
+| Option | On the link | Verdict |
+|---|---|---|
+| Drop all hydrated blocks, or scan in full for new stubs | Everything again | Too costly, and dropping loses evacuated data |
+| Serve no block before its check | Hashes | Hydrated reads would wait for the link |
+| **Compare in the background, as `verify --contents` does** | 56 bytes for each copy of a block of up to 256 KiB | Chosen |
+
+In `upgrade/wrong-blocks-outlast-the-upgrade`, with 32 MiB on each of two stores, the link's counters rose by 0.5 MB in all, which includes both sites connecting again.
+
+One cursor for each store wasn't enough. This release also moves copies between machines, so a wrong block can land behind another store's cursor.
+A store that replaces a block therefore has all others recheck that stretch of ids. That ends when nobody finds any. Blocks of which the source is in doubt are tried again, with a growing rest.
+
+**Costs.** The source reads every hydrated block once for each copy, whatever the driver. Jobs can read a wrong block until its turn, and agents may cache it.
+A block that the source no longer holds can't be checked. One that is copied, and then evicted from the first store before its check, is missed.
+
+## Attributes
+
+| Option | Verdict |
+|---|---|
+| `verify --listing` in the background | Its repair is a full scan, after which every file crosses again |
+| Read all attributes in the first diff, as after a change of `acltype` | Nearly no code, but a large tree gets no snapshot for hours |
+| **Two million more files with each diff** | Chosen. 800 million take 400 snapshots, or 33 hours at five minutes. I didn't time a slice on real disks |
+
+A diff from a snapshot older than the last slice would bring stale entries back, so it begins the recheck again.
