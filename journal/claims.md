@@ -61,6 +61,7 @@ The same holds if the catalog nodes are restored, most stores are wiped, and one
 
 - A store's copy of format 1 was first counted as vouching, for the sake of upgrades. `old-backup-revives-an-ended-pin` failed. Such a state lists no voters, so it needs no exception.
 - When the source is wiped with the catalog nodes, the site may get a new id, and whole stores look like another site's. Their pins came back unclaimed. Most of them being intact now counts.
+- Slurm's time of start was first taken for a job's first view. Jobs that had waited through the restore were refused, or waited out their timeout. A refused task of an array now notes that for the others, and an `srun` on one node counts as new.
 - The Slurm step first asked again on the same connection, and hung. It now opens another, with a new pidfd.
 
 ## Scripts and tests that changed
@@ -68,7 +69,7 @@ The same holds if the catalog nodes are restored, most stores are wiped, and one
 | What | Change, and why |
 |---|---|
 | `second-restore-revives-an-ended-pin`, `old-backup-revives-an-ended-pin`, `restore-revives-a-pin-ended-in-an-outage`, `restore-of-all-nodes-revives-an-ended-pin`, `handed-back-pin-returns-after-a-restore` | `pin NAME` is repeated with `--afresh` only if its refusal says so. A plain `pin` that gives the old snapshot is still a bug |
-| `lone-nodes-lost-files-wait-for-no-store` | `dismiss --stores` in place of `--witnesses`, and `status` must name it. `--witnesses` is used while stores are only down |
+| `lone-nodes-lost-files-wait-for-no-store` | `dismiss --stores` in place of `--witnesses`, and `status` must name it. `--witnesses` is used while stores are only down. Its site accepts one copy |
 | `namesake-of-an-absent-site-inherits-ended-names` | `dismiss --names` first, if `status` asks for it. Nothing else tells that site from a wiped one |
 | `marked-disk-images-wait-for-the-source`, `disk-images-free-a-name`, `wipe-of-both-sites-frees-a-name` | New. The last two cover what the source's list did |
 | `control/unlisted_test.go`, `TestARestoreGivesNoSecondTreeToANameThatTheSourceKnows`, `source/keptnames_test.go`, the names in `source.TestFrozen` | Deleted with the list. `amnesia_test.go` checks the promises |

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
@@ -18,7 +19,13 @@ import (
 // unstartedNote, in a job's AdminComment, comes before its number of restarts if farsnap made all of them for want of a view.
 const unstartedNote = "farsnap:unstarted="
 
-var notedUnstarted = regexp.MustCompile(unstartedNote + `(\d+)`)
+// refusedNote comes before a time at which an array's task still had no view. It tells the other tasks that this one only waits.
+const refusedNote = "farsnap:refused="
+
+var (
+	notedUnstarted = regexp.MustCompile(unstartedNote + `(\d+)`)
+	notedRefused   = regexp.MustCompile(refusedNote + `(\d+)`)
+)
 
 func nameMayBeLost(err error) bool {
 	return err != nil && strings.Contains(err.Error(), pb.NamesUnknown)
@@ -44,21 +51,27 @@ func (s *step) borrowPastRestore(ctx context.Context, cfg *config.Config, option
 type task struct {
 	id, state string
 	started   int64 // its latest run, in Unix seconds
+	refused   int64 // see refusedNote
 	ranBefore bool  // an earlier run may have had a view
+	lone      bool  // it has one node and no script, so its step 0 is the first to ask for a view
 }
 
 // readTasks lists a job or all tasks of an array. The controller soon forgets those that have finished.
 func readTasks(ctx context.Context, id string) ([]task, error) {
 	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--array", "--jobs="+id,
-		"--Format=JobID: ,State: ,RestartCnt: ,StartTime: ,admin_comment:"+endOfComment)
+		"--Format=JobID: ,State: ,RestartCnt: ,StartTime: ,BatchFlag: ,NumNodes: ,admin_comment:"+endOfComment)
 	var tasks []task
 	for line := range strings.SplitSeq(output, endOfComment+"\n") {
 		var t task
-		var restarts, started string
-		if _, err := fmt.Sscan(line, &t.id, &t.state, &restarts, &started); err == nil {
+		var restarts, started, script, nodes string
+		if _, err := fmt.Sscan(line, &t.id, &t.state, &restarts, &started, &script, &nodes); err == nil {
 			note := notedUnstarted.FindStringSubmatch(line)
 			t.ranBefore = restarts != "0" && (note == nil || note[1] != restarts)
 			t.started, _ = strconv.ParseInt(started, 10, 64) // One that waits has "N/A".
+			if note := notedRefused.FindStringSubmatch(line); note != nil {
+				t.refused, _ = strconv.ParseInt(note[1], 10, 64)
+			}
+			t.lone = script == "0" && nodes == "1"
 			tasks = append(tasks, t)
 		}
 	}
@@ -97,9 +110,11 @@ func (s *step) firstUse(ctx context.Context, own string) (unix int64, pending bo
 		switch missing--; {
 		case t.ranBefore && own == job.pin: // Each run of a scrontab entry has a pin of its own.
 			return 0, false, nil
-		case t.state == "PENDING" || t.id == s.job && s.batch:
+		case t.id == s.job && s.batch && inArray && t.refused < t.started:
+			err = addComment(ctx, s.job, job, fmt.Sprint(refusedNote, time.Now().Unix()))
+		case t.state == "PENDING" || t.id == s.job && (s.batch || s.first && t.lone):
 		default:
-			unix, finished = min(unix, t.started), finished || t.state != "RUNNING" && t.state != "COMPLETING"
+			unix, finished = min(unix, max(t.started, t.refused)), finished || t.state != "RUNNING" && t.state != "COMPLETING"
 		}
 	}
 	if missing != 0 {

@@ -34,13 +34,25 @@ func TestOnlyJobsThatHadNoViewStartAfterAWipe(t *testing.T) {
 	patient := r.submit(t, script)
 	await(t, "a requeue", func() bool { return strings.Contains(patient.log(), "the job has been requeued") })
 	r.setTimeouts(t, soon, soon)
+	release(array.id)
+	await(t, "the array's tasks", func() bool {
+		return len(strings.Fields(ok(t, r.as(t, root, "squeue", "--noheader", "--format=%i", "--states=running", "--jobs="+array.id)))) == 3
+	})
+	var said strings.Builder
+	srun := r.as(t, alice, "srun", "--job-name=early", "cat", r.at+"/version")
+	srun.Stdout, srun.Stderr = &said, &said
+	require.NoError(t, srun.Start())
+	await(t, "srun's job", func() bool {
+		return ok(t, r.as(t, root, "squeue", "--noheader", "--states=running", "--name=early")) != ""
+	})
 	require.NoError(t, r.Start(t.Context(), lab.All))
 
-	for _, id := range []string{waiting.id, array.id, begun.id + "_2"} {
+	for _, id := range []string{waiting.id, begun.id + "_2"} {
 		release(id)
 	}
 	ok(t, r.as(t, root, "scontrol", "release", rerun.id))
-	assert.Equal(t, "v2", ok(t, r.as(t, alice, "srun", "cat", r.at+"/version")))
+	assert.NoError(t, srun.Wait())
+	assert.Contains(t, said.String(), "v2\n")
 	waiting.awaitLines("v2")
 	array.awaitLines("v2", "v2", "v2")
 	for _, j := range []*job{begun, rerun} {
