@@ -184,7 +184,7 @@ func (r *rig) abandonReads(ctx context.Context, _ string) (func() error, error) 
 		if err != nil {
 			return heal, void(err)
 		}
-		r.scatter(cold, s.(mounted).directory.willNeed)
+		r.scatter(cold, s.(mounted).willNeed)
 		if err := r.reread(ctx, &viewEntry{Pin: pin, Mount: true, Bystander: true}, reads); err != nil {
 			return heal, err
 		}
