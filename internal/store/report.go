@@ -87,9 +87,9 @@ func (s *Store) Report() *pb.StoreReport {
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
 		Retiring: r.retiring, Repairing: s.repairing(r),
 	}
-	s.recheck.report(report)
 	keeps := len(s.disk.Claims()) > 0
 	report.KeptUnchecked, report.Problems = keeps && s.keptUnchecked(r), s.id.Problems()
+	s.recheck.report(report)
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
 	}

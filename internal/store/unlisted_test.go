@@ -104,5 +104,5 @@ func TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement(t *testing.T) {
 	require.NoError(t, err)
 	defer s.Close()
 	s.noteDoubt(r.ctx, errSiteUnknown)
-	assert.Contains(t, fmt.Sprint(s.Report().Problems), "unpin")
+	assert.Contains(t, fmt.Sprint(s.Report().Problems), "dismiss --stores")
 }
