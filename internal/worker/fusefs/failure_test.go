@@ -20,13 +20,13 @@ import (
 )
 
 // newHalfRig mounts a file "half", of which only the first block is at hand. Reads of the rest end as fate says.
-func newHalfRig(t *testing.T, fate func(*fakeView, context.Context) error) (*rig, chan Failure) {
+func newHalfRig(t *testing.T, fate func(context.Context, *fakeView) error) (*rig, chan Failure) {
 	testenv.NeedPrograms(t, "python3")
 	v, failures := newFakeView(), make(chan Failure, 1000)
 	v.add(tree.Root, "half", unix.S_IFREG, 8*block.Size)
 	v.atHand, v.pause, v.before = block.Size, 4*arrivalTime, func(ctx context.Context, name string) error {
 		if name == "read half" {
-			return fate(v, ctx)
+			return fate(ctx, v)
 		}
 		return nil
 	}
@@ -38,7 +38,7 @@ func newHalfRig(t *testing.T, fate func(*fakeView, context.Context) error) (*rig
 	return r, failures
 }
 
-func lost(*fakeView, context.Context) error { return view.ErrGone }
+func lost(context.Context, *fakeView) error { return view.ErrGone }
 
 // python runs code with the file open as f, and B the size of a block.
 func (r *rig) python(code string) *process {
@@ -97,7 +97,7 @@ for at in range(0, 10 * mmap.PAGESIZE, mmap.PAGESIZE):
 }
 
 func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
-	r, _ := newHalfRig(t, (*fakeView).stall)
+	r, _ := newHalfRig(t, func(ctx context.Context, v *fakeView) error { return v.stall(ctx) })
 	idle := r.python("signal.pthread_sigmask(0, [1]); os.read(f, 1); signal.sigwait([1]); os.read(f, 2 * B)")
 	begun, fresh := r.python("os.read(f, 2 * B)"), r.python("os.pread(f, B, 4 * B)")
 	require.Eventually(t, func() bool {
