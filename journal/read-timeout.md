@@ -1,5 +1,7 @@
 # What a read timeout means on a mount
 
+**Partly replaced** by [failed-reads.md](failed-reads.md): a signal now ends a page fault, and its clocks are gone.
+
 `lab check` found four reads in 34 million calls that got `EIO` after 0.7 to 1.6 s of a 2 s timeout.
 
 ## The cause

@@ -10,4 +10,4 @@ is back, or the process is killed. It used to return that page and no error. Tha
 
 **Script.** `e2e/bugs/users/begun-read-outlasts-its-timeout.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -10,4 +10,4 @@ The agent also misses a fault's end after 100 tries, as with a signal every 0.3 
 
 **Attempts.** A request doesn't say which try it is. Counting tries still failed some faults early, and gave others more timeouts. The stack tells only once a restart has shown that of a first try.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

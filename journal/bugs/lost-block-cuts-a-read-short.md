@@ -17,4 +17,4 @@ But a root daemon that rewrites the registers of users' threads is too invasive.
 
 **Script.** `e2e/bugs/users/lost-block-cuts-a-read-short.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

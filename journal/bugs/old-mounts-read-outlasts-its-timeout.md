@@ -10,4 +10,4 @@ Without that flag, `fuse_cache_read_iter` (`fs/fuse/file.c`) sends no request be
 
 **Script.** `e2e/bugs/upgrade/old-mounts-read-outlasts-its-timeout.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

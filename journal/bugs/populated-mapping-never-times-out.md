@@ -12,4 +12,4 @@ mapping's lock asks to be retried whatever the read gave, and `__mm_populate` st
 **Why the agent can't fix it.** `filemap_fault` (`mm/filemap.c`) ignores the read's error if it has dropped the lock, and the loop in `__mm_populate` (`mm/gup.c`) never marks a fault as tried. So no reply but data ends it.
 The agent could shrink the file, which would give other readers a false end of file, or kill the process, which may never have touched that page. The process can be killed, and goes on when the link is back.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -6,4 +6,4 @@
 
 **Script.** `e2e/bugs/record/rapid-signals-put-off-a-faults-timeout.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

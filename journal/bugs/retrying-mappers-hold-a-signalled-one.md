@@ -6,4 +6,4 @@
 
 **Script.** `e2e/bugs/record/retrying-mappers-hold-a-signalled-one.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

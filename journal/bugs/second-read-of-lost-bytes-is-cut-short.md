@@ -21,4 +21,4 @@ The keeper can't stand in, since a `stat` takes its attributes from the answer. 
 
 **Script.** `e2e/bugs/users/second-read-of-lost-bytes-is-cut-short.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -6,4 +6,4 @@
 
 **Script.** `e2e/bugs/users/seek-for-data-keeps-a-waiter-unkillable.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -1,5 +1,7 @@
 # A read timeout cuts a read short
 
+**Replaced** by [the rule for failed reads](../failed-reads.md).
+
 **Found by** a tester of the clients, whose readers compared each `pread` with the source while the link was cut.
 
 One block of a file is hydrated. Under `--read-timeout`, which Slurm jobs have by default, a read of 4 MiB that starts there returned 256 KiB and no error. So `dd bs=4M skip=2 count=1` wrote

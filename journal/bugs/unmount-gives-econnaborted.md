@@ -6,4 +6,4 @@
 
 **Script.** `e2e/bugs/users/unmount-gives-econnaborted.sh`.
 
-Open.
+Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -1,0 +1,71 @@
+# A failed read is never silent
+
+This replaces the clocks of page faults in [read-timeout.md](read-timeout.md), and the announced reads of [timeout-cuts-a-read-short](bugs/timeout-cuts-a-read-short.md).
+
+## The problem
+
+`filemap_read` drops an error once it has copied anything, so `dd count=1`, `os.pread` and C++'s `rdbuf` got a part and exited with 0. `numpy.fromfile` ignores even a whole failure, and returns zeros.
+A page fault starts afresh when a signal is pending, and `MAP_POPULATE` always, so no error ended those. Thirteen open scripts showed these and the cost of the old remedy.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Ask the agent before each read, and fetch its range first (the old way, under a timeout only) | About ten times slower for 4 KiB reads. It missed second reads, `sendfile` and asynchronous reads, and did nothing for numpy |
+| `FOPEN_DIRECT_IO` | In an earlier trial, 140 to 214 MB/s for cached 4 KiB reads against 2,400, and still four silent readers of twenty |
+| Rewrite the call's result with `ptrace` | [Rejected earlier](bugs/lost-block-cuts-a-read-short.md) |
+| Kill every reader whose read fails | Simplest, but a `mount` would give no `EIO` at all |
+| One timeout for the view, which kills all its jobs | Fails jobs that read nothing |
+| Signal only a reader whose error would be lost, and fail the reader's job | Chosen |
+
+MEASURED
+
+## Which thread, and which signal
+
+A request names a thread but doesn't say whether it is read-ahead, whose thread may have moved on or ended. `awaited` takes a read for the thread's own if it is of one page, the thread is older than the request,
+sleeps in `fuse_read_folio`, and stays in that one sleep for 5 ms with the device drained and no later request for a page. Such a thread can't end before the answer, so its id is safe.
+This is evidence, not proof. It could err if a worker were held up for over 5 ms between reading a request and listing it, just as one-page read-ahead of the same thread failed. It could miss a reader
+whose one-page read-ahead was held back by 1,024 others, and so numbered after its own request. Neither has been seen.
+
+The signal is `SIGBUS`, as in a mapping, since `SIGKILL` looks like a lack of memory. If the thread isn't dying after that, it gets `SIGKILL`. That one test covers handlers, masks, debuggers and a namespace's first process.
+A fault that is caught, with no other signal pending, is left to the kernel, whose `SIGBUS` has the address. Ours has the code `SI_QUEUE`, so that Go's `SetPanicOnFault` still works.
+
+A call's starting offset comes from `/proc/TID/syscall` and `fdinfo`. Where it lies in the caller's memory, the agent no longer reads that, and takes it for 0. So such a reader may get a signal where `EIO` would have done.
+
+## Which job
+
+The nearest ancestor that has a use, or else the use whose copy of the mount the reader has. An orphan in a nested namespace has neither, and fails all of that user's jobs in the view, since one must fail.
+The failure goes into the view's record before the read returns, and `run` holds a call open for it. No agent hears of reads after a view has ended, so that fails a job too.
+
+## Unmounting
+
+Failing the waiting requests isn't enough: after the abort, a read of an open and partly cached file is cut short too. So `Drain` also has the kernel drop those files' pages. A helper process does that, since it waits
+for pages that the agent's own requests have locked. Serving an ended view until its last file closes would need no search of `/proc`, but a user could then keep any number of the agent's threads.
+
+## Wrong guesses
+
+- `SIGBUS` doesn't end `MAP_POPULATE`. A signal that dumps core isn't fatal until the thread leaves the kernel, so that takes `SIGKILL`.
+- A direct read seemed to need no signal, since `read` asks for the rest through the cache. `fio` with `io_uring` and `--direct=1` exited with 0.
+- For `retrying-mappers-hold-a-signalled-one`, I first sent `SIGBUS` to the sleeper. That doesn't wake it, and the script failed in 3 runs of 5. The cause is that a retrying fault locks the page again before the sleeper runs.
+  Now such a fault gets no new timeout while another mapper is overdue: 8 runs of 8 held, half of them controls, at a load of 120.
+- The census of sleepers can't go. Without it, N readers of one page take N timeouts, or some fail early. `SetNonblock` in `Serve` stays too: the keeper needs it, and not only old agents.
+
+## Readers tried
+
+Nineteen commands read a half-available file, under an unmount, a timeout, a lost block in a `mount`, and a lost block under `run`: `cat`, `cp`, `dd` (also direct, under `strace`, and as a namespace's first process), `tar`, C++, Go,
+numpy, a Python thread, and `fio` with `io_uring`, `libaio`, POSIX AIO and `mmap`. Under `run` all failed, but for one whose read-ahead alone had failed. In a `mount`, only numpy from an offset in the lost part exited with 0, as it would on
+a local disk, and `status` showed failed reads there. On Linux 6.1 in QEMU, `dd` got `EIO`, `SIGBUS` and `SIGKILL` where it should.
+
+## Scripts and tests that changed
+
+| Which | Change | Reason |
+|---|---|---|
+| `lost-block-cuts-a-read-short`, `second-read-of-lost-bytes-is-cut-short`, `begun-read-outlasts-its-timeout`, `old-mounts-read-outlasts-its-timeout`, `read-from-a-hole-is-cut-short`, `read-from-a-hole-outlasts-its-timeout` | Status 135 counts as a failed read | The rule. Status 0 and a hang are still bugs |
+| `populated-mapping-never-times-out` | A hang is `timeout`'s 124, and 137 holds | The reader gets `SIGKILL` |
+| `retrying-reader-holds-others-past-the-timeout` | Each attempt is a child process | Its reads fail after their first page |
+| `fusefs`: five tests of announced reads, two of the kernel's cache and an agent's answers from it, two of a fault's stages; `view`: those of `Prepare` | Deleted with their mechanisms | `failure_test.go` and `seek_test.go` test the results |
+| `TestAProcessBehindASeekCanBeKilledWithNoAgent` | No `SEEK_END` | It makes no request now, which another test shows |
+| `TestAMountWhoseRecordHasNoGuard…`, `TestAnEarlierAgentsMountIsGuardedFromAbove` | Other users are refused | `guardLate` is gone |
+| `slurm.TestDestinationDown` | The script ignores the error | Stricter |
+| `lab check`, `e2e/record` | Mounts are read a page at a time | They record errors in the reading process. Their `ReadAt` never showed short counts |
+| `e2e/record` | A `run` without a timeout must fail after a failed read. Jobs that read whole trees get a long timeout | The rule |
