@@ -18,7 +18,14 @@ A page fault starts afresh when a signal is pending, and `MAP_POPULATE` always, 
 | One timeout for the view, which kills all its jobs | Fails jobs that read nothing |
 | Signal only a reader whose error would be lost, and fail the reader's job | Chosen |
 
-MEASURED
+`dd bs=4k` read 128 MiB in a new view, from the agent's cache, on four cores of a busy machine. The two programs took turns, three runs each, in MB/s:
+
+| Program | With `--read-timeout 30m` | With none |
+|---|---|---|
+| c593eaaa | 135, 137, 135 | 1,800, 1,600, 2,000 |
+| This change | 1,500, 1,700, 1,700 | 1,800, 1,900, 1,600 |
+
+An earlier series, on overloaded cores, ranged from 10 to 315 and showed nothing. In another, also under load, `run true` took 136 to 169 ms against 109 to 137; the new program had other changes too.
 
 ## Which thread, and which signal
 
