@@ -138,7 +138,7 @@ machine with the source down. All 300 files read, and the source had sent 88 byt
 None was deleted, and no assertion was changed. These evacuate to a single store, and now set `accept_one_copy`: `up` in
 `e2e/bugs/lib.sh` (for every lab), `try_up` in `e2e/bugs/zfs/common.bash`, `operator/lone-nodes-lost-files-wait-for-no-store.sh`,
 `labtest.Up`, the rigs of `internal/store` and `internal/node`, the ZFS driver's lab, a small `lab check`, and
-`e2e/record`. The default is tested by `wrong/evacuation-to-one-store.sh`, `stores/one-store-keeps-the-hold.sh` and
+`e2e/record` (at every site, since one of its faults retires two stores of three at once). The default is tested by `wrong/evacuation-to-one-store.sh`, `stores/one-store-keeps-the-hold.sh` and
 `internal/store/machines_test.go`.
 
 ## Earlier: which blocks share a store
