@@ -50,17 +50,17 @@ func (r *run) readWholeTrees() bool {
 	})
 }
 
-// lastReads has the long pins read again what they have read, without the source, and then without each store as well.
-// They then read all of their trees, after all that can be evicted has been, with one store down.
+// lastReads has the long pins read again what they have read, without the source, and then without each machine of stores as well.
+// They then read all of their trees, after all that can be evicted has been, with one such machine down.
 func (r *run) lastReads() {
 	if !r.tight && r.copies > 1 {
 		down := event{Kind: "down", Who: r.source.name, Start: now()}
 		r.source.stop(kill)
 		for _, s := range r.sites {
-			for i, m := range s.stores() {
+			for i, host := range s.hosts() {
 				r.step("recovers", "all copies are made", 2*time.Minute, func() error { return errors.Join(s.whole("catalog", 1), s.whole("store", 0)) })
 				w := s.workers[i%len(s.workers)]
-				start := s.withoutStore(m)
+				start := s.without(host)
 				w.stop(kill) // so that no cache answers
 				w.start()
 				s.readOffline(w, 30*time.Second)
@@ -88,8 +88,11 @@ func (r *run) lastReads() {
 	var starts []func()
 	var stopped []string
 	for _, s := range r.sites {
-		m := pick(r.random(s.name, "down"), s.stores())
-		starts, stopped = append(starts, s.withoutStore(m)), append(stopped, m.name)
+		host := pick(r.random(s.name, "down"), s.hosts())
+		starts = append(starts, s.without(host))
+		for _, m := range host {
+			stopped = append(stopped, m.name)
+		}
 		s.workers[2].stop(kill)
 		s.workers[2].start()
 		_ = within(time.Minute, func() error { return s.workers[2].ask(time.Minute, 0, nil, "pins") })

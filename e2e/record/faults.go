@@ -73,9 +73,12 @@ var faultKinds = []faultKind{
 	{"evict", 2, (*strike).evict},
 	{"tree-power", 2, (*strike).treePower},
 	{"source-power", 0, func(f *strike) { f.power(f.source) }},
-	// These two excuse the errors of older pins, and so would hide other faults' harm.
+	{"lose-machine", 0, (*strike).loseMachine},
+	{"kill-machine", 0, func(f *strike) { f.restart(kill, pick(f.rng, f.hosts())...) }},
+	// These excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},
 	{"takeover", 0, (*strike).takeover},
+	{"restore-site", 0, (*strike).restoreSite},
 }
 
 func faultNames(all bool) (names []string) {

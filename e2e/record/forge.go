@@ -127,6 +127,28 @@ var rareForgeries = []struct {
 			e.Name = "kill"
 		}
 	}},
+	{"runs with a failed call", "never-silent", func(e *event) {
+		if e.Kind == "closed" {
+			e.Err = ""
+		}
+	}},
+	{"pins claimed", "claims", func(e *event) {
+		if e.Kind == "claim" {
+			e.Number++
+		}
+	}},
+	{"pins claimed", "claims", func(e *event) { // Pins that the backups had are lost.
+		if e.Kind == "claim" {
+			e.Err = "refused"
+		} else if e.Kind == "restore" {
+			e.Backup = e.End + time.Hour.Milliseconds()
+		}
+	}},
+	{"views refused after a restore", "jobs-start", func(e *event) {
+		if e.Kind == "restore" {
+			e.Kind = ""
+		}
+	}},
 	{"checked warms", "pinned-stays", func(e *event) {
 		if e.Kind == "warm" {
 			e.Err = "some are cold"

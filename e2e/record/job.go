@@ -41,6 +41,9 @@ var dawdle time.Duration
 // dawdled is the time that the present listing has slept.
 var dawdled time.Duration
 
+// announce is told of each read beforehand, since a signal may end the job in it.
+var announce = func(event) {}
+
 // job prints an event for each call.
 func job(file string) {
 	var t task
@@ -48,6 +51,7 @@ func job(file string) {
 	must(errors.Join(err, json.Unmarshal(text, &t)))
 	out := json.NewEncoder(os.Stdout)
 	say := func(e event) event { must(out.Encode(e)); return e }
+	announce = func(e event) { e.Kind = "reading"; say(e) }
 	number, _ := strconv.ParseInt(os.Getenv("FARSNAP_SNAPSHOT"), 10, 64)
 	say(event{Kind: "opened", End: now(), Number: number, UUID: os.Getenv("FARSNAP_SNAPSHOT_UUID")})
 	if dawdle = t.Dawdle; t.Life > 0 {
@@ -184,6 +188,7 @@ func describe(path string) (string, error) {
 // read returns the sums of the chunks that it got, also of those before an error.
 func read(root, path string, first, count int, way string) event {
 	e := event{Kind: "read", Start: now(), Path: path, First: first, Count: count, Name: way}
+	announce(e)
 	flags := os.O_RDONLY
 	if way == "direct" {
 		flags |= unix.O_DIRECT
@@ -219,14 +224,25 @@ func stride(size int64) int64 {
 
 // ways all act like ReadAt.
 var ways = map[string]func(*os.File, []byte, int64) (int, error){
-	"": readPages, "direct": (*os.File).ReadAt, "mapped": readMapped, "sparse": readSparse,
+	"": readOnce, "pages": readPages, "direct": readOnce, "mapped": readMapped, "sparse": readSparse,
 }
 
-// readPages reads a page at a time, since a read that fails after its first page would end the job unrecorded.
+// readOnce takes a short count for the end of the file, as many programs do. ReadAt would try again, and so hide it.
+func readOnce(f *os.File, buffer []byte, offset int64) (int, error) {
+	n, err := unix.Pread(int(f.Fd()), buffer, offset)
+	if errors.Is(err, unix.EINTR) {
+		return readOnce(f, buffer, offset)
+	} else if err == nil && n < len(buffer) {
+		err = io.EOF
+	}
+	return max(n, 0), err
+}
+
+// readPages is for jobs that must outlive a failed read. One that fails after its first page gets a signal.
 func readPages(f *os.File, buffer []byte, offset int64) (done int, err error) {
 	for n, page := 0, int64(os.Getpagesize()); done < len(buffer) && err == nil; done += n {
 		at := offset + int64(done)
-		n, err = f.ReadAt(buffer[done:min(done+int(page-at%page), len(buffer))], at)
+		n, err = readOnce(f, buffer[done:min(done+int(page-at%page), len(buffer))], at)
 	}
 	return done, err
 }

@@ -91,6 +91,8 @@ func judgeRecord(record []event) *judge {
 	j.findTruths()
 	j.checkCalls()
 	j.checkViews()
+	j.checkEnds()
+	j.checkClaims()
 	j.checkOrder()
 	j.checkListings()
 	j.checkReports()
@@ -106,7 +108,7 @@ func judgeRecord(record []event) *judge {
 		}
 	}
 	for _, e := range j.kinds["lacked"] {
-		if !j.during(0, e.End, "source", "break", "takeover") {
+		if !j.mayHaveLost(e.Site, 0, e.End) {
 			j.fail("pinned-stays", e, "whole trees weren't read within a minute, with one store down")
 		}
 	}
@@ -133,6 +135,11 @@ func (j *judge) during(start, end int64, who string, kinds ...string) bool {
 		kind, _, _ := strings.Cut(f.Name, "/")
 		return f.Start <= end && start <= f.End+startingUp && strings.Contains(f.Who, who) && slices.Contains(kinds, kind)
 	})
+}
+
+// mayHaveLost reports whether something in that time may have cost a site's pins their files. No name means any site.
+func (j *judge) mayHaveLost(site string, start, end int64) bool {
+	return j.during(start, end, "source", "break", "takeover") || j.restored(site, start, end)
 }
 
 // findTruths knows a snapshot by its btrfs UUID, or else by the generation that its first view showed.
@@ -215,6 +222,9 @@ func (j *judge) heldSince(v event) int64 {
 
 func (j *judge) checkFailure(e, v event) {
 	made := j.heldSince(v)
+	if strings.HasPrefix(e.Err, signalled) {
+		j.counts["reads ended by a signal"]++
+	}
 	eio := e.Kind == "read" && strings.HasSuffix(e.Err, "input/output error")
 	switch {
 	case j.mayHaveEnded(v.Lease, e.End) && (eio || strings.HasSuffix(e.Err, "stale file handle")):
@@ -223,10 +233,14 @@ func (j *judge) checkFailure(e, v event) {
 		j.counts["calls failed by a timeout"]++
 	case v.Check != "" && eio && j.lastFetches(e, v):
 		j.counts["fresh fetches lost with a disk"]++
+	case v.Check != "" && eio && j.restored(v.Site, 0, e.End): // Even a later pin may have had it from a worker's cache.
+		j.counts["hydrated files lost in a restore"]++
 	case v.Check != "":
 		j.fail(v.Check, e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
 	case eio && (j.during(made, e.End, "source", "takeover") || j.during(made, e.End, "source", "break") && j.mayHaveChanged(e, v)):
 		j.counts["calls failed by a broken hold"]++
+	case eio && j.restored(v.Site, made, e.End) && j.mayHaveChanged(e, v):
+		j.counts["calls failed by a restore"]++
 	default:
 		j.fail("pinned-stays", e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
 	}
@@ -260,7 +274,7 @@ func (j *judge) lastFetches(again, v event) bool {
 	}
 	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 		kind, _, _ := strings.Cut(f.Name, "/")
-		return f.Site == v.Site && f.Check == "store" && slices.Contains([]string{"lose-node", "retire-dead", "lose-catalogs-and-store"}, kind) && last.Start <= f.Start+1000 && f.Start <= last.End+10000
+		return f.Site == v.Site && f.Check == "store" && slices.Contains([]string{"lose-node", "lose-machine", "retire-dead", "lose-catalogs-and-store"}, kind) && last.Start <= f.Start+1000 && f.Start <= last.End+10000
 	})
 }
 
@@ -289,7 +303,7 @@ func (j *judge) checkLosses() {
 		for _, read := range j.kinds["read"] {
 			v := j.views[read.View]
 			if v.Site == e.Site && v.Lease != "" && e.Start <= read.Start && read.End <= e.End && strings.HasSuffix(read.Err, "input/output error") &&
-				j.during(j.heldSince(v), e.Start, "source", "break", "takeover") {
+				j.mayHaveLost(v.Site, j.heldSince(v), e.Start) {
 				pin := j.leases[v.Lease]["pin"]
 				hurt[v.Lease], named = true, named || e.Name == cmp.Or(pin.Name, pin.PinID)
 			}
@@ -308,7 +322,7 @@ func (j *judge) checkReports() {
 			continue
 		}
 		j.counts["reports"]++
-		if strings.Contains(e.Name, "no store has") && !j.during(0, e.End, "source", "break", "takeover") {
+		if strings.Contains(e.Name, "no store has") && !j.mayHaveLost(e.Site, 0, e.End) {
 			j.fail("true-status", e, "%s reports a loss: %s", e.Who, e.Name)
 		}
 		// The count starts again with each process. A report may be some seconds old.
@@ -348,7 +362,7 @@ func (j *judge) mayScan(start, end int64) bool {
 func (j *judge) checkWarming() {
 	for _, e := range j.kinds["warm"] {
 		// A store that loses blocks meanwhile makes it say, rightly, that some are cold.
-		if j.mayHaveEnded(e.Lease, e.End) || j.during(0, e.End, "source", "break", "takeover") || len(j.kinds["tight"]) > 0 ||
+		if j.mayHaveEnded(e.Lease, e.End) || j.mayHaveLost(e.Site, 0, e.End) || len(j.kinds["tight"]) > 0 ||
 			j.during(e.Start, e.End, e.Who, stops...) || slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 			return f.Check == "store" && f.Site == e.Site && f.Start <= e.End && e.Start <= f.End+startingUp
 		}) {
@@ -370,6 +384,8 @@ func (j *judge) checkViews() {
 		switch {
 		case v.Err != "" && (j.mayHaveEnded(v.Lease, v.End) || v.Guest && shut && closed.Start <= v.End):
 			j.counts["views rightly refused"]++
+		case v.Err != "" && (j.awaitsWord(v) || v.Guest && j.restored(v.Site, l["pin"].Start, v.End)):
+			j.counts["views refused after a restore"]++
 		case v.Err != "" && v.Check != "":
 			j.fail("browses-offline", v, "")
 		case v.Err != "" && j.during(v.Start, v.End, v.Who, stops...):
@@ -383,21 +399,32 @@ func (j *judge) checkViews() {
 			j.fail("ended-stays-ended", v, "it joined a pin that had ended")
 		case v.Guest && shut && closed.End < v.Start:
 			j.fail("users-apart", v, "a guest joined a pin that was no longer shared")
+		case v.Guest && slices.ContainsFunc(j.kinds["restore"], func(r event) bool { return r.Site == v.Site && l["pin"].End < r.Start && r.End < v.Start }):
+			j.fail("users-apart", v, "a guest joined a pin from before a restore")
 		}
 	}
 	for _, e := range j.kinds["close"] {
-		if pin := j.leases[e.Lease]["pin"]; e.PinID != pin.PinID && !j.mayHaveEnded(e.Lease, e.End) {
+		if pin := j.leases[e.Lease]["pin"]; e.PinID != pin.PinID && !j.mayHaveEnded(e.Lease, e.End) && !j.awaitsWord(e) {
 			j.fail("one-tree-a-job", e, "lease %s changed from pin %s to %s", e.Lease, pin.PinID, e.PinID)
 		}
 	}
-	failed := map[int64]bool{} // Each of those reads needs an excuse of its own.
-	for _, e := range j.kinds["read"] {
-		failed[e.View] = failed[e.View] || e.Err != ""
+}
+
+// checkEnds judges how jobs ended. Each failed call needs an excuse of its own.
+func (j *judge) checkEnds() {
+	failed := map[int64][]event{}
+	for _, e := range slices.Concat(j.kinds["list"], j.kinds["read"]) {
+		if e.Err != "" {
+			failed[e.View] = append(failed[e.View], e)
+		}
 	}
 	for _, e := range j.kinds["closed"] {
-		if v := j.views[e.View]; e.Name == strictJob && failed[e.View] {
-			if e.Err == "" {
-				j.fail("pinned-stays", e, "the job succeeded after a failed read")
+		if v, calls := j.views[e.View], failed[e.View]; e.Name == strictJob && calls != nil {
+			named := slices.ContainsFunc(calls, func(call event) bool { return strings.Contains(e.Said, call.Path) })
+			if j.counts["runs with a failed call"]++; e.Err == "" {
+				j.fail("never-silent", e, "it exited with 0 after its %s of %s failed: %s", calls[0].Kind, calls[0].Path, calls[0].Err)
+			} else if !named && !j.mayHaveEnded(v.Lease, e.End) {
+				j.fail("never-silent", e, "it didn't name %s, but said %q", calls[0].Path, e.Said)
 			}
 		} else if e.Err != "" && !j.mayHaveEnded(v.Lease, e.End) {
 			j.fail("pinned-stays", e, "the job was ended:")
@@ -447,9 +474,13 @@ func (j *judge) checkListings() {
 				continue
 			}
 			unpin, unpinned := j.leases[pin.Lease]["unpin"]
-			if _, listed := e.Entries[pin.PinID]; listed && unpinned && unpin.Err == "" && unpin.End < e.Start {
+			if name, listed := e.Entries[pin.PinID]; name == unclaimed {
+				if j.counts["pins listed as unclaimed"]++; !j.mayBeUnclaimed(pin.Lease, e) {
+					j.fail("claims", e, "%s lists %s as unclaimed", e.Who, pin.Lease)
+				}
+			} else if listed && unpinned && unpin.Err == "" && unpin.End < e.Start {
 				j.fail("true-pins", e, "%s lists %s, which had ended", e.Who, pin.Lease)
-			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) && (pin.Name != "" || !j.during(pin.Start, e.End, pin.Site+"-", "lose-catalogs", "lose-majority", "retire-dead", "lose-both", "lose-catalogs-and-store")) {
+			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) && !j.mayBeUnknown(pin.Lease, e) && (pin.Name != "" || !j.during(pin.Start, e.End, pin.Site+"-", "lose-catalogs", "lose-majority", "retire-dead", "lose-both", "lose-catalogs-and-store", "restore-site")) {
 				j.fail("true-pins", e, "%s leaves out %s", e.Who, pin.Lease)
 			}
 		}
@@ -507,7 +538,7 @@ func (j *judge) checkVerbs() {
 		if e.Lease == "" {
 			continue
 		}
-		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, stops...) {
+		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, stops...) && !j.awaitsWord(e) {
 			j.fail("verbs-wait", e, "%s of %s failed on %s:", e.Name, e.Lease, e.Who)
 		}
 	}

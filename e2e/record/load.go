@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,8 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -27,6 +30,7 @@ var views atomic.Int64
 type lease struct {
 	id, name, subtree string
 	unused            bool   // no earlier lease had the name
+	restores          int64  // the site's, when it was made or last claimed
 	anchor            func() // ends the idle mount that renews it
 	// A lease without a name is one mount, whose pin only its agent can hand back.
 	mount *view
@@ -37,8 +41,9 @@ type lease struct {
 }
 
 type pinned struct {
-	ID, Name string
-	Snapshot struct {
+	ID, Name  string
+	Unclaimed bool
+	Snapshot  struct {
 		Number int64
 		UUID   string
 	}
@@ -115,7 +120,9 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 			e := event{Kind: "pins", Site: s.name, Who: w.name, Start: now(), Entries: map[string]string{}}
 			err := w.ask(forever, 0, &pins, "pins", "--json")
 			for _, pin := range pins {
-				e.Entries[pin.ID] = pin.Name
+				if e.Entries[pin.ID] = pin.Name; pin.Unclaimed {
+					e.Entries[pin.ID] = unclaimed
+				}
 			}
 			s.rec.add(e.ended(err))
 		}
@@ -124,7 +131,7 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 
 func (s *site) someView(rng *rand.Rand, l *lease) view {
 	v := view{worker: pick(rng, s.workers), uid: ada, lease: l, mount: rng.IntN(3) == 0}
-	v.task = task{Seed: rng.Uint64(), Calls: 1 + rng.IntN(8), Pause: upTo(rng, 1), Way: pick(rng, []string{"", "", "direct", "mapped", "sparse"})}
+	v.task = task{Seed: rng.Uint64(), Calls: 1 + rng.IntN(8), Pause: upTo(rng, 1), Way: pick(rng, []string{"", "", "pages", "direct", "mapped", "sparse"})}
 	if l == nil && rng.IntN(15) == 0 {
 		v.Whole = true
 	}
@@ -143,9 +150,10 @@ func (s *site) someView(rng *rand.Rand, l *lease) view {
 	return v
 }
 
-// change repeats a verb on a name until it succeeds. Its effect falls somewhere between the event's start and end.
-func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) {
+// change repeats a verb on a name until it succeeds, or a restore has it refused. Its effect falls somewhere between the event's start and end.
+func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) bool {
 	var pin pinned
+	var refusal error
 	e := event{Kind: kind, Site: s.name, Lease: l.id, Name: l.name, Start: now()}
 	var racers sync.WaitGroup
 	defer racers.Wait()
@@ -166,10 +174,19 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) {
 		err := w.ask(forever, ada, answer, args...)
 		try.Who = w.name
 		s.rec.add(try.ended(err))
+		if err != nil && strings.Contains(err.Error(), afresh) {
+			if kind != "pin" {
+				refusal, err = err, nil
+			} else if !slices.Contains(args, afresh) {
+				args = append(args, afresh)
+			}
+		}
 		return err
 	})
 	e.PinID, e.Number, e.UUID = pin.ID, pin.Snapshot.Number, pin.Snapshot.UUID
+	err = cmp.Or(err, refusal)
 	s.rec.add(e.ended(err))
+	return err == nil
 }
 
 // live makes a named pin, runs jobs on it as its owner and as a guest, closes it to guests, ends it, and asks for it again.
@@ -179,6 +196,7 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 		l.subtree = pick(rng, tops)
 		args = append(args, "--subtree", l.subtree)
 	}
+	l.restores = s.restores.Load()
 	s.change(rng, "pin", l, args...)
 	if l.anchor = func() {}; seconds > 20 {
 		l.anchor = s.anchor(rng, l)
@@ -190,7 +208,7 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 		v.uid = uid
 		jobs.Go(func() { s.open(v) })
 	}
-	for end := time.Now().Add(upTo(rng, seconds)); time.Now().Before(end); jobs.Wait() {
+	for end := time.Now().Add(upTo(rng, seconds)); s.claim(rng, l) && time.Now().Before(end); jobs.Wait() {
 		for range 1 + rng.IntN(2) {
 			join(pick(rng, []int{ada, bob}))
 		}
@@ -232,7 +250,11 @@ func (s *site) end(rng *rand.Rand, l *lease) {
 
 func (s *site) anchor(rng *rand.Rand, l *lease) func() {
 	w, at := pick(rng, s.workers), s.mountPoint(views.Add(1))
-	_ = within(forever, func() error { return w.ask(forever, 0, nil, "mount", at, "--pin", fmt.Sprint("@", ada, "/", l.name)) })
+	for w.ask(forever, 0, nil, "mount", at, "--pin", fmt.Sprint("@", ada, "/", l.name)) != nil {
+		if time.Sleep(500 * time.Millisecond); !s.claim(rng, l) {
+			return func() {}
+		}
+	}
 	s.rec.add(event{Kind: "anchor", Site: s.name, Who: w.name, Lease: l.id, End: now()})
 	return func() { w.unmount(at) }
 }
@@ -250,6 +272,9 @@ func (r *run) mountPoint(id int64) string {
 // strictJob names the end of a job that must fail if a call of its own has.
 const strictJob = "strict"
 
+// signalled begins the error of a read in which its job was killed.
+const signalled = "a signal in place of"
+
 // open runs one job, and records its view and its calls.
 func (s *site) open(v view) {
 	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check, Timeout: v.timeout.Milliseconds()}
@@ -257,6 +282,7 @@ func (s *site) open(v view) {
 		v.flags = append(v.flags, "--read-timeout", v.timeout.String())
 	} else if v.Whole || v.Pieces != nil { // These must go on to their other files after a failed read.
 		v.flags = append(v.flags, "--read-timeout", forever.String())
+		v.Way = cmp.Or(v.Way, "pages")
 	}
 	v.Root = s.mountPoint(e.View)
 	must(os.Chown(v.Root, v.uid, v.uid))
@@ -296,12 +322,19 @@ func (s *site) open(v view) {
 	cmd.Stderr = &said
 	out, err := cmd.StdoutPipe()
 	must(errors.Join(err, cmd.Start()))
+	var last, failed event // the first call that did
 	for in := json.NewDecoder(out); ; {
 		var call event
 		if in.Decode(&call) != nil {
 			break
 		}
-		if call.View = e.View; call.Kind == "opened" {
+		call.View = e.View
+		if last = call; failed.Err == "" {
+			failed = call
+		}
+		if call.Kind == "reading" {
+			continue
+		} else if call.Kind == "opened" {
 			if e.End, e.Number, e.UUID = call.End, call.Number, call.UUID; v.mount {
 				e.Number, e.UUID, e.PinID = pin.Snapshot.Number, pin.Snapshot.UUID, pin.ID
 			}
@@ -314,15 +347,24 @@ func (s *site) open(v view) {
 		s.rec.add(call)
 	}
 	err = cmd.Wait()
-	if status := cmd.ProcessState.ExitCode(); v.Life > 0 && e.End != 0 && now()-e.End >= v.Life.Milliseconds() && (v.mount && status == -1 || status == 128+int(kill)) {
-		err = nil
-	} else if err != nil {
+	status, strict := cmd.ProcessState.ExitCode(), !v.mount && !v.library && !slices.Contains(v.flags, "--read-timeout")
+	killed := v.mount && status == -1 || status == 128+int(kill)
+	switch {
+	case killed && v.Life > 0 && e.End != 0 && now()-e.End >= v.Life.Milliseconds():
+		err, strict = nil, false
+	case last.Kind == "reading" && (killed || status == 128+int(syscall.SIGBUS)) && (!strict || failed.Err == ""):
+		last.Kind, err, strict = "read", nil, false // The signal needs the same excuse as the error.
+		s.rec.add(last.ended(fmt.Errorf("%s: %w", signalled, syscall.EIO)))
+	case err != nil:
 		err = fmt.Errorf("%w: %s", err, lastLine(said.String()))
 	}
 	if e.End != 0 {
 		e = event{Kind: "closed", View: e.View, Start: e.End}
-		if !v.mount && !v.library && !slices.Contains(v.flags, "--read-timeout") {
+		if strict {
 			e.Name = strictJob
+		}
+		if failed.Err != "" {
+			e.Said = said.String()
 		}
 	}
 	s.rec.add(e.ended(err))

@@ -10,22 +10,9 @@ import (
 
 // lose empties the machines' directories, or puts back a backup from a while before.
 func (f *strike) lose(machines ...*machine) {
-	restore, backup := f.rng.IntN(2) == 0, f.path("backups", fmt.Sprint(serial.Add(1), "-"))
-	if kind := f.kind; restore {
-		f.kind = "backup"
-		f.take(machines...)
-		f.stopAll(kill)
-		for _, m := range f.hit {
-			sh(m.there("cp", "-a", m.data(), backup+m.name)...)
-			if m.inGuest() {
-				sh(m.there("zpool", "sync")...)
-			}
-			m.start()
-		}
-		f.healed()
-		time.Sleep(5 * time.Second)
-		f.wait()
-		f.kind = kind + "/restore"
+	restore, backup := f.rng.IntN(2) == 0, ""
+	if restore {
+		backup = f.backUp(machines)
 	}
 	f.take(machines...)
 	f.stopAll(kill)
@@ -34,6 +21,31 @@ func (f *strike) lose(machines ...*machine) {
 			sh(m.there("mv", backup+m.name, m.data())...)
 		}
 	}
+	f.startLost(machines)
+}
+
+// backUp copies the machines' directories, lets them go on for a while, and returns what the copies' paths begin with.
+func (f *strike) backUp(machines []*machine) string {
+	kind, backup := f.kind, f.path("backups", fmt.Sprint(serial.Add(1), "-"))
+	f.kind = "backup"
+	f.take(machines...)
+	f.stopAll(kill)
+	for _, m := range f.hit {
+		sh(m.there("cp", "-a", m.data(), backup+m.name)...)
+		if m.inGuest() {
+			sh(m.there("zpool", "sync")...)
+		}
+		m.start()
+	}
+	f.healed()
+	time.Sleep(5 * time.Second)
+	f.wait()
+	f.kind = kind + "/restore"
+	return backup
+}
+
+// startLost starts machines that have lost their data, and records when each voter has caught up.
+func (f *strike) startLost(machines []*machine) {
 	shown := f.shown.Load()
 	f.startAll()
 	f.healed()
@@ -79,6 +91,16 @@ func (f *strike) loseNode(retire bool) {
 	if m.store {
 		f.step("recovers", m.name+" is refilled", mending, func() error { return f.whole("store", 0) })
 	}
+}
+
+// loseMachine loses all stores of one machine at once.
+func (f *strike) loseMachine() {
+	if f.combined || len(f.hosts()) == 1 || !f.lock(&f.storeLoss) {
+		return
+	}
+	f.lose(pick(f.rng, f.hosts())...)
+	time.Sleep(5 * time.Second)
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }
 
 func (f *strike) loseCatalogs() {

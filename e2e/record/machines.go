@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,6 +28,7 @@ const (
 type machine struct {
 	*run
 	name, verb           string
+	host                 string // its node.machine, which stores may share
 	port                 int
 	voter, mirror, store bool
 
@@ -44,6 +46,8 @@ type site struct {
 	catalogLoss, storeLoss sync.Mutex
 	// shown is the snapshot that a new job got last.
 	shown atomic.Int64
+	// restores counts the times that all nodes were put back from backups.
+	restores atomic.Int64
 
 	mu     sync.Mutex
 	leases []*lease // the long ones
@@ -61,13 +65,24 @@ func (s *site) stores() []*machine { return s.those(func(m *machine) bool { retu
 
 func (s *site) hasOneStore() bool { return len(s.stores()) == 1 }
 
-// withoutStore kills a store, and returns what starts it again. An only store is just restarted.
-func (s *site) withoutStore(m *machine) func() {
-	if m.stop(kill); s.hasOneStore() {
-		m.start()
+// hosts groups the stores that share a machine.
+func (s *site) hosts() [][]*machine { return slices.Collect(slices.Chunk(s.stores(), s.disks)) }
+
+// without kills a machine's stores, and returns what starts them again. An only store is just restarted.
+func (s *site) without(host []*machine) func() {
+	for _, m := range host {
+		m.stop(kill)
+	}
+	start := func() {
+		for _, m := range host {
+			m.start()
+		}
+	}
+	if s.hasOneStore() {
+		start()
 		return func() {}
 	}
-	return m.start
+	return start
 }
 
 func makeDisk(dir, size, kind string) {
@@ -113,9 +128,14 @@ func (r *run) setUp() {
 		}
 		add(&s.nodes, "mirror", "node", 0).mirror = true
 		r.sites = append(r.sites, s)
+		for _, host := range s.hosts() {
+			for _, m := range host {
+				m.host = host[0].name
+			}
+		}
 		for role, nodes := range map[string][]*machine{"voter": s.voters(), "store": s.stores()} {
 			for _, m := range nodes {
-				r.rec.add(event{Kind: role, Site: name, Who: m.name})
+				r.rec.add(event{Kind: role, Site: name, Who: m.name, Name: m.host})
 			}
 		}
 	}
@@ -172,8 +192,8 @@ func (r *run) writeConfigs() {
 		catalogs += "]\n"
 		for _, m := range s.nodes {
 			description += fmt.Sprintf("[[node]]\nname = '%s'\naddress = '127.0.0.1:%d'\ncatalog = %t\nmirror = %t\n", m.name, m.port, m.voter, m.mirror)
-			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\naccept_one_copy = true\n[node]\nname = '%s'\nmachine = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
-				called, s.name, r.copies, pinLifetime, m.name, m.name, m.port, m.data())
+			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\naccept_one_copy = %t\n[node]\nname = '%s'\nmachine = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
+				called, s.name, r.copies, pinLifetime, s.hasOneStore(), m.name, cmp.Or(m.host, m.name), m.port, m.data())
 			if m.voter {
 				text += fmt.Sprintf("[node.catalog]\ncache_size = '32 MiB'\npeer_listen = '127.0.0.1:%d'\n", m.port+1)
 			} else if m.mirror {

@@ -25,6 +25,7 @@ type options struct {
 	program, dir, driver, faults string
 	zfsMachine                   string
 	cpus, copies, voterCount     int
+	disks                        int
 	seed                         uint64
 	length, longest, delay       time.Duration
 	sites, storeCount, overlap   int
@@ -75,6 +76,7 @@ func main() {
 	flag.IntVar(&o.voterCount, "voters", 3, "at each destination: 1, 3 or 5")
 	flag.IntVar(&o.sites, "sites", 1, "destinations: 1 or 2")
 	flag.IntVar(&o.storeCount, "stores", 3, "separate stores at each destination")
+	flag.IntVar(&o.disks, "disks", 1, "separate stores on each machine; leave at least three machines")
 	flag.IntVar(&o.copies, "copies", 2, "of hydrated blocks; with 1, hydrated-stays isn't checked")
 	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")

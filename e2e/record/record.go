@@ -22,6 +22,7 @@ type event struct {
 	Kind       string
 	Start, End int64  `json:",omitempty"`
 	Err        string `json:",omitempty"`
+	Said       string `json:",omitempty"` // on stderr, by a job with a failed call
 	Site, Who  string `json:",omitempty"`
 	// Name is a pin's name, a kind of fault, or what a step waited for.
 	Name  string `json:",omitempty"`
@@ -33,6 +34,7 @@ type event struct {
 	Subtree string `json:",omitempty"`
 	Timeout int64  `json:",omitempty"` // of a view's reads, in milliseconds
 	Idle    int64  `json:",omitempty"` // milliseconds that the job itself slept within a call
+	Backup  int64  `json:",omitempty"` // when what a restore puts back was copied
 	// Number and UUID are what farsnap calls a snapshot. Generation is what the tree itself says.
 	Number, Generation int64    `json:",omitempty"`
 	UUID, PinID        string   `json:",omitempty"`

@@ -18,6 +18,7 @@ type moment struct {
 // trouble is what has a fault at a moment, or is being mended.
 type trouble struct {
 	machines                 map[string]bool
+	hosts                    map[string]bool // of stores
 	voters, stores           int
 	mostVoters               bool
 	halfOfStores, mostStores bool
@@ -28,7 +29,7 @@ func (j *judge) troubleAt(at moment) trouble {
 	if known {
 		return t
 	}
-	t.machines = map[string]bool{}
+	t.machines, t.hosts = map[string]bool{}, map[string]bool{}
 	for _, f := range slices.Concat(j.kinds["fault"], j.kinds["step"], j.kinds["down"]) {
 		if f.Start/1000 <= at.second && at.second <= (f.End+startingUp)/1000 {
 			for name := range strings.FieldsSeq(f.Who) {
@@ -42,7 +43,9 @@ func (j *judge) troubleAt(at moment) trouble {
 				continue
 			}
 			if all++; t.machines[e.Who] {
-				hit++
+				if hit++; role == "store" {
+					t.hosts[e.Name] = true
+				}
 			}
 		}
 		return hit, all
@@ -82,8 +85,8 @@ func (j *judge) mayWait(kind string, caller event, at moment) bool {
 		return true
 	}
 	noSource := t.machines["source"] || t.machines["link"]
-	noBlock := noSource || t.stores > 1 || t.mostStores ||
-		(t.stores > 0 || j.regrouping(at)) && j.during(j.heldSince(caller), at.second*1000, "source", "break", "takeover") // All must say that it is gone.
+	noBlock := noSource || len(t.hosts) > 1 || t.mostStores ||
+		(t.stores > 0 || j.regrouping(at)) && j.mayHaveLost(at.site, j.heldSince(caller), at.second*1000) // All must say that it is gone.
 	switch kind {
 	case "list":
 		return false

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+const (
+	// afresh is the flag that each refusal after a restore names.
+	afresh = "--afresh"
+	// unclaimed stands for such a pin's name in a list of pins.
+	unclaimed = "(unclaimed)"
+)
+
+// restoreSite puts all of a site's catalog nodes and stores back from backups, so that nothing vouches for its pins.
+func (f *strike) restoreSite() {
+	if !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
+		return
+	}
+	backup := f.backUp(f.nodes)
+	e := event{Kind: "restore", Site: f.name, Backup: f.began}
+	f.wait() // Names are made and ended meanwhile.
+	f.take(f.nodes...)
+	f.stopAll(kill)
+	e.Start = f.began
+	f.rec.add(e.ended(nil))
+	f.restores.Add(1)
+	for _, m := range f.nodes {
+		sh("rm", "-rf", m.data())
+		sh("mv", backup+m.name, m.data())
+	}
+	f.startLost(f.nodes)
+	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
+}
+
+// claim takes a pin back if its site has been restored, and reports whether it is still there.
+func (s *site) claim(rng *rand.Rand, l *lease) bool {
+	if restores := s.restores.Load(); restores != l.restores {
+		if !s.change(rng, "claim", l, "pin", "--json", "--claim", l.name) {
+			return false
+		}
+		l.restores = restores
+	}
+	return true
+}
+
+// restored reports whether a site was restored in that time. No name means any site.
+func (j *judge) restored(site string, start, end int64) bool {
+	return slices.ContainsFunc(j.kinds["restore"], func(r event) bool {
+		return (site == "" || r.Site == site) && r.Start <= end && start <= r.End
+	})
+}
+
+// lastWord returns the command that last made or claimed a lease before that time.
+func (j *judge) lastWord(lease string, before int64) event {
+	word := j.leases[lease]["pin"]
+	for _, e := range j.kinds["claim"] {
+		if e.Lease == lease && e.Err == "" && e.End < before {
+			word = e
+		}
+	}
+	return word
+}
+
+// mayBeUnclaimed reports whether a restore came between the owner's last word on a lease and the end of a call.
+func (j *judge) mayBeUnclaimed(lease string, call event) bool {
+	return j.restored(call.Site, j.lastWord(lease, call.Start).Start, call.End)
+}
+
+// mayBeUnknown is like mayBeUnclaimed, but the backups must also be from before that word.
+func (j *judge) mayBeUnknown(lease string, call event) bool {
+	word := j.lastWord(lease, call.Start)
+	return slices.ContainsFunc(j.kinds["restore"], func(r event) bool {
+		return r.Site == call.Site && r.Backup <= word.End && word.Start <= r.End && r.Start <= call.End
+	})
+}
+
+// awaitsWord reports whether a call was rightly refused after a restore, since its name had yet to be claimed or made afresh.
+func (j *judge) awaitsWord(e event) bool {
+	return e.Lease != "" && strings.Contains(e.Err, afresh) &&
+		(j.mayBeUnclaimed(e.Lease, e) || e.Start <= j.leases[e.Lease]["pin"].End && j.restored(e.Site, 0, e.End))
+}
+
+// checkClaims has each claim return the very pin that was made, unless the backups lack it.
+func (j *judge) checkClaims() {
+	for _, e := range j.kinds["claim"] {
+		switch pin := j.leases[e.Lease]["pin"]; {
+		case e.Err == "":
+			if j.counts["pins claimed"]++; e.PinID != pin.PinID || e.Number != pin.Number || e.UUID != pin.UUID {
+				j.fail("claims", e, "%s was made on snapshot %d, and its claim gave pin %s on %d", e.Lease, pin.Number, e.PinID, e.Number)
+			}
+		case j.mayBeUnknown(e.Lease, e) || j.mayHaveEnded(e.Lease, e.End):
+			j.counts["claims of pins that the backups lack"]++
+		default:
+			j.fail("claims", e, "%s is in the backups, and can't be claimed:", e.Lease)
+		}
+	}
+}
