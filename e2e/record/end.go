@@ -137,12 +137,18 @@ func (r *run) lastReads() {
 }
 
 // readHurt has the long pins read their whole trees, with all nodes up, so that the judge can tell whether
-// `verify` was right to say that some have lost files.
+// `verify` was right to say that some have lost files, and whether `run` then fails.
 func (s *site) readHurt(pins int, example string) error {
+	s.listPins(s.workers[0])
 	e := event{Kind: "hurt", Site: s.name, Count: pins, Name: example, Start: now()}
 	var jobs sync.WaitGroup
 	for _, l := range s.longLeases() {
 		jobs.Go(func() { s.open(view{task: task{Whole: true, Way: "direct"}, worker: s.workers[0], uid: ada, lease: l}) })
+		for i, way := range []string{"", "mapped"} {
+			jobs.Go(func() {
+				s.open(view{task: task{Whole: true, Way: way}, strict: true, worker: s.workers[i], uid: ada, lease: l})
+			})
+		}
 	}
 	err := within(3*time.Minute, finished(&jobs))
 	s.rec.add(e.ended(nil))

@@ -308,7 +308,15 @@ func (j *judge) checkLosses() {
 				hurt[v.Lease], named = true, named || e.Name == cmp.Or(pin.Name, pin.PinID)
 			}
 		}
-		if j.counts["pins that verify calls hurt"] += e.Count; !named || len(hurt) < e.Count {
+		revived := 0
+		if j.restored(e.Site, 0, e.Start) {
+			var read bool
+			revived, read = j.unreadPins(e)
+			named = named || !read
+		} else {
+			j.counts["pins that verify calls hurt"] += e.Count
+		}
+		if !named || len(hurt)+revived < e.Count {
 			j.fail("verifies", e, "it calls %d pins hurt, such as %s, and broken holds explain %v", e.Count, e.Name, slices.Sorted(maps.Keys(hurt)))
 		}
 	}

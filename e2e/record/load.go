@@ -59,6 +59,7 @@ type view struct {
 	check   string // the promise that a failed call breaks, if not the usual one
 	flags   []string
 	timeout time.Duration
+	strict  bool // It ends at a failed read, even if it is to read everything.
 	library bool // It uses the Go client, as root.
 }
 
@@ -115,18 +116,21 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 	load.Go(func() { s.keepWatching(ctx, s.random(s.name, "reports")) })
 	load.Go(func() {
 		for rng := s.random(s.name, "listings"); sleep(ctx, time.Second); {
-			var pins []pinned
-			w := pick(rng, s.workers)
-			e := event{Kind: "pins", Site: s.name, Who: w.name, Start: now(), Entries: map[string]string{}}
-			err := w.ask(forever, 0, &pins, "pins", "--json")
-			for _, pin := range pins {
-				if e.Entries[pin.ID] = pin.Name; pin.Unclaimed {
-					e.Entries[pin.ID] = unclaimed
-				}
-			}
-			s.rec.add(e.ended(err))
+			s.listPins(pick(rng, s.workers))
 		}
 	})
+}
+
+func (s *site) listPins(w *machine) {
+	var pins []pinned
+	e := event{Kind: "pins", Site: s.name, Who: w.name, Start: now(), Entries: map[string]string{}}
+	err := w.ask(forever, 0, &pins, "pins", "--json")
+	for _, pin := range pins {
+		if e.Entries[pin.ID] = pin.Name; pin.Unclaimed {
+			e.Entries[pin.ID] = unclaimed
+		}
+	}
+	s.rec.add(e.ended(err))
 }
 
 func (s *site) someView(rng *rand.Rand, l *lease) view {
@@ -228,6 +232,12 @@ func (s *site) live(ctx context.Context, rng *rand.Rand, l *lease, seconds float
 		s.change(rng, "close", l, "pin", "--json", "--share=false", l.name)
 		join(bob)
 	}
+	if rng.IntN(2) == 0 { // This job outlasts its pin, and ignores the errors.
+		v := s.someView(rng, l)
+		v.mount, v.timeout, v.Calls, v.Pause = false, 0, 10, 150*time.Millisecond
+		jobs.Go(func() { s.open(v) })
+		time.Sleep(time.Second)
+	}
 	join(ada) // races with the end
 	s.end(rng, l)
 	for range 2 {
@@ -280,7 +290,7 @@ func (s *site) open(v view) {
 	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check, Timeout: v.timeout.Milliseconds()}
 	if v.timeout > 0 {
 		v.flags = append(v.flags, "--read-timeout", v.timeout.String())
-	} else if v.Whole || v.Pieces != nil { // These must go on to their other files after a failed read.
+	} else if !v.strict && (v.Whole || v.Pieces != nil) { // These must go on to their other files after a failed read.
 		v.flags = append(v.flags, "--read-timeout", forever.String())
 		v.Way = cmp.Or(v.Way, "pages")
 	}

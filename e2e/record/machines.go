@@ -190,10 +190,11 @@ func (r *run) writeConfigs() {
 			catalogs += fmt.Sprintf("'127.0.0.1:%d',", m.port)
 		}
 		catalogs += "]\n"
+		acceptOneCopy := s.hasOneStore() || r.storeCount == 3 && !r.combined // retire-two leaves one of three.
 		for _, m := range s.nodes {
 			description += fmt.Sprintf("[[node]]\nname = '%s'\naddress = '127.0.0.1:%d'\ncatalog = %t\nmirror = %t\n", m.name, m.port, m.voter, m.mirror)
 			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\naccept_one_copy = %t\n[node]\nname = '%s'\nmachine = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
-				called, s.name, r.copies, pinLifetime, s.hasOneStore(), m.name, cmp.Or(m.host, m.name), m.port, m.data())
+				called, s.name, r.copies, pinLifetime, acceptOneCopy, m.name, cmp.Or(m.host, m.name), m.port, m.data())
 			if m.voter {
 				text += fmt.Sprintf("[node.catalog]\ncache_size = '32 MiB'\npeer_listen = '127.0.0.1:%d'\n", m.port+1)
 			} else if m.mirror {

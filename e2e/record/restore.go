@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -81,6 +83,24 @@ func (j *judge) mayBeUnknown(lease string, call event) bool {
 func (j *judge) awaitsWord(e event) bool {
 	return e.Lease != "" && strings.Contains(e.Err, afresh) &&
 		(j.mayBeUnclaimed(e.Lease, e) || e.Start <= j.leases[e.Lease]["pin"].End && j.restored(e.Site, 0, e.End))
+}
+
+// unreadPins counts the pins in the site's last list that no job read during a "hurt" event, and reports whether
+// that event's example was read. A restore brings back pins that have ended since, whose holds are gone.
+func (j *judge) unreadPins(hurt event) (count int, exampleRead bool) {
+	var listed map[string]string
+	for _, e := range j.kinds["pins"] {
+		if e.Site == hurt.Site && e.Err == "" {
+			listed = maps.Clone(e.Entries)
+		}
+	}
+	for _, v := range j.kinds["view"] {
+		if pin := j.leases[v.Lease]["pin"]; v.Site == hurt.Site && v.Err == "" && hurt.Start <= v.Start && v.End <= hurt.End {
+			delete(listed, pin.PinID)
+			exampleRead = exampleRead || hurt.Name == cmp.Or(pin.Name, pin.PinID)
+		}
+	}
+	return len(listed), exampleRead
 }
 
 // checkClaims has each claim return the very pin that was made, unless the backups lack it.
