@@ -89,7 +89,7 @@ var rareForgeries = []struct {
 	count, check string
 	forge        func(e *event)
 }{
-	{"outages", "hydrated-stays", func(e *event) { // The source is back before any read has ended.
+	{"outages before any restore", "hydrated-stays", func(e *event) { // The source is back before any read has ended.
 		if e.Kind == "read" {
 			e.End += time.Hour.Milliseconds()
 		}
@@ -138,9 +138,10 @@ var rareForgeries = []struct {
 		}
 	}},
 	{"pins claimed", "claims", func(e *event) { // Pins that the backups had are lost.
-		if e.Kind == "claim" {
+		switch e.Kind {
+		case "claim":
 			e.Err = "refused"
-		} else if e.Kind == "restore" {
+		case "restore":
 			e.Backup = e.End + time.Hour.Milliseconds()
 		}
 	}},

@@ -281,7 +281,9 @@ func (j *judge) lastFetches(again, v event) bool {
 // checkOffline takes a call that outlasted an outage for one that needed the source.
 func (j *judge) checkOffline() {
 	for _, outage := range j.kinds["offline"] {
-		j.counts["outages"]++
+		if j.counts["outages"]++; !j.restored(outage.Site, 0, outage.End) {
+			j.counts["outages before any restore"]++
+		}
 		for _, e := range slices.Concat(j.kinds["list"], j.kinds["read"]) {
 			if v := j.views[e.View]; v.Site == outage.Site && v.Check != "" && outage.Start <= e.Start && e.Start < outage.End && outage.End < e.End && e.Err == "" {
 				e.Err, e.Sums, e.End = "it waited for the source: input/output error", nil, outage.End
