@@ -17,3 +17,11 @@ The same leak was open under any folder named `.snapshots`, `.snapshot` or `.sna
 
 **Tests replaced.** Three cases of `TestOnlyTheUsersWayGuards` now want a guard: root's folder of copies, the hidden folder, and the one that only looks like snapper's.
 New cases have the key, and `TestSnappersFolderGuardsOnlySnapshotsOfAnotherTree` has real snapshots.
+
+## Second reading
+
+The changed cases ask for more than before, and `wrong/root-only-copies-are-readable` ends in BUG on c593eaaa.
+
+Closing the folder had no effect until the site's next copy, and neither had opening it, which is `doctor`'s remedy. The folder's guards are now among the rules under which a snapshot is adopted,
+so a change costs one more walk (`source-answers/closed-folder-waits-for-a-new-copy`). Comparing all of the ways in each interval was rejected, since users own some of those directories and could force walks.
+A last copy that has been altered can't be adopted again, so it keeps its old ways. After an upgrade `status` names it.

@@ -39,7 +39,7 @@ Each diff does a little work for each gap, excluded or not, so that cost follows
 
 ## Left
 
-A mount on a single file of the live tree isn't noticed. Mounts count as they are at adoption, not when the site took the snapshot. With `follow` on btrfs or ZFS, a change waits for the site's next snapshot.
+Mounts count as they are at adoption, not when the site took the snapshot. With `follow` on btrfs or ZFS, a change waits for the site's next snapshot.
 
 ## Tests replaced
 
@@ -51,3 +51,18 @@ A mount on a single file of the live tree isn't noticed. Mounts count as they ar
 | `TestMountPointsAreEmptyAndNamed`, btrfs's `TestNestedSubvolumes` | The note is gone, so they ask for the gaps |
 | `TestReportsNameNothingInAnotherUsersDirectory` | It looks for the problem's words in place of the note's |
 | `upgrade/site-upgrades-whole` | It wanted one snapshot on disk for each hold. The old head and its second adoption now share one, and the count is still exact |
+
+## Second reading
+
+The replaced tests are as strict as before, and each still reaches its trigger. The two scripts on `gaps.bash` and `wrong/nested-subvolume-shows-as-empty` end in BUG on c593eaaa.
+Subtrees at or below a gap, writable layers, look-ahead, and mount points with a newline and bad UTF-8 all behaved. Two wrong answers were left, and `gaps.bash` now has both.
+
+| Found | Fix | Rejected |
+|---|---|---|
+| Jobs read the file under a mount on a single file, while `doctor` said that they would get an error | Any file can be a gap. Its lookup fails, and a listing gives the kernel no attributes for it | Failing its reads: the usual mount point is an empty file, which the kernel never reads. Showing it as a directory: the catalog would lose what an unmount must bring back |
+| With the subvolume also mounted elsewhere, as is usual on btrfs, a mount below that path showed as empty | Every mount of the whole tree counts, as it does for the ways | Counting mounts of parts of it too: any sandbox made of a subdirectory would give errors |
+
+The mark is on the inode, so a covered file's other names fail too. The `zfs` driver still looks only below each dataset's own mount.
+
+`echo dir/*/*` leaves a gap's files out, and the job exits with 0. Counting that as a failed read would let one user's subvolume in a shared directory kill the others' jobs, so the manual states it.
+A user's subvolume raises a problem in `status`. That is true, and the remedy works, so it stays.

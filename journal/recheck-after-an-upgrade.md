@@ -28,3 +28,17 @@ A block that the source no longer holds can't be checked. One that is copied, an
 | **Two million more files with each diff** | Chosen. 800 million take 400 snapshots, or 33 hours at five minutes. I didn't time a slice on real disks |
 
 A diff from a snapshot older than the last slice would bring stale entries back, so it begins the recheck again.
+
+## Second reading
+
+A site of c593eaaa with 21,000 hydrated files was upgraded after one pinned copy had been deleted, and a file altered in the others. A store was killed during its pass, and went on where it was.
+Both jobs still read their old bytes. The altered file keeps the stores `rechecking`, with a problem in `status`, for as long as its snapshot is held.
+
+One lab on four shared cores, with `read_rate` at 30 MB/s and every byte compared. Real disks, and a recheck with no cap, weren't timed.
+
+| Read | During the recheck | After it |
+|---|---|---|
+| 30 MiB, cold | 1,038, 1,034 and 1,167 ms | 1,037, 1,034 and 1,036 ms |
+| 300 MiB, hydrated | 430 ms | 533 ms |
+
+So the recheck has a cap of its own, and the source may read at twice `read_rate`.

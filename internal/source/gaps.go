@@ -47,12 +47,12 @@ func (s *daemon) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.
 	}
 }
 
-// marking gives each directory the mark that isGap says it should have.
+// marking gives each file the mark that isGap says it should have.
 func marking(isGap func(*driver.File) bool, emit driver.Emit) driver.Emit {
 	return func(files []driver.File) error {
 		own := false
 		for i := range files {
-			if f := &files[i]; f.Attr.IsDir() && isGap(f) != f.Attr.IsGap() {
+			if f := &files[i]; len(f.Links) > 0 && isGap(f) != f.Attr.IsGap() {
 				if !own {
 					files, own = slices.Clone(files), true
 				}
@@ -63,7 +63,7 @@ func marking(isGap func(*driver.File) bool, emit driver.Emit) driver.Emit {
 	}
 }
 
-// markChanges also emits, from the base, the directories of which only the mark changes.
+// markChanges also emits, from the base, the files of which only the mark changes.
 func markChanges(ctx context.Context, base *catalog.Reader, gaps driver.Gaps, isGap func(*driver.File) bool, produce producer, emit driver.Emit) error {
 	unchanged := map[tree.Ino]bool{} // those that are or were gaps, until produce emits them
 	note := func(ino tree.Ino) bool {
@@ -91,12 +91,20 @@ func markChanges(ctx context.Context, base *catalog.Reader, gaps driver.Gaps, is
 	batch := driver.NewBatch(ctx, emit)
 	for ino := range unchanged {
 		e, err := base.Stat(ino)
-		if f := (driver.File{Attr: e.Attr, Links: []tree.Link{e.Link}}); err == nil {
-			if f.Attr.SetGap(isGap(&f)); f.Attr.IsGap() != e.IsGap() {
-				err = batch.Add(f)
-			}
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f := driver.File{Attr: e.Attr, Links: []tree.Link{e.Link}, SameContents: true}
+		if f.Attr.SetGap(isGap(&f)); f.Attr.IsGap() == e.IsGap() {
+			continue
+		}
+		f.Attr.Version = tree.Version{}
+		if f.Links, err = base.Links(ino); err != nil {
+			return err
+		}
+		if err := batch.Add(f); err != nil {
 			return err
 		}
 	}

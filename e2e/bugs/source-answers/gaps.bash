@@ -26,6 +26,31 @@ make_tree() {
 	control || { must btrfs -q subvolume create "$DATA/team/sub" && touch "$DATA/team/sub/inner"; }
 }
 
+# The files are an empty one, which the kernel would never read, and one with two names.
+live_through_file_mounts() {
+	touch "$DATA/plain/empty" && ln "$DATA/plain/file" "$DATA/twin" && echo other >"$W/over"
+	step "before mounts on files" plain=empty
+	must mount --bind "$W/over" "$DATA/plain/empty"
+	must mount --bind "$W/over" "$DATA/plain/file"
+	step "mounted on files" plain=empty plain/empty=EIO plain/file=EIO
+	! on worker-0 run --at "$W/at" -- sh -c "ls $W/at/plain; cat $W/at/plain/file" >/dev/null 2>&1 || bug "a listing uncovers a file"
+	names status '"plain/empty"' && names doctor '"plain/empty"' || bug "status or doctor doesn't name the file"
+	for path in / '*/file'; do
+		on worker-0 warm --json "$path" 2>"$W/said" | jq -e '.nested > 0' >/dev/null || bug "warm $path: $(cat "$W/said")"
+	done
+	on source verify --listing >"$W/said" 2>&1 && ! grep -q differs "$W/said" || bug "verify: $(cat "$W/said")"
+	must umount "$DATA/plain/empty" "$DATA/plain/file"
+	step "unmounted from files" plain=empty
+	[ "$(on worker-0 run --at "$W/at" -- cat "$W/at"/{plain/empty,plain/file,twin} | xargs)" = "text text" ] || bug "the files didn't come back"
+}
+
+live_through_other_paths() {
+	mkdir "$W/users"
+	must mount --bind --make-private "$DATA" "$W/users"
+	must mount -t tmpfs tmpfs "$W/users/plain"
+	step "mounted where users reach the tree" plain=EIO self=file
+}
+
 live_through_gaps() {
 	STEP="at first"
 	if control; then
@@ -61,5 +86,7 @@ live_through_gaps() {
 	mkdir "$DATA/sub" && touch "$DATA/sub/real"
 	step "made plain" sub=real
 	! names status '"' || bug "status still names a gap"
+	live_through_file_mounts
+	live_through_other_paths
 	held "each gap gave errors for just as long as it was there and not excluded"
 }

@@ -22,5 +22,8 @@ must snap; shows b "under EIO"
 on source status | grep -q '"child/b/point"' && on source doctor 2>&1 | grep -q '"child/b/point"' || bug "status or doctor doesn't name the mount"
 must source_setting 'exclude_nested = ["child"]'
 must snap; shows b under
+touch /tank/data/empty; echo other >$W/over; must mount --bind $W/over /tank/data/empty
+must snap; must view covered
+cat $W/covered/empty 2>&1 | grep -q Input/output || bug "a job reads the file under a mount"
 held "each mount gave errors until it went or was excluded"
 SCRIPT

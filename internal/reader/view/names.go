@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 
 	"farsnap/internal/model/tree"
@@ -9,9 +10,15 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
+// ErrCovered is the error of looking up a file whose bytes and attributes the snapshot lacks.
+var ErrCovered = errors.New("a mount covers that file at the source; see `farsnap status`")
+
 // Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
 	e, err := v.lookup(ctx, dir, name)
+	if err == nil && e.IsCovered() {
+		return tree.Entry{}, ErrCovered
+	}
 	if err == nil && e.IsDir() {
 		v.walk.saw(&e)
 	}

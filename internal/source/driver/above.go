@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,6 +44,9 @@ type WayKeeper interface {
 // WaysTo returns the ways to a directory: its path, and any other under which it is mounted.
 // If it is missing, those to its parent lead through that too. Each entry's name is its path.
 func WaysTo(top string) (tree.Ways, error) { return route{}.waysTo(cmp.Or(top, "/")) }
+
+// WaysInto is WaysTo for the names in a directory.
+func WaysInto(dir string) (tree.Ways, error) { return route{through: true}.waysTo(cmp.Or(dir, "/")) }
 
 // WaysPast is WaysTo without one directory above the top.
 func WaysPast(top, folder string) (tree.Ways, error) {
@@ -169,10 +173,8 @@ func otherPaths(path string) (paths []string, err error) {
 	if own < 0 { // as in a chroot
 		return nil, err
 	}
-	inFS, _ := moved(path, table[own].Mountpoint, table[own].Root)
-	for _, m := range table {
-		other, shown := moved(inFS, m.Root, m.Mountpoint)
-		if !shown || other == path || m.Major != table[own].Major || m.Minor != table[own].Minor {
+	for m, other := range showing(table, table[own], path) {
+		if other == path {
 			continue
 		}
 		var at unix.Statx_t // Another mount may cover it.
@@ -182,6 +184,18 @@ func otherPaths(path string) (paths []string, err error) {
 		}
 	}
 	return paths, nil
+}
+
+// showing yields each mount that has the directory which own has at a path, and its path in that mount.
+func showing(table []*mountinfo.Info, own *mountinfo.Info, path string) iter.Seq2[*mountinfo.Info, string] {
+	inFS, _ := moved(path, own.Mountpoint, own.Root)
+	return func(yield func(*mountinfo.Info, string) bool) {
+		for _, m := range table {
+			if at, shown := moved(inFS, m.Root, m.Mountpoint); shown && m.Major == own.Major && m.Minor == own.Minor && !yield(m, at) {
+				return
+			}
+		}
+	}
 }
 
 // moved returns what a path becomes when a directory is put elsewhere, and whether it is in that directory.

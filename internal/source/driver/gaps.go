@@ -23,7 +23,7 @@ const (
 	GapRemedy  = "make each a plain directory, or replicate it as a source of its own; to show one as empty, add its path to source.exclude_nested, restart the source and take a snapshot"
 )
 
-// Gaps are the directories of a snapshot where the live tree has a nested subvolume or a mount.
+// Gaps are the files of a snapshot where the live tree has a nested subvolume or a mount.
 // All paths are relative to the top.
 type Gaps struct {
 	// Paths has those with inode numbers below tree.FirstMadeUp. It may have numbers that aren't in use.
@@ -69,7 +69,8 @@ func MountsOn(table []*mountinfo.Info, host *mountinfo.Info) (mounts []*mountinf
 	return mounts
 }
 
-// MountPointsIn returns the paths, relative to a directory, at which mounts hide a part of it.
+// MountPointsIn returns the paths, relative to a directory, at which mounts hide a part of it. Users may
+// reach the directory through any mount that shows it, so all of those count.
 func MountPointsIn(dir string) (points []string, err error) {
 	if dir, err = filepath.EvalSymlinks(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -85,10 +86,13 @@ func MountPointsIn(dir string) (points []string, err error) {
 	if own < 0 { // as in a chroot
 		return nil, err
 	}
-	for _, m := range MountsOn(table, table[own]) {
-		if point, within := moved(m.Mountpoint, dir, ""); within && point != "" {
-			points = append(points, point)
+	for host, top := range showing(table, table[own], dir) {
+		for _, m := range MountsOn(table, host) {
+			if point, within := moved(m.Mountpoint, top, ""); within && point != "" {
+				points = append(points, point)
+			}
 		}
 	}
-	return points, nil
+	slices.Sort(points)
+	return slices.Compact(points), nil
 }

@@ -69,7 +69,9 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 				return true
 			}
 		}
-		*slot = f.introduce(e)
+		if !e.IsCovered() { // The kernel must look that up, and get the error.
+			*slot = f.introduce(e)
+		}
 		return true
 	})
 	f.browsing.listed(files, probe)

@@ -296,7 +296,9 @@ func (m *matcher) step(ctx context.Context, at *chain, name string, links *int) 
 		return nil, errGap
 	}
 	e, err := m.view.Lookup(ctx, at.Ino, name)
-	if err != nil {
+	if errors.Is(err, view.ErrCovered) {
+		return nil, errGap
+	} else if err != nil {
 		return nil, err
 	}
 	return m.follow(ctx, at, e, links)

@@ -130,6 +130,8 @@ func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr, sum
 func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file) {
 	for e := range all {
 		switch {
+		case e.IsCovered():
+			w.denied(errGap)
 		case e.IsRegular() && w.may(e, access.Read):
 			files = append(files, fileOf(e))
 		case e.IsRegular():

@@ -66,7 +66,9 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 	r.startLooked()
 	r.again = again || r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
-	d.rulesTried = d.rulesTried || again && (errors.Is(err, driver.ErrNothingNew) || errors.Is(err, driver.ErrOlder))
+	if again && (errors.Is(err, driver.ErrNothingNew) || errors.Is(err, driver.ErrOlder)) {
+		d.rulesTried = d.rules()
+	}
 	r.notePassed()
 	d.stalled.Store(r.stalled)
 	if err != nil {
@@ -219,7 +221,7 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	if err := r.manifests.db.Unwritable(); err != nil {
 		return nil, err
 	}
-	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(s.path), Rules: r.rules, Inherited: r.inherited[s.path]}
+	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(s.path), Rules: r.rules(), Inherited: r.inherited[s.path]}
 	// Its name may have been that of one that is gone, whose release must come first.
 	err := r.sweep(ctx, func(h hold) bool {
 		return slices.ContainsFunc(r.holds, func(c checked) bool { return c.is(h) && c.isGone() })

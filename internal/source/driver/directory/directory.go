@@ -26,7 +26,7 @@ import (
 type Driver struct {
 	config    config.Directory
 	pattern   pattern
-	rules     string // see UseExclusions
+	excluded  []string // source.exclude_nested
 	state     *stateFile
 	manifests *manifests
 	opened    time.Time
@@ -43,7 +43,7 @@ type Driver struct {
 	releasing sync.Mutex // so that a hold's release command runs once
 
 	// This belongs to Take, Rehold and ReleaseStrays, which don't overlap.
-	rulesTried bool            // the last snapshot can't be adopted under this run's rules
+	rulesTried string          // those under which the last snapshot can't be adopted again
 	inherited  map[string]bool // the paths that were there at first, which an earlier run may hold
 
 	stalled atomic.Pointer[driver.Problem] // what the last Take found amiss

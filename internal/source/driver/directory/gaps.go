@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,9 +17,9 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// gapFinder tells, during a walk, which directories stand for another file system. It has the
-// live tree's mount points, which a snapshot shows as ordinary directories.
-type gapFinder map[string]bool
+// gapFinder tells, during a walk, which files stand for another file system. It has the paths of the live
+// tree's mount points, which a snapshot shows as ordinary files, by their last names.
+type gapFinder map[string][]string
 
 // newGapFinder finds no mount points if the match doesn't say where the live tree is.
 func newGapFinder(match string) (gapFinder, error) {
@@ -29,7 +30,7 @@ func newGapFinder(match string) (gapFinder, error) {
 	points, err := driver.MountPointsIn(cmp.Or(live, "/"))
 	finder := gapFinder{}
 	for _, point := range points {
-		finder[point] = true
+		finder[path.Base(point)] = append(finder[path.Base(point)], point)
 	}
 	// If the match is a part of a snapshot, users may own the live names on the way to it. What they do
 	// with those must stop no snapshot.
@@ -39,7 +40,9 @@ func newGapFinder(match string) (gapFinder, error) {
 	return finder, err
 }
 
-func (f gapFinder) finds(e entry) bool { return e.foreign || len(f) > 0 && e.IsDir() && f[e.path()] }
+func (f gapFinder) finds(e entry) bool {
+	return e.foreign || len(f[e.Name]) > 0 && slices.Contains(f[e.Name], e.path())
+}
 
 // Gaps implements driver.Gapped, from what the walk found.
 func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {

@@ -53,7 +53,7 @@ type hold struct {
 	LastMount uint64 `json:"last_mount,omitempty"`
 	// Unlisted has the paths of some of the directories that couldn't be read.
 	Unlisted [][]byte `json:"unlisted,omitempty"`
-	// Rules are the settings under which it was adopted: see UseExclusions.
+	// Rules are the settings under which it was adopted: see Driver.rules.
 	Rules string `json:"rules,omitempty"`
 }
 

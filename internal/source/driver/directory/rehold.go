@@ -81,7 +81,7 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 	}
 	err := fmt.Errorf("%w: follow doesn't match its directory", driver.ErrGone)
 	for _, m := range candidates {
-		h := &hold{UUID: snapshot.UUID, Manifest: uuid.New(), Taken: snapshot.Taken, Path: []byte(m.path), Rules: d.rules, Ready: true}
+		h := &hold{UUID: snapshot.UUID, Manifest: uuid.New(), Taken: snapshot.Taken, Path: []byte(m.path), Rules: d.rules(), Ready: true}
 		if err = d.relist(ctx, h, m, listing, proves); !errors.Is(err, driver.ErrGone) {
 			return err
 		}

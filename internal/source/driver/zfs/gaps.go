@@ -87,7 +87,7 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	return gaps, nil
 }
 
-// pointOf returns the directory that a mount covers, even if one above it has been renamed since the snapshot.
+// pointOf returns the file that a mount covers, even if one above it has been renamed since the snapshot.
 func (v volume) pointOf(f foreignMount) (tree.Ino, error) {
 	above := path.Dir(f.within)
 	if h := directoryOf(f.mount); h != (handle{}) {
@@ -101,11 +101,16 @@ func (v volume) pointOf(f foreignMount) (tree.Ino, error) {
 		return 0, err
 	}
 	defer unix.Close(dir)
-	fd, ino, err := v.enter(dir, path.Base(f.within))
-	if ino != 0 {
-		unix.Close(fd)
+	fd, err := openAt(dir, path.Base(f.within), unix.O_PATH)
+	if err != nil {
+		return 0, err
 	}
-	return ino, err
+	defer unix.Close(fd)
+	object, _, err := identify(fd)
+	if err != nil {
+		return 0, err
+	}
+	return v.ino(object)
 }
 
 // LiveGaps returns the paths at which a snapshot would have gaps. It changes nothing.
