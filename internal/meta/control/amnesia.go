@@ -35,7 +35,8 @@ func getAmnesia(tx *quorum.Tx) *pb.Amnesia {
 }
 
 // nothingVouches is asked once the stores have said all that they can. Intact copies on most of them are proof. One is
-// enough while nobody has shown a loss, so that a blackout which costs a disk needs no operator.
+// enough while nobody has shown a loss, so that a blackout which costs a disk needs no operator. But no blackout
+// puts a backup in place, and the few stores that are intact beside one may have been down since it was taken.
 func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standings) bool {
 	custody := getCustody(tx)
 	voters, dropped := custody.Voters, int(getInt(tx, droppedKey))
@@ -44,6 +45,8 @@ func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standing
 		return false
 	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && tally(listed, stores.kept) > 0:
 		return false // A state that was wiped along with the source has another id than its copies.
+	case tally(voters, stores.intact) < 0 && slices.ContainsFunc(voters, stores.restored):
+		return true
 	}
 	hadCopies := len(voters)+dropped > 0
 	return getInt(tx, lossKey) != 0 || hadCopies && !slices.ContainsFunc(listed, stores.intact)

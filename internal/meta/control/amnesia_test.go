@@ -160,6 +160,59 @@ func TestABlackoutThatCostsOneOfTwoStoresNeedsNoClaim(t *testing.T) {
 	n.pin("new")
 }
 
+func TestAStoreThatWasDownSinceTheBackupDoesNotVouchForRestoredOnes(t *testing.T) {
+	t.Parallel()
+	for name, count := range map[string]int{"one of two": 2, "one of three": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, stores := witnessed(t, count)
+			stores[0].stop()
+			n.pin("ended")
+			if count == 2 {
+				n.awaitVoters(stores[1])
+			}
+			n.stop()
+			restores := []func(){n.backUp(), stores[0].start}
+			for _, s := range stores[1:] {
+				restores = append(restores, s.backUp())
+			}
+			n.c.start(n)
+			n.pin("lost")
+			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
+			for _, restore := range restores {
+				restore()
+			}
+			n.c.start(n)
+			n.awaitVouched()
+			n.requireRefused(&pb.PinRequest{Name: "ended"}, pb.IsUnclaimed)
+			n.requireRefused(&pb.PinRequest{Name: "lost"}, pb.NamesUnknown)
+		})
+	}
+}
+
+func TestASignOfARestoreKeepsTheHoldsThoughHalfOfTheStoresVouch(t *testing.T) {
+	t.Parallel()
+	for _, sign := range []string{"a restored store", "a source that had got further"} {
+		t.Run(sign, func(t *testing.T) {
+			t.Parallel()
+			n, stores := witnessed(t, 2)
+			n.stop()
+			given := uint64(1)
+			if sign == "a restored store" {
+				stores[0].backUp()()
+			} else {
+				stores[0].dir, given = t.TempDir(), 3
+				stores[0].start()
+			}
+			n.c.start(n)
+			require.NoError(t, settle(func() error { return n.HearGiven(n.c.ctx, given) }))
+			n.awaitVouched()
+			n.pin("new")
+			n.awaitProblem("keeps every held snapshot")
+		})
+	}
+}
+
 func TestRetiringTheOnlyWitnessVouchesForNothing(t *testing.T) {
 	t.Parallel()
 	n, stores := witnessed(t, 1)
