@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -83,7 +84,21 @@ func (p *pinner) pin(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	}
 	request := leaseFor(caller, r)
 	request.Afresh = true
-	o, err := p.open(ctx, caller, request, view.Options{})
+	// A pin with a bad subtree is withdrawn, which can't bring back an unclaimed pin that it has ended. So one without a name goes first.
+	var unfit error
+	if request.DespiteRestore && request.Subtree != "" {
+		_, unfit = p.openAndClose(ctx, caller, lease.Request{Subtree: request.Subtree, Owner: request.Owner})
+		request.DespiteRestore = unfit == nil
+	}
+	pin, err := p.openAndClose(ctx, caller, request)
+	if err != nil {
+		return nil, cmp.Or(unfit, err)
+	}
+	return pin, nil
+}
+
+func (p *pinner) openAndClose(ctx context.Context, caller *local.Caller, r lease.Request) (*pb.Pin, error) {
+	o, err := p.open(ctx, caller, r, view.Options{})
 	if err != nil {
 		return nil, err
 	}
