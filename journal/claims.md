@@ -36,7 +36,7 @@ An amnesia begins in three cases:
 | An agent's last 256 names | Kept | They still help after `dismiss --names`, and against disk images with the link cut |
 
 **Slurm.** A job submitted after the restore is new. For any other, the step asks the controller, but only after a refusal, so other times cost nothing. A job had no view if all its
-restarts were farnsap's own requeues, which note their count in `AdminComment`. Without that note, the outage of the restore itself would requeue the queue and then fail it.
+restarts were farsnap's own requeues, which note their count in `AdminComment`. Without that note, the outage of the restore itself would requeue the queue and then fail it.
 An array needs all its tasks listed, and none started before the restore. Noting every job's start in Slurm was rejected: it costs two calls for each job, and a
 site that overwrites the comment would get a second tree, not a refusal. The times come from two machines' clocks.
 
@@ -82,3 +82,28 @@ The same holds if the catalog nodes are restored, most stores are wiped, and one
 | `lab check` | `restore-site` must refuse a new name, and then claims and dismisses. `jobs-start` excuses those two refusals during that fault alone |
 
 `e2e/record` is unchanged: none of its faults loses most stores with the catalog nodes.
+
+## Second reading
+
+By somebody who wrote none of it.
+
+**The changed scripts.** On the last release, the four that revive a pin, `one-pin-name-gives-two-trees`, `namesake-of-an-absent-site-inherits-ended-names` and `disk-images-hide-a-restore` end in `BUG`, so they still reach
+their triggers. `restore-of-all-nodes-revives-an-ended-pin` and the three new ones hold there, since they guard what it already did. `lone-nodes-lost-files-wait-for-no-store` can't run on it, for its `accept_one_copy`. Two things had got looser:
+
+- The controls of `old-backup-revives-an-ended-pin` and `restore-of-all-nodes-revives-an-ended-pin` only restart the nodes, and would have passed if that needed `--afresh`. They now fail then.
+- `TestARestoreThatWipedStoresHideReleasesNothing` and `TestAStoreThatWasRestoredTooIsNoWitness` now get their grace from the amnesia, so nothing tested the grace without one. `TestASignOfARestoreKeepsTheHoldsThoughHalfOfTheStoresVouch` does.
+
+**Found and fixed.**
+
+| Script | Cause | Fix |
+|---|---|---|
+| `stale-store-vouches-for-a-restore` | One intact store vouched, though it had been down since the backup and the other two showed as restored. One name gave two trees | An amnesia begins if most voters aren't intact and one is restored. Counting any restored store was rejected: moving one store of two in a shutdown would need claims |
+| `mistyped-subtree-ends-an-unclaimed-pin` | `pin --afresh` ended the unclaimed pin before the agent looked for the subtree | The agent tries the subtree on a pin without a name first |
+
+`overdue-pin-outlasts-the-stores-room` is new, for a rule that had no test.
+
+**Faults on real processes.** With a mounted job and an idle shared pin, none of these needed a claim or a word: a blackout, alone or with a cut link, a lost node, two lost stores of three or a lost `source.dir`;
+wiped catalog nodes, alone or with a store or the source; all stores wiped; a new site; the upgrade. Nor did a blackout after which one store of two was retired as dead.
+
+**Nothing more could be deleted.** The source's highest number and the grace for a restored store still keep holds where half of the stores vouch. An agent's names are the only sign of disk images
+that lost a name but no head, with the link cut. The rules in `handback.go` decide between a running job's pin and the backup's.

@@ -28,6 +28,7 @@ stop n1 n2 n3
 control || { rm -r "$W"/var/n? && must tar -C "$W/var" -xf "$W/backup.tar"; }
 start n1 n2 n3
 must at w1 wait >/dev/null 2>&1
+! control || at w1 pin nightly >/dev/null || bug "a plain restart refuses the name"
 said=$(pin_as_told at w1 pin nightly) || broken "pin"
 got="$(job version --pin nightly), $(job cold --pin nightly)"
 [ "$got" = "2, 2" ] || bug "after a job has seen a newer snapshot, $said, and its files give: $got"
