@@ -25,3 +25,5 @@ The changed cases ask for more than before, and `wrong/root-only-copies-are-read
 Closing the folder had no effect until the site's next copy, and neither had opening it, which is `doctor`'s remedy. The folder's guards are now among the rules under which a snapshot is adopted,
 so a change costs one more walk (`source-answers/closed-folder-waits-for-a-new-copy`). Comparing all of the ways in each interval was rejected, since users own some of those directories and could force walks.
 A last copy that has been altered can't be adopted again, so it keeps its old ways. After an upgrade `status` names it.
+
+`upgrade/closed-copies-stay-readable` ends in BUG on the commit before its fix. Both Go tests fail if hidden folders are ignored again.

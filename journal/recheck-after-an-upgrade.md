@@ -42,3 +42,5 @@ One lab on four shared cores, with `read_rate` at 30 MB/s and every byte compare
 | 300 MiB, hydrated | 430 ms | 533 ms |
 
 So the recheck has a cap of its own, and the source may read at twice `read_rate`.
+
+Forty files that c593eaaa had evacuated all read after the recheck, with the link cut. The store's test fails if the other stores aren't told, and the source's if no diff rechecks.

@@ -13,3 +13,5 @@ Two places take the later value, and say so on stderr:
 **Cost.** A wrapper that relied on the last value now fails with status 2. `doctor` can check only `plugstack.conf`.
 
 **Test replaced.** The case `--from a --from b` left `TestNoListIsDroppedInSilence` with its mechanism. `TestNoRepeatedFlagIsDropped` and the unchanged `clients/second-list-replaces-the-first` cover it.
+
+**Second reading.** The new test fails without the check, and `wrong/second-subtree-drops-the-first` ends in BUG on c593eaaa. Nothing got looser.
