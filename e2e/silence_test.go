@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
+	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 )
 
@@ -233,6 +234,7 @@ func TestLabUpSaysWhatItWaitsFor(t *testing.T) {
 	require.NoError(t, up.Start())
 	t.Cleanup(func() { labtest.Output(t, exec.Command(program, "lab", "down", dir)) })
 	awaitText(t, log.Name(), "still waiting for the first snapshot: .*follow")
+	require.NoError(t, lab.FinishCopy(top+"/copy"))
 	require.NoError(t, os.Rename(top+"/copy", top+"/later-1"))
 	require.NoError(t, up.Wait())
 }

@@ -74,4 +74,5 @@ New: `pin-outlives-stated-keeping` and `unsealed-copies-outlast-the-upgrade`.
 | Both `TestARotationDoesNotFinish…` | A rotation in `TestAReceiveIsAdoptedOnlyOnceItHasEnded` |
 | `TestACopyThatAPowerCutShortened…` | `TestAPublishedCopyOutlivesAPowerCut` |
 | `TestTheClockDoesNotUpsetTheOrder`, `TestARestoredCopyUndoesNoDeletion`, and the cases of `TestCopiesNeverGoBackwards` that went by mtimes | `TestPublicationsKeepTheirOrderWhateverTheClock`, and new cases there |
+| `TestADirectorySourceGoesOnAfterLosingItsState` | `snapshot` must now fail beside an unpublished copy |
 | The others on copies or mounts; the two on `.zfs` | They publish; they have dated names |

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/worker/agent"
 )
@@ -184,7 +185,7 @@ func TestFlagsAndUsers(t *testing.T) {
 	})
 	t.Run("a scratch directory that the snapshot lacks is named once", func(t *testing.T) {
 		require.NoError(t, os.Mkdir(r.sources+"/next", 0o755))
-		time.Sleep(50 * time.Millisecond) // A copy is adopted once it is older than a clock tick.
+		require.NoError(t, lab.FinishCopy(r.sources+"/next"))
 		require.NoError(t, os.Rename(r.sources+"/next", r.sources+"/snapshot-999"))
 		ok(t, r.Command("source", "snapshot", "--wait"))
 		output, err := r.as(t, alice, "srun", "-n3", "true").CombinedOutput()
