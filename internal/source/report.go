@@ -127,6 +127,7 @@ func (s *daemon) knownNamesLocked() []string {
 func (s *daemon) problemsLocked() []*pb.Problem {
 	problems := append(s.failures.List(), s.id.Problems()...)
 	problems = append(problems, s.bad.problems(s.readable.Load().snapshots)...)
+	problems = append(problems, s.hungReadProblems()...)
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.expiryProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {

@@ -136,7 +136,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
-	s.link.IsLost = s.isLost
+	s.link.IsLost, s.link.PathOf = s.isLost, s.pathOfStub
 	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay, ReadIfFull: true})
 	if err != nil {
 		return err

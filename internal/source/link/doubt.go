@@ -25,7 +25,6 @@ func (s *Server) postponeLocked(r *request, now time.Time) {
 	r.session.requests[r.ticket] = r
 	s.queued++
 	s.ledger.queue(r, 1)
-	s.readCap.spend(now, -int64(r.id.Len()))
 }
 
 func (s *Server) retryLocked(now time.Time) {

@@ -86,6 +86,8 @@ type request struct {
 	job     *account
 	owner   owner
 	urgent  bool // it ranks above streams, on its owner's allowance
+	aside   bool // it is being read without a slot
+	trial   bool // that read began after another of its file had hung
 	// places lists this and the requests that hold the same ticket's place in others' queues.
 	// The first to be served ends them all.
 	places *[]*request

@@ -57,9 +57,9 @@ func (s *Server) cappedLocked(c *rateCap, now time.Time) bool {
 
 func (s *Server) mayReadLocked(r *request) bool {
 	if r.express() {
-		return s.reads < 2*maxReads && s.readBytes < 2*maxReadBytes
+		return len(s.started) < 2*maxReads && s.readBytes < 2*maxReadBytes
 	}
-	return s.reads < maxReads && s.readBytes < maxReadBytes
+	return len(s.started) < maxReads && s.readBytes < maxReadBytes
 }
 
 // grantLocked lets a tree segment go. It travels on connections that the server
@@ -73,6 +73,12 @@ func (s *Server) grantLocked(r *request, now time.Time) {
 }
 
 func (s *Server) startLocked(r *request, now time.Time) {
+	hung := s.hung[r.id.Stub]
+	if hung != nil && !s.mayTryLocked(hung, r) {
+		s.dequeueLocked(r)
+		s.postponeLocked(r, now)
+		return
+	}
 	r.item.Flow().Charge(r.cost)
 	s.dequeueLocked(r)
 	s.linkCap.spend(now, r.cost)
@@ -81,10 +87,12 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	if r.urgent {
 		s.rush.begin(now)
 	}
-	r.session.started[r] = struct{}{}
-	s.reads++
+	s.started[r] = struct{}{}
 	s.readBytes += r.cost
 	r.since = now
+	if r.trial = hung != nil; r.trial {
+		s.setAsideLocked(r)
+	}
 	select {
 	case s.idleReaders <- r:
 	default:
@@ -122,18 +130,27 @@ func (s *Server) finish(r *request, answer reply) {
 	}
 }
 
-// settleLocked accounts for a block at its true size, and hands it to a lane.
-func (s *Server) settleLocked(r *request, answer reply) {
+// vacateLocked gives back the slot and the part of the windows that startLocked took.
+func (s *Server) vacateLocked(r *request) {
 	if r.urgent {
 		s.rush.end()
 	}
-	delete(r.session.started, r)
-	s.reads--
+	delete(s.started, r)
 	s.readBytes -= r.cost
+	s.addLoadLocked(r.session, load{inFlight: -r.cost, reading: -r.cost})
+}
+
+// settleLocked accounts for a block at its true size, and hands it to a lane.
+func (s *Server) settleLocked(r *request, answer reply) {
+	if r.aside {
+		s.endAsideLocked(r)
+	} else {
+		s.vacateLocked(r)
+	}
 	refund := answer.size() - r.cost
 	r.item.Flow().Charge(refund)
 	s.linkCap.spend(time.Now(), refund)
-	s.addLoadLocked(r.session, load{inFlight: refund, reading: -r.cost})
+	s.addLoadLocked(r.session, load{inFlight: answer.size()})
 	// An error that the server's own end caused is no answer.
 	if r.session.ctx.Err() != nil || s.ctx.Err() != nil {
 		return
@@ -142,6 +159,7 @@ func (s *Server) settleLocked(r *request, answer reply) {
 		s.ledger.sent(r, int64(r.id.Len()), answer.size())
 	}
 	if errors.Is(answer.err, errDoubt) {
+		s.readCap.spend(time.Now(), -int64(r.id.Len()))
 		s.postponeLocked(r, time.Now())
 	} else {
 		r.session.chooseLane(r.express()).post(answer)

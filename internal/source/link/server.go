@@ -29,6 +29,8 @@ type Server struct {
 	// IsLost reports whether a destination's stores may be told that a stub, which open didn't find, is gone.
 	// It may be replaced before the server is in use.
 	IsLost func(destination string, stub tree.Stub) bool
+	// PathOf names a file whose reads hang, or returns "". It may be replaced likewise.
+	PathOf func(tree.Stub) string
 
 	files       *files
 	cores       block.Cores
@@ -61,7 +63,9 @@ type Server struct {
 	probe      probe
 	load       // without that of stalled stores
 
-	reads            int
+	hung             map[tree.Stub]*hungFile
+	aside            int                   // their reads
+	started          map[*request]struct{} // the other running reads, each of which has a slot
 	readBytes        int64
 	linkCap, readCap rateCap
 	capTimer         *time.Timer
@@ -80,11 +84,12 @@ type service struct {
 // on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads),
+		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads+maxAside),
 		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey][]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack, minWindow), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
-		ledger: newLedger(), IsLost: func(string, tree.Stub) bool { return true },
+		ledger: newLedger(), IsLost: func(string, tree.Stub) bool { return true }, PathOf: func(tree.Stub) string { return "" },
+		started: map[*request]struct{}{}, hung: map[tree.Stub]*hungFile{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.capTimer = time.AfterFunc(time.Hour, func() {
@@ -123,6 +128,7 @@ func (s *Server) Run(ctx context.Context) {
 			s.files.closeIdle(now.Add(-fileIdleTime))
 			s.measure(now)
 			s.mu.Lock()
+			s.setAsideHungLocked(now)
 			s.allowances.refill(time.Second)
 			s.ageStreamsLocked(time.Second, s.ledger.rate())
 			s.meterLocked(now.Sub(last))

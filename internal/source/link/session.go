@@ -36,8 +36,7 @@ type session struct {
 	// destination is set before the first request, and needs no lock from then on.
 	destination string
 
-	requests map[uint64]*request   // queued, by ticket
-	started  map[*request]struct{} // being read
+	requests map[uint64]*request // queued, by ticket
 	lanes    []*lane
 	filling  *lane // the lane last posted to
 
@@ -67,7 +66,7 @@ func (s *Server) join(id uint64) (*session, error) {
 	if len(s.sessions) >= maxSessions {
 		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d stores; stop some", maxSessions)
 	}
-	started := &session{id: id, requests: map[uint64]*request{}, started: map[*request]struct{}{}, window: newWindow(storeSlack, firstWindow)}
+	started := &session{id: id, requests: map[uint64]*request{}, window: newWindow(storeSlack, firstWindow)}
 	started.ctx, started.cancel = context.WithCancel(s.ctx)
 	s.sessions[id] = started
 	return started, nil

@@ -7,13 +7,8 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-const (
-	// A read has stalled once it has taken longRead.
-	longRead = 10 * time.Second
-	// A read that hangs keeps its slot, and so may its repetition. So reads are repeated only while
-	// no more than one slot in spareShare is taken. A disk that is slow from overload then gets no more work.
-	spareShare = 2
-)
+// Reads are repeated only while no more than one slot in spareShare is taken. A disk that is slow from overload then gets no more work.
+const spareShare = 2
 
 // stalls returns those of a store's overdue tickets that it should ask for again: those that the source
 // doesn't have, and those whose reads have stalled. Any other is queued or on its way, and keeps its place.
@@ -24,11 +19,19 @@ func (s *Server) stalls(se *session, overdue []uint64, now time.Time) *pb.LinkSt
 	if len(overdue) == 0 {
 		return &pb.LinkStalls{}
 	}
-	spare := s.reads <= maxReads/spareShare && s.readBytes <= maxReadBytes/spareShare
+	spare := len(s.started) <= maxReads/spareShare && s.readBytes <= maxReadBytes/spareShare
 	moving := map[uint64]bool{}
-	for r := range se.started {
-		if !spare || now.Sub(r.since) < longRead {
+	note := func(r *request) {
+		if r.session == se && (!spare || now.Sub(r.since) < longRead) {
 			moving[r.ticket] = true
+		}
+	}
+	for r := range s.started {
+		note(r)
+	}
+	for _, f := range s.hung {
+		for _, r := range f.reads {
+			note(r)
 		}
 	}
 	for _, l := range se.lanes {

@@ -38,7 +38,7 @@ func TestOnlyLostRequestsAndAFewHungReadsAreCalledStalled(t *testing.T) {
 	assert.Empty(t, stalled(late), "the disk has enough to do")
 
 	close(mended)
-	require.Eventually(t, func() bool { s.mu.Lock(); defer s.mu.Unlock(); return s.reads == 0 }, waitLimit, time.Millisecond)
+	require.Eventually(t, func() bool { s.mu.Lock(); defer s.mu.Unlock(); return len(s.started) == 0 }, waitLimit, time.Millisecond)
 	assert.Empty(t, stalled(late), "its answer waits to be sent")
 	s.takeBatch(se, l)
 	assert.Empty(t, stalled(late), "its answer is on the link")

@@ -1,0 +1,99 @@
+package link
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A read that hangs can't be cancelled. After longRead it is set aside: it gives up its slot and its part
+// of the windows, so that other files cross. It still has a thread and a buffer, so such reads are bounded
+// for each block, for each file and in all. A request beyond those bounds is postponed, which costs neither.
+
+const (
+	longRead = 10 * time.Second
+	// maxAside bounds the reads that are set aside. Any more keep their slots.
+	maxAside = 1024
+	// maxTrials bounds the running reads of a file that began after one of them hung. Repetitions
+	// get only half of this and of maxAside, so that they don't stop a file's sound blocks.
+	maxTrials = 32
+	// maxTries bounds the running reads of one block of such a file.
+	maxTries = 3
+)
+
+// hungFile is a file with reads that are set aside. Server.mu guards it.
+type hungFile struct {
+	path   string
+	reads  []*request
+	trials int
+	tries  map[int64]int // by block
+}
+
+// setAsideHungLocked sets aside the reads that have taken longRead.
+func (s *Server) setAsideHungLocked(now time.Time) {
+	for r := range s.started {
+		if now.Sub(r.since) >= longRead && s.aside < maxAside {
+			s.setAsideLocked(r)
+		}
+	}
+}
+
+func (s *Server) setAsideLocked(r *request) {
+	stub := r.id.Stub
+	f := s.hung[stub]
+	if f == nil {
+		f = &hungFile{path: fmt.Sprintf("inode %d", stub.Ino), tries: map[int64]int{}}
+		s.hung[stub] = f
+		s.readers.Go(func() { // The catalog may be on the disk that hangs.
+			if path := s.PathOf(stub); path != "" {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				f.path = path
+			}
+		})
+	}
+	s.vacateLocked(r)
+	r.aside, f.reads = true, append(f.reads, r)
+	s.countAsideLocked(f, r, 1)
+}
+
+func (s *Server) endAsideLocked(r *request) {
+	f := s.hung[r.id.Stub]
+	s.countAsideLocked(f, r, -1)
+	r.aside, r.trial = false, false
+	if f.reads = slices.DeleteFunc(f.reads, func(other *request) bool { return other == r }); len(f.reads) == 0 {
+		delete(s.hung, r.id.Stub)
+	}
+}
+
+func (s *Server) countAsideLocked(f *hungFile, r *request, sign int) {
+	s.aside += sign
+	if r.trial {
+		f.trials += sign
+	}
+	if f.tries[r.id.Index] += sign; f.tries[r.id.Index] == 0 {
+		delete(f.tries, r.id.Index)
+	}
+}
+
+// mayTryLocked reports whether one more read of f may start.
+func (s *Server) mayTryLocked(f *hungFile, r *request) bool {
+	if tries := f.tries[r.id.Index]; tries > 0 {
+		return tries < maxTries && f.trials < maxTrials/2 && s.aside < maxAside/2
+	}
+	return f.trials < maxTrials && s.aside < maxAside
+}
+
+// Hung returns the sorted paths of the files whose reads hang, and how long the oldest read has taken.
+func (s *Server) Hung(now time.Time) (paths []string, longest time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.hung {
+		oldest := slices.MinFunc(f.reads, func(a, b *request) int { return a.since.Compare(b.since) })
+		if age := now.Sub(oldest.since); age >= longRead {
+			paths, longest = append(paths, f.path), max(longest, age)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), longest
+}
