@@ -16,7 +16,7 @@ import (
 
 // rigAt has a store at each place, which is "MACHINE" or "MACHINE/RACK".
 func rigAt(t *testing.T, places ...string) *rig {
-	r := newRig(t, 0, 2, func(r *rig) { r.needsTwoCopies = true })
+	r := newRig(t, 0, 2)
 	for _, where := range places {
 		r.plan().startAt(where)
 	}

@@ -137,7 +137,7 @@ func TestAStoreThatRestartsWithBadFramesIsRepairedBeforeItSaysSo(t *testing.T) {
 
 func TestARetiringStoreReplacesItsHeirsDamagedCopies(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 2)
+	r := newRig(t, 2, 2, acceptingOneCopy)
 	heir, kept, hydrated := r.nodes[0], mixed(), mixed()
 	r.evacuate(kept, r.pin())
 	r.read("job", hydrated)
@@ -201,7 +201,7 @@ func TestRetiringADeadStoreEndsTheWaitForIt(t *testing.T) {
 
 func TestAWipedStoreOnARestoredSiteTakesNothingForGoneAndNoCopyForEnough(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 0, 1)
+	r := newRig(t, 0, 1, acceptingOneCopy)
 	pin, ids := r.pin(), files(1, 100)
 	require.NoError(t, r.control.Hear(r.ctx, 9, nil))
 	n := r.plan()

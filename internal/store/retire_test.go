@@ -50,7 +50,7 @@ func TestARetiringStoreTakesNoRest(t *testing.T) {
 
 func TestAFailedRepairIsNotReportedOnceTheHandOverHasReplacedIt(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1)
+	r := newRig(t, 2, 1, acceptingOneCopy)
 	n, heir := r.nodes[0], r.nodes[1]
 	r.evacuate(files(1, 1000), r.pin())
 	heir.kill()

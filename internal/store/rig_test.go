@@ -137,6 +137,7 @@ func (o *origin) stall(ids []block.ID) (resume func()) {
 type rig struct {
 	testing.TB
 	comparer comparer
+	oneCopy  bool
 
 	origin
 	ctx         context.Context
@@ -151,8 +152,6 @@ type rig struct {
 	timing      timing
 	nodes       []*node
 	worker      *site.Site
-
-	needsTwoCopies bool // as a real site does by default
 }
 
 type node struct {
@@ -189,7 +188,7 @@ func newRig(t testing.TB, stores, copies int, adjust ...func(*rig)) *rig {
 
 	cfg := r.config("catalog", pki.Catalog)
 	cfg.Node.Catalog = &config.Catalog{PeerListen: r.freeAddress()}
-	r.settings = config.Destination{Catalogs: []string{cfg.Node.Listen}, Source: r.wan.Addr(), Copies: copies, AcceptOneCopy: !r.needsTwoCopies}
+	r.settings = config.Destination{Catalogs: []string{cfg.Node.Listen}, Source: r.wan.Addr(), Copies: copies, AcceptOneCopy: stores == 1 || r.oneCopy}
 	cfg.SetDefaults()
 	r.control, err = control.Start(ctx, cfg, r.identity(cfg))
 	require.NoError(t, err)
@@ -442,3 +441,6 @@ func (l *deadList) Dead(_ context.Context, request *pb.DeadRequest) (*pb.DeadRep
 	}
 	return reply, err
 }
+
+// acceptingOneCopy is for a rig that comes to have a single store. One that starts with a single store accepts that anyway.
+func acceptingOneCopy(r *rig) { r.oneCopy = true }

@@ -41,7 +41,7 @@ func (r *rig) startShort() (*node, *shortFS) {
 
 func TestAnEvacuationsShareIsOfTheRoomThatThereIs(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 0, 1, func(r *rig) { r.capacity = 64 << 20 })
+	r := newRig(t, 0, 1, func(r *rig) { r.capacity = 64 << 20 }, acceptingOneCopy)
 	n, fs := r.startShort()
 	assert.True(t, LacksRoom(r.keepFor(0, files(32, block.Size), r.pin())))
 	pin := r.pin()

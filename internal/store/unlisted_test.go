@@ -105,4 +105,5 @@ func TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement(t *testing.T) {
 	defer s.Close()
 	s.noteDoubt(r.ctx, errSiteUnknown)
 	assert.Contains(t, fmt.Sprint(s.Report().Problems), "dismiss --stores")
+	assert.NotContains(t, fmt.Sprint(s.Report().Problems), "retire")
 }

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../stores/common.bash"
 btrfs_source
 fill "$DATA/in" 8 2M
-up --source "btrfs:$DATA" --stores 2 --hold-budget 5MB
+ONE_COPY=1 up --source "btrfs:$DATA" --stores 2 --hold-budget 5MB
 must on worker-0 pin old >/dev/null
 must settle
 

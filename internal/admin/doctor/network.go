@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -81,7 +82,7 @@ func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Confi
 	if slices.ContainsFunc(probes, func(p probe) bool { return p.role == pki.Catalog && p.err == nil }) {
 		current := siteOf(ctx, id, cfg.Destination.Catalogs)
 		if cfg.Node != nil {
-			r.placement(cfg, current)
+			r.placement(ctx, cfg, current, net.DefaultResolver.LookupHost)
 		}
 		var stores []probe
 		for _, store := range current.GetStores() {

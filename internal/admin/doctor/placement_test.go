@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,7 +12,7 @@ import (
 
 func TestPlacementIsJudged(t *testing.T) {
 	for _, c := range []struct {
-		others  string // as HOST or HOST/RACK; the store that is examined is on host a
+		others  string // as HOST[=MACHINE][/RACK]; the store that is examined is on host a
 		accepts bool
 		level   Level
 		want    string
@@ -21,17 +22,23 @@ func TestPlacementIsJudged(t *testing.T) {
 		{"a", false, Warning, `all stores are on the machine "a"`},
 		{"a b", false, OK, "3 stores are on 2 machines"},
 		{"a a b", false, Warning, `"a" has 3 of the 4 stores`},
+		{"a.example b", false, Warning, `"0" and "own" have the same IP address`},
+		{"a=big b", false, Warning, `"0" and "own" have the same IP address`},
+		{"b=x b=y", false, OK, "3 stores are on 3 machines"},
 		{"b/1 c/2", false, Warning, `"own" names no rack`},
 	} {
 		current, r := &pb.Site{Stores: []*pb.Member{{Name: "own", Address: "old:1"}}}, &Report{}
 		for i, where := range strings.Fields(c.others) {
 			host, rack, _ := strings.Cut(where, "/")
-			current.Stores = append(current.Stores, &pb.Member{Name: fmt.Sprint(i), Address: host + ":1", Rack: rack})
+			host, machine, _ := strings.Cut(host, "=")
+			current.Stores = append(current.Stores, &pb.Member{Name: fmt.Sprint(i), Address: host + ":1", Machine: machine, Rack: rack})
 		}
-		r.placement(&config.Config{
+		r.placement(t.Context(), &config.Config{
 			Destination: &config.Destination{AcceptOneCopy: c.accepts},
 			Node:        &config.Node{Name: "own", Advertise: "a:2", Store: &config.Store{}},
-		}, current)
+		}, current, func(_ context.Context, host string) ([]string, error) {
+			return []string{strings.TrimSuffix(host, ".example")}, nil
+		})
 		assertFinds(t, r, c.level, c.want)
 	}
 }

@@ -44,6 +44,9 @@ func Machine(named, address string) string {
 	return strings.ToLower(strings.TrimSuffix(machine, "."))
 }
 
+// Rack returns the same result for a rack's name in any case.
+func Rack(named string) string { return strings.ToLower(named) }
+
 // Distance says how much must fail for two stores to be lost together.
 type Distance int
 
@@ -76,7 +79,7 @@ func NewRing(stores []Store) Ring {
 	}
 	for i, s := range stores {
 		machine := machines[s.Machine]
-		name := stores[machine].Rack
+		name := Rack(stores[machine].Rack)
 		if _, seen := racks[name]; !seen || name == "" {
 			racks[name] = machine
 		}

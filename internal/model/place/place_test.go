@@ -106,6 +106,10 @@ func TestAMachineHasOneRackAndWithoutAnyIsItsOwn(t *testing.T) {
 		[]Distance{ring.Distance(0, 1), ring.Distance(0, 2), ring.Distance(0, 3), ring.Distance(3, 4), ring.Distance(3, 5)})
 }
 
+func TestARacksNameIgnoresCase(t *testing.T) {
+	assert.Equal(t, SameRack, NewRing([]Store{{"a", "x", "b4"}, {"b", "y", "B4"}}).Distance(0, 1))
+}
+
 func TestAMachineIsItsHostUnlessItIsNamed(t *testing.T) {
 	for address, want := range map[string]string{
 		"Node1.Example.:7400": "node1.example", "[FD00:0::1]:7400": "fd00::1", "[::ffff:10.0.0.1]:1": "10.0.0.1", "10.0.0.1:2": "10.0.0.1",
