@@ -141,6 +141,17 @@ None was deleted, and no assertion was changed. These evacuate to a single store
 `e2e/record` (at every site, since one of its faults retires two stores of three at once). The default is tested by `wrong/evacuation-to-one-store.sh`, `stores/one-store-keeps-the-hold.sh` and
 `internal/store/machines_test.go`.
 
+## Second reading
+
+- **Set-ups.** `up` and the rig of `internal/store` accepted one copy at every site, so few sites with several stores ran on the default. Now only a site that starts with one store does.
+  Those that need it because they come down to one ask for it: scripts with `ONE_COPY=1`, and four Go tests with `acceptingOneCopy`.
+- **Two tests' assertions did change**, for other reasons than placement. `TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement` expects the new remedy, `dismiss --stores`, and now also checks what its name says.
+  `TestReadsGoRoundADiskThatStalls` lost two checks of `Stuck`, which went with the reserves.
+- **Racks `b4` and `B4` were two racks**, though machines' names ignore case. Now racks' do too. No script had racks; `stores/copies-move-to-another-rack.sh` names them on a live site and loses one.
+- **One machine passes for two** if one store gives its host name and another its IP address, or if only one sets `node.machine`. Placement does no look-ups, since all processes must agree, so this remains.
+  `doctor` used to call that layout sound. It now resolves the hosts and names the two stores. It can't see two different IP addresses of one machine.
+- The problem in `status` after a restart, and the near copies on full stores, were left: the first is true until the check ends, and the second can be fetched again.
+
 ## Earlier: which blocks share a store
 
 Every worker of a burst reads the same files, so the store with the largest part of them sets the time. Stripes

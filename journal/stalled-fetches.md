@@ -23,3 +23,20 @@ In `TestARequestThatWaitsItsTurnIsNotMadeAgain`, 20 requests behind a cap are as
 **Costs.** A waiting request costs a few bytes and one lookup at most every 20 s. Each read adds to a small map and deletes from it, under the scheduler's lock. That wasn't measured.
 
 **What it doesn't bound.** A block in doubt stays with the source, which tries it again by itself. A stall inside a store, before it asks or after it is answered, isn't seen here.
+
+## Second reading: one hung file stopped all cold reads
+
+The rule above counted slots and forgot the windows. A running read has its part of the link's window, 8 MiB at first, and each repetition took another. With 3 MiB hung, `hung-file-stops-other-reads.sh` had no
+cold read after 70 s, under "all is well". A large file needs no repetition: in `hung-stream-stops-other-reads.sh` its first requests fill the window.
+
+| Option | Verdict |
+|---|---|
+| Don't charge repetitions to the window | Ends the first script only, and threads pile up |
+| Repeat a read only once | A file of 4 MiB still fills the window |
+| Set a hung read aside, and bound those | Built, in `source/link/hung.go` |
+
+After 10 s a read gives up its slot and its part of the windows. Further reads of that file are set aside from their start, so they never hold up others. At most 3 run for a block, 32 more for a file, and 1,024 in all
+(256 MiB of buffers). Repetitions get half of the last two, so a file's sound blocks still cross. Other requests wait with the blocks in doubt. `status` names the files. Both scripts ended in BUG before, and hold now.
+
+**What remains.** Each file that begins to hang can fill the window for 10 s, so a job that walks a hung disk slows the others badly. Beyond 1,024, hung reads keep their slots and windows as before.
+A block whose three reads all hang waits for one of them. Each read now costs one more map lookup, which wasn't measured.
