@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/worker/helper"
 )
 
@@ -25,11 +27,14 @@ const (
 // Drain comes before the end of the mount. Once the connection has ended, the kernel
 // cuts a read short at the first page that it lacks, and no agent hears of it. So Drain fails all requests while their
 // readers can still be signalled, and has the kernel drop the pages of open files, whose later reads then fail whole.
-// It looks for those in every process if the mount was public, and otherwise in the namespaces that show it.
+// It also drops the attributes of the directories where a path can begin, so that no other file can be opened.
+// It looks for both in every process if the mount was public, and otherwise in the namespaces that show it.
 func (f *FS) Drain(public bool) error {
 	waited := f.waiting.any()
 	f.end()
-	open := f.openFiles(public)
+	users := f.users(public)
+	f.closeDirectories(users)
+	open := f.openFiles(users)
 	if len(open) == 0 && !waited {
 		return nil
 	}
@@ -41,7 +46,8 @@ func (f *FS) Drain(public bool) error {
 	return err
 }
 
-func (f *FS) openFiles(public bool) (nodes []uint64) {
+// users returns the processes that may be using the mount, by their namespace.
+func (f *FS) users(public bool) map[string][]thread {
 	byNamespace := map[string][]thread{}
 	for _, process := range threadsIn("/proc") {
 		if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process)); err == nil {
@@ -49,12 +55,32 @@ func (f *FS) openFiles(public bool) (nodes []uint64) {
 		}
 	}
 	top := fmt.Sprintf(" %d:%d /%s", unix.Major(f.dev), unix.Minor(f.dev), Top)
-	for _, processes := range byNamespace {
+	maps.DeleteFunc(byNamespace, func(_ string, processes []thread) bool {
 		table, _ := processes[0].read("mountinfo")
-		if overlays := f.overlays(int(processes[0])); public || overlays != nil || strings.Contains(table, top) {
-			for _, process := range processes {
-				nodes = append(nodes, f.filesOf(process, "fd", overlays)...)
-			}
+		return !public && !strings.Contains(table, top) && f.overlays(int(processes[0])) == nil
+	})
+	return byNamespace
+}
+
+func (f *FS) closeDirectories(users map[string][]thread) {
+	starts := []tree.Ino{f.root.Ino}
+	for _, processes := range users {
+		starts = append(starts, processes[0].mountTops()...)
+		for _, process := range processes {
+			starts = append(starts, process.directories()...)
+		}
+	}
+	slices.Sort(starts)
+	for _, ino := range slices.Compact(starts) { // One of another file system does no harm.
+		f.invalidate(fuse.NotifyInvalInodeOut{Ino: f.node(ino), Off: -1})
+	}
+}
+
+func (f *FS) openFiles(users map[string][]thread) (nodes []uint64) {
+	for _, processes := range users {
+		overlays := f.overlays(int(processes[0]))
+		for _, process := range processes {
+			nodes = append(nodes, f.filesOf(process, "fd", overlays)...)
 		}
 	}
 	return nodes

@@ -143,7 +143,7 @@ func (f *FS) sendBack(c *call, name tree.Link) {
 	f.unlocker.expected.Store(&expected)
 	f.unlocker.note(t, walk{awaited: name, since: f.waiting.since(c)})
 	nodes := []uint64{c.in.NodeId, topNode}
-	for _, ino := range t.walkStarts() {
+	for _, ino := range append(t.mountTops(), t.directories()...) {
 		nodes = append(nodes, f.node(ino)) // One of another file system costs a request at most.
 	}
 	// It may enter at any directory above, as through another's /proc/PID/cwd. The keeper gives no name.
@@ -161,10 +161,8 @@ func (u *unlocker) expectsWalk() bool {
 	return expected != nil && time.Now().Before(*expected)
 }
 
-// walkStarts returns the inode numbers of the thread's root and working directory, of the
-// directories that it has open, and of the tops of its mounts of views.
-func (t thread) walkStarts() []tree.Ino {
-	inos := t.mountTops()
+// directories returns the inode numbers of the thread's root and working directory, and of those that it has open.
+func (t thread) directories() (inos []tree.Ino) {
 	for _, link := range append(t.links("fd"), fmt.Sprintf("/proc/%d/root", t), fmt.Sprintf("/proc/%d/cwd", t)) {
 		if ino, err := cachedIno(unix.AT_FDCWD, link+"/"); err == nil { // The slash leaves out other files.
 			inos = append(inos, tree.Ino(ino))
