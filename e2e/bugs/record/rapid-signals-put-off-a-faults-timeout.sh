@@ -1,5 +1,5 @@
 #!/bin/bash
-# With the link cut, six jobs under `--read-timeout 1s` each touch a mapping of a cold file, and catch a signal every 0.1 ms.
+# With the link cut, six jobs under `--read-timeout 1s` each touch a mapping of a cold file, and catch a signal every 0.1 or 0.03 ms.
 # They get SIGBUS late, or never. Breaks MOUNT7.
 #   CONTROL=1   a signal every 10 ms
 . "$(dirname "$0")/../lib.sh"
@@ -17,9 +17,9 @@ signal.setitimer(signal.ITIMER_REAL, float(sys.argv[2]), float(sys.argv[2]))
 mapped[0]
 END
 ulimit -c 0
-ids=()
+ids=() periods=(0.0001 0.00003)
 for i in 1 2 3 4 5 6; do
-	background timeout -s KILL 10 python3 "$W/job.py" "$W/job/f$i" "$(control && echo 0.01 || echo 0.0001)"
+	background timeout -s KILL 10 python3 "$W/job.py" "$W/job/f$i" "$(control && echo 0.01 || echo "${periods[i % 2]}")"
 	ids+=($!)
 done
 late=0

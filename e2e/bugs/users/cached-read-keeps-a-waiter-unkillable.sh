@@ -15,6 +15,9 @@ for _ in 1 2; do
 	second=$!
 	sleep 3
 done
+gone $second && waited=false || waited=true
 kill -9 $second 2>/dev/null
 within 15 gone $second || bug "15 s after SIGKILL, the second sleeps in $(cat /proc/$second/wchan)"
+# Some kernels let a signal end the wait for a file's position, so the wait itself counts.
+! $waited || bug "a read of cached bytes waited for the agent"
 held "the second process ended"
