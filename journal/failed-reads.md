@@ -76,3 +76,24 @@ a local disk, and `status` showed failed reads there. On Linux 6.1 in QEMU, `dd`
 | `slurm.TestDestinationDown` | The script ignores the error | Stricter |
 | `lab check`, `e2e/record` | Mounts are read a page at a time | They record errors in the reading process. Their `ReadAt` never showed short counts |
 | `e2e/record` | A `run` without a timeout must fail after a failed read. Jobs that read whole trees get a long timeout | The rule |
+
+## Second reading
+
+**Scripts.** Of twelve formerly open scripts that were run on c593eaaa, ten ended in `BUG`. Two held on Linux 7.3, and now end in `BUG` there too:
+`cached-read-keeps-a-waiter-unkillable` also demands that the read doesn't wait, and half the jobs of `rapid-signals-put-off-a-faults-timeout` get a signal every 0.03 ms. The other changed scripts are as strict as the rule allows.
+Reading a page at a time, as `lab check` and `e2e/record` were changed to, checks the same bytes, but no buffered read that fails after its first page. The scripts and `failure_test.go` do.
+
+**Trials**, as an ordinary user on lost blocks: 32 threads, a signal every 20 µs, `MADV_POPULATE_READ`, `process_vm_readv`, `exec`, orphans, nested namespaces and layers. No job succeeded after a failed read,
+also when the agent was killed before or after it, or the view ended by `umount -f` or with its keeper. No reader was failed for its read-ahead, also with 16,000 failing hints of one page from 32 threads on crowded cores.
+
+**Fixed.** Opening a file asks the agent nothing. So after `unmount`, a shell inside the view could open a partly cached file, and `dd` copied 4 KiB of 4 MiB and exited with 0. `Drain` now drops the attributes
+of each directory where a path can begin. The kernel's check of permissions then gives `ENOTCONN`.
+
+**What stays.**
+
+| Case | Why |
+|---|---|
+| A short count in a `mount` after `umount -f` or the keeper's death | It can't be fixed while views use the page cache. The kernel has ended the connection, so it sends no request and takes no notice, and `filemap_read` drops its `ENOTCONN`. Jobs fail |
+| Before Linux 6.9, the agent dies under a waiting read | The kernel fails that request by itself, so a short count can't be prevented. There is no proof that the job couldn't be failed for it; that isn't built, and wasn't tried |
+| An orphan with its own mount namespace fails its user's other jobs in the view | Seen with jobs that only slept. `run` could adopt orphans, but would then have to reap them |
+| That orphan's mount may reuse the id of an ended job's, and then no job fails | By reading `usesOfLocked`. Eight tries didn't show it |
