@@ -60,3 +60,13 @@ Copying in a `DIR` of 20,480 files and 200 MiB took 2.9 s, in one run.
 ## Tests that were changed
 
 `TestTheManualsFlagsExist` now understands `--flag=value`. Slurm's `TestFrozen` has one more sample, for format 3.
+
+## Second reading
+
+An ordinary user tried 22 operations through a layer, on files with modes, ACLs, sticky and setgid directories, and planted a directory and a file in `DIR`. None gained a right. Three things changed:
+
+- An eighth of what is left shrinks too fast for a worker full of array tasks. With 100 GiB free, the 43rd job was refused. The share now falls with the user's layers (an eighth, a ninth, ...), so the first gets as much as before, and over 128 start.
+  The price, by calculation: the eighth gets 0.83 GiB in place of 1.2. An equal share for each core would give a lone job on 128 cores 200 MiB.
+- A layer that was admitted but not yet allocated counted as free space too. Jobs that start together could take a third of the disk in place of a quarter, and more with several users.
+  Such a layer now counts as taken. One that is allocated just as the disk is measured may count twice, for that one request.
+- No shell expands `--writable=~/out`, so it made a directory named `~`. It is now refused.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -29,7 +30,7 @@ func writableFlags(cmd *cobra.Command) func(*pb.ViewRequest) error {
 	keep := flags.String("writable", "", "let the job write over its view; the writes go when it ends, unless --writable=`DIR` keeps them")
 	flags.Lookup("writable").NoOptDefVal = keepNothing
 	var size config.Size
-	flags.Var(&size, "writable-size", "the room for those writes on the worker's disk (default: an eighth of what you may take, up to 16 GiB)")
+	flags.Var(&size, "writable-size", "the room for those writes on the worker's disk (default: at most an eighth of what you may take, up to 16 GiB)")
 	rebase := flags.Bool("writable-rebase", false, "lay DIR over this snapshot though it was kept over another")
 	return func(r *pb.ViewRequest) (err error) {
 		switch {
@@ -37,6 +38,8 @@ func writableFlags(cmd *cobra.Command) func(*pb.ViewRequest) error {
 			return usageError{errors.New("--writable= is empty; check the variable that it comes from")}
 		case *keep == "true" || *keep == "false":
 			return usageError{fmt.Errorf("--writable takes a directory or nothing; write ./%s for one of that name", *keep)}
+		case strings.HasPrefix(*keep, "~"):
+			return usageError{errors.New("--writable: the shell doesn't expand ~ after =; write $HOME")}
 		case *keep == keepNothing && flags.ArgsLenAtDash() < 0 && flags.Arg(1) == "--":
 			return usageError{fmt.Errorf("write --writable=%s to keep the writes there, or put -- before the command", flags.Arg(0))}
 		case *rebase && (*keep == "" || *keep == keepNothing):

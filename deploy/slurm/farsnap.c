@@ -128,6 +128,10 @@ static int take_writable(const char *dir)
 		slurm_error("farsnap: --farsnap-writable= is empty or too long; check the variable that it comes from");
 		return -1;
 	}
+	if (*dir == '~') {
+		slurm_error("farsnap: --farsnap-writable: nothing expands ~ there; write the whole path");
+		return -1;
+	}
 	if (refuse_repeat(WRITABLE, dir) || (*dir != '/' && !getcwd(here, sizeof(here))))
 		return -1;
 	snprintf(path, sizeof(path), "%s%s%s", here, *here ? "/" : "", dir);

@@ -204,6 +204,9 @@ func TestKeptWrites(t *testing.T) {
 		ok(t, as(alice, exec.Command("sh", "-c", recipe)))
 		assert.Equal(t, "result\nresult\nsource\nresult\nsource", ok(t, exec.Command("env", "-C", live, "cat", "alice/out/a", "passage/alice/a", "alice/f", "alice/old/f")))
 	})
+	t.Run("no directory is named ~", func(t *testing.T) {
+		refused(t, r.job("true", "--writable=~/kept"), "write $HOME")
+	})
 	t.Run("another snapshot takes the user's word", func(t *testing.T) {
 		keep := "--writable=" + r.home + "/moved"
 		ok(t, r.job("mkdir alice/out; echo job >alice/out/a", keep))

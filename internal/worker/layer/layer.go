@@ -94,6 +94,8 @@ type layer struct {
 	// busy is held while the layer is made, saved or removed. Only its own user waits for that.
 	busy sync.Mutex
 
+	unallocated bool      // Its size isn't set aside yet.
+	allocated   time.Time // when this agent set it aside
 	ended, gone bool
 	failure     error // why it stays after its end
 }
@@ -137,11 +139,12 @@ func (s *Set) Join(ctx context.Context, r Request) (id, top string, err error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return "", "", err
 	}
+	measured := time.Now()
 	free, err := freeSpace(s.dir)
 	if err != nil {
 		return "", "", err
 	}
-	l, isNew, err := s.admit(r.Spec, free)
+	l, isNew, err := s.admit(r.Spec, free, measured)
 	if err != nil {
 		return "", "", err
 	}
@@ -154,11 +157,14 @@ func (s *Set) Join(ctx context.Context, r Request) (id, top string, err error) {
 }
 
 // admit returns the job's layer, or else a new one, which is busy.
-func (s *Set) admit(spec Spec, free int64) (l *layer, isNew bool, err error) {
+func (s *Set) admit(spec Spec, free int64, measured time.Time) (l *layer, isNew bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	space := room{limit: s.limit, free: free}
 	for _, l := range s.layers {
+		if l.unallocated || l.allocated.After(measured) { // The disk may not have counted it yet.
+			space.free -= l.Size
+		}
 		switch {
 		case l.UID != spec.UID:
 			space.others += l.Size
@@ -166,13 +172,14 @@ func (s *Set) admit(spec Spec, free int64) (l *layer, isNew bool, err error) {
 			return l, false, nil
 		default:
 			space.own += l.Size
+			space.jobs++
 		}
 	}
 	if spec.Size, err = space.grant(spec.Size); err != nil {
 		return nil, false, err
 	}
 	id := uuid.NewString()[24:]
-	l = &layer{Spec: spec, id: id, dir: filepath.Join(s.dir, id)}
+	l = &layer{Spec: spec, id: id, dir: filepath.Join(s.dir, id), unallocated: true}
 	l.busy.Lock()
 	s.layers[id] = l
 	return l, true, nil
@@ -192,7 +199,7 @@ func (s *Set) share(l *layer, spec Spec) error {
 
 func (s *Set) create(ctx context.Context, l *layer, r Request) error {
 	defer l.busy.Unlock()
-	if err := l.build(ctx, r); err != nil {
+	if err := s.build(ctx, l, r); err != nil {
 		s.markEnded(l)
 		return errors.Join(err, s.remove(l))
 	}
@@ -200,10 +207,13 @@ func (s *Set) create(ctx context.Context, l *layer, r Request) error {
 	return nil
 }
 
-func (l *layer) build(ctx context.Context, r Request) error {
+func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 	if err := l.makeDisk(ctx); err != nil {
 		return fmt.Errorf("--writable: make the layer: %w; the worker needs mkfs.ext4, loop devices, and room in agent.dir", err)
 	}
+	s.mu.Lock()
+	l.unallocated, l.allocated = false, time.Now()
+	s.mu.Unlock()
 	if err := l.mountOverlay(ctx, r.Lower); err != nil {
 		return fmt.Errorf("--writable: %w; the worker needs overlayfs, so root should run `modprobe overlay`", err)
 	}

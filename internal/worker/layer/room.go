@@ -10,8 +10,8 @@ import (
 
 const (
 	minSize = 32 << 20
-	// A job that asks for no size gets one part in defaultShare of what its user may still take, so that
-	// one job gets much and dozens still start.
+	// A job that asks for no size gets one part in defaultShare of what its user may still take, with one more part for
+	// each layer that the user has. So one job gets much, and a job for each core of a large worker still starts.
 	defaultShare   = 8
 	maxDefaultSize = 16 << 30
 	// agentsRoom stays free whatever the limit, since no view starts on a full disk.
@@ -24,6 +24,7 @@ type room struct {
 	limit       int64 // agent.writable_limit, or 0
 	free        int64
 	own, others int64 // the sizes of the layers that exist
+	jobs        int64 // how many are the user's own
 }
 
 // grant returns the size of a new layer. A user may take half of what other users have left, so
@@ -37,7 +38,7 @@ func (r room) grant(asked int64) (int64, error) {
 	left := max((min(limit, usable-agentsRoom)-r.others)/2-r.own, 0)
 	size := asked
 	if asked == 0 {
-		size = min(max(left/defaultShare, minSize), maxDefaultSize) &^ (1<<20 - 1)
+		size = min(max(left/(defaultShare+r.jobs), minSize), maxDefaultSize) &^ (1<<20 - 1)
 	}
 	switch {
 	case size < minSize:

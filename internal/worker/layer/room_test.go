@@ -2,6 +2,7 @@ package layer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -9,11 +10,11 @@ import (
 func TestOneUserLeavesRoomForOthers(t *testing.T) {
 	const disk = 100 << 30
 	for limit, allowed := range map[int64]int64{0: disk / 2, 40 << 30: 40 << 30, 2 * disk: disk - agentsRoom} {
-		r, jobs := room{limit: limit, free: disk}, 0
+		r := room{limit: limit, free: disk}
 		for size, err := r.grant(0); err == nil; size, err = r.grant(0) {
-			r.own, r.free, jobs = r.own+size, r.free-size, jobs+1
+			r.own, r.free, r.jobs = r.own+size, r.free-size, r.jobs+1
 		}
-		require.Greater(t, jobs, 32)
+		require.Greater(t, r.jobs, int64(120))
 		require.InDelta(t, allowed/2-minSize/2, r.own, minSize/2)
 		r.own, r.others = 0, r.own
 		_, err := r.grant(allowed / 4)
@@ -23,4 +24,18 @@ func TestOneUserLeavesRoomForOthers(t *testing.T) {
 		_, err = r.grant(-1)
 		require.ErrorContains(t, err, "too small")
 	}
+}
+
+func TestJobsThatStartTogetherGetNoMoreRoom(t *testing.T) {
+	const free = 100 << 30
+	s, taken := &Set{layers: map[string]*layer{}}, int64(0)
+	for {
+		l, _, err := s.admit(Spec{}, free, time.Now())
+		if err != nil {
+			break
+		}
+		taken += l.Size
+	}
+	require.LessOrEqual(t, taken, int64(free/4))
+	require.Greater(t, len(s.layers), 128)
 }
