@@ -144,7 +144,7 @@ None was deleted, and no assertion was changed. These evacuate to a single store
 ## Second reading
 
 - **Set-ups.** `up` and the rig of `internal/store` accepted one copy at every site, so few sites with several stores ran on the default. Now only a site that starts with one store does.
-  Those that need it because they come down to one ask for it: scripts with `ONE_COPY=1`, and four Go tests with `acceptingOneCopy`.
+  Those that need it because they come down to one ask for it: scripts with `ONE_COPY=1`, and four Go tests with `acceptingOneCopy`. `second_site` has one store, and had inherited the setting; it now sets it.
 - **Two tests' assertions did change**, for other reasons than placement. `TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement` expects the new remedy, `dismiss --stores`, and now also checks what its name says.
   `TestReadsGoRoundADiskThatStalls` lost two checks of `Stuck`, which went with the reserves.
 - **Racks `b4` and `B4` were two racks**, though machines' names ignore case. Now racks' do too. No script had racks; `stores/copies-move-to-another-rack.sh` names them on a live site and loses one.

@@ -58,6 +58,7 @@ second_site() {
 	for port in $(seq $((first + 10)) $((first + 39))); do edit+=(-e "s/$host:$port'/$host:$((port + 100))'/g"); done
 	for who in catalog store worker; do
 		sed "${edit[@]}" -e '/^\[status\]/,$d' -e "/^dir\|^socket/ s/$who-0/$who-b/" "$LAB/$who-0.toml" >"$LAB/$who-b.toml"
+		! knows_one_copy || sed -i -e '/^accept_one_copy/d' -e '/^\[destination\]/a accept_one_copy = true' "$LAB/$who-b.toml" # It has one store.
 		[ -z "$1" ] || sed -i "/^\[destination\]/a name = '$1'" "$LAB/$who-b.toml"
 	done
 	start_b catalog-b node
