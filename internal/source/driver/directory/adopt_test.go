@@ -131,17 +131,6 @@ func TestAWiderPatternDoesNotGoBackwards(t *testing.T) {
 	h.Take()
 }
 
-func TestDatesInNames(t *testing.T) {
-	t.Parallel()
-	for name, want := range map[string]string{
-		"/2026-03-02-keep": "20260302000000", "/2026-03-02_14": "20260302140000", "/auto-15min-2026-01-03_0145": "20260103014500", "/x20260302T101112Z/data": "20260302101112",
-		"/1700000000": "1700000000", "/2099-01-01": "", "/2026-13-01": "", "/9999": "",
-	} {
-		_, got, _ := dateIn(name, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
-		assert.Equal(t, want, got, name)
-	}
-}
-
 func TestMountPointsAreGaps(t *testing.T) {
 	t.Parallel()
 	s := mounting(t)

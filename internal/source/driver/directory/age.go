@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,41 +13,10 @@ import (
 // A match has a place in the order only if something states one: its seal, btrfs's count of transactions,
 // or a date in its name. Numbers in names don't, since they may count either way.
 
-const (
-	// zoneSkew is how far ahead of UTC a date in a name may be.
-	zoneSkew = 24 * time.Hour
-	dateForm = "20060102150405"
-	// The series: of names with a date, of names with a Unix time, and of received subvolumes with neither.
-	dateSeries, unixSeries, sentSeries = "date", "unix", "btrfs send"
-)
+// The series: of names with a date, of names with a Unix time, and of received subvolumes with neither.
+const dateSeries, unixSeries, sentSeries = "date", "unix", "btrfs send"
 
-var (
-	date     = regexp.MustCompile(`(?:^|\D)(20\d\d)\D?(\d\d)\D?(\d\d)(?:\D?(\d\d)(?:\D?(\d\d)(?:\D?(\d\d))?)?)?(?:\D|$)`)
-	unixTime = regexp.MustCompile(`(?:^|\D)([12]\d{9})(?:\D|$)`)
-
-	errUnordered = errors.New("nothing says whether it is newer than the others")
-)
-
-// dateIn returns the series and the rank that a name gives, and the time that it most likely means. A date in the future
-// is a mistake, which mustn't make all that follow seem older. The rank doesn't depend on the name's zone, which isn't known.
-func dateIn(name string, now time.Time) (series, rank string, at time.Time) {
-	if found := date.FindStringSubmatch(name); found != nil {
-		rank = (strings.Join(found[1:], "") + "000000")[:len(dateForm)]
-		if utc, err := time.Parse(dateForm, rank); err == nil && utc.Before(now.Add(zoneSkew)) {
-			local, _ := time.ParseInLocation(dateForm, rank, time.Local) // It has just been parsed.
-			if at = later(utc, local); at.After(now) {
-				at = earlier(utc, local)
-			}
-			return dateSeries, rank, at.UTC()
-		}
-	}
-	if found := unixTime.FindStringSubmatch(name); found != nil {
-		if seconds, _ := strconv.ParseInt(found[1], 10, 64); seconds < now.Add(zoneSkew).Unix() {
-			return unixSeries, found[1], time.Unix(seconds, 0).UTC()
-		}
-	}
-	return "", "", time.Time{}
-}
+var errUnordered = errors.New("nothing says whether it is newer than the others")
 
 // nameOf returns the part of a match's path that may have its date.
 func (p pattern) nameOf(path string) string { return strings.TrimPrefix(path, p.base()) }

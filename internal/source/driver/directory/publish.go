@@ -65,7 +65,7 @@ func publishAt(ctx context.Context, dir string) (Publication, error) {
 		return Publication{}, err
 	}
 	// A repeated call mustn't move an old copy ahead of newer ones. Images that differ can have one fingerprint.
-	if old, _ := sealOf(dir, around.Uid); old != nil && old.isOf(t.identity) && old.fingerprint == found && k != image {
+	if old, _ := sealOf(dir, around.Uid); old != nil && old.isOf(t.identity) && old.isUnchanged(found) && k != image {
 		return Publication{dir, old.Published, true}, durable.SyncDir(folder)
 	}
 	last, orphans, err := sealsIn(folder, around.Uid)

@@ -148,6 +148,23 @@ func TestPublicationsKeepTheirOrderWhateverTheClock(t *testing.T) {
 	require.Len(t, seals, 2, "a deleted copy's seal goes too")
 }
 
+func TestPublishingAgainWithOtherRightsKeepsTheOrder(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("touch data/one; " + fmt.Sprintf(publish, "snaps/1") + "; touch data/two; " + fmt.Sprintf(publish, "snaps/2"))
+	path, err := sealPath(s.dir + "/snaps/1")
+	require.NoError(t, err)
+	first, err := loadSeal(path, 0)
+	require.NoError(t, err)
+	first.Partial, first.Marks = true, tree.Digest{} // as by a user to whom a directory is closed
+	require.NoError(t, durable.SaveForAll(path, sealFormat, first))
+	requireAdopts(t, h, "two")
+	s.shell("publish snaps/1")
+	requireNothingNew(t, h)
+	s.shell("touch snaps/1/three; publish snaps/1")
+	requireAdopts(t, h, "three")
+}
+
 func TestAPublishedCopyOutlivesAPowerCut(t *testing.T) {
 	t.Parallel()
 	testenv.NeedPrograms(t, "xfs_io")

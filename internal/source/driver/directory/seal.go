@@ -62,6 +62,11 @@ func (s *seal) covers(found fingerprint) bool {
 	return found.Marks == s.Marks
 }
 
+// isUnchanged is covers, but exact unless only one of the walks missed a directory, as when root publishes after another user.
+func (s *seal) isUnchanged(found fingerprint) bool {
+	return s.fingerprint == found || s.Partial != found.Partial && s.covers(found)
+}
+
 // sealPath names a directory's seal by its inode, so that the seal follows a rename, and other machines find
 // it too. The tops of subvolumes share one number, so they go by UUID. So do those of mounts, which go by name.
 func sealPath(dir string) (string, error) {
