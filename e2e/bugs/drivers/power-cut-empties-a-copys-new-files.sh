@@ -1,12 +1,12 @@
 #!/bin/bash
-# A plain copy is made without the manual's `sync`, and the source's machine loses power after the rename. Only a new file and a changed one
-# lose their contents. The source publishes the copy, so jobs read them as empty with no error. Breaks B3, DIR4. The control has the `sync`.
+# A plain copy is made without the manual's `publish`, and the source's machine loses power after the rename. Only a new file and a changed one
+# lose their contents. The source publishes the copy, so jobs read them as empty with no error. Breaks B3, DIR4. The control publishes it.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-answers/common.bash"
 FS=$W/fs
 disk "$FS" 100M
 copies_source "$FS/copies"
-copy() { cp -a "$DATA" "$COPIES/.new" && { ! control || sync -f "$COPIES/.new"; } && sleep 2 && mv "$COPIES/.new" "$COPIES/$(date +%s)"; }
+copy() { cp -a "$DATA" "$COPIES/.new" && { ! control || seal "$COPIES/.new"; } && sleep 2 && mv "$COPIES/.new" "$COPIES/$(date +%s)"; }
 head -c 1M /dev/urandom >"$DATA/changed"
 must cp -a "$DATA" "$W/first"
 must copy
@@ -26,6 +26,6 @@ must lab start source
 
 try_snap
 must view job 0
-timeout 30 diff -r "$W/job" "$DATA" >/dev/null || timeout 30 diff -r "$W/job" "$W/first" >/dev/null ||
+timeout 30 diff -r "$W/job" "$DATA" >/dev/null || { ! control && timeout 30 diff -r "$W/job" "$W/first" >/dev/null; } ||
 	bug "two files of 1048576 bytes came as $(cd "$W/job" && stat -c %n:%s -- * | xargs); status: $(problems)"
 held "a new job sees a whole copy"

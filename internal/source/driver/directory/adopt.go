@@ -53,7 +53,7 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 	r.matches, unanswered = d.matches()
 	if unanswered != nil {
 		const public = "the source can't look at one of the site's snapshots, which may be the newest"
-		defer d.stalled.CompareAndSwap(nil, &driver.Problem{What: fmt.Sprintf("%s: %v", public, unanswered), Public: public, Remedy: "mend its file system, or unmount and remove it"})
+		defer d.stalled.CompareAndSwap(nil, &driver.Problem{What: fmt.Sprintf("%s: %v", public, unanswered), Public: public, Remedy: "let the source's user read it, mend its file system, or unmount and remove it"})
 	} else if len(r.matches) == 0 {
 		r.stall(fmt.Errorf("%q matches no directory", d.config.Follow), "take a snapshot, mount its file system, or correct source.directory.follow")
 	}
