@@ -76,3 +76,23 @@ New: `pin-outlives-stated-keeping` and `unsealed-copies-outlast-the-upgrade`.
 | `TestTheClockDoesNotUpsetTheOrder`, `TestARestoredCopyUndoesNoDeletion`, and the cases of `TestCopiesNeverGoBackwards` that went by mtimes | `TestPublicationsKeepTheirOrderWhateverTheClock`, and new cases there |
 | `TestADirectorySourceGoesOnAfterLosingItsState` | `snapshot` must now fail beside an unpublished copy |
 | The others on copies or mounts; the two on `.zfs` | They publish; they have dated names |
+
+## Second reading
+
+The changed scripts keep their verdicts and reach their triggers. `restored-copy-undoes-a-deletion` and `writable-snapshot-is-never-adopted` lose only what the rule withdraws:
+an old tree that is published anew is the newest, and a writable snapshot needs a seal. The control of `power-cut-empties-a-copys-new-files` had come to check nothing, since its copy
+was never published. It now publishes, and must see the new files.
+
+| Found | Now |
+|---|---|
+| `02-03-2026_1005` was read as 5 October, so day-first names went by the time of day. Even a published copy of the next morning was refused as older | A year that follows a day and a month starts no date |
+| The first of two dates won, as in `crawl-2024-10-01_2026-03-02_1405`, and `ILSVRC2012_` before a date hid it | The more exact counts. Two that are as exact give none |
+| AM and PM, unpadded hours, and offsets such as btrbk's `+0200` were dropped | They are read. syncoid's `GMT01:00` isn't, since the names beside it may be in the same local time |
+| Root and another user get different fingerprints of a copy with a closed directory. So publishing an old one again took new jobs back to it | It keeps its place |
+| `doctor`, run as root, failed the second place of a source that isn't root | It warns, and says whom to run it as |
+
+Left as they are:
+
+- A job number after a date, as in `2026-03-02_1234`, reads as a time.
+- `publish` succeeds for a user whose seal won't count, and for a directory that is no match, since it has no config. `status` names the first.
+- Once the head is deleted, its pins lose all their cold files, even those that the next snapshot has unchanged. The release before did the same.

@@ -27,7 +27,10 @@ func (r *Report) secondPlace(ctx context.Context, cfg *config.Config) {
 	place, err := shelter.Find(ctx, s, deployment)
 	shared := slices.DeleteFunc(disksOf(place), func(disk string) bool { return !slices.Contains(disksOf(s.Dir), disk) })
 	tree := source.TreePath(s)
+	var dir unix.Stat_t
 	switch {
+	case err != nil && unix.Stat(s.Dir, &dir) == nil && int(dir.Uid) != os.Geteuid():
+		r.add(check, Warning, fmt.Sprintf("run this as uid %d, who owns source.dir", dir.Uid), "only the source's user can check its second place; this user finds that %v", err)
 	case errors.Is(err, driver.ErrNoShelter):
 		r.add(check, Failure, source.NoShelterRemedy, "%v", err)
 	case err != nil:
