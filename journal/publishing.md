@@ -88,6 +88,7 @@ was never published. It now publishes, and must see the new files.
 | `02-03-2026_1005` was read as 5 October, so day-first names went by the time of day. Even a published copy of the next morning was refused as older | A year that follows a day and a month starts no date |
 | The first of two dates won, as in `crawl-2024-10-01_2026-03-02_1405`, and `ILSVRC2012_` before a date hid it | The more exact counts. Two that are as exact give none |
 | AM and PM, unpadded hours, and offsets such as btrbk's `+0200` were dropped | They are read. syncoid's `GMT01:00` isn't, since the names beside it may be in the same local time |
+| After a name with a Unix time, one dated a year earlier was adopted, since its ctimes were newer | It is older if the names are over a day apart. Within a day the ctimes still decide |
 | Root and another user get different fingerprints of a copy with a closed directory. So publishing an old one again took new jobs back to it | It keeps its place |
 | `doctor`, run as root, failed the second place of a source that isn't root | It warns, and says whom to run it as |
 

@@ -207,7 +207,9 @@ func (r *round) checkNewer(s *subject) error {
 		}
 	}
 	tied := s.hasSealOf(last.Time) || age.Time.IsZero() && age.Series == last.Series && age.Rank == last.Rank
-	if age.Before(last) {
+	// A date and a Unix time are of different series, but no zone explains a day between them.
+	_, _, named := dateIn(last.Rank, time.Now())
+	if age.Before(last) || age.Time.IsZero() && s.made.Add(zoneSkew).Before(named) {
 		return driver.ErrOlder
 	} else if tied && s.path != string(r.state.get().Newest) {
 		return errUnordered

@@ -98,6 +98,10 @@ func TestMountedSnapshotsAreOrderedByTheirDatesOrRefused(t *testing.T) {
 	requireRefused(t, h, "c-2020", errUnordered)
 	mount("d-2020-01-02_1159")
 	requireOlder(t, h)
+	mount("1600000000") // in September 2020
+	requireAdopts(t, h, "1600000000")
+	mount("e-2020-06-01_1200")
+	requireOlder(t, h)
 	mount("7")
 	s.shell("publish snaps/7")
 	requireAdopts(t, h, "7")
