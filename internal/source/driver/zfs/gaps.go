@@ -25,29 +25,43 @@ type foreignMount struct {
 	mount  *mountinfo.Info
 }
 
-// findForeignMounts comes once the datasets are placed.
+// findForeignMounts comes once the datasets are placed. Users may reach the tree through any mount
+// of its top, so all of those count.
 func (a *arranger) findForeignMounts(inSight []*mountinfo.Info) {
-	excluded, placed, onHost := map[string]bool{}, map[string]bool{}, map[int]bool{}
+	excluded, placed := map[string]bool{}, map[string]dataset{}
 	for _, r := range a.rows[1:] {
 		excluded[r["name"]] = r.excluded()
 	}
 	for _, ds := range a.datasets {
-		placed[ds.path] = true
+		placed[ds.path] = ds
 	}
-	others := slices.DeleteFunc(slices.Clone(inSight), func(m *mountinfo.Info) bool {
-		at, ok := inside(m.Mountpoint, a.base)
-		return !ok || placed[at] || excluded[datasetIn(m)]
-	})
-	for _, m := range others {
-		onHost[m.Parent] = true
+	a.findForeignBelow(a.base, inSight, placed, excluded)
+	for _, m := range inSight {
+		if datasetIn(m) == a.rows[0]["name"] && m.Mountpoint != a.base {
+			a.findForeignBelow(m.Mountpoint, inSight, placed, excluded)
+		}
 	}
-	for _, ds := range a.datasets {
-		if ds.mount == nil || !onHost[ds.mount.ID] {
+}
+
+func (a *arranger) findForeignBelow(base string, inSight []*mountinfo.Info, placed map[string]dataset, excluded map[string]bool) {
+	var hosts, others []*mountinfo.Info
+	onHost := map[int]bool{}
+	for _, m := range inSight {
+		at, ok := inside(m.Mountpoint, base)
+		if ds, isPlaced := placed[at]; ok && isPlaced && datasetIn(m) == ds.name {
+			hosts = append(hosts, m)
+		} else if ok && !isPlaced && !excluded[datasetIn(m)] {
+			others, onHost[m.Parent] = append(others, m), true
+		}
+	}
+	for _, host := range hosts {
+		if !onHost[host.ID] {
 			continue
 		}
-		for _, m := range driver.MountsOn(others, ds.mount) {
-			if within, _ := inside(m.Mountpoint, ds.mount.Mountpoint); !strings.HasPrefix(within, ".zfs/") {
-				a.foreign = append(a.foreign, foreignMount{ds.name, path.Join(ds.path, within), within, m})
+		at, _ := inside(host.Mountpoint, base)
+		for _, m := range driver.MountsOn(others, host) {
+			if within, _ := inside(m.Mountpoint, host.Mountpoint); !strings.HasPrefix(within, ".zfs/") {
+				a.foreign = append(a.foreign, foreignMount{placed[at].name, path.Join(at, within), within, m})
 			}
 		}
 	}

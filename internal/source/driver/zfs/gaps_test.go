@@ -1,0 +1,40 @@
+package zfs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/tree"
+)
+
+func TestMountsBelowEveryMountOfTheTopAreForeign(t *testing.T) {
+	hosts := map[string]string{}
+	for _, f := range surveyOf([]string{
+		"t /t", "t/a /t/a", "t/out /t/out", "other /t/first",
+		"t /users", "t/a /users/a", "t/out /users/out", "other /users/second", "other /users/a/third", "t@x /users/.zfs/snapshot/x",
+		"t/a /sandbox", "other /sandbox/tmp",
+	}, "t /t", "t/a /t/a", "t/out /t/out on yes").arrange().foreign {
+		hosts[f.path] = f.host + " " + f.within
+	}
+	require.Equal(t, map[string]string{"first": "t first", "second": "t second", "a/third": "t/a third"}, hosts)
+}
+
+func TestGapsAreTheFilesThatMountsCover(t *testing.T) {
+	s := newSite(t, newPool(t), "")
+	users := t.TempDir()
+	s.shell(`zfs create $D/child; mkdir -p near deep/far child/inner; touch file over
+		mount -o rbind /$D ` + users + `; mount --make-rprivate ` + users + `
+		mount -t tmpfs tmpfs /$D/near; mount -o bind /$D/over /$D/file
+		mount -t tmpfs tmpfs ` + users + `/deep/far; mount -t tmpfs tmpfs ` + users + `/child/inner`)
+	defer s.shell("umount -l " + users + "; umount /$D/near /$D/file")
+	held, err := s.driver.Take(t.Context())
+	require.NoError(t, err)
+	gaps, err := s.driver.Gaps(t.Context(), held.UUID)
+	require.NoError(t, err)
+	files, want := s.scan(held), map[tree.Ino]string{}
+	for _, path := range []string{"near", "file", "deep/far", "child/inner"} {
+		want[files[path].Ino] = path
+	}
+	require.Equal(t, want, gaps.Paths)
+}
