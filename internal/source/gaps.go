@@ -33,7 +33,7 @@ func (s *daemon) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.
 			if f.Attr.Ino >= tree.FirstMadeUp && gaps.MadeUp != nil {
 				path, found = gaps.MadeUp(f.Links[0])
 			}
-			return found && !driver.IsExcluded(s.cfg.ExcludeNested, path)
+			return found && !driver.IsExcluded(s.cfg.ExcludeNested, gaps.Top, path)
 		}
 		if mode == catalog.Full {
 			return produce(marking(isGap, emit))

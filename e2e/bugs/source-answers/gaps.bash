@@ -51,6 +51,16 @@ live_through_other_paths() {
 	step "mounted where users reach the tree" plain=EIO self=file
 }
 
+live_through_borrowed_names() {
+	must chmod 1777 "$DATA"
+	for name in .farsnap-mine moved/.farsnap .snap; do
+		must btrfs -q subvolume create "$DATA/$name"
+		touch "$DATA/$name/inner" && must chown 65534 "$DATA/$name"
+	done
+	step "a user's subvolumes named like folders of snapshots" .farsnap-mine=EIO moved/.farsnap=EIO .snap=EIO .snapshots=
+	names status '".farsnap-mine"' && names doctor '".farsnap-mine"' || bug "status or doctor doesn't name the user's subvolume"
+}
+
 live_through_gaps() {
 	STEP="at first"
 	if control; then
@@ -87,6 +97,7 @@ live_through_gaps() {
 	step "made plain" sub=real
 	! names status '"' || bug "status still names a gap"
 	live_through_file_mounts
+	live_through_borrowed_names
 	live_through_other_paths
 	held "each gap gave errors for just as long as it was there and not excluded"
 }

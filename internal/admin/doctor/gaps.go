@@ -24,13 +24,13 @@ const (
 // gaps names the nested subvolumes and mounts in which jobs would get errors.
 func (r *Report) gaps(ctx context.Context, s *config.Source) {
 	const check = "file system"
-	paths, err := liveGaps(ctx, s)
+	top, paths, err := liveGaps(ctx, s)
 	if errors.Is(err, context.DeadlineExceeded) {
 		r.ok(check, "only a part of the tree was searched for nested subvolumes and mounts; `farsnap status` names any others")
 	} else if err != nil {
 		r.add(check, Warning, "mend that, or run as the source's user", "can't look for nested subvolumes and mounts: %v", err)
 	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return driver.IsExcluded(s.ExcludeNested, path) })
+	paths = slices.DeleteFunc(paths, func(path string) bool { return driver.IsExcluded(s.ExcludeNested, top, path) })
 	slices.Sort(paths)
 	paths = slices.Compact(paths)
 	var named []string
@@ -42,18 +42,20 @@ func (r *Report) gaps(ctx context.Context, s *config.Source) {
 	}
 }
 
-func liveGaps(ctx context.Context, s *config.Source) ([]string, error) {
+func liveGaps(ctx context.Context, s *config.Source) (top string, paths []string, err error) {
 	switch {
 	case s.Btrfs != nil:
-		return btrfs.LiveGaps(*s.Btrfs)
+		top = s.Btrfs.Subvolume
+		paths, err = btrfs.LiveGaps(*s.Btrfs)
 	case s.ZFS != nil:
 		return zfs.LiveGaps(ctx, *s.ZFS)
 	case s.Directory != nil:
 		if matches, _ := filepath.Glob(s.Directory.Follow); len(matches) > 0 {
 			ctx, cancel := context.WithTimeout(ctx, gapWalkTime)
 			defer cancel()
-			return directory.LiveGaps(ctx, matches[len(matches)-1])
+			top = directory.TopOfGaps(matches[len(matches)-1])
+			paths, err = directory.LiveGaps(ctx, matches[len(matches)-1])
 		}
 	}
-	return nil, nil
+	return top, paths, err
 }

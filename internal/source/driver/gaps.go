@@ -26,6 +26,8 @@ const (
 // Gaps are the files of a snapshot where the live tree has a nested subvolume or a mount.
 // All paths are relative to the top.
 type Gaps struct {
+	// Top is the path of the live tree, or of the snapshot if that isn't known.
+	Top string
 	// Paths has those with inode numbers below tree.FirstMadeUp. It may have numbers that aren't in use.
 	Paths map[tree.Ino]string
 	// MadeUp, if set, is asked about each directory with a higher number, from several goroutines.
@@ -39,11 +41,11 @@ type Gapped interface {
 	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)
 }
 
-// IsExcluded reports whether a gap should show as the snapshot has it, and give no errors. The folders of
-// snapshots do, such as snapper's and farsnap's own, and so does any gap at or below a match of the patterns.
-func IsExcluded(patterns []string, gap string) bool {
+// IsExcluded reports whether a gap of the tree at top should show as the snapshot has it, and give no errors.
+// The folders of snapshots do, such as snapper's and farsnap's own, and so does any gap at or below a match of the patterns.
+func IsExcluded(patterns []string, top, gap string) bool {
 	names := strings.Split(gap, "/")
-	if slices.Contains([]string{".snapshots", ".snapshot", ".snap", ".zfs"}, names[0]) || strings.HasPrefix(path.Base(gap)+"-", ".farsnap-") {
+	if isSitesFolder(top, names[0]) || isFolderOfHolds(top, gap) {
 		return true
 	}
 	return slices.ContainsFunc(patterns, func(pattern string) bool {

@@ -1,18 +1,24 @@
 package driver
 
 import (
+	"os"
 	"testing"
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestWhichGapsAreExcluded(t *testing.T) {
+	top := t.TempDir()
+	for _, dir := range []string{".snapshots", ".snap/1", ".farsnap", ".farsnapper", "team/.farsnap-data", "team/.snapshots"} {
+		require.NoError(t, os.MkdirAll(top+"/"+dir, 0o700))
+	}
 	for gap, excluded := range map[string]bool{
-		".snapshots": true, ".snap/1": true, ".farsnap": true, "team/.farsnap-data": true, "scratch": true, "scratch/a/b": true, "home/ada/.cache": true,
+		".snapshots": true, ".snap/1": true, ".farsnap": true, "team/.farsnap-data": false, ".snapshot": false, "scratch": true, "scratch/a/b": true, "home/ada/.cache": true,
 		"team/.snapshots": false, ".farsnapper": false, "scratch2": false, "team/scratch": false, "home": false, "home/ada": false, "": false,
 	} {
-		assert.Equal(t, excluded, IsExcluded([]string{"scratch", "home/*/.cache"}, gap), gap)
+		assert.Equal(t, excluded, IsExcluded([]string{"scratch", "home/*/.cache"}, top, gap), gap)
 	}
 }
 

@@ -8,13 +8,15 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/source/driver"
 )
 
 // The record of the earlier directories goes with source.dir. So each also has the mark of its
 // source, by which it is found among those that have holds anywhere in the file system.
 
 const (
-	ownerXattr = "trusted.farsnap.v1.owner"
+	ownerXattr = driver.HoldsXattr
 	// rootRefBytes is the size of struct btrfs_root_ref, which the subvolume's name follows.
 	rootRefBytes = 18
 )

@@ -64,7 +64,15 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	for it.First(); it.Valid(); it.Next() {
 		paths[tree.Ino(be.Uint64(it.Key()[len(m.id)+1:]))] = string(it.Value())
 	}
-	return driver.Gaps{Paths: paths}, m.fail(it.Error())
+	return driver.Gaps{Top: TopOfGaps(string(h.Path)), Paths: paths}, m.fail(it.Error())
+}
+
+// TopOfGaps returns driver.Gaps.Top for a match.
+func TopOfGaps(match string) string {
+	if live, known := driver.LiveTree(match); known {
+		return cmp.Or(live, "/")
+	}
+	return match
 }
 
 // LiveGaps walks a match for the paths of its gaps. If ctx ends, it returns those found so far with the error.

@@ -70,9 +70,9 @@ func (a *arranger) findForeignBelow(base string, inSight []*mountinfo.Info, plac
 // Gaps implements driver.Gapped.
 func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	d.mu.Lock()
-	foreign := d.foreign
+	foreign, base := d.foreign, d.base
 	d.mu.Unlock()
-	gaps := driver.Gaps{Paths: map[tree.Ino]string{}}
+	gaps := driver.Gaps{Top: base, Paths: map[tree.Ino]string{}}
 	if len(foreign) == 0 {
 		return gaps, nil
 	}
@@ -127,14 +127,15 @@ func (v volume) pointOf(f foreignMount) (tree.Ino, error) {
 	return v.ino(object)
 }
 
-// LiveGaps returns the paths at which a snapshot would have gaps. It changes nothing.
-func LiveGaps(ctx context.Context, cfg config.ZFS) (paths []string, err error) {
+// LiveGaps returns where the tree is, and the paths at which a snapshot would have gaps. It changes nothing.
+func LiveGaps(ctx context.Context, cfg config.ZFS) (top string, paths []string, err error) {
 	s, err := (&Driver{config: cfg}).survey(ctx)
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
-	for _, f := range s.arrange().foreign {
+	l := s.arrange()
+	for _, f := range l.foreign {
 		paths = append(paths, f.path)
 	}
-	return paths, nil
+	return l.base, paths, nil
 }

@@ -32,6 +32,7 @@ type dataset struct {
 type layout struct {
 	datasets []dataset
 	points   []point
+	base     string // where the top is mounted, or else would be
 	foreign  []foreignMount
 	notes    []string
 }
@@ -114,7 +115,6 @@ func featuresOf(r row) string {
 type arranger struct {
 	survey
 	layout
-	base    string                     // where the top is mounted, or else would be
 	mounts  map[string]*mountinfo.Info // those in sight below base, by their paths in the tree
 	holes   map[string]bool            // the paths of the datasets that are excluded, and not mounted
 	leftOut map[string][]string        // by the reason

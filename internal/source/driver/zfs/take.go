@@ -96,7 +96,7 @@ func (d *Driver) report(l layout, problems ...driver.Problem) {
 	problems = append(problems, l.problems()...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.notes, d.problems, d.foreign = l.notes, problems, l.foreign
+	d.notes, d.problems, d.foreign, d.base = l.notes, problems, l.foreign, l.base
 }
 
 // snapshotsNamed returns, by dataset, the snapshots that have that name. ZFS answers for the others

@@ -71,6 +71,7 @@ type Driver struct {
 	suspects map[tree.FileID]suspect
 	notes    []string
 	foreign  []foreignMount // as of the last Take
+	base     string         // where the top was mounted then
 	problems []driver.Problem
 	unseen   []driver.Problem // above the top, as of the last look
 	cost     driver.Space
