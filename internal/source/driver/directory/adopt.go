@@ -66,6 +66,9 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 	r.startLooked()
 	r.again = again || r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
+	if again && r.mustRepeat(err) {
+		h, err = d.repeat(ctx)
+	}
 	if again && (errors.Is(err, driver.ErrNothingNew) || errors.Is(err, driver.ErrOlder)) {
 		d.rulesTried = d.rules()
 	}

@@ -146,6 +146,25 @@ func (ms *manifests) seal(ctx context.Context, h *hold) error {
 	return nil
 }
 
+// copy gives a hold the manifest of another, and seals it.
+func (ms *manifests) copy(ctx context.Context, from, to *hold) error {
+	m := ms.of(from)
+	it, err := ms.db.NewIter(&pebble.IterOptions{LowerBound: m.id[:], UpperBound: m.key(lastKey, 0, "")})
+	if err != nil {
+		return m.fail(err)
+	}
+	defer it.Close()
+	for it.First(); it.Valid() && ctx.Err() == nil; it.Next() {
+		if err := ms.of(to).set(slices.Concat(to.Manifest[:], it.Key()[len(m.id):]), it.Value()); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(ctx.Err(), m.fail(it.Error()), ms.check(from)); err != nil {
+		return err
+	}
+	return ms.seal(ctx, to)
+}
+
 // deleteOrphans repeats the deletions that a restart undid.
 func (ms *manifests) deleteOrphans() error {
 	it, err := ms.db.NewIter(nil)

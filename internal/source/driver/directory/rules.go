@@ -1,8 +1,13 @@
 package directory
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"time"
+
+	"github.com/google/uuid"
 
 	"farsnap/internal/source/driver"
 )
@@ -29,4 +34,29 @@ func (d *Driver) rules() string {
 func (d *Driver) Outdated() bool {
 	h, rules := d.state.get().newestHold(), d.rules()
 	return rules != "" && rules != d.rulesTried && h.Ready && h.Rules != rules && d.check(&h) == nil
+}
+
+// mustRepeat reports whether a round that ended with err has left the last snapshot under other rules.
+func (r *round) mustRepeat(err error) bool {
+	var refusal *driver.RefusalError
+	if !errors.Is(err, driver.ErrNothingNew) && !errors.Is(err, driver.ErrOlder) && !errors.As(err, &refusal) {
+		return false
+	}
+	s := r.state.get()
+	h := s.newestHold()
+	return string(h.Path) == string(s.Newest) && !h.Age.Before(r.guard) && r.manifests.check(&h) == nil && r.Outdated()
+}
+
+// repeat adopts the last snapshot again from its manifest, since one that has been altered can't be walked again.
+// Its tree stays as it was, and its altered files go on giving errors.
+func (d *Driver) repeat(ctx context.Context) (*hold, error) {
+	last := d.state.get().newestHold()
+	h := last
+	h.Manifest, h.Taken, h.Made, h.Rules, h.Sealed = uuid.New(), time.Now().UTC(), last.snapshot().Made, d.rules(), true
+	copy(h.UUID[placeBytes+digestBytes:], h.Manifest[placeBytes+digestBytes:])
+	if err := d.manifests.copy(ctx, &last, &h); err != nil {
+		d.manifests.delete(&h)
+		return nil, err
+	}
+	return &h, d.state.update(func(s *state) { s.Holds = append(s.Holds, h) })
 }

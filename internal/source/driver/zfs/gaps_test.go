@@ -22,6 +22,7 @@ func TestMountsBelowEveryMountOfTheTopAreForeign(t *testing.T) {
 
 func TestGapsAreTheFilesThatMountsCover(t *testing.T) {
 	s := newSite(t, newPool(t), "")
+	s.harness()
 	users := t.TempDir()
 	s.shell(`zfs create $D/child; mkdir -p near deep/far child/inner; touch file over
 		mount -o rbind /$D ` + users + `; mount --make-rprivate ` + users + `
