@@ -24,6 +24,11 @@ The changed cases ask for more than before, and `wrong/root-only-copies-are-read
 
 Closing the folder had no effect until the site's next copy, and neither had opening it, which is `doctor`'s remedy. The folder's guards are now among the rules under which a snapshot is adopted,
 so a change costs one more walk (`source-answers/closed-folder-waits-for-a-new-copy`). Comparing all of the ways in each interval was rejected, since users own some of those directories and could force walks.
-A last copy that has been altered can't be adopted again, so it keeps its old ways. After an upgrade `status` names it.
 
 `upgrade/closed-copies-stay-readable` ends in BUG on the commit before its fix. Both Go tests fail if hidden folders are ignored again.
+
+## A last copy that has been altered
+
+It can't be walked again, so it kept its old ways. A problem in `status` would have left the door open, and adopting it as it is would publish what nobody sealed.
+So the driver copies its manifest under a new UUID: the same tree, with today's ways. `upgrade/altered-closed-copy-stays-readable` ended in BUG before that.
+A manifest of c593eaaa has no gaps, so such a copy's mount points stay empty until the next one. A last copy that was deleted keeps its old ways.

@@ -62,7 +62,22 @@ Subtrees at or below a gap, writable layers, look-ahead, and mount points with a
 | Jobs read the file under a mount on a single file, while `doctor` said that they would get an error | Any file can be a gap. Its lookup fails, and a listing gives the kernel no attributes for it | Failing its reads: the usual mount point is an empty file, which the kernel never reads. Showing it as a directory: the catalog would lose what an unmount must bring back |
 | With the subvolume also mounted elsewhere, as is usual on btrfs, a mount below that path showed as empty | Every mount of the whole tree counts, as it does for the ways | Counting mounts of parts of it too: any sandbox made of a subdirectory would give errors |
 
-The mark is on the inode, so a covered file's other names fail too. The `zfs` driver still looks only below each dataset's own mount.
+The mark is on the inode, so a covered file's other names fail too.
 
 `echo dir/*/*` leaves a gap's files out, and the job exits with 0. Counting that as a failed read would let one user's subvolume in a shared directory kill the others' jobs, so the manual states it.
 A user's subvolume raises a problem in `status`. That is true, and the remedy works, so it stays.
+
+## Other mounts on ZFS, and borrowed names
+
+The `zfs` driver now looks below every mount of the top dataset. `TestMountsBelowEveryMountOfTheTopAreForeign` failed before that.
+
+A user's subvolume named `.farsnap-x` or `.snap` showed as empty. Both scripts on `gaps.bash` ended in BUG for that.
+
+| Option | Result |
+|---|---|
+| Exclude only this source's own directory | Another source's holds would give errors, and a source for each subvolume is the manual's remedy |
+| **The trusted xattr that every btrfs source puts on its directory, and root's or the source's ownership of the names at the top** | Chosen. Snapper requires that ownership too. A look that fails leaves the gap an error |
+
+Where the `directory` driver doesn't know the live tree, it has only stand-ins, which have neither mark nor owner. The names at the top then count only if nobody else may write there. Deeper ones need `exclude_nested`.
+
+The new step also showed that `doctor` walked the match that sorts last, which for snapper is 9 and not 10. It now uses the driver's order.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -50,11 +49,11 @@ func liveGaps(ctx context.Context, s *config.Source) (top string, paths []string
 	case s.ZFS != nil:
 		return zfs.LiveGaps(ctx, *s.ZFS)
 	case s.Directory != nil:
-		if matches, _ := filepath.Glob(s.Directory.Follow); len(matches) > 0 {
+		if match := directory.NewestMatch(s.Directory.Follow); match != "" {
 			ctx, cancel := context.WithTimeout(ctx, gapWalkTime)
 			defer cancel()
-			top = directory.TopOfGaps(matches[len(matches)-1])
-			paths, err = directory.LiveGaps(ctx, matches[len(matches)-1])
+			top = directory.TopOfGaps(match)
+			paths, err = directory.LiveGaps(ctx, match)
 		}
 	}
 	return top, paths, err

@@ -75,6 +75,15 @@ func TopOfGaps(match string) string {
 	return match
 }
 
+// NewestMatch returns the match that the driver would try first, or "" if there is none.
+func NewestMatch(follow string) string {
+	matches, _ := (&Driver{pattern: parsePattern(follow)}).matches() // One that doesn't answer can't be walked.
+	if len(matches) == 0 {
+		return ""
+	}
+	return matches[0].path
+}
+
 // LiveGaps walks a match for the paths of its gaps. If ctx ends, it returns those found so far with the error.
 func LiveGaps(ctx context.Context, match string) (paths []string, err error) {
 	finder, err := newGapFinder(match)
