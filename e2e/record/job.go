@@ -201,12 +201,13 @@ func read(root, path string, first, count int, way string) event {
 	size, err := f.Seek(0, io.SeekEnd)
 	buffer := make([]byte, chunk)
 	for i := first; i < first+count && err == nil; i++ {
-		var n int
+		n, began := 0, now()
 		if n, err = ways[way](f, buffer, int64(i)*stride(size)); errors.Is(err, io.EOF) || err == nil {
 			if n > 0 {
 				e.Sums = append(e.Sums, sum(buffer[:n]))
 			}
 		}
+		e.Slowest = max(e.Slowest, now()-began)
 	}
 	if errors.Is(err, io.EOF) {
 		err = nil

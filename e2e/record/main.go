@@ -31,6 +31,7 @@ type options struct {
 	sites, storeCount, overlap   int
 	combined, tight, keep, leaks bool
 	readOnly, library, sparse    bool
+	plain                        bool
 }
 
 // run is one run's machines, record and shared state.
@@ -82,6 +83,7 @@ func main() {
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
 	flag.BoolVar(&o.combined, "combined", false, "give each voter a store, in place of separate stores")
 	flag.BoolVar(&o.readOnly, "read-only", false, "for directory, mount the snapshots read-only, so that the source needs catalog_copy")
+	flag.BoolVar(&o.plain, "plain", false, "for directory, publish plain copies in place of btrfs snapshots; use it with -sparse=false")
 	flag.BoolVar(&o.library, "library", false, "add jobs that use the Go client, which is built from the checkout")
 	flag.BoolVar(&o.sparse, "sparse", true, "have huge sparse files, which keep an emulated source busy")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks of a run that passes")

@@ -35,6 +35,7 @@ type event struct {
 	Timeout int64  `json:",omitempty"` // of a view's reads, in milliseconds
 	Idle    int64  `json:",omitempty"` // milliseconds that the job itself slept within a call
 	Backup  int64  `json:",omitempty"` // when what a restore puts back was copied
+	Slowest int64  `json:",omitempty"` // milliseconds that one chunk of a read took
 	// Number and UUID are what farsnap calls a snapshot. Generation is what the tree itself says.
 	Number, Generation int64    `json:",omitempty"`
 	UUID, PinID        string   `json:",omitempty"`

@@ -195,7 +195,16 @@ func (t *tree) publish() {
 		return
 	}
 	name := func(n int64) string { return fmt.Sprintf("%s/s%06d", t.snapshots, n) }
-	sh("btrfs", "subvolume", "snapshot", "-r", t.live, name(generation))
+	remove := []string{"btrfs", "subvolume", "delete"}
+	if fresh := t.snapshots + "/.new"; t.plain {
+		remove = []string{"rm", "-rf"}
+		sh(append(remove, fresh)...) // A power cut may have left one.
+		sh("cp", "-a", t.live, fresh)
+		sh(t.program, "publish", fresh)
+		must(os.Rename(fresh, name(generation)))
+	} else {
+		sh("btrfs", "subvolume", "snapshot", "-r", t.live, name(generation))
+	}
 	truth, ok := truthOf(name(generation))
 	if !ok {
 		must(fmt.Errorf("%s can't be read", name(generation)))
@@ -204,7 +213,7 @@ func (t *tree) publish() {
 	all, _ := filepath.Glob(t.snapshots + "/s*")
 	for _, old := range all {
 		if _, err := os.Stat(t.path("holds", filepath.Base(old))); err != nil && old < name(max(generation-8, 0)) {
-			sh("btrfs", "subvolume", "delete", old)
+			sh(append(remove, old)...)
 		}
 	}
 }
