@@ -90,10 +90,13 @@ func faultNames(all bool) (names []string) {
 	return names
 }
 
+func (r *run) askedFaults() []string {
+	return strings.Split(strings.ReplaceAll(r.faults, "usual", strings.Join(faultNames(false), ",")), ",")
+}
+
 func (r *run) keepFaulting(ctx context.Context, rng *rand.Rand) {
-	asked := strings.Split(strings.ReplaceAll(r.faults, "usual", strings.Join(faultNames(false), ",")), ",")
 	mix := []faultKind{{do: func(*strike) {}}}
-	for _, name := range asked {
+	for _, name := range r.askedFaults() {
 		if i := slices.IndexFunc(faultKinds, func(k faultKind) bool { return k.name == name }); i >= 0 {
 			mix = append(mix, slices.Repeat(faultKinds[i:i+1], max(faultKinds[i].weight, 1))...)
 		} else if name != "none" {

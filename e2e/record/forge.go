@@ -145,6 +145,7 @@ var rareForgeries = []struct {
 			e.Backup = e.End + time.Hour.Milliseconds()
 		}
 	}},
+	{"names made after a restore", "claims", func(e *event) { e.Afresh = false }},
 	{"views refused after a restore", "jobs-start", func(e *event) {
 		if e.Kind == "restore" {
 			e.Kind = ""

@@ -312,9 +312,8 @@ func (j *judge) checkLosses() {
 		}
 		revived := 0
 		if j.restored(e.Site, 0, e.Start) {
-			var read bool
-			revived, read = j.unreadPins(e)
-			named = named || !read
+			unread := j.unreadPins(e)
+			revived, named = len(unread), named || slices.Contains(unread, e.Name)
 		} else {
 			j.counts["pins that verify calls hurt"] += e.Count
 		}
@@ -394,7 +393,7 @@ func (j *judge) checkViews() {
 		switch {
 		case v.Err != "" && (j.mayHaveEnded(v.Lease, v.End) || v.Guest && shut && closed.Start <= v.End):
 			j.counts["views rightly refused"]++
-		case v.Err != "" && (j.awaitsWord(v) || v.Guest && j.restored(v.Site, l["pin"].Start, v.End)):
+		case v.Err != "" && (j.awaitsWord(v) || v.Guest && strings.Contains(v.Err, "permission denied") && j.restored(v.Site, l["pin"].Start, v.End)):
 			j.counts["views refused after a restore"]++
 		case v.Err != "" && v.Check != "":
 			j.fail("browses-offline", v, "")
@@ -484,7 +483,7 @@ func (j *judge) checkListings() {
 				continue
 			}
 			unpin, unpinned := j.leases[pin.Lease]["unpin"]
-			if name, listed := e.Entries[pin.PinID]; name == unclaimed {
+			if name, listed := e.Entries[pin.PinID]; strings.HasPrefix(name, unclaimed) {
 				if j.counts["pins listed as unclaimed"]++; !j.mayBeUnclaimed(pin.Lease, e) {
 					j.fail("claims", e, "%s lists %s as unclaimed", e.Who, pin.Lease)
 				}

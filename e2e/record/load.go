@@ -127,7 +127,7 @@ func (s *site) listPins(w *machine) {
 	err := w.ask(forever, 0, &pins, "pins", "--json")
 	for _, pin := range pins {
 		if e.Entries[pin.ID] = pin.Name; pin.Unclaimed {
-			e.Entries[pin.ID] = unclaimed
+			e.Entries[pin.ID] = unclaimed + pin.Name
 		}
 	}
 	s.rec.add(e.ended(err))
@@ -176,7 +176,7 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) boo
 			answer = &pin
 		}
 		err := w.ask(forever, ada, answer, args...)
-		try.Who = w.name
+		try.Who, try.Afresh = w.name, slices.Contains(args, afresh)
 		s.rec.add(try.ended(err))
 		if err != nil && strings.Contains(err.Error(), afresh) {
 			if kind != "pin" {
@@ -362,9 +362,12 @@ func (s *site) open(v view) {
 	switch {
 	case killed && v.Life > 0 && e.End != 0 && now()-e.End >= v.Life.Milliseconds():
 		err, strict = nil, false
-	case last.Kind == "reading" && (killed || status == 128+int(syscall.SIGBUS)) && (!strict || failed.Err == ""):
-		last.Kind, err, strict = "read", nil, false // The signal needs the same excuse as the error.
-		s.rec.add(last.ended(fmt.Errorf("%s: %w", signalled, syscall.EIO)))
+	case last.Kind == "reading" && v.Way == "" && (killed || status == 128+int(syscall.SIGBUS)) && (!strict || failed.Err == ""):
+		last.Kind = "read" // The signal needs the same excuse as the error.
+		failed = last.ended(fmt.Errorf("%s: %w", signalled, syscall.EIO))
+		if s.rec.add(failed); !strict {
+			err = nil
+		}
 	case err != nil:
 		err = fmt.Errorf("%w: %s", err, lastLine(said.String()))
 	}

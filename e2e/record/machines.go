@@ -190,7 +190,7 @@ func (r *run) writeConfigs() {
 			catalogs += fmt.Sprintf("'127.0.0.1:%d',", m.port)
 		}
 		catalogs += "]\n"
-		acceptOneCopy := s.hasOneStore() || r.storeCount == 3 && !r.combined // retire-two leaves one of three.
+		acceptOneCopy := s.hasOneStore() || r.storeCount == 3 && !r.combined && slices.Contains(r.askedFaults(), "retire-two") // That leaves one.
 		for _, m := range s.nodes {
 			description += fmt.Sprintf("[[node]]\nname = '%s'\naddress = '127.0.0.1:%d'\ncatalog = %t\nmirror = %t\n", m.name, m.port, m.voter, m.mirror)
 			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\naccept_one_copy = %t\n[node]\nname = '%s'\nmachine = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",

@@ -30,6 +30,7 @@ type event struct {
 	// Lease is one life of a pin's name, from `pin` to `unpin`.
 	Lease   string `json:",omitempty"`
 	Guest   bool   `json:",omitempty"` // the user isn't the pin's owner
+	Afresh  bool   `json:",omitempty"` // the command had that flag
 	View    int64  `json:",omitempty"`
 	Subtree string `json:",omitempty"`
 	Timeout int64  `json:",omitempty"` // of a view's reads, in milliseconds

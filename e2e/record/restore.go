@@ -11,7 +11,7 @@ import (
 const (
 	// afresh is the flag that each refusal after a restore names.
 	afresh = "--afresh"
-	// unclaimed stands for such a pin's name in a list of pins.
+	// unclaimed comes before such a pin's name in a list of pins.
 	unclaimed = "(unclaimed)"
 )
 
@@ -85,26 +85,37 @@ func (j *judge) awaitsWord(e event) bool {
 		(j.mayBeUnclaimed(e.Lease, e) || e.Start <= j.leases[e.Lease]["pin"].End && j.restored(e.Site, 0, e.End))
 }
 
-// unreadPins counts the pins in the site's last list that no job read during a "hurt" event, and reports whether
-// that event's example was read. A restore brings back pins that have ended since, whose holds are gone.
-func (j *judge) unreadPins(hurt event) (count int, exampleRead bool) {
+// unreadPins names the pins in the site's last list that may have ended and come back in a restore, without their holds.
+// Those are the ones that the record has no lease for, or has ended.
+func (j *judge) unreadPins(hurt event) (names []string) {
 	var listed map[string]string
 	for _, e := range j.kinds["pins"] {
 		if e.Site == hurt.Site && e.Err == "" {
 			listed = maps.Clone(e.Entries)
 		}
 	}
-	for _, v := range j.kinds["view"] {
-		if pin := j.leases[v.Lease]["pin"]; v.Site == hurt.Site && v.Err == "" && hurt.Start <= v.Start && v.End <= hurt.End {
+	for _, pin := range j.kinds["pin"] {
+		if !j.mayHaveEnded(pin.Lease, hurt.Start) || !j.restored(pin.Site, pin.Start, hurt.Start) {
 			delete(listed, pin.PinID)
-			exampleRead = exampleRead || hurt.Name == cmp.Or(pin.Name, pin.PinID)
 		}
 	}
-	return len(listed), exampleRead
+	for id, name := range listed {
+		names = append(names, cmp.Or(strings.TrimPrefix(name, unclaimed), id))
+	}
+	return names
 }
 
 // checkClaims has each claim return the very pin that was made, unless the backups lack it.
+// For a pin lifetime after a restore, no name may be made without its owner's word.
 func (j *judge) checkClaims() {
+	for _, e := range j.kinds["try"] {
+		if e.Name != "pin" || e.Err != "" || !j.restored(e.Site, e.End-pinLifetime.Milliseconds(), j.leases[e.Lease]["pin"].Start-1000) {
+			continue
+		}
+		if j.counts["names made after a restore"]++; !e.Afresh {
+			j.fail("claims", e, "%s was made without %s", e.Lease, afresh)
+		}
+	}
 	for _, e := range j.kinds["claim"] {
 		switch pin := j.leases[e.Lease]["pin"]; {
 		case e.Err == "":
