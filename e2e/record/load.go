@@ -290,7 +290,7 @@ func (s *site) open(v view) {
 	e := event{Kind: "view", Site: s.name, Who: v.worker.name, View: views.Add(1), Guest: v.uid == bob, Check: v.check, Timeout: v.timeout.Milliseconds()}
 	if v.timeout > 0 {
 		v.flags = append(v.flags, "--read-timeout", v.timeout.String())
-	} else if !v.strict && (v.Whole || v.Pieces != nil) { // These must go on to their other files after a failed read.
+	} else if !v.strict && !v.library && (v.Whole || v.Pieces != nil) { // These must go on to their other files after a failed read.
 		v.flags = append(v.flags, "--read-timeout", forever.String())
 		v.Way = cmp.Or(v.Way, "pages")
 	}
