@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -44,6 +45,7 @@ type backupState struct {
 	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
 	snapshots tree.History
 	failing   bool
+	behind    bool  // a round has gone without it, since an earlier saving was under way
 	footprint int64 // of it and its room, as last seen
 	probing   bool  // see canSkipHungBackup
 	weighed   bool  // this run has seen whether it should be restored
@@ -174,25 +176,32 @@ func (s *daemon) noteBackup(err error) {
 }
 
 // backUpRound comes before the round's snapshot is offered, so that no pin is newer than the backup.
-// If it takes long, it goes on alone, and rounds go without it until it ends.
+// If it takes long, it goes on alone, and rounds go without it until it has caught up.
 func (s *daemon) backUpRound(ctx context.Context) {
 	if _, forgetful := s.driver.(driver.Reholder); !forgetful || ctx.Err() != nil || s.catalog.Damage() != nil {
 		return
 	}
 	s.mu.Lock()
-	if s.backup.stop != nil {
+	if s.backup.behind = s.backup.stop != nil; s.backup.behind {
 		s.mu.Unlock()
 		return
 	}
+	since := cmp.Or(s.sheltered.began, time.Now()) // The round may have waited for that disk already.
 	alone, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s.backup.stop = stop
 	s.mu.Unlock()
 	go func() {
 		defer stop()
-		s.catchUpBackup(alone)
-		s.mu.Update(func() { s.backup.stop = nil })
+		for again := true; again; {
+			s.catchUpBackup(alone)
+			s.mu.Update(func() {
+				if again, s.backup.behind = s.backup.behind && alone.Err() == nil, false; !again {
+					s.backup.stop = nil
+				}
+			})
+		}
 	}()
-	if s.mu.AwaitFor(ctx, backupPatience, s.backupIdleLocked); ctx.Err() != nil {
+	if s.mu.AwaitFor(ctx, time.Until(since.Add(backupPatience)), s.backupIdleLocked); ctx.Err() != nil {
 		stop()
 	}
 }

@@ -116,9 +116,9 @@ func TestASourceWithNoSecondPlaceRefusesToStart(t *testing.T) {
 	require.NoError(t, a.Kill(lab.Source))
 	cfg, err := config.Load(a.Config(lab.Source))
 	require.NoError(t, err)
-	a.shell("mv copies data/.snapshots")
+	a.shell("mv copies data/.snapshots; mkdir data/inside; ln -s data/inside link")
 	cfg.Source.Directory.Follow = a.dir + "/data/.snapshots/*"
-	for _, cfg.Source.CatalogCopy = range []string{"", a.dir + "/kept"} {
+	for _, cfg.Source.CatalogCopy = range []string{"", a.dir + "/data/inside", a.dir + "/link", cfg.Source.Dir, a.dir + "/kept"} {
 		require.NoError(t, cfg.Save(a.Config(lab.Source)))
 		for _, verb := range []string{"doctor", "source"} {
 			said, err := a.Command(lab.Source, verb).CombinedOutput()

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/catalog/backup"
@@ -39,6 +41,31 @@ type shelterState struct {
 }
 
 func refuse(why error) error { return fmt.Errorf("%w; %s", why, NoShelterRemedy) }
+
+// CheckCatalogCopy refuses a source.catalog_copy that would be lost with source.dir, or be in each snapshot.
+func CheckCatalogCopy(cfg *config.Source) error {
+	switch {
+	case isPartOf(cfg.CatalogCopy, cfg.Dir):
+		return fmt.Errorf("%w: %s is in source.dir, and would be lost with it", driver.ErrNoShelter, cfg.CatalogCopy)
+	case isPartOf(cfg.CatalogCopy, TreePath(cfg)):
+		return fmt.Errorf("%w: %s is in the tree, so that state would be in every snapshot", driver.ErrNoShelter, cfg.CatalogCopy)
+	}
+	return nil
+}
+
+// isPartOf reports whether dir is top or is below it, by any name, with no other file system or subvolume between them.
+func isPartOf(dir, top string) bool {
+	var want, at, below unix.Stat_t
+	if unix.Stat(top, &want) != nil {
+		return false
+	}
+	for ; unix.Stat(dir, &at) == nil && at.Dev == want.Dev && at.Ino != below.Ino; dir, below = dir+"/..", at {
+		if at.Ino == want.Ino {
+			return true
+		}
+	}
+	return false
+}
 
 // chooseShelter comes before any other use of the driver.
 func chooseShelter(cfg *config.Config, d driver.Driver) (driver.Sheltering, error) {

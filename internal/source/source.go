@@ -128,6 +128,9 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	s.original, s.highestBefore = isOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
+	if err := CheckCatalogCopy(s.cfg); err != nil {
+		return refuse(err)
+	}
 	if s.driver, err = open(filepath.Join(s.cfg.Dir, driverDir)); err != nil {
 		return err
 	}

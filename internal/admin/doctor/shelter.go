@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,8 @@ func (r *Report) secondPlace(ctx context.Context, cfg *config.Config) {
 	deployment, _ := driver.DeploymentOf(cfg.TLS) // The certificate's check reports a failure.
 	s := cfg.Source
 	place, err := shelter.Find(ctx, s, deployment)
+	err = cmp.Or(source.CheckCatalogCopy(s), err)
 	shared := slices.DeleteFunc(disksOf(place), func(disk string) bool { return !slices.Contains(disksOf(s.Dir), disk) })
-	tree := source.TreePath(s)
 	var dir unix.Stat_t
 	switch {
 	case err != nil && unix.Stat(s.Dir, &dir) == nil && int(dir.Uid) != os.Geteuid():
@@ -35,8 +36,6 @@ func (r *Report) secondPlace(ctx context.Context, cfg *config.Config) {
 		r.add(check, Failure, source.NoShelterRemedy, "%v", err)
 	case err != nil:
 		r.add(check, Warning, "mend that, or "+source.NoShelterRemedy, "can't tell whether the source has a second place for its state: %v", err)
-	case tree != "" && strings.HasPrefix(s.CatalogCopy+"/", tree+"/") && mountOf(s.CatalogCopy).ID == mountOf(tree).ID:
-		r.add(check, Failure, source.NoShelterRemedy, "%s is in the tree, so the source's state would be in every snapshot", place)
 	case len(shared) > 0:
 		r.add(check, Warning, "move source.dir, or "+source.NoShelterRemedy, "%s and source.dir are both on %s, so one fault can lose both", place, shared[0])
 	default:
