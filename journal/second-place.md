@@ -63,7 +63,7 @@ A writer that is filling the disk at that moment can take what was just freed. T
   A btrfs that has too little unallocated space from the source's first start is such a case.
 - If the place hangs or fails, snapshots go on, and their numbers aren't on record. With `source.dir` and the catalog nodes then restored and the stores wiped, nothing shows the restore. Stopping replication for one disk seemed worse.
 - If the place is lost along with `source.dir`, numbers may be given again, and the code for forks deals with that.
-- A source that isn't root can't tell a snapshot that was moved out of its folder from a deleted one, and takes it for gone.
+- A source that isn't root can't tell a snapshot that was moved out of its folder from a deleted one, so readers of either wait until `holds break`.
 - `doctor` follows partitions, volumes and arrays to their disks, but not a ZFS pool or the other devices of a btrfs.
 
 Two scripts stay open. Both start from a release before c593eaaa, which recorded nothing that could prove the answer, and both end in a wait with a remedy:
@@ -84,3 +84,21 @@ Two scripts stay open. Both start from a release before c593eaaa, which recorded
 | `TestADirectorySourceWithoutACopySkips…`, `TestPinsKeepTheirTrees…`, `origins_test.go`, `TestAfterALossOfStateOnlyStrays…`, `TestReholdNeedsProofOfALoss` | The same losses with a place, and exact numbers and releases |
 | `TestAnUnmountedSnapshotStaysHeld`, `TestAReusedMountPoint…` | A removed mount point gives doubt |
 | `TestADirectorySourceGoesOnAfterLosingItsState`, and three tests of forks in `internal/node` | They also lose the place, or its files, or the case no longer arises |
+
+## Second reading
+
+Somebody who wrote none of this tried it on real processes, and mended four things.
+
+| Found | Cause | Test |
+|---|---|---|
+| After the place had hung through two snapshots, `status` had no problem, yet a pin on the second ended with both catalogs | The saving that outlasted its round never took in the later rounds. It now runs again | `thawed-second-place-stays-behind` |
+| A hang cost 51 s, where the manual says 30 | A round waited 20 s for the number and 20 s more for the copy. They now share the wait | That script went from 77 s to 34 s, of which 15 s are a wait that now ends at once |
+| The source ran with `catalog_copy` inside `source.dir` or the tree, and `doctor` passed the latter behind a link | Only `doctor` looked, and by name. Both now compare inodes | `TestASourceWithNoSecondPlaceRefusesToStart` |
+| A moved copy gave `EIO` under a source that isn't root | A refused look by file handle counted as a miss. It is now doubt, so two Go tests of deletions need root | `unprivileged-source-loses-a-moved-copy` |
+
+On c593eaaa, `full-second-place-gives-a-wrong-answer` gives a job snapshot 1 after 3, and `retirement-beside-the-config-is-lost` starts with no place. Each needed one line of its set-up relaxed for that.
+The five scripts that no longer require an early offer all end in `BUG` there, but four only for want of the refusal. `restart-before-late-stores-waits-for-a-copy` now loses the place too, and requires the offer again.
+Two others were tried that way: the pin ends with `ESTALE`, as no copy of its tree is left. So they stay as they were.
+
+The room took 3.2 of 12.6 MiB on a disk that was too small for the copy, and `lab down` left none. `e2e/record -driver directory -read-only` held for two minutes, with seed 30.
+A disk of its own gives the copy only a quarter of its space too. And if `catalog_copy` is a bare mount point, the source makes a new place there, and only `doctor` objects.

@@ -57,6 +57,7 @@ func (c *copies) publish(name string) {
 // The driver's record of its holds is as old as the catalog, so nothing looks amiss but that they are gone.
 func TestADirectorySourceOnAnOldDiskWaitsRatherThanScan(t *testing.T) {
 	t.Parallel()
+	testenv.NeedRoot(t) // Only root can tell a deletion from a move.
 	a := newCopies(t)
 	restore := a.backUp()
 	a.publish("2")

@@ -1,5 +1,5 @@
 #!/bin/bash
-# source.dir and all catalog nodes of a `directory` source are lost together, and it can't write beside its snapshots. It offers the newest copy as
+# source.dir, the second place and all catalog nodes of a `directory` source are lost together. It offers the newest copy as
 # snapshot 1, and restarts before the stores say that they saw 2. New jobs wait until the site makes another copy. Breaks PIN16.
 #   CONTROL=1   the source doesn't restart
 . "$(dirname "$0")/../lib.sh"
@@ -14,11 +14,12 @@ must snap >/dev/null
 must lab kill store-0
 must lab kill store-1
 must lab wipe source
+must rm -r "$LAB"/data/catalog-copy/.farsnap-copy-*
 must lab wipe catalog-0
 must lab start source
 must lab start catalog-0
 offered() { on source holds --json | jq -e 'any(.[]; .reasons | index("offer") or index("head"))' >/dev/null; }
-within 25 offered # A source that knows of the site waits for its stores.
+must within 40 offered
 control || { must lab kill source && must lab start source; }
 must lab start store-0
 must lab start store-1

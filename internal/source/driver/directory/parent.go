@@ -2,6 +2,7 @@ package directory
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,6 +46,8 @@ func pathOfHandle(handle, was string) (string, error) {
 	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
 }
 
+var errUnproven = errors.New("it was deleted or moved away, and only a source that is root can tell which")
+
 // findByHandle is findElsewhere for a move of the snapshot, or of a directory above it, to any place. It needs root.
 func (h *hold) findByHandle() (string, error) {
 	if h.Way == nil || h.checkWay() != nil { // After an unmount, it waits for the file system to come back.
@@ -52,6 +55,9 @@ func (h *hold) findByHandle() (string, error) {
 	}
 	for i, was := range ancestry(string(h.Path)) {
 		dir, err := pathOfHandle(h.Way[i].Handle, was)
+		if errors.Is(err, unix.EPERM) && was == string(h.Path) {
+			return "", errUnproven
+		}
 		path := filepath.Join(dir, string(h.Path[len(was):]))
 		var t *top
 		if err == nil {

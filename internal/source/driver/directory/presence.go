@@ -134,9 +134,17 @@ func (h *hold) openAt(path string) (*top, error) {
 
 // findElsewhere looks for a snapshot that was renamed. Its error is ErrGone if it isn't in sight.
 func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
-	if path, err := h.findByHandle(); !errors.Is(err, driver.ErrGone) {
-		return path, err
+	path, err := h.findByHandle()
+	if errors.Is(err, driver.ErrGone) || errors.Is(err, errUnproven) {
+		if near, unseen := d.findNearby(h, nameReused); !errors.Is(unseen, driver.ErrGone) {
+			return near, unseen
+		}
 	}
+	return path, err
+}
+
+// findNearby is findElsewhere among the matches, and in the snapshot's own directory.
+func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 	// ZFS gives a snapshot's name the inode number of its top, which shows without a mount.
 	zfs := under(string(h.Path), ".zfs")
 	if !zfs && !h.Identity.isUnique() || h.Identity.Subvolume == none && h.isMount() && !isAutomount(string(h.Path)) {

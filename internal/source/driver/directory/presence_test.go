@@ -118,6 +118,7 @@ func TestAnUnmountedFileSystemIsNoLoss(t *testing.T) {
 
 func TestCopiesDeletedWithTheirDirectoryAreGone(t *testing.T) {
 	t.Parallel()
+	testenv.NeedRoot(t) // Only root can tell a deletion from a move.
 	s, h := copying(t)
 	s.shell("echo one >data/f")
 	a := h.Take()
