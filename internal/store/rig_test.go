@@ -103,8 +103,9 @@ func (o *origin) open(ctx context.Context, stub tree.Stub) (driver.Reader, error
 }
 
 func (f originFile) ReadAt(p []byte, offset int64) (int, error) {
-	if fate, _ := f.fates.Load(f.stub.Ino); fate == any(driver.ErrGone) {
-		return 0, driver.ErrGone
+	fate, _ := f.fates.Load(f.stub.Ino)
+	if err, ok := fate.(error); ok {
+		return 0, err
 	}
 	f.reads.Add(1)
 	return copy(p, contents(block.ID{Stub: f.stub, Index: offset / block.Size})), nil

@@ -55,7 +55,7 @@ type round struct {
 
 // search finds the hydrated blocks that seek doesn't:
 //
-//   - Those that the source refuses, or can't be asked for, may be on any store: an evacuated
+//   - Those that the source refuses, doubts, or can't be asked for, may be on any store: an evacuated
 //     block, or one that a stand-in fetched. A link that is only busy starts no such search.
 //   - Those that wait for room in a window have no flight yet, and mustn't wait behind cold ones.
 //   - Those that a stand-in fetched while this store was paused or cut off. Their jobs have read them,
@@ -114,7 +114,8 @@ func (fs *flights) due(tick time.Duration, unreachable bool) *round {
 	for _, f := range fs.byID {
 		refused := f.refusal != nil
 		r.refused = r.refused || refused
-		if (refused || unreachable && f.fetch != nil) && f.search.due(now, tick, refused || f.class == pb.Class_CLASS_WAITED) {
+		stuck := f.fetch != nil && (unreachable || f.fetch.Doubted())
+		if (refused || stuck) && f.search.due(now, tick, refused || f.class == pb.Class_CLASS_WAITED) {
 			r.flights, r.everywhere[f.id] = append(r.flights, f), true
 		} else if fs.resumed && f.fetch != nil && !refused && f.class == pb.Class_CLASS_AHEAD && now.Sub(f.since) > silentTicks*tick {
 			r.flights, r.likely[f.id] = append(r.flights, f), true

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -119,4 +121,45 @@ func TestAStoreThatWasAwayFetchesNothingThatItsStandInHas(t *testing.T) {
 		n.mustServe(t, r.ordered(files(100, 1), n)[:1]) // The link is busy, not hung.
 		return n.reads(read[0])
 	})
+}
+
+func TestWhatTheSiteHasDoesNotWaitForASourceInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1, func(r *rig) { r.timing.tick = time.Second / 10 })
+	data := files(1, 1)[0]
+	data.Stub.Size = 2 << 40
+	r.evacuate([]block.ID{data, data.Map()}, r.pin())
+	unmapped := slices.DeleteFunc(r.live(), func(n *node) bool { return n.reads(data.Map()) })
+	mapped := slices.DeleteFunc(r.live(), func(n *node) bool { return slices.Contains(unmapped, n) })
+	require.Len(t, unmapped, 2)
+	n, last := unmapped[0], unmapped[1]
+	hole := r.ordered(block.Span(nil, data.Stub, block.Size, 20000*block.Size), n)[0]
+	others := r.ordered(files(2000, 1), n, mapped[0], mapped[1], last)
+	stray, nowhere := others[0], others[1]
+	last.plant([]block.ID{stray})
+	r.doom([]block.ID{hole, stray, nowhere}, errors.New("can't tell"))
+
+	var ended atomic.Bool
+	defer r.background(func(ctx context.Context) {
+		outcome, err := r.worker.Read(ctx, site.Ask{Class: waited}, []block.ID{hole, stray, nowhere}, func(frame block.Frame) {
+			if frame.ID() == hole {
+				assert.Equal(t, block.Zeros(hole), frame)
+			} else {
+				assert.NoError(t, checkFrame(frame))
+			}
+		})
+		if ctx.Err() == nil {
+			assert.NoError(t, err)
+			assert.Empty(t, slices.Concat(outcome.Gone, outcome.Failed))
+		}
+		ended.Store(true)
+	})()
+	r.eventually("the hole and the stray copy", func() bool {
+		n.mustServe(t, r.ordered(files(100, 1), n)[:1]) // The link is busy, not hung.
+		return n.reads(hole) && n.reads(stray)
+	})
+	r.eventually("more searches", func() bool { return ended.Load() || n.flights.oldestFetch() > 5*minSearchTicks*r.timing.tick })
+	require.False(t, ended.Load(), "a block that no store has still waits")
+	r.fates.Delete(nowhere.Stub.Ino)
+	r.eventually("the source's answer", ended.Load)
 }

@@ -35,7 +35,7 @@ func (s *Store) landKnownHoles(flights []*flight) {
 	}
 }
 
-// landIfHole answers a flight that the source has refused, or can't be asked for, if its map shows it to be zeros.
+// landIfHole answers a flight that the source refuses, doubts, or can't be asked for, if its map shows it to be zeros.
 func (s *Store) landIfHole(f *flight) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()

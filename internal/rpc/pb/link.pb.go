@@ -304,11 +304,12 @@ func (x *LinkReceipt) GetExpress() bool {
 type LinkReplies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tickets       []uint64               `protobuf:"varint,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`         // one for each of `tickets`
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`     // no held snapshot has the block
-	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"` // the source's disk keeps giving an error
-	Same          []uint64               `protobuf:"varint,20,rep,packed,name=same,proto3" json:"same,omitempty"`    // the block has the digest that came with the request
-	Padding       []byte                 `protobuf:"bytes,21,opt,name=padding,proto3" json:"padding,omitempty"`      // to measure the link; it is ignored
+	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`            // one for each of `tickets`
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`        // no held snapshot has the block
+	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"`    // the source's disk keeps giving an error
+	Same          []uint64               `protobuf:"varint,20,rep,packed,name=same,proto3" json:"same,omitempty"`       // the block has the digest that came with the request
+	Padding       []byte                 `protobuf:"bytes,21,opt,name=padding,proto3" json:"padding,omitempty"`         // to measure the link; it is ignored
+	Doubted       []uint64               `protobuf:"varint,22,rep,packed,name=doubted,proto3" json:"doubted,omitempty"` // no answer yet: the source can't tell whether it has the block, and goes on trying
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +382,13 @@ func (x *LinkReplies) GetSame() []uint64 {
 func (x *LinkReplies) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
+	}
+	return nil
+}
+
+func (x *LinkReplies) GetDoubted() []uint64 {
+	if x != nil {
+		return x.Doubted
 	}
 	return nil
 }
@@ -690,14 +698,15 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\adigests\x18\x14 \x01(\fR\adigests\"A\n" +
 	"\vLinkReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
-	"\aexpress\x18\x02 \x01(\bR\aexpress\"\x99\x01\n" +
+	"\aexpress\x18\x02 \x01(\bR\aexpress\"\xb3\x01\n" +
 	"\vLinkReplies\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06frames\x18\x02 \x03(\fR\x06frames\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x04R\x04gone\x12\x16\n" +
 	"\x06failed\x18\x04 \x03(\x04R\x06failed\x12\x12\n" +
 	"\x04same\x18\x14 \x03(\x04R\x04same\x12\x18\n" +
-	"\apadding\x18\x15 \x01(\fR\apadding\"\xab\x02\n" +
+	"\apadding\x18\x15 \x01(\fR\apadding\x12\x18\n" +
+	"\adoubted\x18\x16 \x03(\x04R\adoubted\"\xab\x02\n" +
 	"\n" +
 	"LinkLimits\x126\n" +
 	"\x15link_bytes_per_second\x18\x01 \x01(\x03H\x00R\x12linkBytesPerSecond\x88\x01\x01\x126\n" +

@@ -7,6 +7,7 @@ import (
 
 // A read that fails without proof gets no answer. It gives up its place among the running
 // reads, so that one hold's fault stops no other's, and joins the queue again later.
+// Its store is told the first time, so that it looks for the block at its own site meanwhile.
 
 const (
 	retryDelay = 250 * time.Millisecond
@@ -14,7 +15,11 @@ const (
 	retriesPerTick = 1024
 )
 
-var errDoubt = errors.New("the block may yet be read")
+var (
+	errDoubt = errors.New("the block may yet be read")
+	// errStillDoubt stands in for a doubt of which the store has been told.
+	errStillDoubt = errors.New("the block is still in doubt")
+)
 
 // postponeLocked keeps the request under its ticket, so that its store can still cancel or promote it.
 func (s *Server) postponeLocked(r *request, now time.Time) {

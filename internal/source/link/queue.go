@@ -73,7 +73,9 @@ type request struct {
 	class pb.Class
 	cost  int64     // in bytes on the wire, if it doesn't compress
 	since time.Time // queued, and then started
-	item  fair.Item[*request]
+
+	doubted bool // its store has been told so
+	item    fair.Item[*request]
 
 	postponed *list.Element // while it is in that list, and not in the queue
 

@@ -31,7 +31,7 @@ type reply struct {
 
 // size counts an error as a header, so that a flood of them also fills the window.
 func (r reply) size() int64 {
-	if errors.Is(r.err, errDoubt) {
+	if errors.Is(r.err, errStillDoubt) {
 		return 0 // Nothing is sent.
 	} else if errors.Is(r.err, errPadding) {
 		return batchSize
@@ -60,6 +60,8 @@ func (rs replies) Buffers() mem.BufferSlice {
 			_, _ = rand.Read(rest.Padding) // A tunnel may compress. It never fails.
 		case errors.Is(r.err, errSame):
 			rest.Same = append(rest.Same, r.ticket)
+		case errors.Is(r.err, errDoubt):
+			rest.Doubted = append(rest.Doubted, r.ticket)
 		default:
 			rest.Failed = append(rest.Failed, r.ticket)
 		}

@@ -158,10 +158,13 @@ func (s *Server) settleLocked(r *request, answer reply) {
 	if answer.err == nil {
 		s.ledger.sent(r, int64(r.id.Len()), answer.size())
 	}
-	if errors.Is(answer.err, errDoubt) {
+	silent := errors.Is(answer.err, errStillDoubt)
+	if silent || errors.Is(answer.err, errDoubt) {
+		r.doubted = true
 		s.readCap.spend(time.Now(), -int64(r.id.Len()))
 		s.postponeLocked(r, time.Now())
-	} else {
+	}
+	if !silent {
 		r.session.chooseLane(r.express()).post(answer)
 	}
 	r.session.unpark()

@@ -66,6 +66,7 @@ type Fetch struct {
 	candidate *block.Candidate
 	// wireBytes is set before done is called.
 	wireBytes int
+	doubted   atomic.Bool
 
 	// client.mu guards the rest.
 	class pb.Class
@@ -180,6 +181,9 @@ func (c *Client) FetchUnless(candidate *block.Candidate, id block.ID, class pb.C
 // WireBytes returns what the frame took on the link, once done has been called with it.
 // That is zero for a candidate.
 func (f *Fetch) WireBytes() int { return f.wireBytes }
+
+// Doubted reports whether the source has tried the block, and said that it can't tell whether it has it.
+func (f *Fetch) Doubted() bool { return f.doubted.Load() }
 
 // Promote moves the fetch to a more urgent class, on that job's account. Any
 // other class changes nothing.

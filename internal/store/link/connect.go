@@ -190,6 +190,11 @@ func (c *Client) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
 			return nil, fmt.Errorf("%w: the source confirmed no digest for %v", block.ErrDamaged, f.id)
 		}
 	}
+	for _, ticket := range batch.Doubted {
+		if f := c.asked[ticket]; f != nil {
+			f.doubted.Store(true)
+		}
+	}
 	tickets := slices.Concat(batch.Tickets, batch.Same, batch.Gone, batch.Failed)
 	fetches := make([]*Fetch, len(tickets))
 	for i, ticket := range tickets {
