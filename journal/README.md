@@ -28,6 +28,10 @@ Each file here records one design decision: the problem, the options with their 
 | [held-space](held-space.md) | What holds cost is counted from back references, not quota groups |
 | [zfs-driver](zfs-driver.md) | Changed objects are read again by handle, with a send stream only for those in doubt |
 | [directory-driver](directory-driver.md) | The driver keeps a manifest of each snapshot, and checksums of plain copies |
+| [publishing](publishing.md) | That driver is told what is whole and newer. *It replaces the guessing in directory-driver and going-backwards* |
+| [closed-folders-of-copies](closed-folders-of-copies.md) | A closed folder of copies guards them |
+| [nested-subvolumes-and-mounts](nested-subvolumes-and-mounts.md) | They give `EIO`, unless they are excluded |
+| [recheck-after-an-upgrade](recheck-after-an-upgrade.md) | An upgraded site compares its blocks with the source once |
 | [going-backwards](going-backwards.md) | One guard, in the source, refuses an older snapshot |
 | [source-recovery](source-recovery.md) | What is held at a start stays until the destination has listed its pins |
 | [second-place](second-place.md) | The source refuses to run without a second place for its state |
@@ -42,6 +46,9 @@ Each file here records one design decision: the problem, the options with their 
 | [old-disks](old-disks.md) | A member of etcd never restarts in place |
 | [head-without-witnesses](head-without-witnesses.md) | A head or a name is confirmed once most stores have it |
 | [witnesses](witnesses.md) | Stores keep a copy of the head. *Replaced by head-without-witnesses* |
+| [claims](claims.md) | After a restore that nothing vouches for, a pin must be claimed |
+| [hung-leader](hung-leader.md) | A leader whose disk hangs gives way |
+| [no-reserves](no-reserves.md) | Stores don't keep the trees for the source |
 | [users](users.md) | Each user has their own names and share |
 | [certificates](certificates.md) | Workers share a key, and daemons reload theirs without a restart |
 
@@ -53,6 +60,7 @@ Each file here records one design decision: the problem, the options with their 
 | [link-loss](link-loss.md) | Loss puts a ceiling on the window |
 | [link-limits](link-limits.md) | What limits the link on separate machines; a fold gives way to reads |
 | [link-order](link-order.md) | Classes have steep weights, and each job and user an allowance |
+| [stalled-fetches](stalled-fetches.md) | A store asks the source about overdue requests, and repeats those that have stalled |
 | [compression](compression.md) | Blocks are sealed with zstd |
 | [first-seconds](first-seconds.md) | A source that is short of cores uses a cheaper codec |
 | [wire-cpu](wire-cpu.md) | How to cut gRPC's copies and system calls |
@@ -95,7 +103,10 @@ Each file here records one design decision: the problem, the options with their 
 | [views-for-users](views-for-users.md) | A helper with a file capability makes a user's mount namespace |
 | [read-ahead](read-ahead.md), [columns-and-rows](columns-and-rows.md) | One policy of read-ahead, which learns the lengths of runs |
 | [stalled-read-ahead](stalled-read-ahead.md) | The oldest read-ahead fails once too many wait |
-| [read-timeout](read-timeout.md) | What a timeout means on a mount |
+| [read-timeout](read-timeout.md) | What a timeout means on a mount. *Its clocks for page faults were replaced by failed-reads* |
+| [failed-reads](failed-reads.md) | A reader whose error would be lost gets a signal, and its job fails |
+| [writable-layers](writable-layers.md) | A job's writes go to an overlay that the agent owns |
+| [repeated-flags](repeated-flags.md) | A second value for a flag is refused |
 | [telling-jobs](telling-jobs.md) | News of the source rides on a pin's renewals |
 | [slurm](slurm.md) | A job's first step makes its pin, and a sweep ends it |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |

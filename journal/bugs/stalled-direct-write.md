@@ -10,3 +10,6 @@ The lock is taken by removing an xattr of no known namespace, through an `O_PATH
 that too early, so there `SEEK_DATA` takes the extent lock instead. The `directory` driver can do the same for a site's btrfs snapshot.
 
 Cost: two system calls for each changed `nodatacow` file, and a second flush. A stalled write holds up snapshots, and `status` says so after 10 s.
+
+The script stalls the write on a leaf of checksums that isn't cached. Once the source kept its second place on that file system, its files brought the leaf into the cache, and the set-up failed 20 times of 20.
+It now mounts with `nodatasum`. It held 4 times of 4, and ended in `BUG` 4 times of 4 with `passLock` disabled.
