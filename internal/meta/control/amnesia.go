@@ -61,10 +61,16 @@ func setVouched(tx *quorum.Tx) {
 
 func promiseKey(site []byte) string { return promisedPrefix + hex.EncodeToString(site) }
 
+// isNewLoss reports that the state lacks a revision, and that no amnesia accounts for that. An amnesia doubts all
+// that came before its epoch. What was lost then stays lost, and those who remember it say so again in every epoch.
+func isNewLoss(tx *quorum.Tx, custody *pb.Custody, confirmed int64) bool {
+	return confirmed >= getAmnesia(tx).GetEpoch() && !covers(custody.Lineage, confirmed)
+}
+
 // notePromise records the word of the source or an agent that most stores of a site once had a
-// revision. If the state lacks it, names wait until brokePromise has judged that.
+// revision. If that shows a new loss, names wait until brokePromise has judged that.
 func notePromise(tx *quorum.Tx, site []byte, confirmed int64) {
-	if confirmed > getInt(tx, promiseKey(site)) && !covers(getCustody(tx).Lineage, confirmed) {
+	if confirmed > getInt(tx, promiseKey(site)) && isNewLoss(tx, getCustody(tx), confirmed) {
 		putInt(tx, promiseKey(site), confirmed)
 	}
 }
@@ -83,7 +89,7 @@ func brokePromise(tx *quorum.Tx, custody *pb.Custody) bool {
 		tx.Delete(promisedPrefix + site)
 	}
 	confirmed := getInt(tx, promiseKey(custody.KnownAs))
-	return confirmed != 0 && !covers(custody.Lineage, confirmed)
+	return confirmed != 0 && isNewLoss(tx, custody, confirmed)
 }
 
 // beginAmnesia does nothing a second time in an epoch, since only a restart can bring another restore.

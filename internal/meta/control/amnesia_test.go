@@ -243,6 +243,54 @@ func TestCopiesThatLackWhatWasConfirmedVouchForNothing(t *testing.T) {
 	require.Equal(t, []string{"job"}, hear(state.Site, state.Confirmed+1e6))
 }
 
+// The source and the agents go on telling of what a restore has lost.
+func TestALossBeginsOnlyOneAmnesia(t *testing.T) {
+	t.Parallel()
+	for _, trouble := range []string{"a blackout", "a restore that the store vouches for"} {
+		t.Run(trouble, func(t *testing.T) {
+			t.Parallel()
+			n, stores := witnessed(t, 1)
+			n.pin("nightly")
+			n.stop()
+			putBack, putBackAgain, putStoreBack := n.backUp(), n.backUp(), stores[0].backUp()
+			n.c.start(n)
+			n.awaitVouched()
+			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "nightly", Caller: alice}))
+			lost := n.granted(&pb.PinRequest{Name: "nightly", Afresh: true})
+			remind := func(confirmed int64) []string {
+				_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{Shown: []*pb.Pin{lost}})
+				require.NoError(t, err)
+				mark := &pb.PinMark{Site: n.state().Site, Confirmed: confirmed}
+				require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 1, mark) }))
+				stores[0].start()
+				n.awaitVouched()
+				return n.unclaimed()
+			}
+			putBack()
+			putStoreBack()
+			n.c.start(n)
+			require.Equal(t, []string{"nightly"}, remind(lost.Revision))
+			n.granted(&pb.PinRequest{Name: "nightly", Claim: true})
+			n.tell(&pb.DismissRequest{Names: true})
+			fresh := n.pin("fresh")
+
+			n.stop()
+			stores[0].stop()
+			if trouble != "a blackout" {
+				putBackAgain() // It hears of the loss before the store tells it of the amnesia.
+			}
+			n.c.start(n)
+			require.Empty(t, remind(lost.Revision))
+			n.pin("new")
+
+			n.stop()
+			n.c.start(n)
+			later := fresh.Revision + time.Hour.Microseconds()
+			require.ElementsMatch(t, []string{"nightly", "fresh", "new"}, remind(later), "a later loss is another restore")
+		})
+	}
+}
+
 func TestALapseThatNoWorkerHasSeenEndsNothingUntilRoomIsNeeded(t *testing.T) {
 	t.Parallel()
 	n, _ := witnessed(t, 1)
