@@ -32,3 +32,15 @@ Seconds in which any tree was being sent don't count, so a slow link raises no a
 
 **Costs.** Timing a file operation takes 0.23 µs, or 0.38 µs with four threads contending. A diff that takes over 30 s to apply after its last byte shows as a problem until it is applied.
 The small files that a node writes outside the catalog and etcd aren't timed. A hang of the whole disk shows within 10 s all the same, since etcd writes that often.
+
+## Second reading
+
+The scripts in `stalls/` are as they were written. `hung-leader-stops-snapshots`, `hung-transfer-stops-snapshots`, `partly-hydrated-feed` and `hung-read-is-never-made-again` end in BUG on c593eaaa, and hold now.
+`second-save-blocks-on-a-full-disk` holds.
+
+- With its only catalog node's catalog frozen, a site named that disk, and both sites named the unapplied snapshot. A job started, and all was well after the thaw.
+- Seed 170007 of `e2e/record` froze or filled nine disks under load, and passed.
+- Leaving cold blocks out of a pack costs a slow link nothing. Twelve workers read a cold 96 MiB file at 20 Mbit/s in 41 s, against 40 s on c593eaaa, and it crossed once. That is one run each.
+- Repeating fetches let [one hung file stop all cold reads](stalled-fetches.md), which is fixed.
+
+**Left.** A node that is resumed after a pause of 12 s says for about a second that its disk hangs, since the pause counts as an operation's time.

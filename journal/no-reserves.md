@@ -23,3 +23,8 @@ Until they go, the old trees no longer count against `node.store.capacity`. They
 - `transfer.TestATransferThatDoesNotFitLeavesNothing`, with `Receiver.Fits`, and two assertions on `Store.Stuck` in `store/stall_test.go`. Only reserves used those.
 
 **Replaced.** `operator/resets-invent-workers-and-reserves.sh` looked for the word "reserve" in `verify`, which could no longer fail. It now requires exactly one result for the store.
+
+## Second reading
+
+`pins/put-off-rescue-without-a-copy.sh` still blocked the reserves as its trigger, so it had become the same as its control. Its trigger is now the source's failing copy, and both hold. So does the upgrade's script.
+One deleted test had an evacuated pin outlive both catalogs while the source couldn't write its copy. That is no longer promised, and `status` says what is at risk.

@@ -337,3 +337,42 @@ These runs checked the brief's four promises, and the rest of `e2e/record/README
 - `hints-only`, suppliers that lie, bytes on the link, prefetch budgets, storms, starvation and scale.
 - Bounds on memory and on the source's space, the bound of 5 s on stalls, that a timeout fires in time, and that a waiting reader can be killed.
 - Outages of hours, lapses, pin limits, Slurm, the enforcement of modes and ACLs, certificates, formats and upgrades.
+
+## After the simpler rules
+
+A tester who changed no product code extended the recorder and ran each seed once, at load averages of 40 to 440. The code took others' fixes between runs. No run had a wrong byte, a mixed tree or an older snapshot.
+
+**Others' changes to the recorder were looser in two ways.** Plain reads had become one page each, so none could be cut short, and `ReadAt` had always hidden a short count. They are now one `pread` of a chunk.
+And every site accepted one copy, so the default went unchecked. Only one that may be left with a single store does now.
+
+**New:** machines with several stores, `restore-site` and `claims`, `never-silent`, and copies made with `farsnap publish`. A second reader found seven excuses too wide, and six were narrowed.
+The other stays: after a restore `hydrated-stays` is off, since a worker's cache can give a later pin what the stores have lost.
+
+| Seed | Source and faults | Faults | Checked calls | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|
+| 170001 | btrfs | 27 | 3,952 | | Broke `recovers`, by an outdated expectation |
+| 170002 | `directory`, 2 sites | 28 | 13,209 | | The same |
+| 170003 | btrfs, restores | 9 | 7,569 | | Broke `verifies`, by the judge's mistake |
+| 170004 | btrfs, 6 stores on 3 machines | 31 | 7,693 | 11 | Passed |
+| 170005 | `directory`, 2 sites | 32 | 24,256 | | Broke `no-stall`: [a source in doubt](bugs/doubt-holds-an-evacuated-hole.md) |
+| 170006 | btrfs, broken holds | 26 | 9,025 | 20 | Passed |
+| 170007 | btrfs, frozen and full disks | 11 | 14,754 | 20 | Passed |
+| 170008 | `directory`, 6 stores on 3 machines | 33 | 12,002 | 17 | Passed |
+| 170009 | `directory`, restores | 20 | 11,301 | | Broke `claims`, `jobs-start` and `verbs-wait`: a blackout unclaimed pins |
+| 170010 | `directory`, 2 sites | 34 | 24,491 | | As 170005 |
+| 170011 | Published copies, with `no-leak` | 36 | 12,889 | 24 | Passed |
+| 170012 | `directory`, only `lose-both` | 3 | 3,951 | 19 | Passed |
+| 170013 | `directory`, none | 0 | 5,214 | 30 | Passed |
+| 170014 | btrfs, 2 sites, `-library` | 38 | 32,832 | | Broke `jobs-start`: the recorder gave its library job a flag that it lacks |
+| 170015 | btrfs, restores | 13 | 5,670 | 10 | Passed |
+| 170016 | `follow`, `-library`, with `no-leak` | 38 | 12,426 | 9 | Passed |
+| 170017 | btrfs, takeovers and broken holds | 20 | 11,910 | 20 | No pass: `pinned-stays` missed a forgery, as in 160004. All 20 `run`s with a failed call failed |
+
+**Seeds 170001 and 170002** retired two stores of three, which now waits for the evacuated pins to end. Both retirements wait, though one could go.
+
+**Seed 170003.** `verify` rightly named a pin that had ended after the backup and come back without its hold. The judge now allows that of such pins alone.
+
+**Seeds 170005 and 170010.** Reading an evacuated sparse file took 31 to 34 s. The first guess was 89 samples of two search rounds each, which gives the same time, but two scripts with a dead store showed nothing.
+Both records had a hold without a number, which led to the script. c593eaaa has the bug too.
+
+**Seed 170009.** An agent remembered a pin that a restore had lost, and showed that loss again at each later restart. `pins/blackout-after-a-restore-unclaims-pins.sh` shows it.

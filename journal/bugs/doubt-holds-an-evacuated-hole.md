@@ -1,6 +1,6 @@
 # A source in doubt holds up what the site has
 
-`e2e/record` found it with seeds 170005 and 170010.
+Script: `e2e/bugs/stores/doubt-holds-an-evacuated-hole.sh`. `e2e/record` found it with seeds 170005 and 170010.
 
 After `source.dir` and the catalog nodes were put back, a read in a hole of an evacuated file waited 31 to 34 s. On a busy link it would wait as long as the doubt lasts, which can be a pin lifetime.
 So would a block whose only copy is on an unlikely store. No byte was wrong or lost.
