@@ -94,6 +94,27 @@ of each directory where a path can begin. The kernel's check of permissions then
 | Case | Why |
 |---|---|
 | A short count in a `mount` after `umount -f` or the keeper's death | It can't be fixed while views use the page cache. The kernel has ended the connection, so it sends no request and takes no notice, and `filemap_read` drops its `ENOTCONN`. Jobs fail |
-| Before Linux 6.9, the agent dies under a waiting read | The kernel fails that request by itself, so a short count can't be prevented. There is no proof that the job couldn't be failed for it; that isn't built, and wasn't tried |
+| Before Linux 6.9, the agent dies under a waiting read | The kernel fails that request by itself, so a short count can't be prevented. [Jobs fail](#reads-that-end-with-the-agent) |
 | An orphan with its own mount namespace fails its user's other jobs in the view | Seen with jobs that only slept. `run` could adopt orphans, but would then have to reap them |
-| That orphan's mount may reuse the id of an ended job's, and then no job fails | By reading `usesOfLocked`. Eight tries didn't show it |
+
+## Reads that end with the agent
+
+Before Linux 6.9, the kernel fails the requests that a dead agent had read. With `uname` feigning 2.6, a job whose `dd` got `ECONNABORTED` exited with 0.
+
+| Option | Result |
+|---|---|
+| Fail every job at a restart | Fails jobs that read nothing |
+| A count in a mapped file | An agent that is killed inside `read(2)` has taken a request and not counted it. A count also names no job |
+| A file in `agent.dir` | Each request could wait for a frozen disk |
+| `readv` puts the start of each request straight into a mapped file in `/run` | Chosen. Newer kernels have no file, and use `read` as before |
+| `run` reads that file if it ends first | It has names that other users mustn't see, and a container lacks it. So `run` and Slurm's watcher wait for the next agent |
+
+The reader has usually gone when the next agent starts, so the job is looked up once a request is 10 ms old. A younger one fails all of that user's jobs in the view.
+Read-ahead of several pages doesn't count. That of one page does, as does a request that was answered just before the death. The cost on an old kernel wasn't measured, and no real one was tried.
+
+## Reused ids of mounts
+
+The agent remembered the mounts of ended jobs, so that a process which outlived its job failed no other. An orphan's new namespace could get such an id, and then no job failed.
+Ids that are never reused need Linux 6.8, and holding the mount open would keep its layer alive. So the list is gone, and both kinds of reader fail each of the view's jobs that is older than they are.
+The price is that a leftover process can fail its user's other jobs. A live job's id can't be reused, since `run` or the step's watcher holds the mount open.
+The exception, by reading, is an ended task of a live step in a Slurm job container: an orphan that got its id would fail that step in place of its own job.

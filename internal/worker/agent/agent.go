@@ -170,6 +170,11 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err != nil {
 		return nil, err
 	}
+	for id, r := range records {
+		if r != nil {
+			r.failAborted(id, filepath.Join(a.viewsDir, id+recordSuffix))
+		}
+	}
 	if a.layers, err = layer.Open(dir, int64(cfg.Agent.WritableLimit), a.releaseHold); err != nil {
 		return nil, err
 	}

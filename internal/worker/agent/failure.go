@@ -79,10 +79,12 @@ func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*us
 			return uses
 		}
 	}
-	if slices.ContainsFunc(m.returned, hasCopy) || !table.ShowsDir(m.id, fusefs.Top) && table.LayersOver(m.id) == nil {
-		return nil // It has outlived its job, or never had one.
+	if !table.ShowsDir(m.id, fusefs.Top) && table.LayersOver(m.id) == nil {
+		return nil // It has no job's mount.
 	}
-	return m.Uses // An orphan in a namespace of its own may be any job's, and that one mustn't succeed.
+	// An orphan in a namespace of its own may be any older job's, and that one mustn't succeed.
+	// It can't be told from a process that has outlived its job, since the ids of mounts are reused.
+	return slices.DeleteFunc(slices.Clone(m.Uses), func(u *use) bool { return len(reader) > 0 && u.Process.Started > reader[0].Started })
 }
 
 func describe(failure fusefs.Failure) string {

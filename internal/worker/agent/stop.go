@@ -60,6 +60,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 	files, err := os.ReadDir(viewsDir)
 	for _, file := range files {
 		if file.IsDir() {
+			_ = os.Remove(ledgerPath(file.Name())) // Only older kernels have one.
 			err = errors.Join(err, mounts.Destroy(filepath.Join(viewsDir, file.Name()), file.Name()))
 		}
 	}

@@ -200,7 +200,6 @@ func (a *agent) endUse(m *mounted, u *use) {
 	if at >= 0 && !last {
 		u.end()
 		m.Uses = slices.Delete(m.Uses, at, at+1)
-		m.returned = append(m.returned[max(len(m.returned)-maxUsesPerUser, 0):], u.Copy)
 	}
 	a.mu.Unlock()
 	if last {

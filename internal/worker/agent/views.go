@@ -31,7 +31,6 @@ type mounted struct {
 	saving     sync.Mutex // orders the writes of the record, and its removal
 	public     bool       // it is a `mount`
 	failed     failedReads
-	returned   []uint64 // the copies of the latest jobs that have ended
 }
 
 // findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
@@ -117,7 +116,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	}
 	a.views[m.id] = m
 	go func() {
-		m.serve(device)
+		a.serve(m, device)
 		a.keeper.Forget(m.id)
 		device.Close()
 		m.view.Close()
@@ -131,9 +130,9 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 
 // serve returns when the mount ends. A kernel that can't hand this agent's unanswered
 // requests to the next must fail them, or their processes would hang beyond SIGKILL.
-func (m *mounted) serve(device *os.File) {
+func (a *agent) serve(m *mounted, device *os.File) {
 	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		if clone, err := mounts.Clone(device); err != nil {
+		if clone, err := a.abortable(m, device); err != nil {
 			slog.Warn("requests that are under way when this agent ends will hang", "view", m.id, "error", err)
 		} else {
 			defer clone.Close()
@@ -222,6 +221,7 @@ func (m *mounted) removeRecord() {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	_ = os.Remove(m.master + fusefs.WalksSuffix) // Few views have one.
+	_ = os.Remove(ledgerPath(m.id))              // Only older kernels have one.
 	if err := os.Remove(m.master + recordSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("can't remove a view's record", "error", err)
 	}

@@ -94,6 +94,7 @@ type FS struct {
 	inTheWay sync.Map               // of pageUser to *reader: see askToGiveWay
 	overlays func(thread int) []uint64
 	device   *os.File
+	ledger   *Ledger // nil unless requests fail with the agent
 	waiting  waiting
 	dev      uint64
 	report   func(Failure)

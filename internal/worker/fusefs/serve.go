@@ -43,6 +43,9 @@ type server struct {
 // Serve answers the requests of a mount until that ends. The mount may be new, or
 // one that another process was serving.
 func (f *FS) Serve(device *os.File) {
+	if f.ledger != nil {
+		defer f.ledger.close()
+	}
 	raw, err := device.SyscallConn()
 	if err != nil {
 		return // It has been closed.
@@ -75,13 +78,19 @@ func (s *server) work(device uintptr) {
 	var t turn
 	var l lingerer
 	defer t.take(0)
+	read, send := goruntime.Read, send
+	if s.fs.ledger != nil {
+		line := s.fs.ledger.take()
+		defer line.release()
+		read, send = line.read, line.send
+	}
 	for {
 		if time.Since(asked) > turnInterval {
 			t.take(s.fs.view.Turn())
 			asked = time.Now()
 		}
 		l.linger(device)
-		size, errno := goruntime.Read(device, b.request[:])
+		size, errno := read(device, b.request[:])
 		if errno == unix.ENODEV || errno == unix.EPERM {
 			s.fs.end()
 			return

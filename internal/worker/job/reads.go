@@ -3,7 +3,10 @@ package job
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"os/signal"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +14,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/mounts"
 )
 
 // abortedTime is ample for a mount without a connection to refuse a call.
@@ -33,7 +37,7 @@ func WatchReads(ctx context.Context, cfg *config.Config, use string, tree *os.Fi
 	r := &Reads{cfg: cfg, use: use}
 	r.Failed, r.fail = context.WithCancelCause(context.Background())
 	go func() {
-		for !r.ask(ctx, true) && ctx.Err() == nil {
+		for r.ask(ctx, true) != nil && ctx.Err() == nil {
 			if hasEnded(tree) {
 				r.fail(ErrViewEnded)
 				return
@@ -52,21 +56,44 @@ func hasEnded(tree *os.File) (ended bool) {
 	return ended
 }
 
-// ask reports whether the agent answered.
-func (r *Reads) ask(ctx context.Context, wait bool) bool {
+// ask fails unless the agent answers.
+func (r *Reads) ask(ctx context.Context, wait bool) error {
 	what, err := agent.FailedRead(ctx, r.cfg, r.use, wait)
 	if what != "" {
 		r.fail(errors.New(what))
 	}
-	return err == nil
+	return err
 }
 
 // Check returns the failure of any read that has returned by now.
 func (r *Reads) Check() error {
+	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
+		return r.awaitVerdict()
+	}
 	ctx, cancel := context.WithTimeout(r.Failed, returnTimeout)
 	defer cancel()
-	if !r.ask(ctx, false) {
+	if r.ask(ctx, false) != nil {
 		monitor.Sleep(ctx, abortedTime)
+	}
+	return context.Cause(r.Failed)
+}
+
+// awaitVerdict is Check for a kernel that fails reads when the agent ends. Only the next agent knows whose those were.
+func (r *Reads) awaitVerdict() error {
+	ctx, cancel := signal.NotifyContext(r.Failed, unix.SIGINT, unix.SIGTERM)
+	defer cancel()
+	defer time.AfterFunc(returnTimeout, func() {
+		fmt.Fprintln(os.Stderr, "farsnap: still waiting for the agent to say whether the job's reads were whole")
+	}).Stop()
+	absent := func(err error) bool {
+		return errors.Is(err, unix.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, agent.ErrUnanswered)
+	}
+	err := r.ask(ctx, false)
+	for err != nil && monitor.Sleep(ctx, abortedTime) && absent(err) {
+		err = r.ask(ctx, false)
+	}
+	if err != nil && ctx.Err() != nil {
+		r.fail(errors.New("no agent has said whether the job's reads were whole"))
 	}
 	return context.Cause(r.Failed)
 }

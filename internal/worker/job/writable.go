@@ -15,6 +15,7 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/fusefs"
 )
 
 const (
@@ -59,7 +60,7 @@ func probe(tree int) error {
 	if err := unix.Fstatfs(tree, &stat); err != nil || stat.Type != unix.OVERLAYFS_SUPER_MAGIC {
 		return err
 	}
-	return unix.Fstatat(tree, uuid.NewString(), &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
+	return unix.Fstatat(tree, fusefs.ProbePrefix+uuid.NewString(), &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 // JudgeLayer returns an error if a copy has left something out, and warns of a layer that is full.
