@@ -107,8 +107,8 @@ func (f *FS) filesOf(t thread, dir string, overlays []uint64) (nodes []uint64) {
 func (f *FS) evict(nodes []uint64) error {
 	list, _ := binary.Append(nil, binary.NativeEndian, nodes) // Numbers always encode.
 	cmd := evictor.Command()
-	cmd.Stdin, cmd.ExtraFiles = bytes.NewReader(list), []*os.File{f.device}
-	device, err := f.device.SyscallConn()
+	cmd.Stdin, cmd.ExtraFiles = bytes.NewReader(list), []*os.File{f.device.Load()}
+	device, err := f.device.Load().SyscallConn()
 	// Control keeps the device open, though the mount may end meanwhile.
 	if err == nil && device.Control(func(uintptr) { err = cmd.Start() }) != nil {
 		return nil
@@ -131,7 +131,8 @@ func (f *FS) evict(nodes []uint64) error {
 // evictor has the kernel drop the pages of the nodes on its input, through the device on descriptor 3. That
 // waits for the pages that requests have locked, so an agent that was killed while doing it would never exit.
 var evictor = helper.Define("farsnap-evict", func([]string) error {
-	f := &FS{device: os.NewFile(3, "device")}
+	f := &FS{}
+	f.device.Store(os.NewFile(3, "device"))
 	for node := uint64(0); binary.Read(os.Stdin, binary.NativeEndian, &node) == nil; {
 		f.invalidate(fuse.NotifyInvalInodeOut{Ino: node})
 	}

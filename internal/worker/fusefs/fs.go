@@ -93,7 +93,7 @@ type FS struct {
 	known    sync.Map               // of tree.Link to tree.Entry
 	inTheWay sync.Map               // of pageUser to *reader: see askToGiveWay
 	overlays func(thread int) []uint64
-	device   *os.File
+	device   atomic.Pointer[os.File]
 	ledger   *Ledger // nil unless requests fail with the agent
 	waiting  waiting
 	dev      uint64

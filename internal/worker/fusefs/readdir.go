@@ -132,5 +132,5 @@ func (f *FS) invalidate(what fuse.NotifyInvalInodeOut) {
 		fuse.NotifyInvalInodeOut
 	}{NotifyInvalInodeOut: what}
 	notice.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(notice)), Status: -fuse.NOTIFY_INVAL_INODE}
-	_ = binary.Write(f.device, binary.NativeEndian, &notice)
+	_ = binary.Write(f.device.Load(), binary.NativeEndian, &notice)
 }

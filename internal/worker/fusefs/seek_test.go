@@ -59,7 +59,7 @@ func killBehindSeek(t *testing.T, whence string, want int) {
 	v.add(tree.Root, "long", unix.S_IFREG, 8*block.Size)
 	v.timeout = time.Hour
 	r := newRig(t, v)
-	r.fs.device = r.device
+	r.fs.device.Store(r.device)
 	var seekers [2]*process
 	sleepsIn := func(p *process, function string) bool {
 		stack, _ := thread(p.Process.Pid).read("stack")

@@ -52,7 +52,7 @@ func (f *FS) Serve(device *os.File) {
 	}
 	// The keeper leaves the device non-blocking: see borrowRequests.
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetNonblock(int(fd), false) })
-	f.device = device
+	f.device.Store(device)
 	f.expireTop()
 	s := &server{fs: f, device: raw}
 	s.ensureIdle()

@@ -68,8 +68,8 @@ func borrowRequests(device int, walks string, fn func(*FS, []waiter)) {
 	if err != nil {
 		return
 	}
-	f.device = os.NewFile(uintptr(fd), "device")
-	defer f.device.Close()
+	f.device.Store(os.NewFile(uintptr(fd), "device"))
+	defer f.device.Load().Close()
 	defer func() { _ = Resend(device) }()
 	_ = unix.SetNonblock(device, true) // Serve undoes this.
 	b := bufferPool.Get().(*buffers)
@@ -110,7 +110,7 @@ func (f *FS) answerSeeks(requests []waiter) (answered bool) {
 		reply.Length, reply.Unique, answered = uint32(binary.Size(reply)), c.in.Unique, true
 		if offset, found := c.sought(); found {
 			reply.Offset = uint64(offset)
-			_ = binary.Write(f.device, binary.NativeEndian, reply) // The kernel may no longer wait for it.
+			_ = binary.Write(f.device.Load(), binary.NativeEndian, reply) // The kernel may no longer wait for it.
 		} else {
 			f.refuse(c, unix.ENXIO)
 		}
@@ -134,6 +134,6 @@ func (f *FS) sendBackAll(requests []waiter) (sent bool) {
 
 // refuse does nothing if the kernel no longer waits for the answer.
 func (f *FS) refuse(c waiter, errno unix.Errno) {
-	_ = binary.Write(f.device, binary.NativeEndian,
+	_ = binary.Write(f.device.Load(), binary.NativeEndian,
 		fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -int32(errno), Unique: c.in.Unique})
 }
