@@ -109,6 +109,8 @@ Before Linux 6.9, the kernel fails the requests that a dead agent had read. With
 | `readv` puts the start of each request straight into a mapped file in `/run` | Chosen. Newer kernels have no file, and use `read` as before |
 | `run` reads that file if it ends first | It has names that other users mustn't see, and a container lacks it. So `run` and Slurm's watcher wait for the next agent |
 
+At first Slurm's watcher waited without end. Under `setarch --uname-2.6`, `TestAgentDead` then showed a step that Slurm couldn't end. So it waits five seconds, and then fails the job, even one that read nothing.
+
 The reader has usually gone when the next agent starts, so the job is looked up once a request is 10 ms old. A younger one fails all of that user's jobs in the view.
 Read-ahead of several pages doesn't count. That of one page does, as does a request that was answered just before the death. The cost on an old kernel wasn't measured, and no real one was tried.
 

@@ -163,7 +163,7 @@ func (j *Job) awaitFailure(running context.Context, tree *os.File, kill func()) 
 	case <-reads.Failed.Done():
 	case <-running.Done():
 	}
-	failure, trusted := reads.Check(), j.grant.View.ReadTimeoutNanos > 0
+	failure, trusted := reads.Check(watching), j.grant.View.ReadTimeoutNanos > 0
 	switch {
 	case failure == nil, errors.Is(failure, ErrViewEnded) && (trusted || j.shell):
 		return nil

@@ -65,10 +65,11 @@ func (r *Reads) ask(ctx context.Context, wait bool) error {
 	return err
 }
 
-// Check returns the failure of any read that has returned by now.
-func (r *Reads) Check() error {
+// Check returns the failure of any read that has returned by now. Where only
+// the next agent can tell, it waits for that until patience ends, and then fails.
+func (r *Reads) Check(patience context.Context) error {
 	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		return r.awaitVerdict()
+		return r.awaitVerdict(patience)
 	}
 	ctx, cancel := context.WithTimeout(r.Failed, returnTimeout)
 	defer cancel()
@@ -79,9 +80,10 @@ func (r *Reads) Check() error {
 }
 
 // awaitVerdict is Check for a kernel that fails reads when the agent ends. Only the next agent knows whose those were.
-func (r *Reads) awaitVerdict() error {
+func (r *Reads) awaitVerdict(patience context.Context) error {
 	ctx, cancel := signal.NotifyContext(r.Failed, unix.SIGINT, unix.SIGTERM)
 	defer cancel()
+	defer context.AfterFunc(patience, cancel)()
 	defer time.AfterFunc(returnTimeout, func() {
 		fmt.Fprintln(os.Stderr, "farsnap: still waiting for the agent to say whether the job's reads were whole")
 	}).Stop()

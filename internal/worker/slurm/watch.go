@@ -26,6 +26,8 @@ const (
 	cancelInterval = 5 * time.Second
 	// failTimeout is how long the plug-in has to fail a job. An earlier release's never does.
 	failTimeout = 15 * time.Second
+	// checkTimeout allows for an agent's restart. Slurm drains a node whose step is slow to end.
+	checkTimeout = 5 * time.Second
 	// lostView marks a job that the watcher has ended. The plug-in then fails its `srun`.
 	lostView = "farsnap:lost-view"
 )
@@ -98,7 +100,7 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
 			return nil
 		} else if lost {
 			failure = fmt.Errorf("%.300q was removed while the job ran, or the way to it changed, which took its view away", top)
-		} else if failure = reads.Check(); failure != nil {
+		} else if failure = check(reads); failure != nil {
 			fmt.Printf("farsnap: %v; the job is being ended\n", failure) // The rest waits for the controller.
 			if monitor.Sleep(asked, job.FailureGrace); over() && errors.Is(failure, job.ErrViewEnded) {
 				return nil // The view has ended with its step.
@@ -113,6 +115,12 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
 	}
 	_, err = fmt.Fprintf(plugin, "%.700s; %s", failure.Error(), outcome)
 	return err
+}
+
+func check(reads *job.Reads) error {
+	patience, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	return reads.Check(patience)
 }
 
 // failJob has the plug-in end the job with an exit code, after which it closes this process's output.
