@@ -107,3 +107,8 @@ wiped catalog nodes, alone or with a store or the source; all stores wiped; a ne
 
 **Nothing more could be deleted.** The source's highest number and the grace for a restored store still keep holds where half of the stores vouch. An agent's names are the only sign of disk images
 that lost a name but no head, with the link cut. The rules in `handback.go` decide between a running job's pin and the backup's.
+
+## A race in the test of Slurm jobs
+
+`TestOnlyJobsThatHadNoViewStartAfterAWipe` failed now and then, waiting for a refusal. In the log of one such run, the old pin was back after the wipe and its job ran on it, which is a right answer.
+By the code, a renewal of the sweep's that is under way at the wipe is sent again, with its pins. The test now stops the sweep for the wipe, and asserts what it did before.

@@ -175,3 +175,14 @@ Milliseconds: the median of a run's 11 calls, and their range.
 
 The run on separate machines wasn't repeated, so nothing here shows what 300 named pins at once cost. Nor were the variants, the streams and the peers.
 Every source was synthetic, so the fixes to the btrfs, ZFS and directory drivers weren't timed.
+
+## The simpler rules that followed c593eaaa
+
+`bench/variants.sh ./farsnap plain`, with 60 mounts, each commit under its own lab, in turn on a 32-core virtual machine whose host was noisy. No answer was wrong, and no worker failed.
+
+| | c593eaaa | b6578ed1 |
+|---|---|---|
+| Job p99, s | 40.4, 18.5, 24.5 | 17.3, 19.3, 22.8 |
+| CPU of an agent and its reader, s | 15.4, 6.2, 7.6 | 6.0, 6.4, 7.5 |
+
+The 40.4 was the machine's first run. The rest are level within their spread, which would hide a cost of a tenth.

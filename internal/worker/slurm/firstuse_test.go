@@ -29,8 +29,10 @@ func TestOnlyJobsThatHadNoViewStartAfterAWipe(t *testing.T) {
 	r.snapshot(t)
 
 	r.setTimeouts(t, time.Second, soon)
+	r.stopSweep() // A renewal that was under way would hand the old pins back, and their jobs would go on.
 	require.NoError(t, r.Wipe("catalog-0"))
 	require.NoError(t, r.Wipe("store-0"))
+	r.startSweep(t)
 	patient := r.submit(t, script)
 	await(t, "a requeue", func() bool { return strings.Contains(patient.log(), "the job has been requeued") })
 	r.setTimeouts(t, soon, soon)

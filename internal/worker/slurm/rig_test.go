@@ -99,6 +99,7 @@ type rig struct {
 	dir, sources string
 	at, scratch  string // scratch shows at project/out in every view
 	snapshots    int
+	stopSweep    func()
 }
 
 // ownPIDNamespace, as a setting, puts each node's slurmd and steps in a PID namespace
@@ -154,8 +155,12 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 		}
 	})
 	r.awaitIdle(t)
-	r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
+	r.startSweep(t)
 	return r
+}
+
+func (r *rig) startSweep(t *testing.T) {
+	r.stopSweep = r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
 }
 
 // setTimeouts applies to the steps that start from now on, since each reads the file afresh.
@@ -204,17 +209,19 @@ func (r *rig) as(t *testing.T, uid uint32, program string, args ...string) *exec
 	return cmd
 }
 
-func (r *rig) daemon(t *testing.T, name, program string, args ...string) {
+func (r *rig) daemon(t *testing.T, name, program string, args ...string) (stop func()) {
 	log, err := os.Create(filepath.Join(r.dir, name+".log"))
 	require.NoError(t, err)
 	defer log.Close()
 	cmd := r.as(t, root, program, args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	require.NoError(t, cmd.Start())
-	t.Cleanup(func() {
+	stop = func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
-	})
+	}
+	t.Cleanup(stop)
+	return stop
 }
 
 // awaitIdle returns once no node has a job, or is drained or down.
