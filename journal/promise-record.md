@@ -376,3 +376,35 @@ The other stays: after a restore `hydrated-stays` is off, since a worker's cache
 Both records had a hold without a number, which led to the script. c593eaaa has the bug too.
 
 **Seed 170009.** An agent remembered a pin that a restore had lost, and showed that loss again at each later restart. `pins/blackout-after-a-restore-unclaims-pins.sh` shows it.
+
+### After those fixes
+
+The seeds that had broken ran again with their options. A seed doesn't fix the timing, so a pass doesn't show that the trigger came again. The two scripts show that the bugs are fixed.
+
+| Seed | Program | Faults | Checked calls | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|
+| 170010 | b6578ed1 | 32 | 21,726 | 22 | Passed |
+| 170002 | b6578ed1 | 33 | 23,602 | 24 | Passed, with one copy accepted |
+| 170018 | b6578ed1 | 24 | 11,761 | 17 | Passed |
+| 170005 | 1b6014fd, with the last fixes | 26 | 19,893 | 22 | Passed |
+| 170009 | The same | 16 | 6,518 | 15 | Passed. Three restores cost 80 reads an `EIO`, as the manual allows, and 13 claims gave the right pins |
+| 170010 | The same | 31 | 20,098 | 26 | Passed |
+| 170019 | The same | 24 | 8,472 | 20 | Passed, with one machine's stores put back from a backup |
+
+| Seed | Options, beside `-leaks=false` |
+|---|---|
+| 170002 | `-for 3m -overlap 3 -driver directory -sites 2` |
+| 170005 | As 170002, with `-stores 4` |
+| 170010 | As 170005, with `-faults usual,retire,retire,lose-both,lose-both` |
+| 170009 | `-for 3m -driver directory -stores 4 -sparse=false`, and as faults `restore-site` six times, then `kill-agent,pause,link-cut,snapshot` |
+| 170018 | `-for 150s -driver zfs -cpus 3 -sparse=false -delay 30ms -stores 4` |
+| 170019 | `-for 3m -overlap 3 -delay 30ms -library -stores 6 -disks 2`, and as faults `usual`, `lose-machine` 20 times, then `kill-machine` and `kill-agent` twice each |
+
+Each record was forged in 21 to 25 ways, and the judge caught all. These runs, and those above, couldn't check:
+
+- A signal for a read that fails after its first page. The recorder allows for one, but none came.
+- `no-leak` on the last program. It held in 170011 and 170016.
+- Whether a file that gives `EIO` after a restore, a broken hold or a takeover had to be lost.
+- Racks, the mending of an earlier release's placement, `kept_for`, a full second place, disk images and `dismiss`.
+- Slurm, shells, writable layers, nested subvolumes, closed folders, certificates, formats and upgrades.
+- Bytes on the link, storms, starvation, scale, bounds on memory, and outages of hours.
