@@ -8,3 +8,5 @@ give them a meaning.
 Test: `directory.TestAReadOnlyViewMakesNoCopyASnapshot`. Cost: directories that share one read-only disk are plain copies.
 
 Script: `e2e/bugs/source-answers/read-only-mount-trusts-half-copy.sh`.
+
+The script now shows the copies one directory down. The parent of `.snapshots` counts as the tree, and a source refuses a second place inside it, where the lab had put its own.
