@@ -1,9 +1,6 @@
 package view
 
 import (
-	"bytes"
-	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -93,7 +90,7 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	ids = ids[:taken/block.Size]
 	count, ask := len(ids), site.Ask{Class: classes[urgency], Job: v.job}
 	if urgency <= prefetch.Near {
-		ids = v.beginFlights(ids)
+		ids = v.host.claim(ids)
 	}
 	if len(ids) == 0 {
 		v.budget.Refund(prefetch.ReadAhead, taken)
@@ -102,7 +99,7 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	v.goAheadLocked(file.Ino, func() (cold bool) {
 		var outcome site.Outcome
 		if urgency <= prefetch.Near {
-			outcome, _ = v.fly(v.ctx, ask, ids, func(frame block.Frame) { v.keep(frame, &v.stats.readAhead, false) })
+			outcome, _ = v.bring(v.ctx, want{Ask: ask, tally: &v.stats.readAhead, claimed: true}, ids)
 		} else {
 			outcome, _ = v.host.site.Hydrate(v.ctx, ask, ids)
 		}
@@ -127,12 +124,6 @@ func (r *readingAhead) mayFeed(ids []block.ID) bool {
 	return false
 }
 
-// beginFlights returns the blocks that are neither cached nor on their way.
-func (v *View) beginFlights(ids []block.ID) []block.ID {
-	cache := v.host.blocks
-	return slices.DeleteFunc(ids, func(id block.ID) bool { return cache.has(id) || cache.flights.begin(id) != nil })
-}
-
 func (v *View) goAheadLocked(ino tree.Ino, call func() (cold bool)) {
 	v.files.calls++
 	go func() {
@@ -153,9 +144,9 @@ func (v *View) feedAheadLocked(ids []block.ID) int {
 	next := first
 	for next.Index <= last.Index {
 		segment := list.FileSegment(next)
-		if flying := v.beginFlights(segment.FileBlocks()[next.Index-segment.From:]); len(flying) > 0 {
+		if flying := v.host.claim(segment.FileBlocks()[next.Index-segment.From:]); len(flying) > 0 {
 			v.goAheadLocked(first.Stub.Ino, func() bool {
-				end := sync.OnceFunc(func() { v.host.blocks.flights.endAll(flying) })
+				end := sync.OnceFunc(func() { v.host.flights.endAll(flying) })
 				defer end()
 				defer time.AfterFunc(v.hintWait(flightWait), func() {
 					v.files.Lock()
@@ -163,42 +154,11 @@ func (v *View) feedAheadLocked(ids []block.ID) int {
 					v.files.lateFile, v.files.lateAt = first.Stub.Ino, time.Now()
 					end()
 				}).Stop()
-				_, _ = v.takePack(segment, &v.stats.fileFeed)
+				_, _ = v.bringPack(want{tally: &v.stats.fileFeed}, segment)
 				return false
 			})
 		}
 		next.Index = segment.To
 	}
 	return len(ids) + int(next.Index-last.Index-1)
-}
-
-// takePack brings a segment's pack into the cache.
-func (v *View) takePack(segment list.Segment, t *tally) ([]block.Frame, error) {
-	pack, err := v.host.feeds.Get(v.ctx, segment, v.job)
-	if err != nil {
-		return nil, err
-	}
-	v.stats.site.Add(pack.Size())
-	v.host.blocks.put(pack.Frames, pack.Size(), t, false)
-	return pack.Frames, nil
-}
-
-// keep caches a copy of a frame that a store has sent.
-func (v *View) keep(frame block.Frame, t *tally, finished bool) {
-	v.stats.site.Add(int64(len(frame)))
-	v.host.blocks.put([]block.Frame{bytes.Clone(frame)}, int64(len(frame)), t, finished)
-}
-
-// fly reads blocks whose flights the caller has begun, and ends each as it lands.
-func (v *View) fly(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
-	flights := &v.host.blocks.flights
-	outcome, err := v.host.site.Read(ctx, ask, ids, func(frame block.Frame) {
-		deliver(frame)
-		flights.end(frame.ID())
-	})
-	if err == nil {
-		ids = slices.Concat(outcome.Missing, outcome.Gone, outcome.Failed)
-	}
-	flights.endAll(ids) // After an error this may end another's flight, whose waiters then ask again.
-	return outcome, err
 }

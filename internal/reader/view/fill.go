@@ -94,7 +94,7 @@ func (v *View) planFills() {
 			b.account = prefetch.Link
 		}
 		f.Lock()
-		fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.readBlocks.Load())
+		fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.ReadBlocks.Load())
 		f.Unlock()
 		if chosen {
 			v.background.Go(func() {
@@ -158,12 +158,12 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 		}
 		room := int64(math.MaxInt64)
 		if !hydrateOnly {
-			capacity := v.host.blocks.capacity
-			room = min(capacity/8*7-v.host.blocks.unreadBytes()-b.reserved.Load(), capacity/4)
+			capacity := v.host.memory.Capacity()
+			room = min(capacity/8*7-v.host.memory.UnreadBytes()-b.reserved.Load(), capacity/4)
 		}
 		spare := v.budget.Spare(b.account)
 		switch limit := min(batchBytes, room, spare); {
-		case b.out == batchesOut || b.out > 0 && limit < min(batchBytes, v.host.blocks.capacity/4):
+		case b.out == batchesOut || b.out > 0 && limit < min(batchBytes, v.host.memory.Capacity()/4):
 			b.awaitOne() // Compression gives back most of the room and of the budget.
 		case limit >= block.Size:
 			var batch []block.ID
@@ -203,7 +203,7 @@ func (b *batcher) wanted(fill prefetch.Fill) iter.Seq[block.ID] {
 	v.follow.Unlock()
 	return func(yield func(block.ID) bool) {
 		for id := range prefetch.Order(files) {
-			if !v.host.blocks.has(id) && !yield(id) {
+			if !v.host.hasLocal(id) && !yield(id) {
 				return
 			}
 		}
@@ -229,11 +229,10 @@ func (b *batcher) send(ids []block.ID, hydrateOnly bool) {
 		if hydrateOnly {
 			outcome, _ = v.host.site.Hydrate(v.ctx, ask, ids)
 		} else {
-			outcome, _ = v.host.site.Read(v.ctx, ask, ids, func(frame block.Frame) {
-				v.keep(frame, &v.stats.region, false)
+			outcome, _ = v.bring(v.ctx, want{Ask: ask, tally: &v.stats.region, took: func(frame block.Frame) {
 				received.Add(int64(len(frame)))
 				b.brought.Add(1)
-			})
+			}}, ids)
 		}
 		spent := outcome.PulledWireBytes
 		v.stats.prefetchedWire.Add(spent)

@@ -133,7 +133,7 @@ func (v *View) askList(q prefetch.Question) {
 }
 
 func (v *View) fetchPack(order prefetch.PackOrder) {
-	frames, err := v.takePack(order.Segment, &v.stats.list)
+	frames, err := v.bringPack(want{tally: &v.stats.list}, order.Segment)
 	v.updateList(func(time.Time) { v.follow.Landed(order, frames, err) })
 }
 
@@ -142,7 +142,7 @@ func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 	f, began := &v.follow, time.Now()
 	left := max(v.hintWait(math.MaxInt64)-began.Sub(first), 0)
 	waitLimit := func() time.Duration {
-		if v.host.blocks.has(id) || v.ctx.Err() != nil { // A view whose pin has ended asks for no list.
+		if v.host.hasLocal(id) || v.ctx.Err() != nil { // A view whose pin has ended asks for no list.
 			return 0
 		}
 		return min(f.WaitLimit(id, began), left)

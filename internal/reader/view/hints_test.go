@@ -34,7 +34,7 @@ func TestAReadOfAHydratedBlockOutlastsAnothersStuckFetch(t *testing.T) {
 		v := &View{host: NewHostOn(hydrated{}, nil, 64<<20), options: Options{ReadTimeout: timeout}, stats: &counters{}, ctx: t.Context()}
 		v.files.Files, v.follow.Follower = prefetch.NewFiles(64<<20), prefetch.NewFollower("job", 64<<20)
 		id := block.ID{Stub: tree.Stub{Ino: 5, Size: 10}}
-		require.Nil(t, v.host.blocks.flights.begin(id))
+		require.Nil(t, v.host.flights.begin(id))
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		r := demand{view: v, file: prefetch.File{Stub: id.Stub}, part: tree.Range{End: 10}, into: make([]byte, 10)}

@@ -80,9 +80,7 @@ func (r *demand) run(ctx context.Context) error {
 	listed := r.announce(ctx, ids)
 	var lacking []block.ID
 	for _, id := range ids {
-		if found, err := r.fromCache(id); err != nil {
-			return err
-		} else if !found {
+		if !r.copyLocal(id) {
 			lacking = append(lacking, id)
 		}
 	}
@@ -136,10 +134,10 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 	var mine, theirs []block.ID
 	var landings []<-chan struct{}
 	for _, id := range ids {
-		if done := r.view.host.blocks.flights.begin(id); done != nil {
+		if done := r.view.host.flights.begin(id); done != nil {
 			theirs, landings = append(theirs, id), append(landings, done)
-		} else if found, err := r.fromCache(id); found && err == nil {
-			r.view.host.blocks.flights.end(id) // It landed just before the flight began.
+		} else if r.copyLocal(id) {
+			r.view.host.flights.end(id) // It landed just before the flight began.
 		} else {
 			mine = append(mine, id)
 		}
@@ -159,9 +157,7 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 		} else if r.view.isCold(r.file.Ino) {
 			r.view.stats.coldNanos.Add(int64(time.Since(started)))
 		}
-		if found, err := r.fromCache(id); err != nil {
-			return nil, err
-		} else if !found {
+		if !r.copyLocal(id) {
 			lacking = append(lacking, id)
 		}
 	}
@@ -178,12 +174,13 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	v, started := r.view, time.Now()
 	var once sync.Once
 	var damage error
-	outcome, err := v.fly(ctx, site.Ask{Class: r.class, Job: v.job}, ids, func(frame block.Frame) {
-		v.keep(frame, nil, r.finishes(frame.ID()))
-		if err := r.fill(frame); err != nil {
+	fill := func(frame block.Frame) {
+		skip, into := r.partOf(frame.ID())
+		if err := v.host.memory.Unpack(frame, skip, into, r.streaming()); err != nil {
 			once.Do(func() { damage = err })
 		}
-	})
+	}
+	outcome, err := v.bring(ctx, want{Ask: site.Ask{Class: r.class, Job: v.job}, readTo: r.part.End, took: fill, claimed: true}, ids)
 	switch {
 	case err != nil:
 		return err
@@ -205,23 +202,16 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	return nil
 }
 
-func (r *demand) fromCache(id block.ID) (found bool, err error) {
-	frame, found := r.view.host.blocks.get(id, r.finishes(id))
-	if !found {
-		return false, nil
-	}
-	return true, r.fill(frame)
+// copyLocal copies the block's part of the read, if this machine has it.
+func (r *demand) copyLocal(id block.ID) bool {
+	skip, into := r.partOf(id)
+	return r.view.host.copyLocal(id, skip, into, r.streaming())
 }
 
-func (r *demand) finishes(id block.ID) bool {
-	return r.part.End >= id.Offset()+int64(id.Len())
+// partOf returns where in a block the read begins, and where those bytes go.
+func (r *demand) partOf(id block.ID) (skip int, into []byte) {
+	at := int(id.Offset() - r.part.Start)
+	return max(-at, 0), r.into[max(at, 0):]
 }
 
-// fill copies the block's part of the read.
-func (r *demand) fill(frame block.Frame) error {
-	at, streaming := frame.ID().Offset()-r.part.Start, r.class == pb.Class_CLASS_AHEAD
-	if streaming && at >= 0 {
-		r.view.host.unpackAhead(frame.ID())
-	}
-	return r.view.host.unpacker.copyOut(r.into[max(at, 0):], frame, max(-at, 0), streaming)
-}
+func (r *demand) streaming() bool { return r.class == pb.Class_CLASS_AHEAD }

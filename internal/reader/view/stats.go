@@ -3,6 +3,8 @@ package view
 import (
 	"sync/atomic"
 	"time"
+
+	"farsnap/internal/reader/memory"
 )
 
 // Stats is what a view has done so far.
@@ -46,12 +48,12 @@ type Prefetched struct {
 	ReadBytes    int64 `json:"read_bytes"`
 }
 
-func (t *tally) total() Prefetched { return Prefetched{t.fetched.Load(), t.read.Load()} }
+func total(t *memory.Tally) Prefetched { return Prefetched{t.FetchedBytes.Load(), t.ReadBytes.Load()} }
 
 type counters struct {
 	read, storeWaits, coldWaits, coldNanos, prefetchedWire, site, listNanos atomic.Int64
 
-	readAhead, fileFeed, list, region tally
+	readAhead, fileFeed, list, region memory.Tally
 }
 
 func (c *counters) waitedCold(d time.Duration) {
@@ -69,6 +71,6 @@ func (v *View) Stats() Stats {
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
 		SiteBytes: v.stats.site.Load(), ListWait: time.Duration(v.stats.listNanos.Load()),
-		Prefetch: PrefetchStats{v.stats.readAhead.total(), v.stats.fileFeed.total(), v.stats.list.total(), v.stats.region.total()},
+		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region)},
 	}
 }

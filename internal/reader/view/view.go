@@ -26,6 +26,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/memory"
 	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
@@ -68,11 +69,11 @@ type Lease interface {
 
 // Host holds what the views of one worker share.
 type Host struct {
-	site     Site
-	feeds    *feed.Worker
-	pages    *pageCache
-	blocks   *blockCache
-	unpacker *unpacker
+	site    Site
+	feeds   *feed.Worker
+	pages   *pageCache
+	memory  *memory.Cache
+	flights flights[block.ID]
 }
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
@@ -83,10 +84,7 @@ func NewHost(s *site.Site, cacheBytes int64) *Host {
 // NewHostOn is NewHost on any site.
 func NewHostOn(s Site, feeds *feed.Worker, cacheBytes int64) *Host {
 	listingBytes := min(cacheBytes/4, maxListingBytes)
-	return &Host{
-		site: s, feeds: feeds, pages: newPageCache(listingBytes), blocks: newBlockCache(cacheBytes - listingBytes),
-		unpacker: newUnpacker(cacheBytes),
-	}
+	return &Host{site: s, feeds: feeds, pages: newPageCache(listingBytes), memory: memory.New(cacheBytes - listingBytes)}
 }
 
 // Feeds returns the host's part in feeds.
@@ -119,7 +117,8 @@ type View struct {
 	cancel     context.CancelCauseFunc
 	background sync.WaitGroup
 
-	relisted relisted
+	relisted  relisted
+	suppliers []supplier // in the order in which they are asked
 
 	walk   walkState
 	files  readingAhead
@@ -196,9 +195,9 @@ func (h *Host) newView(l Lease, options Options) *View {
 	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.AccountOf(options.User), stats: &counters{}, version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.walk.init()
-	v.files.Files, v.files.fetch = prefetch.NewFiles(h.blocks.capacity), v.fetchAheadLocked
+	v.files.Files, v.files.fetch = prefetch.NewFiles(h.memory.Capacity()), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
-	v.follow.Follower = prefetch.NewFollower(v.job, h.blocks.capacity)
+	v.follow.Follower = prefetch.NewFollower(v.job, h.memory.Capacity())
 	v.background.Go(v.planFills)
 	v.background.Go(func() {
 		select {

@@ -1,4 +1,4 @@
-package view
+package memory
 
 import (
 	"testing"
@@ -11,12 +11,12 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-func TestTheBlockCacheKeepsPrefetchesThroughAStreamButNotForEver(t *testing.T) {
+func TestTheCacheKeepsPrefetchesThroughAStreamButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, next := newBlockCache(16*block.Size), block.ID{Stub: tree.Stub{Ino: 5, Size: 1 << 40}}
+		c, next := New(16*block.Size), block.ID{Stub: tree.Stub{Ino: 5, Size: 1 << 40}}
 		put := func(finished bool) block.ID {
 			next.Index++
-			c.put([]block.Frame{block.Seal(nil, next, nil, block.Plain)}, block.Size, nil, finished)
+			c.Put([]block.Frame{block.Seal(nil, next, nil, block.Plain)}, block.Size, nil, finished)
 			return next
 		}
 		stream := func() {
@@ -27,9 +27,9 @@ func TestTheBlockCacheKeepsPrefetchesThroughAStreamButNotForEver(t *testing.T) {
 		}
 		prefetched := put(false)
 		stream()
-		assert.True(t, c.has(prefetched))
+		assert.True(t, c.Has(prefetched))
 		time.Sleep(3 * time.Minute)
 		stream()
-		assert.False(t, c.has(prefetched))
+		assert.False(t, c.Has(prefetched))
 	})
 }

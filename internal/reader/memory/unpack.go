@@ -1,4 +1,4 @@
-package view
+package memory
 
 import (
 	"hash/maphash"
@@ -32,12 +32,20 @@ type unpacker struct {
 }
 
 func newUnpacker(cacheBytes int64) *unpacker {
-	return &unpacker{seed: maphash.MakeSeed(), rooms: make([]room, min(max(cacheBytes/16/block.Size, 1), maxUnpacked))}
+	return &unpacker{seed: maphash.MakeSeed(), rooms: make([]room, min(max(cacheBytes/12/block.Size, 1), maxUnpacked))}
+}
+
+// Unpack is Copy from a frame that the caller has.
+func (c *Cache) Unpack(frame block.Frame, skip int, into []byte, streaming bool) error {
+	if streaming && skip == 0 {
+		c.unpackAhead(frame.ID())
+	}
+	return c.unpacker.copyOut(into, frame, skip, streaming)
 }
 
 // copyOut copies the frame's contents from skip on, as far as into has space.
 // streaming says that unpackAhead may have been there first.
-func (u *unpacker) copyOut(into []byte, frame block.Frame, skip int64, streaming bool) error {
+func (u *unpacker) copyOut(into []byte, frame block.Frame, skip int, streaming bool) error {
 	id := frame.ID()
 	if !frame.Compressed() || !streaming && skip == 0 && len(into) >= id.Len() {
 		// A decoder is faster with room to spare, and may scribble there. Only a file's last
@@ -80,17 +88,17 @@ func (r *room) hold(frame block.Frame) (err error) {
 
 // unpackAhead has another core unpack the block that a stream will reach soon after
 // id. One core unpacks text more slowly than the link brings it.
-func (h *Host) unpackAhead(id block.ID) {
-	lead := len(h.unpacker.rooms) / streamShare
+func (c *Cache) unpackAhead(id block.ID) {
+	lead := len(c.unpacker.rooms) / streamShare
 	if lead == 0 {
 		return
 	}
 	id.Index += int64(lead)
-	frame, found := h.blocks.peek(id)
+	frame, found := c.peek(id)
 	if !found || !frame.Compressed() {
 		return
 	}
-	if r := h.unpacker.roomOf(id); r.TryLock() {
+	if r := c.unpacker.roomOf(id); r.TryLock() {
 		go func() {
 			defer r.Unlock()
 			_ = r.hold(frame) // The reader will meet the error.

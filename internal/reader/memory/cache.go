@@ -1,4 +1,6 @@
-package view
+// Package memory keeps the contents that a worker has lately received, as the frames in which they came,
+// and unpacks them for readers. None of its calls waits for a disk or for another machine.
+package memory
 
 import (
 	"container/list"
@@ -16,8 +18,8 @@ const (
 	slotCost = 192
 )
 
-// tally counts the contents that one kind of prefetch has brought into memory, and those that were then read.
-type tally struct{ fetched, read, readBlocks atomic.Int64 }
+// Tally counts the contents that one kind of prefetch has brought into memory, and those that were then read.
+type Tally struct{ FetchedBytes, ReadBytes, ReadBlocks atomic.Int64 }
 
 // chunk is frames that share one piece of memory, and so leave the cache together.
 type chunk struct {
@@ -25,7 +27,7 @@ type chunk struct {
 	bytes   int64
 	unread  int // slots that haven't been read to their end
 	added   time.Time
-	tally   *tally // nil unless it was prefetched
+	tally   *Tally // nil unless it was prefetched
 	queue   *queue
 	element *list.Element
 }
@@ -57,11 +59,11 @@ func (c *chunk) moveTo(q *queue) {
 	}
 }
 
-// blockCache holds contents. A block that has been read to its end is usually in the
+// Cache holds contents. A block that has been read to its end is usually in the
 // kernel's cache, or won't be wanted again, so it goes before one that is still to be
-// read. In plain LRU order a stream would push out the prefetches.
-type blockCache struct {
-	flights  flights[block.ID]
+// read. In plain LRU order a stream would push out the prefetches. It is safe for concurrent use.
+type Cache struct {
+	unpacker *unpacker
 	capacity int64
 
 	mu           sync.Mutex
@@ -69,17 +71,29 @@ type blockCache struct {
 	unread, read queue
 }
 
-func newBlockCache(capacity int64) *blockCache {
-	return &blockCache{capacity: capacity, index: map[block.ID]*slot{}}
+// New returns a cache for so many bytes of frames.
+func New(capacity int64) *Cache {
+	return &Cache{capacity: capacity, unpacker: newUnpacker(capacity), index: map[block.ID]*slot{}}
 }
 
-func (c *blockCache) has(id block.ID) bool {
+// Capacity returns what New was given.
+func (c *Cache) Capacity() int64 { return c.capacity }
+
+// Copy copies a block's contents from skip on, as far as into has space, if the cache has them. It may use
+// into's spare capacity after a file's last block. streaming says that the next blocks will be read too.
+func (c *Cache) Copy(id block.ID, skip int, into []byte, streaming bool) bool {
+	frame, found := c.get(id, skip+len(into) >= id.Len())
+	return found && c.Unpack(frame, skip, into, streaming) == nil
+}
+
+// Has reports whether the cache has a block.
+func (c *Cache) Has(id block.ID) bool {
 	_, found := c.peek(id)
 	return found
 }
 
 // peek returns a block, and doesn't count that as a read.
-func (c *blockCache) peek(id block.ID) (block.Frame, bool) {
+func (c *Cache) peek(id block.ID) (block.Frame, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.index[id]; s != nil {
@@ -89,7 +103,7 @@ func (c *blockCache) peek(id block.ID) (block.Frame, bool) {
 }
 
 // get returns a block. finished says that the caller reads it to its end.
-func (c *blockCache) get(id block.ID, finished bool) (block.Frame, bool) {
+func (c *Cache) get(id block.ID, finished bool) (block.Frame, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.index[id]
@@ -97,8 +111,8 @@ func (c *blockCache) get(id block.ID, finished bool) (block.Frame, bool) {
 		return nil, false
 	}
 	if t := s.chunk.tally; t != nil && !s.touched {
-		t.read.Add(int64(id.Len()))
-		t.readBlocks.Add(1)
+		t.ReadBytes.Add(int64(id.Len()))
+		t.ReadBlocks.Add(1)
 	}
 	s.touched = true
 	if s.chunk.queue == &c.read {
@@ -109,7 +123,7 @@ func (c *blockCache) get(id block.ID, finished bool) (block.Frame, bool) {
 	return s.frame, true
 }
 
-func (c *blockCache) finishLocked(s *slot) {
+func (c *Cache) finishLocked(s *slot) {
 	if s.finished {
 		return
 	}
@@ -119,15 +133,15 @@ func (c *blockCache) finishLocked(s *slot) {
 	}
 }
 
-// unreadBytes returns the size of the prefetches that are still protected.
-func (c *blockCache) unreadBytes() int64 {
+// UnreadBytes returns the size of the prefetches that are still protected.
+func (c *Cache) UnreadBytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.expireLocked(time.Now())
 	return c.unread.bytes
 }
 
-func (c *blockCache) expireLocked(now time.Time) {
+func (c *Cache) expireLocked(now time.Time) {
 	for c.unread.Len() > 0 && now.Sub(c.unread.oldest().added) > unreadLifetime {
 		stale := c.unread.oldest()
 		stale.moveTo(&c.read)
@@ -135,9 +149,9 @@ func (c *blockCache) expireLocked(now time.Time) {
 	}
 }
 
-// put caches frames that share so many bytes of memory, and must never change. They were
+// Put caches frames that share so many bytes of memory, and must never change. They were
 // prefetched if there is a tally. finished says that they have been read to their end.
-func (c *blockCache) put(frames []block.Frame, bytes int64, t *tally, finished bool) {
+func (c *Cache) Put(frames []block.Frame, bytes int64, t *Tally, finished bool) {
 	added := &chunk{slots: make([]slot, len(frames)), bytes: bytes + slotCost*int64(len(frames)), unread: len(frames), added: time.Now(), tally: t}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -153,7 +167,7 @@ func (c *blockCache) put(frames []block.Frame, bytes int64, t *tally, finished b
 		}
 		c.index[id] = &added.slots[i]
 		if t != nil {
-			t.fetched.Add(int64(id.Len()))
+			t.FetchedBytes.Add(int64(id.Len()))
 		}
 	}
 	c.expireLocked(added.added)
@@ -166,7 +180,7 @@ func (c *blockCache) put(frames []block.Frame, bytes int64, t *tally, finished b
 	}
 }
 
-func (c *blockCache) dropLocked(old *chunk) {
+func (c *Cache) dropLocked(old *chunk) {
 	old.moveTo(nil)
 	for i := range old.slots {
 		if id := old.slots[i].frame.ID(); c.index[id] == &old.slots[i] {

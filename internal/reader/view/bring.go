@@ -1,0 +1,86 @@
+package view
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/reader/memory"
+	"farsnap/internal/reader/site"
+)
+
+// This file is the whole way by which contents reach a view. It has two questions: what does this
+// machine have, and who can bring the rest. Reads, read-ahead, fills and feeds differ in their want alone.
+
+// want says on whose behalf blocks are brought.
+type want struct {
+	site.Ask
+	tally  *memory.Tally     // of the kind of prefetch, or nil for a read
+	readTo int64             // where in its file a read ends
+	took   func(block.Frame) // if set, is lent each frame that bring has landed
+	// claimed says that the caller has begun the blocks' flights. A fill begins none, since a
+	// read would then wait behind the link's lowest classes.
+	claimed bool
+}
+
+func (w want) finishes(id block.ID) bool { return w.readTo >= id.Offset()+int64(id.Len()) }
+
+// A supplier is asked before the stores. It calls deliver once with each frame that it has checked,
+// and returns the other blocks. It has no way to fail a read.
+type supplier func(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (rest []block.ID)
+
+// hasLocal reports whether copyLocal would probably find a block. It never waits.
+func (h *Host) hasLocal(id block.ID) bool { return h.memory.Has(id) }
+
+// copyLocal copies a block's checked contents from skip on, as far as into has space, if this machine
+// has them. It never waits for another machine. It may use into's spare capacity after a file's last block.
+func (h *Host) copyLocal(id block.ID, skip int, into []byte, streaming bool) bool {
+	return h.memory.Copy(id, skip, into, streaming)
+}
+
+// claim begins the flights of the blocks that are neither local nor on their way, and returns those.
+func (h *Host) claim(ids []block.ID) []block.ID {
+	return slices.DeleteFunc(ids, func(id block.ID) bool { return h.hasLocal(id) || h.flights.begin(id) != nil })
+}
+
+// bring asks each supplier for blocks, and then the stores. It ends each claimed flight as its block lands.
+func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome, error) {
+	deliver := func(frame block.Frame) {
+		v.land(w, []block.Frame{bytes.Clone(frame)}, int64(len(frame)))
+		if w.took != nil {
+			w.took(frame)
+		}
+		if w.claimed {
+			v.host.flights.end(frame.ID())
+		}
+	}
+	for _, supply := range v.suppliers {
+		ids = supply(ctx, w.Ask, ids, deliver)
+	}
+	outcome, err := v.host.site.Read(ctx, w.Ask, ids, deliver)
+	if err == nil {
+		ids = slices.Concat(outcome.Missing, outcome.Gone, outcome.Failed)
+	}
+	if w.claimed {
+		v.host.flights.endAll(ids) // After an error this may end another's flight, whose waiters then ask again.
+	}
+	return outcome, err
+}
+
+// bringPack brings a segment of a feed, whose blocks a follower doesn't know until they have come.
+func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
+	pack, err := v.host.feeds.Get(v.ctx, segment, v.job)
+	if err != nil {
+		return nil, err
+	}
+	v.land(w, pack.Frames, pack.Size())
+	return pack.Frames, nil
+}
+
+// land is the one place that keeps checked frames. They share so many bytes of memory.
+func (v *View) land(w want, frames []block.Frame, size int64) {
+	v.stats.site.Add(size)
+	v.host.memory.Put(frames, size, w.tally, w.tally == nil && w.finishes(frames[0].ID()))
+}
