@@ -105,3 +105,9 @@ func (c *Cache) unpackAhead(id block.ID) {
 		}()
 	}
 }
+
+// Peek copies a whole block, if the cache has it. That doesn't count as a read.
+func (c *Cache) Peek(id block.ID, into []byte) bool {
+	frame, found := c.peek(id)
+	return found && c.Unpack(frame, 0, into, false) == nil
+}
