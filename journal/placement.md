@@ -148,8 +148,9 @@ None was deleted, and no assertion was changed. These evacuate to a single store
 - **Two tests' assertions did change**, for other reasons than placement. `TestAStoreThatKnowsOfNoOthersAdvisesNoRetirement` expects the new remedy, `dismiss --stores`, and now also checks what its name says.
   `TestReadsGoRoundADiskThatStalls` lost two checks of `Stuck`, which went with the reserves.
 - **Racks `b4` and `B4` were two racks**, though machines' names ignore case. Now racks' do too. No script had racks; `stores/copies-move-to-another-rack.sh` names them on a live site and loses one.
-- **One machine passes for two** if one store gives its host name and another its IP address, or if only one sets `node.machine`. Placement does no look-ups, since all processes must agree, so this remains.
-  `doctor` used to call that layout sound. It now resolves the hosts and names the two stores. It can't see two different IP addresses of one machine.
+- **One machine passes for two** if one store gives its host name and another its IP address, or if only one sets `node.machine`. Placement does no look-ups, since all processes must agree, so each store now reports its kernel's `boot_id`.
+  That replaced `doctor`'s look-ups (`stores/one-machine-passes-for-two.sh`). `/etc/machine-id` was rejected: machines from one image share it, and would pass for one.
+  The price is that, after a reboot, such a machine counts as two until its last store has started, which takes no copies meanwhile.
 - The problem in `status` after a restart, and the near copies on full stores, were left: the first is true until the check ends, and the second can be fetched again.
 
 ## Earlier: which blocks share a store

@@ -44,9 +44,9 @@ func (s *Store) repairCopies(ctx context.Context) {
 // placement changes whenever some block's holders do.
 func (r *roster) placement(lostAfter time.Duration) string {
 	description, takesCopies := fmt.Append(nil, r.site.GetCopies(), r.retiring), r.takesCopies(lostAfter)
-	for i, m := range r.site.GetStores() {
+	for i, m := range pb.Places(r.site.GetStores()) {
 		if takesCopies(i) {
-			description = fmt.Appendf(description, " %q %q %q %q", m.Name, m.Address, m.Machine, m.Rack)
+			description = fmt.Appendf(description, " %q %q %q %q", m.Name, r.site.Stores[i].Address, m.Machine, m.Rack)
 		}
 	}
 	return string(description)

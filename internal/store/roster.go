@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/boot"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
@@ -175,7 +176,7 @@ func (s *Store) followSite(ctx context.Context) {
 func (s *Store) listed() bool {
 	r := s.roster.Load()
 	return r.retiring && slices.Contains(r.site.GetRetired(), s.name) || slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool {
-		return m.Name == s.name && m.Address == s.address && m.Machine == s.machine && m.Rack == s.rack && m.Retiring == r.retiring
+		return m.Name == s.name && m.Address == s.address && m.Machine == s.machine && m.Rack == s.rack && m.Boot == boot.ID() && m.Retiring == r.retiring
 	})
 }
 
@@ -188,7 +189,7 @@ func (s *Store) enrol(ctx context.Context) {
 	for ctx.Err() == nil && !s.listed() {
 		err := s.findTwin(ctx)
 		if err == nil {
-			_, err = s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Retiring: s.roster.Load().retiring})
+			_, err = s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Retiring: s.roster.Load().retiring})
 		}
 		s.setTrouble(ctx, "enrol", "check node.name and this node's certificate", err)
 		monitor.Sleep(ctx, s.timing.tick)

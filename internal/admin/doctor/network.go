@@ -3,7 +3,6 @@ package doctor
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -82,7 +81,7 @@ func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Confi
 	if slices.ContainsFunc(probes, func(p probe) bool { return p.role == pki.Catalog && p.err == nil }) {
 		current := siteOf(ctx, id, cfg.Destination.Catalogs)
 		if cfg.Node != nil {
-			r.placement(ctx, cfg, current, net.DefaultResolver.LookupHost)
+			r.placement(cfg, current)
 		}
 		var stores []probe
 		for _, store := range current.GetStores() {

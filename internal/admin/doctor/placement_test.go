@@ -1,11 +1,11 @@
 package doctor
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
 
+	"farsnap/internal/base/boot"
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 )
@@ -22,8 +22,9 @@ func TestPlacementIsJudged(t *testing.T) {
 		{"a", false, Warning, `all stores are on the machine "a"`},
 		{"a b", false, OK, "3 stores are on 2 machines"},
 		{"a a b", false, Warning, `"a" has 3 of the 4 stores`},
-		{"a.example b", false, Warning, `"0" and "own" have the same IP address`},
-		{"a=big b", false, Warning, `"0" and "own" have the same IP address`},
+		{"a.example b", false, OK, "3 stores are on 2 machines"},
+		{"a.example", false, Warning, "all stores are on the machine"},
+		{"a=big b", false, OK, "3 stores are on 2 machines"},
 		{"b=x b=y", false, OK, "3 stores are on 3 machines"},
 		{"b/1 c/2", false, Warning, `"own" names no rack`},
 	} {
@@ -31,14 +32,16 @@ func TestPlacementIsJudged(t *testing.T) {
 		for i, where := range strings.Fields(c.others) {
 			host, rack, _ := strings.Cut(where, "/")
 			host, machine, _ := strings.Cut(host, "=")
-			current.Stores = append(current.Stores, &pb.Member{Name: fmt.Sprint(i), Address: host + ":1", Machine: machine, Rack: rack})
+			kernel := host
+			if host[0] == 'a' {
+				kernel = boot.ID()
+			}
+			current.Stores = append(current.Stores, &pb.Member{Name: fmt.Sprint(i), Address: host + ":1", Machine: machine, Rack: rack, Boot: kernel})
 		}
-		r.placement(t.Context(), &config.Config{
+		r.placement(&config.Config{
 			Destination: &config.Destination{AcceptOneCopy: c.accepts},
 			Node:        &config.Node{Name: "own", Advertise: "a:2", Store: &config.Store{}},
-		}, current, func(_ context.Context, host string) ([]string, error) {
-			return []string{strings.TrimSuffix(host, ".example")}, nil
-		})
+		}, current)
 		assertFinds(t, r, c.level, c.want)
 	}
 }

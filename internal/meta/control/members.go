@@ -93,14 +93,14 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 		case listed:
 			s.n.editSite(tx, func(site *pb.Site) {
 				site.Stores[i].Address, site.Stores[i].Retiring = store.Address, site.Stores[i].Retiring || store.Retiring
-				site.Stores[i].Machine, site.Stores[i].Rack = store.Machine, store.Rack
+				site.Stores[i].Machine, site.Stores[i].Rack, site.Stores[i].Boot = store.Machine, store.Rack, store.Boot
 			})
 		case len(site.Stores) >= wire.MaxStores:
 			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", wire.MaxStores)
 		default:
 			s.n.editSite(tx, func(site *pb.Site) {
 				site.Retired = slices.DeleteFunc(site.Retired, func(name string) bool { return name == store.Name })
-				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address, Machine: store.Machine, Rack: store.Rack, Retiring: store.Retiring})
+				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address, Machine: store.Machine, Rack: store.Rack, Boot: store.Boot, Retiring: store.Retiring})
 			})
 		}
 		return false, nil // the next round reads the site back
@@ -109,7 +109,7 @@ func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) 
 }
 
 func sameWhereabouts(a, b *pb.Member) bool {
-	return a.Address == b.Address && a.Machine == b.Machine && a.Rack == b.Rack
+	return a.Address == b.Address && a.Machine == b.Machine && a.Rack == b.Rack && a.Boot == b.Boot
 }
 
 // mayActFor confines a store's certificate to that store.

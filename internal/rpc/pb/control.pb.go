@@ -1859,6 +1859,7 @@ type Member struct {
 	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`           // of a store's disk
 	Machine       string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"` // a store's node.machine; empty for the host of its address
 	Rack          string `protobuf:"bytes,6,opt,name=rack,proto3" json:"rack,omitempty"`
+	Boot          string `protobuf:"bytes,15,opt,name=boot,proto3" json:"boot,omitempty"` // the id of a store's running kernel
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1931,6 +1932,13 @@ func (x *Member) GetMachine() string {
 func (x *Member) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *Member) GetBoot() string {
+	if x != nil {
+		return x.Boot
 	}
 	return ""
 }
@@ -2699,14 +2707,15 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
 	"\x04left\x18\x03 \x03(\tR\x04left\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\tR\aretired\x124\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v2.CatalogSetR\tsuccessor\"\x90\x01\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v2.CatalogSetR\tsuccessor\"\xa4\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x06 \x01(\tR\x04rack\"7\n" +
+	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04boot\x18\x0f \x01(\tR\x04boot\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\"x\n" +
