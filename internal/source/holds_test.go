@@ -79,6 +79,20 @@ func TestABreakDoesNotCountForAPinThatHadLeftTheHold(t *testing.T) {
 	require.True(t, rescued(victim, evacuated))
 }
 
+func TestAPinThatIsOnlyCountedMayHaveLeftABrokenHold(t *testing.T) {
+	named, counted := &pb.Claim{Job: "named", Snapshot: 1}, &pb.Claim{Snapshot: 1, Unnamed: 7}
+	rescued := func(back *pb.Claim, left ...*pb.Claim) bool {
+		s, d := pinnedSource()
+		s.cfg.Dir = t.TempDir()
+		d.Needs[0].Pins, d.Needs[1].Pins = []*pb.Claim{counted}, left
+		s.noteBrokenLocked([]uuid.UUID{s.held[0].UUID})
+		return s.rescuableLocked(&pb.Need{Hold: 1, Pins: []*pb.Claim{back}})
+	}
+	require.True(t, rescued(named, counted))
+	require.True(t, rescued(counted, named))
+	require.False(t, rescued(counted), "none had left")
+}
+
 func TestAPinThatHasLostSomeFilesIsRescued(t *testing.T) {
 	s, d := pinnedSource()
 	s.held = s.held[1:]

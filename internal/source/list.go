@@ -23,6 +23,7 @@ type Hold struct {
 	Destinations   []string  `json:"destinations"`
 	Reasons        []string  `json:"reasons"`
 	Pins           []Pin     `json:"pins"`
+	UnnamedPins    int       `json:"unnamed_pins"`    // beside Pins
 	Bytes          int64     `json:"bytes"`           // -1 if unknown
 	ExclusiveBytes int64     `json:"exclusive_bytes"` // what releasing it alone would free, or -1
 }
@@ -47,12 +48,27 @@ func ListHolds(reply *pb.HoldsReply) HoldList {
 			Destinations: append([]string{}, h.Destinations...), Reasons: append([]string{}, h.Reasons...), Pins: []Pin{},
 			Bytes: h.Bytes, ExclusiveBytes: h.ExclusiveBytes,
 		}
-		for _, pin := range h.Pins {
-			hold.Pins = append(hold.Pins, Pin{Job: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
-		}
-		list = append(list, hold)
+		list = append(list, listPins(hold, h.Pins))
 	}
 	return list
+}
+
+func listPins(h Hold, pins []*pb.Claim) Hold {
+	for _, pin := range pins {
+		if h.UnnamedPins += int(pin.Unnamed); pin.Unnamed == 0 {
+			h.Pins = append(h.Pins, Pin{Job: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
+		}
+	}
+	return h
+}
+
+// jobs names the first few.
+func (h Hold) jobs() string {
+	jobs := make([]string, len(h.Pins))
+	for i, pin := range h.Pins {
+		jobs[i] = pin.Job
+	}
+	return quoteFewOf(jobs, len(jobs)+h.UnnamedPins)
 }
 
 // Print writes a table.
@@ -60,12 +76,8 @@ func (list HoldList) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SNAPSHOT\tAGE\tSIZE\tFREES\tWHY\tDESTINATION\tPINS")
 	for _, h := range list {
-		jobs := make([]string, len(h.Pins))
-		for i, pin := range h.Pins {
-			jobs[i] = pin.Job
-		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.name(), time.Duration(h.AgeSeconds)*time.Second,
-			config.Size(h.Bytes), config.Size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), quoteFew(h.Destinations), quoteFew(jobs))
+			config.Size(h.Bytes), config.Size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), quoteFew(h.Destinations), h.jobs())
 	}
 	_ = table.Flush()
 }
@@ -76,6 +88,9 @@ func (list HoldList) PrintHurt(w io.Writer) {
 	for _, h := range list {
 		for _, pin := range h.Pins {
 			hurt = append(hurt, fmt.Sprintf("job %q of user %q, on snapshot %d", pin.Job, pin.User, pin.Snapshot))
+		}
+		if h.UnnamedPins > 0 {
+			hurt = append(hurt, fmt.Sprintf("%d more jobs on hold %s, which `farsnap pins` lists at the destination", h.UnnamedPins, h.name()))
 		}
 		if slices.Contains(h.Reasons, reasonHead) || slices.Contains(h.Reasons, reasonOffer) || slices.Contains(h.Reasons, reasonUnconfirmed) {
 			hurt = append(hurt, "any job on snapshot "+h.name()+" that the source hasn't heard of, or that starts on it")
@@ -94,14 +109,16 @@ func (h Hold) name() string {
 }
 
 // quoteFew quotes the first few names, and counts the rest.
-func quoteFew(names []string) string {
+func quoteFew(names []string) string { return quoteFewOf(names, len(names)) }
+
+func quoteFewOf(names []string, total int) string {
 	const few = 5
 	var words []string
 	for _, name := range names[:min(len(names), few)] {
 		words = append(words, strconv.Quote(name))
 	}
-	if len(names) > few {
-		words = append(words, fmt.Sprintf("and %d more", len(names)-few))
+	if total > len(words) {
+		words = append(words, fmt.Sprintf("and %d more", total-len(words)))
 	}
 	return cmp.Or(strings.Join(words, " "), "-")
 }

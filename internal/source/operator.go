@@ -107,8 +107,9 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error) {
 	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return &pb.HoldsReply{Holds: s.holdsLocked()}, nil
+	holds := s.holdsLocked()
+	s.mu.Unlock()
+	return &pb.HoldsReply{Holds: s.jobs.Name(holds)}, nil
 }
 
 // Break implements pb.SourceServer.
@@ -125,6 +126,7 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 	for _, h := range broken {
 		slog.Warn("the operator broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins), "by", wire.Asker(ctx))
 	}
+	reply.Holds = s.jobs.Name(reply.Holds)
 	return reply, err
 }
 
@@ -181,7 +183,7 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		_ = s.syncShelter(ctx) // A refusal ends the daemon.
 		slog.Warn("the operator retired a destination", "destination", req.Name, "holds", len(freed), "by", wire.Asker(ctx))
 	}
-	return &pb.HoldsReply{Holds: freed}, err
+	return &pb.HoldsReply{Holds: s.jobs.Name(freed)}, err
 }
 
 // decideLocked retires a destination, or takes it back. The clock orders this after

@@ -12,6 +12,8 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
 )
 
@@ -62,7 +64,15 @@ func (s *daemon) exportLocked() {
 }
 
 // Report implements pb.SourceServer.
-func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
+func (s *daemon) Report(ctx context.Context, _ *pb.Empty) (*pb.SourceReport, error) {
+	report := s.report()
+	if pki.HasRole(wire.Caller(ctx), pki.Source) { // Catalog nodes ask each second, and know their own pins.
+		report.Holds = s.jobs.Name(report.Holds)
+	}
+	return report, nil
+}
+
+func (s *daemon) report() *pb.SourceReport {
 	link, notes := s.link.Report(), s.driver.Notes()
 	if s.backup.cramped.Load() {
 		notes = append(notes, crampedNote)
@@ -97,7 +107,7 @@ func (s *daemon) Report(context.Context, *pb.Empty) (*pb.SourceReport, error) {
 		}
 		report.Destinations = append(report.Destinations, r)
 	}
-	return report, nil
+	return report
 }
 
 // TreePath returns where the live tree lies, or "" if the config doesn't show that.
@@ -233,9 +243,5 @@ func (s *daemon) lastsLocked(h *pb.Hold) bool {
 
 // jobsOf names the first few jobs, for a message.
 func jobsOf(pins []*pb.Claim) string {
-	jobs := make([]string, len(pins))
-	for i, pin := range pins {
-		jobs[i] = pin.Job
-	}
-	return quoteFew(jobs)
+	return listPins(Hold{}, pins).jobs()
 }

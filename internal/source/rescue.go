@@ -85,7 +85,7 @@ func (s *daemon) evacuatedFromLocked(id uuid.UUID) (pins []*pb.Claim) {
 		for _, need := range s.ledger.Destinations[name].Needs {
 			for _, pin := range need.Pins {
 				if need.Hold <= number {
-					behind[nameOf(pin)] = true
+					behind[nameOf(pin)] = pin.Unnamed == 0
 				} else if pin.Snapshot <= number && !behind[nameOf(pin)] {
 					pins = append(pins, pin)
 				}
@@ -107,7 +107,14 @@ func nameOf(pin *pb.Claim) pinName { return pinName{pin.Job, pin.Uid, pin.Snapsh
 func (s *daemon) rescuableLocked(need *pb.Need) bool {
 	id := s.holdOfLocked(need)
 	broken, spared := s.brokenLocked(id), s.sparedLocked(id)
-	return slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return !broken || spared[nameOf(pin)] })
+	// A pin that is only counted, then or now, may be any of its snapshot's. A needless rescue loses nothing.
+	some := map[uint64]bool{}
+	for name := range spared {
+		some[name.snapshot] = true
+	}
+	return slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool {
+		return !broken || spared[nameOf(pin)] || spared[pinName{snapshot: pin.Snapshot}] || pin.Unnamed > 0 && some[pin.Snapshot]
+	})
 }
 
 func (s *daemon) brokenLocked(id uuid.UUID) bool {

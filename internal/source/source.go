@@ -34,6 +34,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/link"
 )
 
@@ -44,6 +45,7 @@ type Opener func(stateDir string) (driver.Driver, error)
 
 type daemon struct {
 	pb.UnimplementedSourceServer
+	jobs    joblist.Lists
 	cfg     *config.Source
 	id      *wire.Identity
 	driver  driver.Driver
@@ -201,7 +203,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	server.Register(&pb.Comparer_ServiceDesc, newComparer(s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
-		"Sync": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},
+		"Sync": destination, "NameJobs": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},
 		"Take": operator, "Holds": operator, "Break": operator, "Forget": operator, "TakeOver": operator,
 	})
 

@@ -120,6 +120,17 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	return reply, err
 }
 
+// NameJobs implements pb.SourceServer.
+func (s *daemon) NameJobs(_ context.Context, change *pb.JobNames) (*pb.Empty, error) {
+	s.mu.Lock()
+	known := s.contacts[change.Name] != nil
+	s.mu.Unlock()
+	if !known {
+		return nil, status.Errorf(codes.Aborted, "destination %.80q has yet to call", change.Name)
+	}
+	return &pb.Empty{}, s.jobs.Change(change)
+}
+
 // answerLocked acts on a destination's word. Doing so twice changes nothing.
 func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) *pb.SyncReply {
 	c.theirs = t

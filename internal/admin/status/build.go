@@ -57,7 +57,9 @@ func (r *Report) fromSource(s *pb.SourceReport) {
 	r.addProblems(s.Problems)
 	for _, hold := range s.Holds {
 		for _, pin := range hold.Pins {
-			r.Jobs = append(r.Jobs, Job{uid: pin.Uid, Name: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
+			if pin.Unnamed == 0 {
+				r.Jobs = append(r.Jobs, Job{uid: pin.Uid, Name: pin.Job, User: pin.User, Snapshot: pin.Snapshot})
+			}
 		}
 	}
 	r.addSource(s, 0)

@@ -153,7 +153,7 @@ func (r *Report) Tables() []Table {
 	}
 	holds := Table{Title: "Holds", Long: true, Columns: []string{"Hold", "Age", "Size", "Frees", "Pins", "Why"}}
 	for _, h := range r.Holds {
-		holds.add(number(h.Number), Span(h.AgeSeconds), size(h.Bytes), size(h.ExclusiveBytes), strconv.Itoa(len(h.Pins)), strings.Join(h.Reasons, ", "))
+		holds.add(number(h.Number), Span(h.AgeSeconds), size(h.Bytes), size(h.ExclusiveBytes), strconv.Itoa(len(h.Pins)+h.UnnamedPins), strings.Join(h.Reasons, ", "))
 	}
 	nodes := Table{Title: "Nodes", Columns: []string{"Node", "Role", "Address", "State", "Has"}}
 	for _, n := range r.Nodes {

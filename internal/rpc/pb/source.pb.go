@@ -275,7 +275,7 @@ func (x *PinMark) GetSite() []byte {
 	return nil
 }
 
-// Need is one snapshot that the source must hold, and why.
+// Need is one snapshot that the source must hold, and why. Of many pins, most are only counted.
 type Need struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          uint64                 `protobuf:"varint,1,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -344,6 +344,7 @@ type Claim struct {
 	Uid           uint32                 `protobuf:"varint,20,opt,name=uid,proto3" json:"uid,omitempty"`
 	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                     // below the hold once the pin is evacuated
 	LostFiles     bool                   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // see Pin
+	Unnamed       uint32                 `protobuf:"varint,33,opt,name=unnamed,proto3" json:"unnamed,omitempty"`                      // unless 0, this stands for so many pins of that snapshot, and has no job or user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +414,134 @@ func (x *Claim) GetLostFiles() bool {
 	return false
 }
 
+func (x *Claim) GetUnnamed() uint32 {
+	if x != nil {
+		return x.Unnamed
+	}
+	return 0
+}
+
+// JobNames is a change of the source's list of a destination's pins.
+type JobNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                                                           // SyncReply.name
+	Replaces      uint64                 `protobuf:"fixed64,2,opt,name=replaces,proto3" json:"replaces,omitempty"`                                                                 // the version that is changed, or 0 to begin with an empty list
+	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`                                                                   // random, and not 0
+	Jobs          map[string]*HeldJob    `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by the pin's id; without a claim if that has ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobNames) Reset() {
+	*x = JobNames{}
+	mi := &file_farsnap_v2_source_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobNames) ProtoMessage() {}
+
+func (x *JobNames) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_source_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobNames.ProtoReflect.Descriptor instead.
+func (*JobNames) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JobNames) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JobNames) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *JobNames) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *JobNames) GetJobs() map[string]*HeldJob {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type HeldJob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Holds         []uint64               `protobuf:"varint,2,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldJob) Reset() {
+	*x = HeldJob{}
+	mi := &file_farsnap_v2_source_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldJob) ProtoMessage() {}
+
+func (x *HeldJob) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_source_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldJob.ProtoReflect.Descriptor instead.
+func (*HeldJob) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HeldJob) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *HeldJob) GetHolds() []uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 type SyncReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// To be applied next. It stays the same until it is acknowledged.
@@ -446,7 +575,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[4]
+	mi := &file_farsnap_v2_source_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +587,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[4]
+	mi := &file_farsnap_v2_source_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +600,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncReply) GetOffer() *Snapshot {
@@ -602,7 +731,7 @@ type TunnelData struct {
 
 func (x *TunnelData) Reset() {
 	*x = TunnelData{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[5]
+	mi := &file_farsnap_v2_source_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +743,7 @@ func (x *TunnelData) String() string {
 func (*TunnelData) ProtoMessage() {}
 
 func (x *TunnelData) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[5]
+	mi := &file_farsnap_v2_source_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +756,7 @@ func (x *TunnelData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelData.ProtoReflect.Descriptor instead.
 func (*TunnelData) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TunnelData) GetData() []byte {
@@ -647,7 +776,7 @@ type TakeRequest struct {
 
 func (x *TakeRequest) Reset() {
 	*x = TakeRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[6]
+	mi := &file_farsnap_v2_source_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +788,7 @@ func (x *TakeRequest) String() string {
 func (*TakeRequest) ProtoMessage() {}
 
 func (x *TakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[6]
+	mi := &file_farsnap_v2_source_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +801,7 @@ func (x *TakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRequest.ProtoReflect.Descriptor instead.
 func (*TakeRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeRequest) GetWait() bool {
@@ -698,7 +827,7 @@ type TakeReply struct {
 
 func (x *TakeReply) Reset() {
 	*x = TakeReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[7]
+	mi := &file_farsnap_v2_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +839,7 @@ func (x *TakeReply) String() string {
 func (*TakeReply) ProtoMessage() {}
 
 func (x *TakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[7]
+	mi := &file_farsnap_v2_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +852,7 @@ func (x *TakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeReply.ProtoReflect.Descriptor instead.
 func (*TakeReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TakeReply) GetSnapshot() *Snapshot {
@@ -742,7 +871,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[8]
+	mi := &file_farsnap_v2_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +883,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[8]
+	mi := &file_farsnap_v2_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +896,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -789,7 +918,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[9]
+	mi := &file_farsnap_v2_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +930,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[9]
+	mi := &file_farsnap_v2_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +943,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -847,7 +976,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	mi := &file_farsnap_v2_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +988,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	mi := &file_farsnap_v2_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1001,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -899,7 +1028,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	mi := &file_farsnap_v2_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1040,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	mi := &file_farsnap_v2_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1053,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -1013,7 +1142,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[12]
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1154,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[12]
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1167,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1200,7 +1329,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[13]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1341,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[13]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1354,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1270,7 +1399,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1411,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1424,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1355,7 +1484,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1496,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1509,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1440,7 +1569,7 @@ type DestinationLedger struct {
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1581,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1594,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1588,14 +1717,26 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x12\n" +
-	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\x86\x01\n" +
+	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\xa0\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\rR\x03uid\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\x1e \x01(\bR\tlostFilesJ\x04\b\x1f\x10 J\x04\b \x10!\"\xac\x04\n" +
+	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x18\n" +
+	"\aunnamed\x18! \x01(\rR\aunnamedJ\x04\b\x1f\x10 J\x04\b \x10!\"\xd6\x01\n" +
+	"\bJobNames\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x06R\aversion\x122\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x1e.farsnap.v2.JobNames.JobsEntryR\x04jobs\x1aL\n" +
+	"\tJobsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v2.HeldJobR\x05value:\x028\x01\"H\n" +
+	"\aHeldJob\x12'\n" +
+	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v2.ClaimR\x05claim\x12\x14\n" +
+	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xac\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
@@ -1706,9 +1847,10 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
-	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\xdb\x03\n" +
+	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\x90\x04\n" +
 	"\x06Source\x126\n" +
-	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x12:\n" +
+	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x123\n" +
+	"\bNameJobs\x12\x14.farsnap.v2.JobNames\x1a\x11.farsnap.v2.Empty\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x125\n" +
 	"\x06Report\x12\x11.farsnap.v2.Empty\x1a\x18.farsnap.v2.SourceReport\x126\n" +
 	"\x04Take\x12\x17.farsnap.v2.TakeRequest\x1a\x15.farsnap.v2.TakeReply\x122\n" +
@@ -1729,88 +1871,96 @@ func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_source_proto_rawDescData
 }
 
-var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_farsnap_v2_source_proto_goTypes = []any{
 	(*SyncRequest)(nil),        // 0: farsnap.v2.SyncRequest
 	(*PinMark)(nil),            // 1: farsnap.v2.PinMark
 	(*Need)(nil),               // 2: farsnap.v2.Need
 	(*Claim)(nil),              // 3: farsnap.v2.Claim
-	(*SyncReply)(nil),          // 4: farsnap.v2.SyncReply
-	(*TunnelData)(nil),         // 5: farsnap.v2.TunnelData
-	(*TakeRequest)(nil),        // 6: farsnap.v2.TakeRequest
-	(*TakeReply)(nil),          // 7: farsnap.v2.TakeReply
-	(*DestinationRequest)(nil), // 8: farsnap.v2.DestinationRequest
-	(*BreakRequest)(nil),       // 9: farsnap.v2.BreakRequest
-	(*HoldsReply)(nil),         // 10: farsnap.v2.HoldsReply
-	(*Hold)(nil),               // 11: farsnap.v2.Hold
-	(*SourceReport)(nil),       // 12: farsnap.v2.SourceReport
-	(*FoldReport)(nil),         // 13: farsnap.v2.FoldReport
-	(*DestinationReport)(nil),  // 14: farsnap.v2.DestinationReport
-	(*SourceLedger)(nil),       // 15: farsnap.v2.SourceLedger
-	(*DestinationLedger)(nil),  // 16: farsnap.v2.DestinationLedger
-	nil,                        // 17: farsnap.v2.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),           // 18: farsnap.v2.Snapshot
-	(*Problem)(nil),            // 19: farsnap.v2.Problem
-	(*CatalogSet)(nil),         // 20: farsnap.v2.CatalogSet
-	(*LinkReport)(nil),         // 21: farsnap.v2.LinkReport
-	(*Empty)(nil),              // 22: farsnap.v2.Empty
+	(*JobNames)(nil),           // 4: farsnap.v2.JobNames
+	(*HeldJob)(nil),            // 5: farsnap.v2.HeldJob
+	(*SyncReply)(nil),          // 6: farsnap.v2.SyncReply
+	(*TunnelData)(nil),         // 7: farsnap.v2.TunnelData
+	(*TakeRequest)(nil),        // 8: farsnap.v2.TakeRequest
+	(*TakeReply)(nil),          // 9: farsnap.v2.TakeReply
+	(*DestinationRequest)(nil), // 10: farsnap.v2.DestinationRequest
+	(*BreakRequest)(nil),       // 11: farsnap.v2.BreakRequest
+	(*HoldsReply)(nil),         // 12: farsnap.v2.HoldsReply
+	(*Hold)(nil),               // 13: farsnap.v2.Hold
+	(*SourceReport)(nil),       // 14: farsnap.v2.SourceReport
+	(*FoldReport)(nil),         // 15: farsnap.v2.FoldReport
+	(*DestinationReport)(nil),  // 16: farsnap.v2.DestinationReport
+	(*SourceLedger)(nil),       // 17: farsnap.v2.SourceLedger
+	(*DestinationLedger)(nil),  // 18: farsnap.v2.DestinationLedger
+	nil,                        // 19: farsnap.v2.JobNames.JobsEntry
+	nil,                        // 20: farsnap.v2.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),           // 21: farsnap.v2.Snapshot
+	(*Problem)(nil),            // 22: farsnap.v2.Problem
+	(*CatalogSet)(nil),         // 23: farsnap.v2.CatalogSet
+	(*LinkReport)(nil),         // 24: farsnap.v2.LinkReport
+	(*Empty)(nil),              // 25: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
-	18, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
+	21, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
 	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
-	18, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
-	4,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
-	19, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
+	21, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
+	6,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
+	22, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
 	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	20, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
+	23, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
 	3,  // 7: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	18, // 8: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	18, // 9: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	19, // 10: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	1,  // 11: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	18, // 12: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	11, // 13: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	3,  // 14: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	18, // 15: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	14, // 16: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	13, // 17: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	13, // 18: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	21, // 19: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	19, // 20: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	11, // 21: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	18, // 22: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	18, // 23: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	19, // 24: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	17, // 25: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	2,  // 26: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	18, // 27: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	18, // 28: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	2,  // 29: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	18, // 30: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	1,  // 31: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	20, // 32: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	16, // 33: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	0,  // 34: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	5,  // 35: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	22, // 36: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
-	6,  // 37: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	22, // 38: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	9,  // 39: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	8,  // 40: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	8,  // 41: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	4,  // 42: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	5,  // 43: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	12, // 44: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	7,  // 45: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	10, // 46: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	10, // 47: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	10, // 48: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	22, // 49: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	42, // [42:50] is the sub-list for method output_type
-	34, // [34:42] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 8: farsnap.v2.JobNames.jobs:type_name -> farsnap.v2.JobNames.JobsEntry
+	3,  // 9: farsnap.v2.HeldJob.claim:type_name -> farsnap.v2.Claim
+	21, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	21, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	22, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	1,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
+	21, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	13, // 15: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	3,  // 16: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
+	21, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	16, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	15, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	15, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	24, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	22, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	13, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	21, // 24: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	21, // 25: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	22, // 26: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	20, // 27: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	2,  // 28: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	21, // 29: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	21, // 30: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 31: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	21, // 32: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 33: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	23, // 34: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	5,  // 35: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
+	18, // 36: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 37: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	4,  // 38: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
+	7,  // 39: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	25, // 40: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	8,  // 41: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	25, // 42: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	11, // 43: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	10, // 44: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	10, // 45: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	6,  // 46: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	25, // 47: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
+	7,  // 48: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	14, // 49: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	9,  // 50: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	12, // 51: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	12, // 52: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	12, // 53: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	25, // 54: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	46, // [46:55] is the sub-list for method output_type
+	37, // [37:46] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
@@ -1827,7 +1977,7 @@ func file_farsnap_v2_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Source_Sync_FullMethodName     = "/farsnap.v2.Source/Sync"
+	Source_NameJobs_FullMethodName = "/farsnap.v2.Source/NameJobs"
 	Source_Lend_FullMethodName     = "/farsnap.v2.Source/Lend"
 	Source_Report_FullMethodName   = "/farsnap.v2.Source/Report"
 	Source_Take_FullMethodName     = "/farsnap.v2.Source/Take"
@@ -39,6 +40,9 @@ type SourceClient interface {
 	// Sync takes a destination's word, and returns once the answer differs from
 	// `last`, or after some seconds. It may be lost or repeated without harm.
 	Sync(ctx context.Context, in *SyncRequest, opts ...grpc.CallOption) (*SyncReply, error)
+	// NameJobs gives the names that Sync leaves out. They are only for the operator: no hold depends
+	// on them. It fails with ABORTED unless the source has the list that the caller changes.
+	NameJobs(ctx context.Context, in *JobNames, opts ...grpc.CallOption) (*Empty, error)
 	// Lend carries one connection from the source to the caller's port, so that a
 	// source can recover its catalog without dialling the destination.
 	Lend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TunnelData, TunnelData], error)
@@ -65,6 +69,16 @@ func (c *sourceClient) Sync(ctx context.Context, in *SyncRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SyncReply)
 	err := c.cc.Invoke(ctx, Source_Sync_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *sourceClient) NameJobs(ctx context.Context, in *JobNames, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Source_NameJobs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +168,9 @@ type SourceServer interface {
 	// Sync takes a destination's word, and returns once the answer differs from
 	// `last`, or after some seconds. It may be lost or repeated without harm.
 	Sync(context.Context, *SyncRequest) (*SyncReply, error)
+	// NameJobs gives the names that Sync leaves out. They are only for the operator: no hold depends
+	// on them. It fails with ABORTED unless the source has the list that the caller changes.
+	NameJobs(context.Context, *JobNames) (*Empty, error)
 	// Lend carries one connection from the source to the caller's port, so that a
 	// source can recover its catalog without dialling the destination.
 	Lend(grpc.BidiStreamingServer[TunnelData, TunnelData]) error
@@ -178,6 +195,9 @@ type UnimplementedSourceServer struct{}
 
 func (UnimplementedSourceServer) Sync(context.Context, *SyncRequest) (*SyncReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Sync not implemented")
+}
+func (UnimplementedSourceServer) NameJobs(context.Context, *JobNames) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method NameJobs not implemented")
 }
 func (UnimplementedSourceServer) Lend(grpc.BidiStreamingServer[TunnelData, TunnelData]) error {
 	return status.Error(codes.Unimplemented, "method Lend not implemented")
@@ -235,6 +255,24 @@ func _Source_Sync_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SourceServer).Sync(ctx, req.(*SyncRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Source_NameJobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobNames)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SourceServer).NameJobs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Source_NameJobs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SourceServer).NameJobs(ctx, req.(*JobNames))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -364,6 +402,10 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Sync",
 			Handler:    _Source_Sync_Handler,
+		},
+		{
+			MethodName: "NameJobs",
+			Handler:    _Source_NameJobs_Handler,
 		},
 		{
 			MethodName: "Report",
