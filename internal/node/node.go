@@ -24,6 +24,7 @@ import (
 	"farsnap/internal/meta/lists"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/meta/replica"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -120,6 +121,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer stores.Close()
 		readingLists := lists.New(stores.HomeLists())
+		readingLists.RenewFrom(func(v tree.Version) (lists.Tree, error) { return c.At(v) })
 		readingLists.Register(server)
 		run = append(run, func(ctx context.Context) error {
 			readingLists.Run(ctx, filepath.Join(cfg.Node.Dir, "lists"))

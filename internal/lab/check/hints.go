@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/block"
+	reading "farsnap/internal/model/list"
 )
 
 // spoilParents lets the first agents of a crowd finish, spoils them all, and only then starts the
@@ -76,13 +77,14 @@ func (r *rig) falsifyLists(ctx context.Context, _ string) (func() error, error) 
 }
 
 // falsifyList leaves a list's start, by which views find it. Of the rest, it swaps a third with
-// others, and makes a third name contents that never were.
+// others, and makes a third name contents that never were, under wrong names.
 func (r *rig) falsifyList(path string) error {
-	const format, kept = 1, 2 * headStart
+	const format, kept = 2, 2 * headStart
 	var saved struct {
 		User    uint32    `json:"user"`
 		Created time.Time `json:"created"`
 		Blocks  []byte    `json:"blocks"`
+		Names   []byte    `json:"names"`
 	}
 	if err := durable.Load(path, format, &saved); err != nil {
 		return err
@@ -91,15 +93,20 @@ func (r *rig) falsifyList(path string) error {
 	if err != nil {
 		return err
 	}
-	rest := ids[min(kept, len(ids)):]
+	steps, err := reading.UnpackSteps(saved.Names, len(ids))
+	if err != nil {
+		return err
+	}
+	rest, names := ids[min(kept, len(ids)):], steps[min(kept, len(ids)):]
 	for i := range rest {
 		switch other := r.rand.IntN(len(rest)); r.rand.IntN(3) {
 		case 0:
 			rest[i], rest[other] = rest[other], rest[i]
 		case 1:
 			rest[i].Stub.Ino = rest[other].Stub.Ino
+			names[i].Path, names[i].Looks = names[other].Path, []reading.Look{{Path: names[i].Path, Listed: true}, {Path: "../" + names[i].Path}}
 		}
 	}
-	saved.Blocks = block.PackIDs(ids)
+	saved.Blocks, saved.Names = block.PackIDs(ids), reading.PackSteps(steps)
 	return durable.Save(path, format, saved)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -39,7 +40,7 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	listed := s.lists.lists[l.id] == l
-	blocks, err := block.UnpackIDs(reply.GetBlocks())
+	blocks, err := readsOf(reply)
 	if listed && reply != nil && err == nil && reply.Node != s.id && reply.From <= int64(len(l.blocks)) {
 		if len(l.blocks) == 0 {
 			s.lists.charge(l, -listCost)
@@ -50,7 +51,7 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 		for _, length := range reply.Lengths {
 			if end += int(length); end > len(l.blocks) && end-int(reply.From) <= len(blocks) {
 				s.lists.extend(l, blocks[len(l.blocks)-int(reply.From):end-int(reply.From)])
-				l.ends, l.ragged = append(l.ends, end), true
+				l.ragged = true
 			}
 		}
 		l.crowd = reply.Crowd
@@ -69,4 +70,25 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 		s.lists.drop(l)
 	}
 	return nil
+}
+
+// readsOf returns what a reply to a catalog node has.
+func readsOf(reply *pb.FollowReply) (all []read, err error) {
+	ids, err := block.UnpackIDs(reply.GetBlocks())
+	if err != nil {
+		return nil, err
+	}
+	names := make([][]byte, len(reply.GetLengths()))
+	copy(names, reply.GetNames())
+	for i, length := range reply.GetLengths() {
+		if length < 0 || int(length) > len(ids) {
+			return nil, list.ErrBadSteps
+		}
+		reads, err := withNames(ids[:length], names[i])
+		if err != nil {
+			return nil, err
+		}
+		all, ids = append(all, reads...), ids[length:]
+	}
+	return all, nil
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	format       = 1
+	format       = 2 // Format 1 had no names.
 	fileName     = "%016x.json"
 	saveInterval = time.Second
 	// recutAfter is how long a list must be unused before it gets full segments. Until then
@@ -28,7 +28,8 @@ const (
 type savedList struct {
 	User    uint32    `json:"user"`
 	Created time.Time `json:"created"`
-	Blocks  []byte    `json:"blocks"` // block.PackIDs
+	Blocks  []byte    `json:"blocks"`          // block.PackIDs
+	Names   []byte    `json:"names,omitempty"` // list.PackSteps
 }
 
 // Run loads the lists in dir, and keeps it up to date until ctx ends. A list that can't be
@@ -69,10 +70,10 @@ func (s *Service) loadList(dir string, entry fs.DirEntry) error {
 	}
 	var saved savedList
 	info, err := entry.Info()
-	if err = errors.Join(err, durable.Load(filepath.Join(dir, entry.Name()), format, &saved)); err != nil {
+	if err = errors.Join(err, durable.LoadSince(filepath.Join(dir, entry.Name()), 1, format, &saved)); err != nil {
 		return err
 	}
-	blocks, err := block.UnpackIDs(saved.Blocks)
+	blocks, err := unpack(saved.Blocks, saved.Names)
 	if err != nil {
 		return err
 	}
@@ -82,7 +83,6 @@ func (s *Service) loadList(dir string, entry fs.DirEntry) error {
 		l := s.lists.add(id, saved.User, saved.Created)
 		s.lists.keep(l)
 		s.lists.extend(l, blocks)
-		l.cut()
 		l.used, l.saved = info.ModTime(), len(blocks)
 		s.lists.trim()
 	}
@@ -101,15 +101,14 @@ func (s *Service) save(dir string, usedSince time.Time, last bool) (err error) {
 	s.lists.dropped = nil
 	for id, l := range s.lists.lists {
 		if l.ragged && now.Sub(l.used) > recutAfter {
-			l.ends, l.ragged = nil, false
-			l.cut()
+			writes = append(writes, func() error { s.recut(l); return nil })
 		}
-		switch blocks := l.blocks; {
-		case l.kept && l.saved < len(blocks) && (last || l.liveFor(now) == 0):
-			l.saved = len(blocks)
+		switch contents := l.contents; {
+		case l.kept && l.saved < len(l.blocks) && (last || l.liveFor(now) == 0):
+			l.saved = len(l.blocks)
 			saved := savedList{User: l.user, Created: l.created}
 			writes = append(writes, func() error {
-				saved.Blocks = block.PackIDs(blocks)
+				saved.Blocks, saved.Names = block.PackIDs(contents.blocks), packNames(contents.reads())
 				return durable.Save(path(id), format, saved)
 			})
 		case l.saved > 0 && l.used.After(usedSince):
@@ -121,4 +120,18 @@ func (s *Service) save(dir string, usedSince time.Time, last bool) (err error) {
 		err = errors.Join(err, write())
 	}
 	return err
+}
+
+// recut gives a list full segments. Packing their names takes too long to hold the lock.
+func (s *Service) recut(l *readingList) {
+	s.mu.Lock()
+	ragged, used := l.contents, l.used
+	s.mu.Unlock()
+	var full contents
+	full.add(ragged.reads())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.used.Equal(used) && len(l.blocks) == len(full.blocks) {
+		l.contents, l.ragged = full, false
+	}
 }

@@ -4,17 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 )
 
 const (
-	// Kept lists and lists on trial each have room for so many blocks, at about 80 bytes.
+	// Kept lists and lists on trial each have room for so many blocks, at about 130 bytes.
 	// The rooms are apart, so that loaders, whose lists nobody follows, flush no kept one.
 	keptRoom  = 2 << 20
 	trialRoom = 1 << 20
 	// listCost is what a list counts beside its blocks.
 	listCost = 64
+	// Packed names count as a block for each namesCost bytes.
+	namesCost = 128
 
 	// A list is indexed by its first blocks and then by one in indexEvery, which any run of
 	// strays includes.
@@ -65,7 +66,7 @@ func (b *library) roomOf(l *readingList) *room {
 
 func (b *library) charge(l *readingList, blocks int) {
 	r := b.roomOf(l)
-	r.used += blocks
+	r.used, l.size = r.used+blocks, l.size+blocks
 	if r.byUser[l.user] += blocks; r.byUser[l.user] == 0 {
 		delete(r.byUser, l.user)
 	}
@@ -80,42 +81,56 @@ func (b *library) add(id uint64, user uint32, now time.Time) *readingList {
 
 func indexed(at int) bool { return at < indexedStart || at%indexEvery == 0 }
 
-// extend appends blocks, which the caller then cuts into segments.
-func (b *library) extend(l *readingList, ids []block.ID) {
-	for _, id := range ids {
-		mark := list.MarkOf(id)
-		if indexed(len(l.marks)) {
-			places := b.index[mark]
-			if len(places) == maxPlaces {
-				oldestOnTrial := max(slices.IndexFunc(places, func(p place) bool { return !p.list.kept }), 0)
-				places = slices.Delete(places, oldestOnTrial, oldestOnTrial+1)
+// extend appends reads as new segments.
+func (b *library) extend(l *readingList, reads []read) {
+	for _, r := range reads {
+		mark, alias := list.MarkOf(r.ID), r.Alias()
+		if at := len(l.marks); indexed(at) {
+			b.enter(mark, place{l, at})
+			if r.Path != "" {
+				b.enter(alias, place{l, at})
 			}
-			b.index[mark] = append(places, place{l, len(l.marks)})
 		}
-		l.blocks, l.marks = append(l.blocks, id), append(l.marks, mark)
+		l.marks, l.aliases = append(l.marks, mark), append(l.aliases, alias)
 	}
-	b.charge(l, len(ids))
+	segments := len(l.names)
+	l.add(reads)
+	b.charge(l, len(reads))
+	for _, names := range l.names[segments:] {
+		b.charge(l, len(names)/namesCost)
+	}
 	l.notify()
 }
 
+func (b *library) enter(mark list.Mark, p place) {
+	places := b.index[mark]
+	if len(places) == maxPlaces {
+		oldestOnTrial := max(slices.IndexFunc(places, func(p place) bool { return !p.list.kept }), 0)
+		places = slices.Delete(places, oldestOnTrial, oldestOnTrial+1)
+	}
+	b.index[mark] = append(places, p)
+}
+
 func (b *library) keep(l *readingList) {
-	size := listCost + len(l.blocks)
+	size := l.size
 	b.charge(l, -size)
 	l.kept = true
 	b.charge(l, size)
 }
 
 func (b *library) drop(l *readingList) {
-	for at, mark := range l.marks {
+	for at := range l.marks {
 		if !indexed(at) {
 			continue
 		}
-		if b.index[mark] = slices.DeleteFunc(b.index[mark], func(p place) bool { return p.list == l }); len(b.index[mark]) == 0 {
-			delete(b.index, mark)
+		for _, mark := range [...]list.Mark{l.marks[at], l.aliases[at]} {
+			if b.index[mark] = slices.DeleteFunc(b.index[mark], func(p place) bool { return p.list == l }); len(b.index[mark]) == 0 {
+				delete(b.index, mark)
+			}
 		}
 	}
 	delete(b.lists, l.id)
-	b.charge(l, -listCost-len(l.blocks))
+	b.charge(l, -l.size)
 	if l.kept {
 		b.dropped = append(b.dropped, l.id)
 	}
@@ -156,18 +171,21 @@ func (r *room) heaviest() (heaviest uint32) {
 }
 
 // search returns the list that shares the most with a path's end, if that is at least half.
-// Of equals it prefers one that is being extended, then a kept one, then the newest.
-func (b *library) search(path []block.ID, avoid []uint64, now time.Time) (best *readingList, cursor int) {
+// Of equals it prefers one that is being extended, then one with the same contents, then a kept one, then the newest.
+func (b *library) search(path []read, avoid []uint64, now time.Time) (best *readingList, cursor int) {
 	path = path[max(len(path)-searchLength, 0):]
 	bestScore := 0
-	for _, id := range path {
-		for _, p := range b.index[list.MarkOf(id)] {
+	for _, r := range path {
+		for _, p := range b.index[list.MarkOf(r.ID)] {
 			t := p.list.trace(path, p.at)
 			if 2*t.matched < len(path) || t.strays >= list.Strays || slices.Contains(avoid, p.list.id) {
 				continue
 			}
-			score := 4 * t.matched
+			score := 8 * t.matched
 			if p.list.liveFor(now) > 0 {
+				score += 4
+			}
+			if 2*t.current > t.matched {
 				score += 2
 			}
 			if p.list.kept {
@@ -187,8 +205,9 @@ func (b *library) search(path []block.ID, avoid []uint64, now time.Time) (best *
 //	The home node dies. The next has yet to hear of the list's last blocks.
 //	A follower reports one of those. It is on no list, so the follower starts one.
 //	The fronts catch the new node up, and the others follow them.
-func (b *library) repeatedBy(own *readingList, added []block.ID, avoid []uint64, now time.Time) (*readingList, trace) {
-	path := slices.Concat(own.blocks[max(len(own.blocks)-maxRepeatedBlocks, 0):], added)
+func (b *library) repeatedBy(own *readingList, added []read, avoid []uint64, now time.Time) (*readingList, trace) {
+	path, _ := withNames(own.blocks[max(len(own.blocks)-maxRepeatedBlocks, 0):], nil) // Only names can be malformed.
+	path = append(path, added...)
 	from, files := len(path), 0
 	for ; from > 0 && files < repeatedFiles; from-- {
 		if path[from-1].Index == 0 {

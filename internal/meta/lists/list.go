@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxLength is where a list ends. The program's next blocks start another.
-	maxLength = 1 << 18
 	// One job for each viewsPerFront, up to racingFronts, race along a list. Each takes the whole
 	// region from the stores. Others join them, up to maxFronts, if no front is their user's, so
 	// that no user sets another's pace.
@@ -49,11 +47,12 @@ func mannerOf(r *pb.PathReport) manner { return manner{bits.Len32(r.Skipped), r.
 
 // readingList is guarded by Service.mu.
 type readingList struct {
-	id      uint64
-	user    uint32
-	blocks  []block.ID
+	id   uint64
+	user uint32
+	contents
 	marks   []list.Mark
-	ends    []int // of the segments
+	aliases []list.Mark // as in list.Step
+	size    int         // what it counts in its room
 	created time.Time
 	used    time.Time
 	kept    bool // a second view has followed it
@@ -107,9 +106,9 @@ func (l *readingList) liveFor(now time.Time) (left time.Duration) {
 }
 
 // find returns the position of a mark within reach of the cursor, or -1.
-func (l *readingList) find(mark list.Mark, cursor int) int {
+func find(marks []list.Mark, mark list.Mark, cursor int) int {
 	from := max(cursor-list.Reach, 0)
-	if i := slices.Index(l.marks[from:min(cursor+list.Reach, len(l.marks))], mark); i >= 0 {
+	if i := slices.Index(marks[from:min(cursor+list.Reach, len(marks))], mark); i >= 0 {
 		return from + i
 	}
 	return -1
@@ -117,20 +116,23 @@ func (l *readingList) find(mark list.Mark, cursor int) int {
 
 // trace is how a path lies along a list.
 type trace struct {
-	cursor  int        // after the furthest block that it shares with the list
-	matched int        // blocks
-	strays  int        // blocks at its end that the list lacks there
-	beyond  []block.ID // what it read around and after the list's last block, if it got there
+	cursor  int    // after the furthest block that it shares with the list
+	matched int    // blocks
+	current int    // those of them whose contents haven't changed
+	strays  int    // blocks at its end that the list lacks there
+	beyond  []read // what it read around and after the list's last block, if it got there
 }
 
-func (l *readingList) trace(path []block.ID, cursor int) trace {
+func (l *readingList) trace(path []read, cursor int) trace {
 	t := trace{cursor: cursor}
-	var unmatched []block.ID
-	for _, id := range path {
-		at := l.find(list.MarkOf(id), t.cursor)
+	var unmatched []read
+	for _, r := range path {
+		at := find(l.marks, list.MarkOf(r.ID), t.cursor)
 		if at < 0 {
-			t.strays, unmatched = t.strays+1, append(unmatched, id)
+			t.strays, unmatched = t.strays+1, append(unmatched, r)
 			continue
+		} else if l.blocks[at] == r.ID {
+			t.current++
 		}
 		t.cursor, t.matched, t.strays = max(t.cursor, at+1), t.matched+1, 0
 		if len(l.marks)-at > list.Reach {
@@ -139,24 +141,10 @@ func (l *readingList) trace(path []block.ID, cursor int) trace {
 	}
 	// Parallel readers may have taken the last blocks much earlier, or not yet. Without matches
 	// to show that it is the same program, two that had parted would go on sharing one list.
-	if len(l.marks)-t.cursor <= min(t.matched/2, 2*list.Strays) && len(l.marks) < maxLength {
+	if len(l.marks)-t.cursor <= min(t.matched/2, 2*list.Strays) && len(l.marks) < list.MaxLength {
 		t.beyond = unmatched
 	}
 	return t
-}
-
-// cut divides the blocks after the last segment.
-func (l *readingList) cut() {
-	start, bytes := 0, 0
-	if len(l.ends) > 0 {
-		start = l.ends[len(l.ends)-1]
-	}
-	for end := start + 1; end <= len(l.blocks); end++ {
-		bytes += l.blocks[end-1].Len()
-		if bytes >= list.SegmentBytes || end-start == list.SegmentBlocks || end == len(l.blocks) {
-			l.ends, start, bytes = append(l.ends, end), end, 0
-		}
-	}
 }
 
 // arrive counts a view into the crowd.
@@ -227,9 +215,9 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	return true
 }
 
-// segments returns those from the one that has a position on.
-func (l *readingList) segments(from int, withBlocks bool, now time.Time) *pb.FollowReply {
-	first, _ := slices.BinarySearch(l.ends, from+1)
+// segments returns those from the one that has the request's position on.
+func (l *readingList) segments(r *pb.FollowRequest, now time.Time) *pb.FollowReply {
+	first, _ := slices.BinarySearch(l.ends, int(r.From)+1)
 	start := 0
 	if first > 0 {
 		start = l.ends[first-1]
@@ -246,8 +234,11 @@ func (l *readingList) segments(from int, withBlocks bool, now time.Time) *pb.Fol
 		}
 		reply.Lengths, reply.Bytes, at = append(reply.Lengths, int32(end-at)), append(reply.Bytes, int32(bytes)), end
 	}
-	if withBlocks {
+	if r.Copy {
 		reply.Blocks = block.PackIDs(l.blocks[start:at])
+	}
+	if r.Copy || r.Names {
+		reply.Names = l.names[first : first+len(reply.Lengths)]
 		return reply
 	}
 	reply.Marks = make([]uint32, at-start)

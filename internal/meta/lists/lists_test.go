@@ -329,7 +329,7 @@ func TestAColdFrontWithoutLookAheadIsNoExcuseToThoseWithIt(t *testing.T) {
 		l := &readingList{fronts: map[uint64]front{}}
 		l.arrive(c.follower, now)
 		require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: c.front}, 0, true, now))
-		assert.Equal(t, c.cold, l.segments(0, false, now).Cold, "%+v", c)
+		assert.Equal(t, c.cold, l.segments(&pb.FollowRequest{}, now).Cold, "%+v", c)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -41,17 +42,19 @@ type Service struct {
 	pb.UnimplementedListsServer
 	id   uint64 // random
 	home pb.ListsClient
+	open func(tree.Version) (Tree, error) // nil unless lists are renewed
 
-	mu     sync.Mutex
-	lists  library
-	copies int
+	mu       sync.Mutex
+	lists    library
+	copies   int
+	renewals map[uint64]chan struct{} // by the new list's id; closed at the end
 
 	tracker *tracker
 }
 
 // New returns a service without lists. home reaches the home node, which may be this one.
 func New(home pb.ListsClient) *Service {
-	return &Service{id: rand.Uint64(), home: home, lists: newLibrary(), tracker: newTracker()}
+	return &Service{id: rand.Uint64(), home: home, lists: newLibrary(), renewals: map[uint64]chan struct{}{}, tracker: newTracker()}
 }
 
 // Register serves s.
@@ -62,11 +65,12 @@ func (s *Service) Register(server *wire.Server) {
 }
 
 // Report implements pb.ListsServer.
-func (s *Service) Report(_ context.Context, r *pb.PathReport) (*pb.ListPlace, error) {
-	path, err := block.UnpackIDs(r.Path)
+func (s *Service) Report(ctx context.Context, r *pb.PathReport) (*pb.ListPlace, error) {
+	path, err := unpack(r.Path, r.Names)
 	if err != nil || len(path) > list.MaxPath || r.Cursor < 0 {
 		return nil, status.Errorf(codes.InvalidArgument, "a path has at most %d blocks, and starts at a position", list.MaxPath)
 	}
+	s.renewFor(ctx, r, path)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.lists.trim()
@@ -84,7 +88,6 @@ func (s *Service) Report(_ context.Context, r *pb.PathReport) (*pb.ListPlace, er
 	}
 	if len(t.beyond) > 0 {
 		s.lists.extend(l, t.beyond)
-		l.cut()
 		l.grew, l.ragged, t.cursor, t.strays = now, true, len(l.blocks), 0
 	}
 	l.used = now
@@ -103,7 +106,7 @@ func (s *Service) Report(_ context.Context, r *pb.PathReport) (*pb.ListPlace, er
 }
 
 // place returns the list on which a path ends: the view's own, another, or a new one.
-func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*readingList, trace) {
+func (s *Service) place(r *pb.PathReport, path []read, now time.Time) (*readingList, trace) {
 	own := s.lists.lists[r.List]
 	var onOwn trace
 	if own != nil && r.Cursor <= int64(len(own.marks)) && !slices.Contains(r.Avoid, own.id) {
@@ -135,7 +138,7 @@ func (s *Service) place(r *pb.PathReport, path []block.ID, now time.Time) (*read
 
 // Follow implements pb.ListsServer.
 func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowReply, error) {
-	if r.From < 0 || r.From > maxLength+list.MaxPath {
+	if r.From < 0 || r.From > list.MaxLength+list.MaxPath {
 		return nil, status.Error(codes.InvalidArgument, "no list has that position")
 	}
 	deadline := time.Now().Add(maxWait)
@@ -159,7 +162,7 @@ func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 			wait = 0 // Two nodes that each take the other for home must not wait for each other.
 		}
 		if int(r.From) < len(l.blocks) || r.Reading != l.reading || wait <= 0 || ctx.Err() != nil {
-			reply := l.segments(int(r.From), r.Copy, now)
+			reply := l.segments(r, now)
 			reply.Node, reply.Live = s.id, reply.Live && (!r.Copy || !l.copying)
 			return reply, nil
 		}

@@ -7,6 +7,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/rpc/pb"
 )
@@ -24,14 +25,16 @@ type following struct {
 
 // noteRead tells the policy of a read's blocks. It reports whether that is the first read of the
 // first block, and whether the last is on the view's list.
-func (v *View) noteRead(ids []block.ID, now time.Time) (first, listed bool) {
+func (v *View) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, listed bool) {
 	f := &v.follow
 	f.Lock()
 	defer f.Unlock()
 	changed := false
 	for i, id := range ids {
 		var fresh bool
-		fresh, listed = f.Read(id, now)
+		if fresh, listed = f.Read(id, now); fresh {
+			v.trail.read(id, file, listed)
+		}
 		first, changed = first || fresh && i == 0, changed || fresh
 	}
 	if changed {
@@ -112,6 +115,7 @@ func (v *View) report() {
 		return
 	}
 	report.View, report.Job, report.User, report.LookAhead = v.id, v.job, v.options.User, v.looksAhead()
+	report.Snapshot, report.Names = pb.FromVersion(v.version), v.namesOf(report.Path)
 	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
 	defer cancel()
 	place, _ := v.host.site.HomeLists().Report(ctx, report)

@@ -15,6 +15,15 @@ var ErrCovered = errors.New("a mount covers that file at the source; see `farsna
 
 // Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	e, err := v.child(ctx, dir, name)
+	if !e.IsDir() { // Later paths imply a directory.
+		v.noteLook(dir, name)
+	}
+	return e, err
+}
+
+// child is Lookup for others than the job.
+func (v *View) child(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
 	e, err := v.lookup(ctx, dir, name)
 	if err == nil && e.IsCovered() {
 		return tree.Entry{}, ErrCovered
@@ -91,6 +100,7 @@ func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryRe
 // offset, until it returns false. yield must copy an entry to keep it. An entry's name
 // shares memory with up to a page of others.
 func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	v.noteListing(dir, offset)
 	return v.readDir(ctx, dir, offset, tree.WithAttrs, yield)
 }
 
@@ -98,6 +108,7 @@ func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield fu
 // those it may rely only on the name, the inode number and the mode's type. Other
 // entries are whole. Offsets are the same as ReadDir's.
 func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	v.noteListing(dir, offset)
 	return v.readDir(ctx, dir, offset, tree.NamesOnly, yield)
 }
 
@@ -134,7 +145,7 @@ func (v *View) Walk(ctx context.Context, dir tree.Ino, visit func(path []byte, e
 
 func (v *View) walkFrom(ctx context.Context, dir tree.Ino, prefix []byte, visit func([]byte, *tree.Entry) (bool, error)) error {
 	var failure error
-	err := v.ReadDir(ctx, dir, 0, func(e *tree.Entry) bool {
+	err := v.readDir(ctx, dir, 0, tree.WithAttrs, func(e *tree.Entry) bool {
 		path := append(prefix, e.Name...)
 		var descend bool
 		if descend, failure = visit(path, e); failure == nil && descend && e.IsDir() {

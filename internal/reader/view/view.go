@@ -124,6 +124,7 @@ type View struct {
 	files  readingAhead
 	fills  filling
 	follow following
+	trail  trail
 	budget prefetch.Budget
 	stats  *counters // apart, since cached blocks point to its tallies and outlast the view
 }

@@ -106,8 +106,10 @@ type PathReport struct {
 	Reading uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
 	Front   bool   `protobuf:"varint,11,opt,name=front,proto3" json:"front,omitempty"` // as it was last told
 	// Why it may be faster than a cold front on its own pin, as it last found when it followed.
-	Skipped       uint32 `protobuf:"varint,12,opt,name=skipped,proto3" json:"skipped,omitempty"`   // of the 64 blocks before its cursor
-	Parallel      bool   `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"` // several of its reads wait for the list at once
+	Skipped       uint32   `protobuf:"varint,12,opt,name=skipped,proto3" json:"skipped,omitempty"`   // of the 64 blocks before its cursor
+	Parallel      bool     `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"` // several of its reads wait for the list at once
+	Names         []byte   `protobuf:"bytes,14,opt,name=names,proto3" json:"names,omitempty"`        // list.PackSteps of the path
+	Snapshot      *Version `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // the view's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,20 @@ func (x *PathReport) GetParallel() bool {
 	return false
 }
 
+func (x *PathReport) GetNames() []byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *PathReport) GetSnapshot() *Version {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 type ListPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
@@ -325,6 +341,7 @@ type FollowRequest struct {
 	Proved        bool                   `protobuf:"varint,4,opt,name=proved,proto3" json:"proved,omitempty"`   // the view has read on along the list, which is therefore kept
 	Copy          bool                   `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`       // the caller is a catalog node, and wants blocks in place of marks
 	Reading       uint64                 `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"` // as last heard; a change ends the wait
+	Names         bool                   `protobuf:"varint,7,opt,name=names,proto3" json:"names,omitempty"`     // the caller guides a runner, and wants names in place of marks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +418,13 @@ func (x *FollowRequest) GetReading() uint64 {
 	return 0
 }
 
+func (x *FollowRequest) GetNames() bool {
+	if x != nil {
+		return x.Names
+	}
+	return false
+}
+
 type FollowReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`              // where the first segment starts; not after the request's
@@ -415,6 +439,7 @@ type FollowReply struct {
 	Node          uint64                 `protobuf:"fixed64,10,opt,name=node,proto3" json:"node,omitempty"`            // the process that answered
 	Crowd         int32                  `protobuf:"varint,12,opt,name=crowd,proto3" json:"crowd,omitempty"`           // views that have lately come to the list
 	Reading       uint64                 `protobuf:"varint,11,opt,name=reading,proto3" json:"reading,omitempty"`       // as in the report of a front at the end
+	Names         [][]byte               `protobuf:"bytes,13,rep,name=names,proto3" json:"names,omitempty"`            // list.PackSteps of each segment, for a copy or a runner
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +556,13 @@ func (x *FollowReply) GetReading() uint64 {
 		return x.Reading
 	}
 	return 0
+}
+
+func (x *FollowReply) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type SegmentBlocks struct {
@@ -858,12 +890,12 @@ var File_farsnap_v2_lists_proto protoreflect.FileDescriptor
 const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/lists.proto\x12\n" +
-	"farsnap.v2\"U\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"U\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xb5\x02\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xfc\x02\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -880,21 +912,24 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	" \x01(\x04R\areading\x12\x14\n" +
 	"\x05front\x18\v \x01(\bR\x05front\x12\x18\n" +
 	"\askipped\x18\f \x01(\rR\askipped\x12\x1a\n" +
-	"\bparallel\x18\r \x01(\bR\bparallel\"\x93\x01\n" +
+	"\bparallel\x18\r \x01(\bR\bparallel\x12\x14\n" +
+	"\x05names\x18\x0e \x01(\fR\x05names\x12/\n" +
+	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
 	"\x05front\x18\x03 \x01(\bR\x05front\x12\x1a\n" +
 	"\bunplaced\x18\x04 \x01(\x05R\bunplaced\x12\x14\n" +
 	"\x05crowd\x18\x05 \x01(\x05R\x05crowd\x12\x12\n" +
-	"\x04home\x18\x06 \x01(\x06R\x04home\"\x91\x01\n" +
+	"\x04home\x18\x06 \x01(\x06R\x04home\"\xa7\x01\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\x06R\x04home\x12\x16\n" +
 	"\x06proved\x18\x04 \x01(\bR\x06proved\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x18\n" +
-	"\areading\x18\x06 \x01(\x04R\areading\"\x93\x02\n" +
+	"\areading\x18\x06 \x01(\x04R\areading\x12\x14\n" +
+	"\x05names\x18\a \x01(\bR\x05names\"\xa9\x02\n" +
 	"\vFollowReply\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\x05R\alengths\x12\x14\n" +
@@ -908,7 +943,8 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x04node\x18\n" +
 	" \x01(\x06R\x04node\x12\x14\n" +
 	"\x05crowd\x18\f \x01(\x05R\x05crowd\x12\x18\n" +
-	"\areading\x18\v \x01(\x04R\areading\"S\n" +
+	"\areading\x18\v \x01(\x04R\areading\x12\x14\n" +
+	"\x05names\x18\r \x03(\fR\x05names\"S\n" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
@@ -963,25 +999,27 @@ var file_farsnap_v2_lists_proto_goTypes = []any{
 	(*JoinReply)(nil),     // 7: farsnap.v2.JoinReply
 	(*PackRequest)(nil),   // 8: farsnap.v2.PackRequest
 	(*PackPiece)(nil),     // 9: farsnap.v2.PackPiece
+	(*Version)(nil),       // 10: farsnap.v2.Version
 }
 var file_farsnap_v2_lists_proto_depIdxs = []int32{
-	0, // 0: farsnap.v2.JoinRequest.feed:type_name -> farsnap.v2.Segment
-	0, // 1: farsnap.v2.PackRequest.segment:type_name -> farsnap.v2.Segment
-	1, // 2: farsnap.v2.Lists.Report:input_type -> farsnap.v2.PathReport
-	3, // 3: farsnap.v2.Lists.Follow:input_type -> farsnap.v2.FollowRequest
-	0, // 4: farsnap.v2.Lists.Blocks:input_type -> farsnap.v2.Segment
-	6, // 5: farsnap.v2.Lists.Join:input_type -> farsnap.v2.JoinRequest
-	8, // 6: farsnap.v2.Feed.Get:input_type -> farsnap.v2.PackRequest
-	2, // 7: farsnap.v2.Lists.Report:output_type -> farsnap.v2.ListPlace
-	4, // 8: farsnap.v2.Lists.Follow:output_type -> farsnap.v2.FollowReply
-	5, // 9: farsnap.v2.Lists.Blocks:output_type -> farsnap.v2.SegmentBlocks
-	7, // 10: farsnap.v2.Lists.Join:output_type -> farsnap.v2.JoinReply
-	9, // 11: farsnap.v2.Feed.Get:output_type -> farsnap.v2.PackPiece
-	7, // [7:12] is the sub-list for method output_type
-	2, // [2:7] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: farsnap.v2.PathReport.snapshot:type_name -> farsnap.v2.Version
+	0,  // 1: farsnap.v2.JoinRequest.feed:type_name -> farsnap.v2.Segment
+	0,  // 2: farsnap.v2.PackRequest.segment:type_name -> farsnap.v2.Segment
+	1,  // 3: farsnap.v2.Lists.Report:input_type -> farsnap.v2.PathReport
+	3,  // 4: farsnap.v2.Lists.Follow:input_type -> farsnap.v2.FollowRequest
+	0,  // 5: farsnap.v2.Lists.Blocks:input_type -> farsnap.v2.Segment
+	6,  // 6: farsnap.v2.Lists.Join:input_type -> farsnap.v2.JoinRequest
+	8,  // 7: farsnap.v2.Feed.Get:input_type -> farsnap.v2.PackRequest
+	2,  // 8: farsnap.v2.Lists.Report:output_type -> farsnap.v2.ListPlace
+	4,  // 9: farsnap.v2.Lists.Follow:output_type -> farsnap.v2.FollowReply
+	5,  // 10: farsnap.v2.Lists.Blocks:output_type -> farsnap.v2.SegmentBlocks
+	7,  // 11: farsnap.v2.Lists.Join:output_type -> farsnap.v2.JoinReply
+	9,  // 12: farsnap.v2.Feed.Get:output_type -> farsnap.v2.PackPiece
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_lists_proto_init() }
@@ -989,6 +1027,7 @@ func file_farsnap_v2_lists_proto_init() {
 	if File_farsnap_v2_lists_proto != nil {
 		return
 	}
+	file_farsnap_v2_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,65 @@
+package lists
+
+import (
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+)
+
+// read is a block, and how a program came to it.
+type read struct {
+	block.ID
+	list.Step
+}
+
+// unpack takes what block.PackIDs and list.PackSteps wrote.
+func unpack(blocks, names []byte) ([]read, error) {
+	ids, err := block.UnpackIDs(blocks)
+	if err != nil {
+		return nil, err
+	}
+	return withNames(ids, names)
+}
+
+func withNames(ids []block.ID, names []byte) ([]read, error) {
+	steps, err := list.UnpackSteps(names, len(ids))
+	reads := make([]read, len(steps))
+	for i, step := range steps {
+		reads[i] = read{ids[i], step}
+	}
+	return reads, err
+}
+
+func packNames(reads []read) []byte {
+	steps := make([]list.Step, len(reads))
+	for i, r := range reads {
+		steps[i] = r.Step
+	}
+	return list.PackSteps(steps)
+}
+
+// contents is what a list has. It only grows, so a copy may be read without the lock.
+type contents struct {
+	blocks []block.ID
+	ends   []int    // of the segments
+	names  [][]byte // of each segment, packed as followers get them
+}
+
+// add appends reads as new segments.
+func (c *contents) add(reads []read) {
+	start, bytes := 0, 0
+	for i, r := range reads {
+		c.blocks, bytes = append(c.blocks, r.ID), bytes+r.Len()
+		if end := i + 1; bytes >= list.SegmentBytes || end-start == list.SegmentBlocks || end == len(reads) {
+			c.ends, c.names = append(c.ends, len(c.blocks)), append(c.names, packNames(reads[start:end]))
+			start, bytes = end, 0
+		}
+	}
+}
+
+func (c *contents) reads() (all []read) {
+	for i, end := range c.ends {
+		reads, _ := withNames(c.blocks[len(all):end], c.names[i]) // add packed them.
+		all = append(all, reads...)
+	}
+	return all
+}

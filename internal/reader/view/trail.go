@@ -1,0 +1,131 @@
+package view
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+)
+
+// trailNotes is how many blocks a trail remembers at least. A report has those of the last moments.
+const trailNotes = 4 * list.MaxPath
+
+// trail remembers by which names the job came to the blocks that the view may have to report.
+type trail struct {
+	mu           sync.Mutex
+	looks        []look // since the last new block
+	walking      bool   // they were too many
+	newer, older map[list.Mark]note
+}
+
+// look is a list.Look. That of a listing has no name.
+type look tree.Link
+
+// note is a list.Step. The file has no name if the kernel had that from a listing.
+type note struct {
+	file  tree.Link
+	looks []look
+}
+
+// noteLook records a lookup of the job's, or with an empty name a listing.
+func (v *View) noteLook(dir tree.Ino, name string) {
+	t := &v.trail
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.walking = t.walking || len(t.looks) == list.MaxLooks; t.walking {
+		t.looks = t.looks[:0] // The last may name the next file.
+	}
+	t.looks = append(t.looks, look{dir, name})
+}
+
+func (v *View) noteListing(dir tree.Ino, offset int64) {
+	if offset == 0 {
+		v.noteLook(dir, "")
+	}
+}
+
+// read records the first read of a block. One that is on the view's list won't be reported.
+func (t *trail) read(id block.ID, file tree.Link, listed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !listed {
+		if t.newer == nil || len(t.newer) == trailNotes {
+			t.newer, t.older = map[list.Mark]note{}, t.newer
+		}
+		t.newer[list.MarkOf(id)] = note{file, slices.Clone(t.looks)}
+	}
+	t.looks, t.walking = t.looks[:0], false
+}
+
+func (t *trail) noteOf(id block.ID) note {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n, found := t.newer[list.MarkOf(id)]; found {
+		return n
+	}
+	return t.older[list.MarkOf(id)]
+}
+
+// namesOf returns the names for a report's path.
+func (v *View) namesOf(packed []byte) []byte {
+	ids, _ := block.UnpackIDs(packed) // The policy has packed them.
+	steps, dirs := make([]list.Step, len(ids)), map[tree.Ino]string{v.root.Ino: string(v.pin.Subtree)}
+	for i, id := range ids {
+		n, step := v.trail.noteOf(id), &steps[i]
+		if n.file.Name == "" {
+			n.file.Name = v.nameOf(id.Stub.Ino, n)
+		}
+		if name, known := v.pathOf(n.file, dirs); known && n.file.Name != "" {
+			step.Path, step.Block = name, id.Index
+		}
+		for _, l := range n.looks {
+			if name, known := v.pathOf(tree.Link(l), dirs); known && l != look(n.file) {
+				step.Looks = append(step.Looks, list.Look{Path: name, Listed: l.Name == ""})
+			}
+		}
+	}
+	return list.PackSteps(steps)
+}
+
+// nameOf finds a file among the names that were just looked up, or else in its directory's first page.
+func (v *View) nameOf(ino tree.Ino, n note) string {
+	dir := dirKey{v.version, n.file.Parent}
+	var a tree.Attr
+	for _, l := range slices.Backward(n.looks) {
+		if _, p := v.host.pages.around(dir, l.Name); p != nil {
+			if i, found := p.Find(l.Name); found {
+				if p.Attr(i, &a); a.Ino == ino {
+					return l.Name
+				}
+			}
+		}
+	}
+	_, p := v.host.pages.around(dir, "")
+	for i := 0; p != nil && i < p.Len(); i++ {
+		if p.Attr(i, &a); a.Ino == ino {
+			return p.Name(i)
+		}
+	}
+	return ""
+}
+
+// pathOf returns a name's path from the tree's top. dirs has those of some directories, and gains others.
+func (v *View) pathOf(name tree.Link, dirs map[tree.Ino]string) (_ string, known bool) {
+	if _, known := dirs[name.Parent]; !known && name.Parent != 0 {
+		for _, dir := range slices.Backward(v.ancestors(name.Parent)) {
+			if _, known := dirs[dir]; !known {
+				link, _ := v.walk.linkOf(dir)
+				if above, known := dirs[link.Parent]; known {
+					dirs[dir] = path.Join(above, link.Name)
+				}
+			}
+		}
+	}
+	above, known := dirs[name.Parent]
+	whole := path.Join(above, name.Name)
+	return whole, known && len(whole) <= list.MaxPathBytes && !strings.ContainsRune(name.Name, 0)
+}
