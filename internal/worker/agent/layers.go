@@ -73,11 +73,8 @@ func (a *agent) releaseHold(id string) {
 	}
 }
 
-// overlaysOf returns the mounts through which a thread writes over a view.
-func (a *agent) overlaysOf(thread int, view string) []uint64 {
-	if !a.layers.AnyOver(view) {
-		return nil
-	}
+// overlaysOf returns the mounts through which a thread writes over a view. They can outlast their layers' records.
+func overlaysOf(thread int, view string) []uint64 {
 	table, _ := mounts.ReadOf(thread) // The thread may have ended.
 	return table.LayersOver(view)
 }

@@ -289,3 +289,23 @@ func TestFailedReadsThroughALayer(t *testing.T) {
 		assert.Regexp(t, "the view ended while the job ran|not connected", output, "job %d", i)
 	}
 }
+
+// The agent forgets a layer with its job, but the layer's mount lasts as long as any process has it.
+func TestAReadThroughAForgottenLayerIsNotCutShort(t *testing.T) {
+	base := newRig(t, func(top string) {
+		fillWritable(t, top)
+		write(t, top+"/alice/big", 0o644, alice, noise(1, 64<<20))
+	})
+	r := writableRig{rig: base, at: emptyDir(t, alice), home: emptyDir(t, alice)}
+	r.mount(t, alice, "--pin=one")
+	const read = "dd bs=64M count=1 of=/dev/null <&5 && echo succeeded || echo failed"
+	job := r.startToGate(t, "head -c1 alice/big >/dev/null; exec 5<alice/big; (GATE; "+read+"; touch $HOME/read) >$HOME/result 2>&1 &", "--writable", "--pin=one")
+	require.Zero(t, job.wait(t), job.output.String())
+	r.awaitNoLayer(t)
+	ok(t, r.farsnap(root, "agent", "--stop"))
+	r.openGate(t)
+	awaitFile(t, r.home+"/read")
+	result, err := os.ReadFile(r.home + "/result")
+	require.NoError(t, err)
+	assert.Contains(t, string(result), "failed")
+}

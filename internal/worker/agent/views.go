@@ -107,7 +107,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
-	m.fs.FindOverlays(func(thread int) []uint64 { return a.overlaysOf(thread, m.id) })
+	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
 	a.guardLocked(m)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {

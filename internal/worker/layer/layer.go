@@ -277,11 +277,6 @@ func (s *Set) matching(match func(*layer) bool) (found []*layer) {
 	return found
 }
 
-// AnyOver reports whether a view has a layer.
-func (s *Set) AnyOver(view string) bool {
-	return len(s.matching(func(l *layer) bool { return l.View == view })) > 0
-}
-
 // Unsaved counts the layers that have stayed after their jobs.
 func (s *Set) Unsaved() int { return len(s.matching(func(l *layer) bool { return l.failure != nil })) }
 
