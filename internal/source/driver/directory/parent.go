@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,12 +39,23 @@ func pathOfHandle(handle, was string) (string, error) {
 		return "", err
 	}
 	defer near.Close()
-	fd, err := unix.OpenByHandleAt(int(near.Fd()), unix.NewFileHandle(int32(be.Uint32(raw)), raw[4:]), unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC)
+	fd, err := openByHandle(near, unix.NewFileHandle(int32(be.Uint32(raw)), raw[4:]))
 	if err != nil {
 		return "", err
 	}
 	defer unix.Close(fd)
 	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
+}
+
+// openByHandle waits out ENOMEM, which ext4 gives while the handle's inode number is going to a new file.
+func openByHandle(near *os.File, handle unix.FileHandle) (fd int, err error) {
+	for pause := time.Millisecond; ; pause *= 2 {
+		fd, err = unix.OpenByHandleAt(int(near.Fd()), handle, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC)
+		if !errors.Is(err, unix.ENOMEM) || pause > time.Second {
+			return fd, err
+		}
+		time.Sleep(pause)
+	}
 }
 
 var errUnproven = errors.New("it was deleted or moved away, and only a source that is root can tell which")
