@@ -20,6 +20,7 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/base/config"
+	"farsnap/internal/catalog/backup"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
@@ -138,11 +139,22 @@ func (a *ashford) restart(end func(string) error, who string) {
 	require.NoError(a.t, a.Start(a.t.Context(), who))
 }
 
+// usedByTrees leaves out the room for the catalog's copy, which follows the catalog's compactions.
+func (a *ashford) usedByTrees() int64 {
+	for shelter := a.fs.Config().Snapshots; ; {
+		room := backup.Footprint(shelter)
+		if used := a.fs.Used(); room == backup.Footprint(shelter) {
+			a.t.Logf("%d bytes are used, %d of them as room", used, room)
+			return used - room
+		}
+	}
+}
+
 func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 	t.Parallel()
 	const fileSize, treeSize = 128 << 10, directories * filesEach * 128 << 10
 	a := newAshford(t, fileSize, lab.Options{Catalogs: 1, Stores: 1})
-	before := a.fs.Used()
+	before := a.usedByTrees()
 	old := a.pin("old", 0)
 	a.overwrite(filesEach)
 	a.Run(lab.Source, "snapshot", "--wait")
@@ -156,7 +168,7 @@ func TestAnOutageOnBtrfsCostsFourSnapshots(t *testing.T) {
 		require.LessOrEqual(t, len(a.holds()), 4)
 	}
 	// The live tree shares the newest's blocks.
-	grown := a.fs.Used() - before
+	grown := a.usedByTrees() - before
 	t.Logf("wrote %s, and the file system grew by %s", config.Size(73*treeSize), config.Size(grown))
 	assert.LessOrEqual(t, grown, int64(3*(treeSize+fileSize)), "three more trees, each with a little metadata")
 	assert.InDelta(t, treeSize, a.holds()[0].ExclusiveBytes, fileSize, "its files and a little metadata")
