@@ -33,14 +33,16 @@ func (c *Catalog) Checkpoint(dir string) (tree.History, error) {
 	return slices.DeleteFunc(slices.Clone(c.Snapshots()), func(s tree.Snapshot) bool { return !before.Has(s) }), nil
 }
 
-// Size returns about how many bytes a Checkpoint has, or zero if the catalog can't be read.
-func (c *Catalog) Size() int64 {
-	db, err := c.acquire()
-	if err != nil {
-		return 0
+// Size returns about how many bytes a Checkpoint has. A file that can't be seen counts as absent.
+func (c *Catalog) Size() (bytes int64) {
+	dir := c.fs.PathJoin(c.dir, formatDir)
+	names, _ := c.fs.List(dir)
+	for _, name := range names {
+		if info, err := c.fs.Stat(c.fs.PathJoin(dir, name)); err == nil {
+			bytes += info.Size()
+		}
 	}
-	defer c.release()
-	return int64(db.Metrics().DiskSpaceUsage())
+	return bytes
 }
 
 // Clone opens a Checkpoint.
