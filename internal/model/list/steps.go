@@ -52,15 +52,27 @@ var ErrBadSteps = errors.New("the names of a reading list are malformed")
 
 // The constructors fail only on bad options.
 var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
+	encoders = sync.Pool{New: func() any {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(1))
 		return e
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
+	}}
+	decoders = sync.Pool{New: func() any {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxStepsBytes))
 		return d
-	})
+	}}
 )
+
+func compress(records []byte) []byte {
+	e := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(e)
+	return bytes.Clone(e.EncodeAll(records, nil)) // Lists keep it, so it gets no spare room.
+}
+
+func decompress(packed []byte) ([]byte, error) {
+	d := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(d)
+	return d.DecodeAll(packed, nil)
+}
 
 // PackSteps encodes steps. Those of a list without names take no bytes.
 func PackSteps(steps []Step) []byte {
@@ -87,7 +99,7 @@ func PackSteps(steps []Step) []byte {
 		}
 		add(firstBlock+s.Block, s.Path)
 	}
-	return bytes.Clone(encoder().EncodeAll(records, nil)) // Lists keep it, so it gets no spare room.
+	return compress(records)
 }
 
 // UnpackSteps decodes what PackSteps wrote of n steps.
@@ -96,7 +108,7 @@ func UnpackSteps(packed []byte, n int) ([]Step, error) {
 	if len(packed) == 0 {
 		return steps, nil
 	}
-	records, err := decoder().DecodeAll(packed, nil)
+	records, err := decompress(packed)
 	if err != nil {
 		return nil, errors.Join(ErrBadSteps, err)
 	}

@@ -34,10 +34,10 @@ func TestStepsPastALimitAreRefused(t *testing.T) {
 }
 
 func FuzzSteps(f *testing.F) {
-	records, _ := decoder().DecodeAll(PackSteps(sample), nil)
+	records, _ := decompress(PackSteps(sample))
 	f.Add(records, uint8(len(sample)))
 	f.Fuzz(func(t *testing.T, records []byte, n uint8) {
-		if steps, err := UnpackSteps(encoder().EncodeAll(records, nil), int(n)); err == nil {
+		if steps, err := UnpackSteps(compress(records), int(n)); err == nil {
 			_, err = UnpackSteps(PackSteps(steps), int(n))
 			require.NoError(t, err)
 		}
