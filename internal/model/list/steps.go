@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/flate"
 	"github.com/zeebo/xxh3"
 )
 
@@ -39,7 +40,7 @@ type Look struct {
 // Alias is a mark that stays the same when another file takes the name.
 func (s Step) Alias() Mark { return Mark(xxh3.HashStringSeed(s.Path, uint64(s.Block))) }
 
-// Packed steps are records, compressed as one zstd frame. A record has a kind, the number of bytes to
+// Packed steps are records, compressed with DEFLATE. A record has a kind, the number of bytes to
 // take off the end of the path before, both as varints, and the bytes to add, which end with a NUL.
 const (
 	lookedUp = iota
@@ -50,28 +51,23 @@ const (
 // ErrBadSteps reports bytes that PackSteps didn't write.
 var ErrBadSteps = errors.New("the names of a reading list are malformed")
 
-// The constructors fail only on bad options.
-var (
-	encoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(1))
-		return e
-	}}
-	decoders = sync.Pool{New: func() any {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxStepsBytes))
-		return d
-	}}
-)
+var writers = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.DefaultCompression) // It fails only for a bad level.
+	return w
+}}
 
 func compress(records []byte) []byte {
-	e := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(e)
-	return bytes.Clone(e.EncodeAll(records, nil)) // Lists keep it, so it gets no spare room.
+	w := writers.Get().(*flate.Writer)
+	defer writers.Put(w)
+	var packed bytes.Buffer
+	w.Reset(&packed)
+	_, _ = w.Write(records) // A buffer takes all.
+	_ = w.Close()
+	return bytes.Clone(packed.Bytes()) // Lists keep it, so it gets no spare room.
 }
 
 func decompress(packed []byte) ([]byte, error) {
-	d := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(d)
-	return d.DecodeAll(packed, nil)
+	return io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxStepsBytes))
 }
 
 // PackSteps encodes steps. Those of a list without names take no bytes.
