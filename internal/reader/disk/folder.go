@@ -1,0 +1,223 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/evict"
+)
+
+const (
+	// A full folder has about segmentsInShare segments, unless they would be too large.
+	segmentsInShare = 256
+	// The index has room for a block in each bytesPerRow of a folder's share, and for minRows anyway.
+	bytesPerRow, minRows = 32 << 10, 2 << 20
+	// A folder shrinks to leave one part in freePart of its share free on the file system.
+	freePart = 10
+)
+
+var errNoRoom = errors.New("its file system is full")
+
+// folder is the cache on one disk, while that is in use. Only the drive's goroutine changes it.
+type folder struct {
+	drive  *drive
+	root   *os.Root
+	lock   *os.File
+	label  fs.FileInfo
+	secret uint64
+	policy *evict.Policy[*segment]
+
+	share, segmentSize int64
+	segments           map[*segment]struct{}
+	open               *segment // takes the next write
+	lastSerial         uint64
+
+	used, rows atomic.Int64
+	room       atomic.Int64 // what it may hold now
+	spare      atomic.Int64 // what it takes before it counts as full
+}
+
+// openFolder locks a drive's folder, and lists its blocks in the index.
+func openFolder(d *drive) (_ *folder, err error) {
+	if err := os.MkdirAll(d.dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(filepath.Join(d.dir, Folder), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	f := &folder{drive: d, segments: map[*segment]struct{}{}}
+	if f.root, err = openPrivate(d.dir); err != nil {
+		return nil, err
+	}
+	for _, step := range []func() error{f.takeLock, f.readLabel, f.takeShare, f.load} {
+		if err := step(); err != nil {
+			f.close()
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+func (f *folder) takeLock() (err error) {
+	if f.lock, err = f.root.Open("."); err != nil {
+		return err
+	}
+	if err = unix.Flock(int(f.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return errors.New("another agent is using it, or it is listed twice")
+	} else if err != nil {
+		return err
+	}
+	return f.lock.Chmod(0o700)
+}
+
+func (f *folder) takeShare() error {
+	total, _, err := f.space()
+	options := f.drive.cache.options
+	if f.share = min(options.Capacity/int64(len(options.Dirs)), total); options.Capacity == 0 {
+		f.share = total / 5 * 4
+	}
+	f.segmentSize = min(max(f.share/segmentsInShare, batchSize), maxSegmentSize)
+	f.policy = evict.New[*segment](f.share)
+	return err
+}
+
+func (f *folder) space() (total, free int64, err error) {
+	var stat unix.Statfs_t
+	err = unix.Fstatfs(int(f.lock.Fd()), &stat)
+	return int64(stat.Blocks) * stat.Frsize, int64(stat.Bavail) * stat.Frsize, err
+}
+
+// load takes the segments oldest first, and deletes those that it can't use.
+func (f *folder) load() error {
+	entries, err := fs.ReadDir(f.root.FS(), ".")
+	for _, entry := range entries {
+		f.drive.watch.upkeep.begin()
+		digits, _ := strings.CutSuffix(entry.Name(), pagesSuffix)
+		serial, _ := strconv.ParseUint(digits, 16, 63)
+		seg := &segment{folder: f, serial: serial}
+		info, err := entry.Info()
+		if err != nil || entry.Name() != seg.name(pagesSuffix) {
+			continue
+		}
+		f.lastSerial = serial
+		if rows, _ := seg.readRows(min(info.Size(), maxSegmentSize)); len(rows) == 0 || seg.open(os.O_RDONLY) != nil {
+			_ = seg.delete() // The next start tries again.
+		} else {
+			f.adopt(seg)
+			f.grow(seg, 0, rows, info.Size())
+		}
+	}
+	return err
+}
+
+func (f *folder) adopt(seg *segment) {
+	seg.unit, f.segments[seg] = f.policy.Add(seg), struct{}{}
+	f.drive.cache.index.enrol(seg)
+}
+
+func (f *folder) grow(seg *segment, job evict.Job, rows []row, bytes int64) {
+	seg.size, seg.rows = seg.size+bytes, seg.rows+int64(len(rows))
+	f.used.Add(bytes)
+	f.rows.Add(int64(len(rows)))
+	f.spare.Add(-bytes)
+	f.policy.Wrote(seg.unit, job, int64(len(rows)), bytes)
+	f.drive.cache.index.add(seg, rows)
+}
+
+func (f *folder) forget(seg *segment) {
+	if seg == f.open {
+		f.open = nil
+	}
+	seg.gone.Store(true)
+	f.drive.cache.index.remove(seg)
+	f.policy.Remove(seg.unit)
+	delete(f.segments, seg)
+	f.used.Add(-seg.size)
+	f.rows.Add(-seg.rows)
+	seg.file.Close()
+}
+
+func (f *folder) close() {
+	for seg := range f.segments {
+		f.forget(seg)
+	}
+	f.lock.Close()
+	f.root.Close()
+}
+
+// makeRoom evicts until so many more bytes fit in the share, in the index and on the file system.
+func (f *folder) makeRoom(bytes int64) error {
+	_, free, err := f.space()
+	if err != nil {
+		return err
+	}
+	f.room.Store(max(min(f.share, f.used.Load()+free-f.share/freePart), 0))
+	for {
+		left := min(f.room.Load()-f.used.Load(), (max(f.share/bytesPerRow, minRows)-f.rows.Load())*pageSize)
+		// An eviction frees a whole segment. If that counted as spare, any block would take it.
+		f.spare.Store(left - f.segmentSize)
+		// Each start and each failed write leaves a short segment.
+		if left >= bytes && int64(len(f.segments)) <= f.share/f.segmentSize+4*segmentsInShare {
+			return nil
+		}
+		victim, _ := f.policy.Victim()
+		if victim == nil {
+			return errNoRoom
+		}
+		f.drive.watch.upkeep.begin()
+		evictedBytes.Add(float64(victim.Value.size))
+		f.forget(victim.Value)
+		if err := victim.Value.delete(); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *folder) write(b *batch) error {
+	size := int64(len(b.pages))
+	if err := f.makeRoom(size); err != nil {
+		return err
+	}
+	if f.open == nil || f.open.size+size > f.segmentSize {
+		f.lastSerial++
+		seg := &segment{folder: f, serial: f.lastSerial}
+		if err := seg.delete(); err != nil { // A crash may have left rows without their pages.
+			return err
+		} else if err := seg.open(os.O_RDWR | os.O_CREATE | os.O_EXCL); err != nil {
+			return err
+		}
+		f.adopt(seg)
+		f.open = seg
+	}
+	seg := f.open
+	for i := range b.rows {
+		b.rows[i].extent += newExtent(seg.size/pageSize, 0)
+	}
+	if err := seg.append(b.pages, b.rows); err != nil {
+		if f.open = nil; seg.size == 0 {
+			f.forget(seg)
+			_ = seg.delete() // The next start tries again.
+		}
+		return err
+	}
+	f.grow(seg, b.job, b.rows, size)
+	writtenBytes.Add(float64(size))
+	return nil
+}
+
+// probe finds out whether the disk takes writes. No segment has the serial number 0.
+func (f *folder) probe() error {
+	seg := &segment{folder: f}
+	if err := seg.open(os.O_RDWR | os.O_CREATE); err != nil {
+		return err
+	}
+	return cmp.Or(seg.transfer(unix.SYS_PWRITE64, alignedPages(1), 0), seg.file.Close(), seg.delete())
+}

@@ -1,0 +1,110 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"farsnap/internal/base/durable"
+)
+
+const (
+	// Folder is what the cache takes in each of its directories. It touches nothing else there.
+	Folder = "farsnap-cache"
+
+	labelName = "cache.json"
+	format    = 1
+)
+
+// label says whose blocks a folder has.
+type label struct {
+	Deployment []byte `json:"deployment"`
+	// Secret is in every sum. So no user can write a file whose bytes would pass for another's pages.
+	Secret uint64 `json:"secret,string"`
+}
+
+// openPrivate opens the cache's folder in a directory, if no other user can have put anything there.
+func openPrivate(dir string) (*os.Root, error) {
+	path := filepath.Join(dir, Folder)
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := root.Stat(".")
+	named, _ := os.Lstat(path)
+	if err == nil && (!os.SameFile(opened, named) || int(opened.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || opened.Mode()&0o022 != 0) {
+		err = fmt.Errorf("%s is a symbolic link, or another user can write in it; remove it", path)
+	}
+	if err != nil {
+		root.Close()
+		return nil, err
+	}
+	return root, nil
+}
+
+// readLabel empties a folder whose label is missing, damaged or another deployment's, and gives it a new one.
+func (f *folder) readLabel() error {
+	// The folder's own path may lead elsewhere by now.
+	path := fmt.Sprintf("/proc/self/fd/%d/%s", f.lock.Fd(), labelName)
+	var l label
+	deployment := f.drive.cache.options.Deployment[:]
+	err := durable.Load(path, format, &l)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) || err == nil && !bytes.Equal(l.Deployment, deployment) {
+		if _, err = empty(f.root); err == nil {
+			l = label{deployment, rand.Uint64()}
+			err = durable.Save(path, format, l)
+		}
+	}
+	if err != nil {
+		return errors.New(strings.ReplaceAll(err.Error(), filepath.Dir(path), Folder))
+	}
+	f.secret = l.Secret
+	f.label, err = f.root.Stat(labelName)
+	return err
+}
+
+// replaced reports whether the folder has been erased, or its path leads elsewhere, as when a disk is mounted late.
+func (f *folder) replaced() bool {
+	now, err := os.Stat(filepath.Join(f.drive.dir, Folder, labelName))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(now, f.label)
+}
+
+// Erase deletes the cached blocks in a directory, and returns their size. An agent that is
+// using it begins again with an empty cache.
+func Erase(dir string) (bytes int64, err error) {
+	root, err := openPrivate(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer root.Close()
+	return empty(root)
+}
+
+// empty deletes the label and the segments.
+func empty(root *os.Root) (bytes int64, err error) {
+	entries, err := fs.ReadDir(root.FS(), ".")
+	failures := []error{err, root.Remove(labelName)}
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasSuffix(name, pagesSuffix) || strings.HasSuffix(name, rowsSuffix) {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+			file, err := root.OpenFile(name, os.O_RDWR|os.O_TRUNC, 0) // An agent may have it open.
+			file.Close()
+			failures = append(failures, err, root.Remove(name))
+		}
+	}
+	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }); i >= 0 {
+		return bytes, failures[i]
+	}
+	return bytes, nil
+}
