@@ -70,6 +70,9 @@ config without --overwrite.
 			}
 			_ = table.Flush()
 			fmt.Fprintf(w, "\nThe site has look_ahead = %v. Run `farsnap doctor` on each machine after copying.\n", plan.LookAhead)
+			if !plan.DiskCache {
+				fmt.Fprintln(w, "Each epoch of a job will come from the stores. If data may stay on the workers, give them a [worker.disk].")
+			}
 			fmt.Fprintf(w, "Keep %s private and backed up: it has the keys.\n", *dir)
 		})
 	}

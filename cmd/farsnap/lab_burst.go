@@ -37,6 +37,7 @@ status 1.`,
 	flags.IntVar(&options.Mounts, "mounts", 0, "workers that are kernel mounts, each with its own agent; the rest are library clients")
 	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
 	flags.Var(&options.CacheSize, "cache", "of each worker (default: an equal part of a quarter of the free memory, 256 MiB at most)")
+	flags.Var(&options.Lab.DiskCache, "disk-cache", "that each mount's agent keeps on disk (default: none)")
 	flags.BoolVar(&options.Kill, "kill", false, "kill a store and the leading catalog node at the peak")
 	fault := flags.String("fault", "", "the faults variant's only one, as HARM:ROLE with kill, pause, slow or cut, and "+strings.Join(burst.Roles, ", "))
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "after which workers that aren't ready have failed")
@@ -53,7 +54,7 @@ status 1.`,
 	flags.StringVar(&options.ZFS, "zfs", "", "write the tree to a new child of this `dataset`, and use that as the source")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
 	cmd.MarkFlagsOneRequired("files", "cluster", "env")
-	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "btrfs", "zfs"} {
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "btrfs", "zfs"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
 	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs")

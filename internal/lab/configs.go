@@ -39,6 +39,9 @@ func (c *Cluster) statusAddress(name string) string {
 // "metrics" below it.
 func (c *Cluster) StatusURL(name string) string { return "http://" + c.statusAddress(name) + "/" }
 
+// CacheDisk returns the directory that stands for a worker's local disk.
+func (c *Cluster) CacheDisk(name string) string { return filepath.Join(c.Data(name), "disk") }
+
 func (c *Cluster) writeConfigs() error {
 	o := &c.Options
 	if o.StoreCapacity == 0 {
@@ -75,6 +78,9 @@ func (c *Cluster) writeConfigs() error {
 		configs[name] = &config.Config{
 			Destination: &config.Destination{Catalogs: site.Catalogs},
 			Agent:       &config.Agent{Dir: c.Data(name), Socket: filepath.Join(c.Dir, "run", name+".sock"), CacheSize: o.AgentCache},
+		}
+		if o.DiskCache != 0 {
+			configs[name].Agent.Disk = config.DiskCache{Dirs: []string{c.CacheDisk(name)}, Capacity: o.DiskCache}
 		}
 		if o.Neighbours {
 			configs[name].Agent.PeerListen = c.address(storePorts + o.Stores + i)

@@ -52,6 +52,7 @@ type Options struct {
 	StoreCache       config.Size
 	CatalogCache     config.Size
 	AgentCache       config.Size
+	DiskCache        config.Size // of each agent; default: none
 
 	Interval        config.Duration
 	HoldBudget      config.Size
@@ -138,6 +139,9 @@ func Create(dir string, options Options) (*Cluster, error) {
 	options.Catalogs, options.Stores = cmp.Or(options.Catalogs, 3), cmp.Or(options.Stores, 3)
 	if !slices.Contains([]int{1, 3, 5}, options.Catalogs) || options.Mirrors < 0 || options.Stores < 0 || options.Workers < 0 {
 		return nil, errors.New("a lab has 1, 3 or 5 catalog nodes, at least one store, and any number of mirrors and workers; check those flags")
+	}
+	if options.DiskCache != 0 && options.DiskCache < config.MinCapacity {
+		return nil, fmt.Errorf("--disk-cache is only %v; give at least %v", options.DiskCache, config.Size(config.MinCapacity))
 	}
 	if err := options.checkUnheld(context.Background()); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"farsnap/internal/base/config"
@@ -71,6 +72,7 @@ type worker struct {
 // Plan is the config of every machine, in the description's order.
 type Plan struct {
 	LookAhead bool
+	DiskCache bool // some worker has one
 	machines  []machine
 }
 
@@ -86,6 +88,7 @@ func Describe(path string) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{LookAhead: d.Destination.LookAhead != nil && *d.Destination.LookAhead}
+	p.DiskCache = slices.ContainsFunc(d.Workers, func(w worker) bool { return len(w.Disk.Dirs) > 0 })
 	p.machines = d.machines(p.LookAhead)
 	if err := d.check(p.machines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -64,6 +64,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 	}
 	if cfg.Agent != nil {
 		r.worker(cfg)
+		r.diskCache(cfg.Agent.Disk)
 		r.plugstack()
 		if cfg.Agent.PeerListen != "" {
 			r.port(ctx, id, "agent.peer_listen", cfg.Agent.PeerListen, pki.Worker)

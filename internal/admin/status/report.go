@@ -31,6 +31,15 @@ type Report struct {
 	Jobs  []Job           `json:"jobs"`
 	Holds source.HoldList `json:"holds"`
 	Views []agent.View    `json:"views"` // of this worker
+	// DiskCache is this worker's, or nil if it has none.
+	DiskCache *DiskCache `json:"disk_cache"`
+}
+
+// DiskCache is the contents that a worker keeps on its own disks.
+type DiskCache struct {
+	UsedBytes     int64 `json:"used_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"` // of the disks that work, as far as they have room
+	Blocks        int64 `json:"blocks"`
 }
 
 // Problem is something that an operator should mend.

@@ -107,6 +107,12 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 	if disk := own.Disk; disk != nil {
 		report.problem(disk.Remedy, "no job can start on this worker: %s", disk.What)
 	}
+	if cache := own.DiskCache; cache != nil {
+		report.DiskCache = &DiskCache{UsedBytes: cache.UsedBytes, CapacityBytes: cache.CapacityBytes, Blocks: cache.Blocks}
+		for _, p := range cache.Problems {
+			report.problem(p.Remedy, "on this worker: %s", p.What)
+		}
+	}
 	if own.UnsavedLayers > 0 {
 		report.problem("`farsnap layers` lists them, and saves or discards each", "ended jobs have writes that are only on this worker: %d", own.UnsavedLayers)
 	}

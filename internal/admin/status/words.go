@@ -159,11 +159,15 @@ func (r *Report) Tables() []Table {
 	for _, n := range r.Nodes {
 		nodes.add(cmp.Or(n.Name, "-"), n.Role, n.Address, n.State, n.contents())
 	}
-	views := Table{Title: "Views", Columns: []string{"View", "Snapshot", "At", "Read", "Look-ahead"}}
+	views := Table{Title: "Views", Columns: []string{"View", "Snapshot", "At", "Read", "From", "Look-ahead"}}
 	for _, v := range r.Views {
-		views.add(strconv.Quote(cmp.Or(v.Pin.Name, v.Pin.ID)), number(v.Pin.Snapshot.Number), places(v), size(v.Stats.ReadBytes), lookAhead(v))
+		views.add(strconv.Quote(cmp.Or(v.Pin.Name, v.Pin.ID)), number(v.Pin.Snapshot.Number), places(v), size(v.Stats.ReadBytes), suppliers(v), lookAhead(v))
 	}
-	return slices.DeleteFunc([]Table{classes, jobs, holds, nodes, views}, func(t Table) bool { return len(t.Rows) == 0 })
+	cache := Table{Title: "Disk cache", Columns: []string{"Disk cache", "Blocks"}}
+	if c := r.DiskCache; c != nil {
+		cache.add(size(c.UsedBytes)+" of "+size(c.CapacityBytes), humanize.Comma(c.Blocks))
+	}
+	return slices.DeleteFunc([]Table{classes, jobs, holds, nodes, views, cache}, func(t Table) bool { return len(t.Rows) == 0 })
 }
 
 func (t *Table) add(cells ...string) { t.Rows = append(t.Rows, cells) }
@@ -185,6 +189,15 @@ func places(v agent.View) string {
 	text := quoted(v.Uses[0].Path)
 	if len(v.Uses) > 1 {
 		text += fmt.Sprintf(" and %d more", len(v.Uses)-1)
+	}
+	return text
+}
+
+// suppliers says where a view's bytes came from.
+func suppliers(v agent.View) string {
+	text := "site " + size(v.Stats.SiteBytes)
+	if v.Stats.DiskBytes > 0 {
+		text = "disk " + size(v.Stats.DiskBytes) + ", " + text
 	}
 	return text
 }

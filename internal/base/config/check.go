@@ -101,6 +101,7 @@ func (c *Config) Check() error {
 		if a.PeerListen != "" {
 			k.address("agent.peer_listen", a.PeerListen)
 		}
+		a.Disk.check(&k)
 		for _, s := range a.Scratch {
 			k.set("agent.scratch.path", s.Path, "a directory within the tree")
 			k.set("agent.scratch.from", s.From, "a writable directory of this machine")
@@ -110,6 +111,22 @@ func (c *Config) Check() error {
 		k.address("status.listen", c.Status.Listen)
 	}
 	return k.err
+}
+
+// maxCacheDirs is more disks than a machine has.
+const maxCacheDirs = 32
+
+func (d DiskCache) check(k *checker) {
+	k.that(len(d.Dirs) <= maxCacheDirs, "agent.disk.dirs has %d directories, and the limit is %d; list one for each disk", len(d.Dirs), maxCacheDirs)
+	listed := map[string]bool{}
+	for _, dir := range d.Dirs {
+		k.that(dir != "", "agent.disk.dirs has an empty path; list a directory for each disk, or none to turn the cache off")
+		k.that(!listed[path.Clean(dir)], "agent.disk.dirs has %q twice; list one directory for each disk", dir)
+		listed[path.Clean(dir)] = true
+	}
+	k.unit("agent.disk.capacity", d.Capacity)
+	least := Size(MinCapacity * len(d.Dirs))
+	k.that(d.Capacity == 0 || d.Capacity >= least, "agent.disk.capacity is only %v; set it to at least %v", d.Capacity, least)
 }
 
 func (s *Source) check(k *checker) {

@@ -157,6 +157,16 @@ type Agent struct {
 	WritableLimit Size `toml:"writable_limit,omitempty"`
 	// Scratch makes directories of every view writable.
 	Scratch []Scratch `toml:"scratch,omitempty"`
+	Disk    DiskCache `toml:"disk,omitempty"`
+}
+
+// DiskCache keeps contents on a worker's own disks, so that later epochs and later jobs take nothing
+// from the stores. It is off without Dirs, since it leaves data on a machine that may be borrowed. Turn it
+// on wherever that is acceptable; journal/worker-disks.md has the figures.
+type DiskCache struct {
+	Dirs []string `toml:"dirs,omitempty"` // one on each disk
+	// Capacity is shared equally among them. Without it, the cache may take four fifths of each file system.
+	Capacity Size `toml:"capacity,omitempty"`
 }
 
 // Scratch binds a local directory over a directory of a view.

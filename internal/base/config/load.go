@@ -143,6 +143,9 @@ func (c *Config) Paths() []*string {
 	}
 	if a := c.Agent; a != nil {
 		paths = append(paths, &a.Dir, &a.Socket)
+		for i := range a.Disk.Dirs {
+			paths = append(paths, &a.Disk.Dirs[i])
+		}
 		for i := range a.Scratch {
 			paths = append(paths, &a.Scratch[i].From)
 		}

@@ -9,7 +9,8 @@ import (
 )
 
 // zeroMeansUnset are the keys whose default is something, so that a zero would turn into it.
-var zeroMeansUnset = []string{"interval", "hold_budget", "copies", "pin_lifetime", "cache_size", "writable_limit", "catalog_cache", "store_cache", "reclaim_interval"}
+var zeroMeansUnset = []string{"interval", "hold_budget", "copies", "pin_lifetime", "cache_size", "writable_limit", "catalog_cache", "store_cache", "reclaim_interval",
+	"agent.disk.capacity", "worker.disk.capacity"}
 
 // checkWritten refuses what decodes without an error, but not as its writer meant: a bare number
 // that would be taken for bytes a second or nanoseconds, a zero, and a key in two spellings.
@@ -38,7 +39,7 @@ func checkWritten(section reflect.Type, prefix string, written map[string]any) e
 			}
 			_, bare := value.(int64)
 			switch zero := isZero(field, value); {
-			case zero && slices.Contains(zeroMeansUnset, lower):
+			case zero && (slices.Contains(zeroMeansUnset, lower) || slices.Contains(zeroMeansUnset, strings.ToLower(name))):
 				return fmt.Errorf("%s can't be zero; leave it out for the default", name)
 			case bare && !zero && field == reflect.TypeFor[Rate]():
 				return fmt.Errorf(`%s is a bare number; give it a unit, as in "10Gbit"`, name)

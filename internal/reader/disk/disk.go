@@ -12,10 +12,12 @@ package disk
 import (
 	"context"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/block"
@@ -33,6 +35,8 @@ type Options struct {
 	Capacity int64
 	// Deployment tells this farsnap from any other that has used the disks.
 	Deployment [32]byte
+
+	transferAt func(call, fd uintptr, p []byte, offset int64) (int, syscall.Errno) // default: the system's
 }
 
 // Cache is safe for concurrent use. A nil one holds nothing.
@@ -52,6 +56,9 @@ type Cache struct {
 func Open(options Options) *Cache {
 	if len(options.Dirs) == 0 {
 		return nil
+	}
+	if options.transferAt == nil {
+		options.transferAt = goruntime.TransferAt
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Cache{options: options, index: newIndex(), recent: newRecent(), stop: stop}

@@ -78,7 +78,6 @@ func (c *Cache) Copy(job evict.Job, id block.ID, skip int, into []byte) bool {
 	if !f.began.IsZero() && int(f.copied.Add(int32(len(into)))) >= id.Len() {
 		c.recent.remove(f)
 	}
-	readBytes.Add(float64(len(into)))
 	r.segment.folder.policy.Hit(r.segment.unit, job, int64(r.pages(id)*pageSize*len(into)/id.Len()))
 	return true
 }

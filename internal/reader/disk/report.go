@@ -21,7 +21,6 @@ const (
 )
 
 var (
-	readBytes    = counter("read_bytes", "Contents that this worker's disks have given.")
 	writtenBytes = counter("written_bytes", "Bytes written to this worker's disks.")
 	evictedBytes = counter("evicted_bytes", "Bytes that made way for others.")
 	passedBytes  = counter("passed_bytes", "Bytes left out because the disks were full of what running jobs use.")

@@ -14,7 +14,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/evict"
 )
 
@@ -61,7 +60,7 @@ func (s *segment) open(flags int) (err error) {
 func (s *segment) transfer(call uintptr, pages []byte, offset int64) (err error) {
 	closed := s.raw.Control(func(fd uintptr) {
 		for len(pages) > 0 && err == nil {
-			switch n, errno := goruntime.TransferAt(call, fd, pages, offset); {
+			switch n, errno := s.folder.drive.cache.options.transferAt(call, fd, pages, offset); {
 			case errno == unix.EINTR:
 			case errno != 0:
 				err = errno

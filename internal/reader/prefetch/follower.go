@@ -178,6 +178,9 @@ func (f *Follower) Waits() {
 	f.waiting, f.window.wanted, f.reports.parallel = f.waiting+1, true, f.waiting > 0
 }
 
+// HadPack notes that the worker's disk had a pack from an earlier job. No more are fetched until a read waits.
+func (f *Follower) HadPack() { f.window.wanted = false }
+
 // Waited notes a wait for the list, and whether the read then gave up.
 func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 	f.waiting--

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/evict"
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/memory"
 	"farsnap/internal/reader/site"
@@ -32,12 +33,12 @@ func (w want) finishes(id block.ID) bool { return w.readTo >= id.Offset()+int64(
 type supplier func(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (rest []block.ID)
 
 // hasLocal reports whether copyLocal would probably find a block. It never waits.
-func (h *Host) hasLocal(id block.ID) bool { return h.memory.Has(id) }
+func (h *Host) hasLocal(id block.ID) bool { return h.memory.Has(id) || h.disk.Has(id) }
 
 // copyLocal copies a block's checked contents from skip on, as far as into has space, if this machine
 // has them. It never waits for another machine. It may use into's spare capacity after a file's last block.
-func (h *Host) copyLocal(id block.ID, skip int, into []byte, streaming bool) bool {
-	return h.memory.Copy(id, skip, into, streaming)
+func (v *View) copyLocal(id block.ID, skip int, into []byte, streaming bool) bool {
+	return v.host.memory.Copy(id, skip, into, streaming) || v.copyFromDisk(id, skip, into)
 }
 
 // claim begins the flights of the blocks that are neither local nor on their way, and returns those.
@@ -75,12 +76,18 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 	if err != nil {
 		return nil, err
 	}
+	if segment.List != 0 {
+		v.notePack(pack.Frames)
+	}
 	v.land(w, pack.Frames, pack.Size())
 	return pack.Frames, nil
 }
 
 // land is the one place that keeps checked frames. They share so many bytes of memory.
 func (v *View) land(w want, frames []block.Frame, size int64) {
-	v.stats.site.Add(size)
+	v.stats.site.add(fromSite, size)
+	for _, frame := range frames {
+		v.host.disk.Put(evict.Job(v.id), frame)
+	}
 	v.host.memory.Put(frames, size, w.tally, w.tally == nil && w.finishes(frames[0].ID()))
 }

@@ -154,7 +154,7 @@ func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 	f.Lock()
 	defer f.Unlock()
 	limit := waitLimit()
-	if limit == 0 {
+	if limit == 0 || v.returning.missed() {
 		return
 	}
 	f.Waits()

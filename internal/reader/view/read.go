@@ -205,7 +205,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 // copyLocal copies the block's part of the read, if this machine has it.
 func (r *demand) copyLocal(id block.ID) bool {
 	skip, into := r.partOf(id)
-	return r.view.host.copyLocal(id, skip, into, r.streaming())
+	return r.view.copyLocal(id, skip, into, r.streaming())
 }
 
 // partOf returns where in a block the read begins, and where those bytes go.

@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"farsnap/internal/reader/memory"
 )
 
@@ -28,6 +31,8 @@ type Stats struct {
 	LookAheadUnreadBytes int64 `json:"look_ahead_unread_bytes"`
 	// SiteBytes came from stores and other workers, as they travelled.
 	SiteBytes int64 `json:"site_bytes"`
+	// DiskBytes is the part of ReadBytes that came from this worker's own disks.
+	DiskBytes int64 `json:"disk_bytes"`
 	// ListWait is the time that reads waited for a reading list and its feed, added up.
 	ListWait time.Duration `json:"list_wait_nanos"`
 	// Prefetch has what each kind of prefetch brought into memory.
@@ -50,8 +55,25 @@ type Prefetched struct {
 
 func total(t *memory.Tally) Prefetched { return Prefetched{t.FetchedBytes.Load(), t.ReadBytes.Load()} }
 
+var (
+	suppliedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "farsnap_view_supplied_bytes_total", Help: "Bytes that this worker's views have taken, by where they came from.",
+	}, []string{"from"})
+	fromSite, fromDisk = suppliedBytes.WithLabelValues("site"), suppliedBytes.WithLabelValues("disk")
+)
+
+// supplied counts a view's bytes from one place.
+type supplied struct{ atomic.Int64 }
+
+func (s *supplied) add(all prometheus.Counter, bytes int64) {
+	s.Add(bytes)
+	all.Add(float64(bytes))
+}
+
 type counters struct {
-	read, storeWaits, coldWaits, coldNanos, prefetchedWire, site, listNanos atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos atomic.Int64
+
+	site, disk supplied
 
 	readAhead, fileFeed, list, region memory.Tally
 }
@@ -70,7 +92,7 @@ func (v *View) Stats() Stats {
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
-		SiteBytes: v.stats.site.Load(), ListWait: time.Duration(v.stats.listNanos.Load()),
+		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), ListWait: time.Duration(v.stats.listNanos.Load()),
 		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region)},
 	}
 }

@@ -23,7 +23,9 @@ import (
 	"time"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/evict"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/memory"
@@ -73,6 +75,7 @@ type Host struct {
 	feeds   *feed.Worker
 	pages   *pageCache
 	memory  *memory.Cache
+	disk    *disk.Cache // may be nil
 	flights flights[block.ID]
 }
 
@@ -127,6 +130,8 @@ type View struct {
 	trail  trail
 	budget prefetch.Budget
 	stats  *counters // apart, since cached blocks point to its tallies and outlast the view
+
+	returning returning
 }
 
 // untimed marks the context of Open's own lookups.
@@ -214,6 +219,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 func (v *View) Close() {
 	v.cancel(fs.ErrClosed)
 	v.background.Wait()
+	v.host.disk.End(evict.Job(v.id))
 }
 
 // Pin returns the view's pin, which the caller must not change.

@@ -473,6 +473,7 @@ type AgentStatus struct {
 	UnsavedLayers int32                  `protobuf:"varint,15,opt,name=unsaved_layers,json=unsavedLayers,proto3" json:"unsaved_layers,omitempty"` // whose writes are on this worker alone
 	NoCatalog     bool                   `protobuf:"varint,50,opt,name=no_catalog,json=noCatalog,proto3" json:"no_catalog,omitempty"`             // no catalog node answers this agent
 	Waiting       *Problem               `protobuf:"bytes,61,opt,name=waiting,proto3" json:"waiting,omitempty"`                                   // as in News
+	DiskCache     *DiskCache             `protobuf:"bytes,70,opt,name=disk_cache,json=diskCache,proto3" json:"disk_cache,omitempty"`              // absent if it is off
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +557,82 @@ func (x *AgentStatus) GetWaiting() *Problem {
 	return nil
 }
 
+func (x *AgentStatus) GetDiskCache() *DiskCache {
+	if x != nil {
+		return x.DiskCache
+	}
+	return nil
+}
+
+// DiskCache is the contents that a worker keeps on its own disks.
+type DiskCache struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UsedBytes     int64                  `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	CapacityBytes int64                  `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // of the disks that work, as far as they have room
+	Blocks        int64                  `protobuf:"varint,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Problems      []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskCache) Reset() {
+	*x = DiskCache{}
+	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskCache) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskCache) ProtoMessage() {}
+
+func (x *DiskCache) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskCache.ProtoReflect.Descriptor instead.
+func (*DiskCache) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DiskCache) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *DiskCache) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DiskCache) GetBlocks() int64 {
+	if x != nil {
+		return x.Blocks
+	}
+	return 0
+}
+
+func (x *DiskCache) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 // AgentView is one FUSE mount: one `mount`, or one user's jobs with the same pin and options.
 type AgentView struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +648,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +660,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +673,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -654,7 +731,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +743,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +756,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -750,7 +827,7 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"%\n" +
 	"\x0fFailedReadReply\x12\x12\n" +
-	"\x04what\x18\x01 \x01(\tR\x04what\"\x94\x02\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\"\xca\x02\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v2.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v2.ProblemR\x04disk\x12\x1b\n" +
@@ -760,7 +837,15 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x0eunsaved_layers\x18\x0f \x01(\x05R\runsavedLayers\x12\x1d\n" +
 	"\n" +
 	"no_catalog\x182 \x01(\bR\tnoCatalog\x12-\n" +
-	"\awaiting\x18= \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\"\xfe\x01\n" +
+	"\awaiting\x18= \x01(\v2\x13.farsnap.v2.ProblemR\awaiting\x124\n" +
+	"\n" +
+	"disk_cache\x18F \x01(\v2\x15.farsnap.v2.DiskCacheR\tdiskCache\"\x9a\x01\n" +
+	"\tDiskCache\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12%\n" +
+	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x16\n" +
+	"\x06blocks\x18\x03 \x01(\x03R\x06blocks\x12/\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\xfe\x01\n" +
 	"\tAgentView\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12,\n" +
 	"\x12read_timeout_nanos\x18\x02 \x01(\x03R\x10readTimeoutNanos\x12\x14\n" +
@@ -798,7 +883,7 @@ func file_farsnap_v2_agent_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_agent_proto_rawDescData
 }
 
-var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_farsnap_v2_agent_proto_goTypes = []any{
 	(*ViewRequest)(nil),       // 0: farsnap.v2.ViewRequest
 	(*Borrower)(nil),          // 1: farsnap.v2.Borrower
@@ -807,51 +892,54 @@ var file_farsnap_v2_agent_proto_goTypes = []any{
 	(*FailedReadRequest)(nil), // 4: farsnap.v2.FailedReadRequest
 	(*FailedReadReply)(nil),   // 5: farsnap.v2.FailedReadReply
 	(*AgentStatus)(nil),       // 6: farsnap.v2.AgentStatus
-	(*AgentView)(nil),         // 7: farsnap.v2.AgentView
-	(*ViewUse)(nil),           // 8: farsnap.v2.ViewUse
-	(*Writable)(nil),          // 9: farsnap.v2.Writable
-	(Sharing)(0),              // 10: farsnap.v2.Sharing
-	(*Problem)(nil),           // 11: farsnap.v2.Problem
-	(*Pin)(nil),               // 12: farsnap.v2.Pin
-	(*Owner)(nil),             // 13: farsnap.v2.Owner
-	(*Empty)(nil),             // 14: farsnap.v2.Empty
+	(*DiskCache)(nil),         // 7: farsnap.v2.DiskCache
+	(*AgentView)(nil),         // 8: farsnap.v2.AgentView
+	(*ViewUse)(nil),           // 9: farsnap.v2.ViewUse
+	(*Writable)(nil),          // 10: farsnap.v2.Writable
+	(Sharing)(0),              // 11: farsnap.v2.Sharing
+	(*Problem)(nil),           // 12: farsnap.v2.Problem
+	(*Pin)(nil),               // 13: farsnap.v2.Pin
+	(*Owner)(nil),             // 14: farsnap.v2.Owner
+	(*Empty)(nil),             // 15: farsnap.v2.Empty
 }
 var file_farsnap_v2_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
-	9,  // 1: farsnap.v2.ViewRequest.writable:type_name -> farsnap.v2.Writable
-	10, // 2: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
-	7,  // 3: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
-	7,  // 4: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
-	11, // 5: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
-	11, // 6: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
-	12, // 7: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
-	8,  // 8: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	11, // 9: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
-	11, // 10: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
-	13, // 11: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
-	0,  // 12: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	14, // 13: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
-	0,  // 14: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
-	3,  // 15: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
-	3,  // 16: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	4,  // 17: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
-	0,  // 18: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	14, // 19: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	14, // 20: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 21: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	14, // 22: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 23: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	7,  // 24: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	7,  // 25: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	5,  // 26: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
-	2,  // 27: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	6,  // 28: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	14, // 29: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 1: farsnap.v2.ViewRequest.writable:type_name -> farsnap.v2.Writable
+	11, // 2: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
+	8,  // 3: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
+	8,  // 4: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
+	12, // 5: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
+	12, // 6: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
+	7,  // 7: farsnap.v2.AgentStatus.disk_cache:type_name -> farsnap.v2.DiskCache
+	12, // 8: farsnap.v2.DiskCache.problems:type_name -> farsnap.v2.Problem
+	13, // 9: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	9,  // 10: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	12, // 11: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	12, // 12: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
+	14, // 13: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	0,  // 14: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
+	15, // 15: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	0,  // 16: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
+	3,  // 17: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
+	3,  // 18: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
+	4,  // 19: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
+	0,  // 20: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	15, // 21: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	15, // 22: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 23: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	15, // 24: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 25: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	8,  // 26: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	8,  // 27: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	5,  // 28: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
+	2,  // 29: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	6,  // 30: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	15, // 31: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_agent_proto_init() }
@@ -868,7 +956,7 @@ func file_farsnap_v2_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_agent_proto_rawDesc), len(file_farsnap_v2_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

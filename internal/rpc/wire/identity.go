@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -59,6 +60,9 @@ func LoadIdentity(files config.TLS) (*Identity, error) {
 
 // Certificate returns the certificate that new connections present.
 func (id *Identity) Certificate() *x509.Certificate { return id.pair.Load().Leaf }
+
+// Deployment tells the sites under this CA from all others.
+func (id *Identity) Deployment() [32]byte { return sha256.Sum256(id.ca.RawSubjectPublicKeyInfo) }
 
 // PEM returns the certificate in force with its key, and the CA, for a library that reads them itself.
 func (id *Identity) PEM() (pair, ca []byte, err error) {

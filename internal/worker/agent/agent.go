@@ -25,6 +25,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
 	"farsnap/internal/base/goruntime"
+	"farsnap/internal/reader/disk"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/fusefs"
@@ -73,6 +74,7 @@ type agent struct {
 	layers   *layer.Set
 	entries  *fusefs.Entries
 	disk     diskProbe
+	cache    *disk.Cache // nil without agent.disk.dirs
 	exit     context.CancelFunc
 
 	// creating lets uses that come together share one view. It is held across writes to the disk.
@@ -99,13 +101,15 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	debug.SetGCPercent(gcPercent)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit(cfg.Agent))
-	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {
 		return err
+	}
+	defer a.cache.Close()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit(cfg.Agent))
+		go a.allowForCache(ctx, memoryLimit(cfg.Agent))
 	}
 	goruntime.SlowMonitor() // The keeper has started, and so doesn't inherit that.
 	listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
@@ -183,6 +187,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)-entriesBytes); err != nil {
 		return nil, err
 	}
+	a.openCache(cfg.Agent.Disk)
 	var devices map[string]*os.File
 	if a.keeper, devices, err = keeper.Connect(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err

@@ -161,6 +161,7 @@ func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, erro
 	catalogUp, _ := s.site.Answering()
 	reply := &pb.AgentStatus{NoCatalog: !catalogUp, UnsavedLayers: int32(s.layers.Unsaved()), Waiting: s.leases.PinsWaitFor()}
 	reply.Disk, reply.SlowDisk = s.disk.check(ctx)
+	reply.DiskCache = s.cacheReport()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reply.DeadViews = int32(len(s.dead))
