@@ -45,7 +45,9 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ho
 		_, _ = s.thin(ctx, int64(len(ids))*int64(block.HeaderSize+slices.MaxFunc(ids, byLength).Len()))
 	}
 	if err == nil && holder != "" && holder != s.address && len(ids) > 0 && s.disk.WriteFailure() == nil {
-		err = s.copyFrom(ctx, holder, ids, send) // What the holder lacks is then sought like any block.
+		if err = s.copyFrom(ctx, holder, ids, send); err == nil {
+			ids, err = s.label(claim, ids, terms) // What the holder lacks is then sought like any block.
+		}
 	}
 	for err == nil && len(ids) > 0 {
 		var lacking []block.ID

@@ -309,9 +309,17 @@ func (r *rig) live() []*node {
 	return slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.stop == nil })
 }
 
+// eventually rests after each look, since one that walks the indexes would otherwise take the CPU from the stores.
 func (r *rig) eventually(what string, condition func() bool) {
 	r.Helper()
-	require.Eventually(r, condition, hang, 5*time.Millisecond, "waiting for %s", what)
+	require.Eventually(r, func() bool {
+		began := time.Now()
+		met := condition()
+		if !met {
+			time.Sleep(min(10*time.Since(began), time.Second))
+		}
+		return met
+	}, hang, 5*time.Millisecond, "waiting for %s", what)
 }
 
 // settle waits until everyone knows the live stores, and their repairs are done.

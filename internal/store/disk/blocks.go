@@ -135,7 +135,7 @@ func (d *Disk) locateIn(x *index, id block.ID) (at location, seg *segment, ok bo
 		}
 		// If the segment has just gone, the block may have been moved out of it.
 		if seg = d.space.segment(at.salt); seg != nil {
-			return at, seg, seg.sizeAtOpen == nil || int64(at.offset)+int64(at.length) <= *seg.sizeAtOpen
+			return at, seg, seg.holds(at)
 		}
 	}
 }

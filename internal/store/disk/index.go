@@ -142,16 +142,47 @@ func (x *index) get(key []byte, fn func([]byte)) {
 	}
 }
 
+func decodeLocation(v []byte) (_ location, ok bool) {
+	if len(v) != locationSize {
+		return location{}, false
+	}
+	return location{
+		salt: binary.BigEndian.Uint64(v), offset: binary.BigEndian.Uint32(v[8:]), length: binary.BigEndian.Uint32(v[12:]),
+		use: Use{Job: binary.BigEndian.Uint32(v[16:]), Shared: v[20] != 0},
+	}, true
+}
+
 func (x *index) location(id block.ID) (l location, ok bool) {
-	x.get(blockKey(id), func(v []byte) {
-		if ok = len(v) == locationSize; ok {
-			l = location{
-				salt: binary.BigEndian.Uint64(v), offset: binary.BigEndian.Uint32(v[8:]), length: binary.BigEndian.Uint32(v[12:]),
-				use: Use{Job: binary.BigEndian.Uint32(v[16:]), Shared: v[20] != 0},
-			}
-		}
-	})
+	x.get(blockKey(id), func(v []byte) { l, ok = decodeLocation(v) })
 	return l, ok
+}
+
+// locations gives the zero location for a block that isn't listed.
+func (x *index) locations(ids []block.ID) []location {
+	all := make([]location, len(ids))
+	x.scanEach(blockPrefix, ids, func(i int, _, v []byte) { all[i], _ = decodeLocation(v) })
+	return all
+}
+
+// scanEach visits the keys that begin with the prefix and one of the IDs, and gives fn the rest of
+// each. It has one iterator for all, since making one costs several times what a seek does.
+func (x *index) scanEach(prefix byte, ids []block.ID, fn func(i int, rest, value []byte)) {
+	it, err := x.db.NewIter(nil)
+	if err != nil {
+		x.fail(err)
+		return
+	}
+	key := []byte{prefix}
+	for i, id := range ids {
+		key = id.Append(key[:1])
+		id.Index++
+		it.SetBounds(key, id.Append([]byte{prefix}))
+		for ok := it.First(); ok; ok = it.Next() {
+			fn(i, it.Key()[len(key):], it.Value())
+		}
+		x.fail(it.Error())
+	}
+	x.fail(it.Close())
 }
 
 func (x *index) number(key []byte) (n int64) {

@@ -106,7 +106,7 @@ func (d *Disk) ShareSpent() bool { return d.claims.charged() >= d.evacuationLimi
 func (d *Disk) kept(id block.ID) (kept bool) {
 	err := d.view(func(x *index) error {
 		if d.claims.bytes.Load() > 0 {
-			kept = x.claimsOn(id, nil).others
+			kept = x.claimsOn([]block.ID{id}, nil)[0].others
 		}
 		return nil
 	})
@@ -128,20 +128,21 @@ type Terms struct {
 // It returns those that it doesn't have, or can't read.
 func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
 	// The frames are read before the lock is taken, since eviction needs it.
-	hash, seen := claim.hash(), map[block.ID]bool{}
+	on := make([]labelling, len(ids))
+	if terms.Trusting {
+		_ = d.view(func(x *index) error { on = x.claimsOn(ids, claim.hash()); return nil })
+	}
 	var sound []block.ID
-	buf := make([]byte, block.MaxFrameSize)
-	for _, id := range ids {
+	var buf []byte
+	seen := map[block.ID]bool{}
+	for i, id := range ids {
 		if seen[id] {
 			continue
 		}
 		seen[id] = true
-		var trusted bool
-		if terms.Trusting {
-			_ = d.view(func(x *index) error { trusted = x.claimsOn(id, hash).this; return nil })
-		}
+		trusted := on[i].this
 		if !trusted {
-			_, _, trusted = d.GetInto(buf, id)
+			buf, _, trusted = d.GetInto(buf, id)
 		}
 		if trusted {
 			sound = append(sound, id)
@@ -157,13 +158,18 @@ func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
 	l, hash, added := &label{claim: claim}, claim.hash(), int64(0)
-	for _, id := range ids {
-		var on labelling
-		if err := d.view(func(x *index) error { on = x.claimsOn(id, hash); return nil }); err != nil {
-			return nil, err
-		}
-		switch at, _, ok := d.locate(id); {
-		case !ok:
+	var labellings []labelling
+	var places []location
+	err = d.view(func(x *index) error {
+		labellings, places = x.claimsOn(ids, hash), x.locations(ids)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, id := range ids {
+		switch on, at := labellings[i], places[i]; {
+		case !d.space.segment(at.salt).holds(at):
 			missing = append(missing, id)
 		case !on.this:
 			l.ids, l.lengths = append(l.ids, id), append(l.lengths, at.length)
@@ -290,8 +296,8 @@ func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
 	hash := l.claim.hash()
 	total, own := x.number([]byte{keptBytesKey}), x.number(userKey(hash))
 	x.write(func(b *pebble.Batch) {
-		for i, id := range l.ids {
-			on, cost := x.claimsOn(id, hash), keptCost(l.lengths[i])
+		for i, on := range x.claimsOn(l.ids, hash) {
+			id, cost := l.ids[i], keptCost(l.lengths[i])
 			switch {
 			case on.this == add:
 				continue

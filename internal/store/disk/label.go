@@ -152,17 +152,16 @@ type labelling struct {
 	sameUser     bool // one of the others has this one's user
 }
 
-func (x *index) claimsOn(id block.ID, claimHash []byte) (l labelling) {
-	from := claimKey(id, nil)
-	_ = x.scan(from, claimKey(id, bytes.Repeat([]byte{0xff}, 17)), func(key, _ []byte) bool {
-		if hash := key[len(from):]; bytes.Equal(hash, claimHash) {
+func (x *index) claimsOn(ids []block.ID, claimHash []byte) []labelling {
+	all := make([]labelling, len(ids))
+	x.scanEach(claimPrefix, ids, func(i int, hash, _ []byte) {
+		if l := &all[i]; bytes.Equal(hash, claimHash) {
 			l.this = true
 		} else {
 			l.others, l.sameUser = true, l.sameUser || bytes.HasPrefix(claimHash, hash[:userHashSize])
 		}
-		return true
 	})
-	return l
+	return all
 }
 
 func (x *index) hasLabel(name string) (has bool) {

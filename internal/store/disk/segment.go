@@ -64,6 +64,11 @@ type segment struct {
 // that were synced one by one would never outweigh their padding.
 func (s *segment) mostlyDead() bool { return s.dead > 0 && s.dead >= s.records/2 }
 
+// holds reports whether the segment, which may be nil, reaches as far as a frame that was written to it.
+func (s *segment) holds(at location) bool {
+	return s != nil && (s.sizeAtOpen == nil || int64(at.offset)+int64(at.length) <= *s.sizeAtOpen)
+}
+
 type row struct {
 	id             block.ID
 	offset, length uint32
