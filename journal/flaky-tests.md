@@ -131,3 +131,9 @@ A tester who didn't write them found that change and these two as strict as befo
 
 - `node.TestStoresHandBackALostPin` waits for the site's acknowledgement of each snapshot, which is what its `--wait` used to wait for. Its faults and assertions are unchanged.
 - `store.TestReadsGoRoundADiskThatStalls` only gained two assertions.
+
+**`TestThirdCopiesLoseTheirLabels` ran out of time, and wasn't stuck.** About 600 runs passed, 320 of them with random pauses of up to 0.4 s between the steps of a repair.
+With `-race`, `GOMAXPROCS=32` and 14 processes on three cores, most runs failed, and a log showed single passes over 315 blocks that took over 40 s.
+A pass made about three Pebble iterators for each block and store. Once the index is first saved, after 5 s, each opens a table, and under `-race` Pebble records a stack for that. So a slow run got slower.
+Labels and locations are now looked up with one iterator for a batch, and copied frames are read once less. Then 14 of 14 passed, in 47 to 54 s for all of the test's steps.
+The first guess was the test's own polling. It now rests between looks, but that alone cured nothing. No limit was changed.
