@@ -41,7 +41,7 @@ A call's starting offset comes from `/proc/TID/syscall` and `fdinfo`. Where it l
 
 ## Which job
 
-The nearest ancestor that has a use, or else the use whose copy of the mount the reader has. An orphan in a nested namespace has neither, and fails all of that user's jobs in the view, since one must fail.
+The nearest ancestor that has a use, or else the use whose copy of the mount the reader has. `run` and `slurmstepd` [adopt their orphans](#adopting-orphans), so every process of a live job has such an ancestor.
 The failure goes into the view's record before the read returns, and `run` holds a call open for it. No agent hears of reads after a view has ended, so that fails a job too.
 
 ## Unmounting
@@ -95,7 +95,6 @@ of each directory where a path can begin. The kernel's check of permissions then
 |---|---|
 | A short count in a `mount` after `umount -f` or the keeper's death | It can't be fixed while views use the page cache. The kernel has ended the connection, so it sends no request and takes no notice, and `filemap_read` drops its `ENOTCONN`. Jobs fail |
 | Before Linux 6.9, the agent dies under a waiting read | The kernel fails that request by itself, so a short count can't be prevented. [Jobs fail](#reads-that-end-with-the-agent) |
-| An orphan with its own mount namespace fails its user's other jobs in the view | Seen with jobs that only slept. `run` could adopt orphans, but would then have to reap them |
 
 ## Reads that end with the agent
 
@@ -120,3 +119,9 @@ The agent remembered the mounts of ended jobs, so that a process which outlived 
 Ids that are never reused need Linux 6.8, and holding the mount open would keep its layer alive. So the list is gone, and both kinds of reader fail each of the view's jobs that is older than they are.
 The price is that a leftover process can fail its user's other jobs. A live job's id can't be reused, since `run` or the step's watcher holds the mount open.
 The exception, by reading, is an ended task of a live step in a Slurm job container: an orphan that got its id would fail that step in place of its own job.
+
+## Adopting orphans
+
+That replaces the guess above. `run` and `slurmstepd` are subreapers, so a reader with no such ancestor has outlived its job, and fails none (`users/leftover-process-fails-another-job`).
+`run` reaps at each `SIGCHLD`. Slurm's `_wait_for_any_task` already waits for any child, and ignores those that aren't tasks. A mount's id still counts for a process that has entered a job from outside,
+but only the id that is held open.

@@ -20,6 +20,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -445,6 +446,9 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	close(advice);
 	close(watch_end);
 	advice = watch_end = -1;
+	/* The agent knows whose read has failed by its ancestors. slurmstepd reaps any child. The watcher has left by now. */
+	if (prctl(PR_SET_CHILD_SUBREAPER, 1) && !*failure)
+		snprintf(failure, sizeof(failure), "farsnap: can't adopt the step's orphans: %m");
 	if (!is_in(original_namespace)) /* even without a view, since a task must start to say why */
 		link_container(sp, mounts, root);
 	endmntent(mounts);

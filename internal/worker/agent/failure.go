@@ -63,13 +63,16 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 }
 
 // usesOfLocked returns the uses that a reader belongs to, given its ancestry and its mounts.
+// `run` and slurmstepd adopt their orphans, so any other reader has outlived its job, and has none.
 func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*use {
 	if m.public {
 		return m.Uses
 	}
 	hasCopy := func(id uint64) bool { return table.View(id) == m.id || table.Under(id) == m.id }
-	for _, u := range m.Uses {
-		if hasCopy(u.Copy) { // An orphan still has its job's copy of the mount.
+	for i, u := range m.Uses {
+		// A process that has entered a job's namespace has its copy of the mount. Only a job's first copy
+		// is kept open, so the id of a later one, which is a Slurm task's, may have been given again.
+		if hasCopy(u.Copy) && !slices.ContainsFunc(m.Uses[:i], func(earlier *use) bool { return earlier.Process == u.Process }) {
 			reader = append(reader, u.Process)
 		}
 	}
@@ -79,12 +82,7 @@ func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*us
 			return uses
 		}
 	}
-	if !table.ShowsDir(m.id, fusefs.Top) && table.LayersOver(m.id) == nil {
-		return nil // It has no job's mount.
-	}
-	// An orphan in a namespace of its own may be any older job's, and that one mustn't succeed.
-	// It can't be told from a process that has outlived its job, since the ids of mounts are reused.
-	return slices.DeleteFunc(slices.Clone(m.Uses), func(u *use) bool { return len(reader) > 0 && u.Process.Started > reader[0].Started })
+	return nil
 }
 
 func describe(failure fusefs.Failure) string {

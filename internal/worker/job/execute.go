@@ -150,6 +150,7 @@ func relay(arrivals <-chan arrival, child *os.Process, w witnesses, stops stopWi
 		s := a.signal
 		switch s {
 		case unix.SIGCHLD:
+			reapOrphans(child)
 			resumed = followSuspend(child) || resumed // here, so that no SIGCONT reaches the child before the terminal does
 			continue
 		case unix.SIGCONT:

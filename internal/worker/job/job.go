@@ -100,6 +100,9 @@ func (j *Job) Outlived() bool { return j.outlived }
 // Run runs a command in dir, or in the working directory if that is empty, and then
 // ends the view.
 func (j *Job) Run(command []string, dir string) (Status, error) {
+	if err := adoptOrphans(); err != nil {
+		return Status{}, err
+	}
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return Status{}, os.NewSyscallError("socketpair", err)
