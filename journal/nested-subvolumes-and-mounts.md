@@ -64,7 +64,8 @@ Subtrees at or below a gap, writable layers, look-ahead, and mount points with a
 
 The mark is on the inode, so a covered file's other names fail too.
 
-`echo dir/*/*` leaves a gap's files out, and the job exits with 0. Counting that as a failed read would let one user's subvolume in a shared directory kill the others' jobs, so the manual states it.
+`echo dir/*/*` leaves a gap's files out, and the job exits with 0. Counting that as a failed read would let one user's subvolume in a shared directory kill the others' jobs, so the manual only stated it at first.
+That was reversed: any failed lookup or listing now counts (`source-answers/glob-skips-a-nested-subvolume`). Whoever may write where a job walks can already spoil its result, and a job that doesn't enter the gap goes on.
 A user's subvolume raises a problem in `status`. That is true, and the remedy works, so it stays.
 
 ## Other mounts on ZFS, and borrowed names

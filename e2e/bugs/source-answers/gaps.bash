@@ -6,7 +6,7 @@
 shows() {
 	local want got
 	for want; do
-		got=$(on worker-0 run --at "$W/at" -- ls -A "$W/at/${want%=*}" 2>&1 | head -n 1 | sed 's/.*Input\/output error/EIO/')
+		got=$(on worker-0 run --at "$W/at" -- ls -A "$W/at/${want%=*}" 2>&1 | grep -v '^farsnap: a read of' | head -n 1 | sed 's/.*Input\/output error/EIO/')
 		[ "$got" = "${want#*=}" ] || bug "$STEP: ${want%=*} gave '$got', not '${want#*=}'"
 	done
 }

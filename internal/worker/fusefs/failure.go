@@ -55,8 +55,8 @@ func (f *FS) fail(c *call, request []byte, err error) {
 	if f.live.Err() != nil {
 		failure.Err = errUnmounted
 	}
-	// Programs take a failed lookup or listing for a lack of files, so an outage counts there too.
-	if c.in.Opcode != opRead && !errors.Is(err, view.ErrTimeout) && !errors.Is(err, view.ErrStale) {
+	// Programs take a failed lookup or listing for a lack of files, so those count too.
+	if op := c.in.Opcode; op != opRead && op != opLookup && op != opReadDirPlus && !errors.Is(err, view.ErrTimeout) && !errors.Is(err, view.ErrStale) {
 		return
 	}
 	c.Done()
