@@ -31,4 +31,7 @@ so a change costs one more walk (`source-answers/closed-folder-waits-for-a-new-c
 
 It can't be walked again, so it kept its old ways. A problem in `status` would have left the door open, and adopting it as it is would publish what nobody sealed.
 So the driver copies its manifest under a new UUID: the same tree, with today's ways. `upgrade/altered-closed-copy-stays-readable` ended in BUG before that.
-A manifest of c593eaaa has no gaps, so such a copy's mount points stay empty until the next one. A last copy that was deleted keeps its old ways.
+A manifest of c593eaaa has no gaps, so a walk of the altered copy adds them for the names that the manifest has (`upgrade/altered-copys-mount-stays-empty`).
+
+A last copy that was deleted is repeated too, since its hydrated files can still be read (`source-answers/closed-folder-of-a-deleted-copy`). The driver says which snapshot it repeats, so the source needs no diff.
+My first version would have opened the tree when the closed folder itself was deleted. Guards that went with the snapshot now stay.

@@ -96,4 +96,9 @@ Left as they are:
 
 - A job number after a date, as in `2026-03-02_1234`, reads as a time.
 - `publish` succeeds for a user whose seal won't count, and for a directory that is no match, since it has no config. `status` names the first.
-- Once the head is deleted, its pins lose all their cold files, even those that the next snapshot has unchanged. The release before did the same.
+
+## A pruned head
+
+Its pins lost all their cold files, since the next snapshot was listed in full and got new stubs (`source-answers/pruned-head-loses-unchanged-files`). The driver now keeps the manifest of the last one
+until the next has been compared with it, as it already did for one that is unmounted. Reads wait until that round has ended: a rotation often prunes a moment before the source adopts.
+Files that have changed are lost. Their only copy is gone, nothing said beforehand which they would be, and fetching all of the head's files is what farsnap exists to avoid.

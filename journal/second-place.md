@@ -61,7 +61,7 @@ A writer that is filling the disk at that moment can take what was just freed. T
 
 - If the place can't be written for another reason than space, or the room was never got, pins that the copy lacks end when both sites lose their catalogs. Two stores used to cover that.
   A btrfs that has too little unallocated space from the source's first start is such a case.
-- If the place hangs or fails, snapshots go on, and their numbers aren't on record. With `source.dir` and the catalog nodes then restored and the stores wiped, nothing shows the restore. Stopping replication for one disk seemed worse.
+- If the place hangs or fails, snapshots go on, and their numbers aren't on record. [Below](#numbers-that-the-place-lacks) is what that costs.
 - If the place is lost along with `source.dir`, numbers may be given again, and the code for forks deals with that.
 - A source that isn't root can't tell a snapshot that was moved out of its folder from a deleted one, so readers of either wait until `holds break`.
 - `doctor` follows partitions, volumes and arrays to their disks, but not a ZFS pool or the other devices of a btrfs.
@@ -102,3 +102,16 @@ Two others were tried that way: the pin ends with `ESTALE`, as no copy of its tr
 
 The room took 3.2 of 12.6 MiB on a disk that was too small for the copy, and `lab down` left none. `e2e/record -driver directory -read-only` held for two minutes, with seed 30.
 A disk of its own gives the copy only a quarter of its space too. And if `catalog_copy` is a bare mount point, the source makes a new place there, and only `doctor` objects.
+
+## Numbers that the place lacks
+
+The place failed through snapshots 2 and 3, `source.dir` and the catalog node were restored to 1, and the store was wiped. The source vouched for 1, and a job got that tree (`pins/unrecorded-numbers-hide-a-restore`).
+
+| Option | Verdict |
+|---|---|
+| Offer no number until the place has it | The only full fix. But one hung disk then stops replication, which `hung-catalog-copy-stops-snapshots` and its twin forbid |
+| Leap by 1,000 after any doubt | The guess that this design deleted. A fault can outlast any leap |
+| **While `source.dir` may be a copy, vouch for no head below the site's newest snapshot** | Chosen. Only a site whose stores can't vouch waits, for one adoption |
+
+So no job gets an older tree, unless the site has deleted its newer snapshots too. The newest can still get a number that was given before. That can't be fixed while snapshots go on without the place:
+every disk that recorded the lost numbers has been restored or wiped, so two of them and two million leave the same bytes. Stubs, pins and holds go by UUID, so no read is wrong, and an agent that remembers more raises the number.

@@ -176,6 +176,9 @@ func (s *daemon) hasUnknownHoldsLocked() bool { return s.readable.Load().unknown
 func (s *daemon) refreshLocked() {
 	s.recallNeededLocked()
 	r := &readable{unsure: s.unsureLocked(), doubts: s.noteUnseenLocked(), seen: s.sight.at, spare: s.spare}
+	if _, keepsRecords := s.driver.(driver.Reholder); keepsRecords {
+		r.replacing = s.isGoneLocked(s.history.Newest()) && s.loop.outlived != s.history.Newest().UUID
+	}
 	unknown := s.heldSetLocked()
 	if s.spare != nil {
 		r.spared = slices.DeleteFunc(slices.Clone(s.spare.Snapshots()), func(snapshot tree.Snapshot) bool { return !unknown[snapshot.UUID] })

@@ -290,7 +290,7 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	s.stopBackup()
 	s.noteDropped()
 	s.mu.Update(func() {
-		s.history, s.loop.afresh = nil, 0
+		s.history, s.loop.afresh, s.loop.looked = nil, 0, false
 		for _, c := range s.contacts {
 			c.inStep = false
 		}

@@ -23,6 +23,7 @@ type readable struct {
 	seen         time.Time           // when the others last were
 	unknownHolds bool                // others are held, which a recovery may yet explain
 	unsure       bool                // the driver may have forgotten holds, which a recovery would find
+	replacing    bool                // the newest is gone, and the snapshot that is being taken may have its files
 
 	spare  *catalog.Catalog
 	spared tree.History // held, and in the spare
@@ -54,7 +55,7 @@ func (s *daemon) openStub(ctx context.Context, stub tree.Stub) (driver.Reader, e
 		case damaged:
 			s.mu.Update(func() {}) // wakes the snapshot loop, which drops the catalog
 			return nil, errRecovering
-		case (r.unknownHolds || r.unsure || r.spare != nil) && isLoss(err):
+		case (r.unknownHolds || r.unsure || r.replacing || r.spare != nil) && isLoss(err), errors.Is(err, driver.ErrDeleted):
 			return nil, errRecovering
 		}
 		return nil, s.judge(stub, err)

@@ -36,9 +36,13 @@ type loopState struct {
 	requested bool               // by the operator, since the last round began
 	folding   uuid.UUID          // taken, and not yet in the catalog
 	replaced  uuid.UUID          // the last newest snapshot that a round began without
+	outlived  uuid.UUID          // the same, once that round has ended
+	looked    bool               // a round has succeeded, and firstFound is the number of the newest snapshot after it
 	mustScan  bool               // the catalog differs from the file system, so no diff may build on it
 	placed    bool               // a destination has called, and had nothing to recover from
 	interrupt context.CancelFunc // ends the round under way
+
+	firstFound uint64
 
 	recovering    bool // a recovery is due, or under way
 	recoveryBegan time.Time
@@ -124,9 +128,12 @@ func (s *daemon) round(ctx context.Context) error {
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
 		s.loop.allowOlder, s.loop.relisting = false, false
-		s.refreshLocked()
+		defer s.refreshLocked()
 		if ctx.Err() == nil {
-			s.loop.ended, s.loop.err = s.loop.begun, err
+			s.loop.ended, s.loop.err, s.loop.outlived = s.loop.begun, err, s.loop.replaced
+			if !s.loop.looked && (err == nil || errors.Is(err, driver.ErrOlder)) {
+				s.loop.looked, s.loop.firstFound = true, s.history.Newest().Number
+			}
 			remedy := "mend that; the source keeps trying"
 			if errors.Is(err, driver.ErrOlder) {
 				remedy = olderRemedy
@@ -164,9 +171,10 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		return err
 	}
 	next := tree.Snapshot{UUID: taken.UUID, Taken: taken.Taken}
-	var accounts bool
+	var accounts, repeats bool
 	s.mu.Update(func() {
 		accounts = s.space.accounts
+		repeats = len(s.history) > 0 && taken.Repeats == s.history.Newest().UUID && !s.loop.mustScan
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 		if len(s.history) == 0 {
 			s.loop.afresh = next.Number
@@ -176,7 +184,12 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	if !accounts { // The hold's cost is then the fall from here, so no pin may come first.
 		_ = s.measure(ctx) // The retention loop reports a failure.
 	}
-	return s.add(ctx, next, &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()})
+	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
+	if repeats {
+		s.setActivity(folding)
+		return s.fold(ctx, next, catalog.Changes, report, func(driver.Emit) error { return nil })
+	}
+	return s.add(ctx, next, report)
 }
 
 func isLoss(err error) bool { return errors.Is(err, driver.ErrGone) }
@@ -186,10 +199,14 @@ func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldRep
 	s.mu.Lock()
 	base := s.history.Before(next.Number)
 	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
+	bases := s.readable.Load().snapshots
+	if _, keepsRecords := s.driver.(driver.Reholder); keepsRecords && base.Number > 0 {
+		bases = bases.With(base) // Its record of a snapshot outlasts that.
+	}
 	s.mu.Unlock()
 
 	// The newest held snapshot is the base, unless someone has deleted that, or it has long been out of sight.
-	for _, older := range slices.Backward(s.readable.Load().snapshots) {
+	for _, older := range slices.Backward(bases) {
 		if mustScan {
 			break
 		} else if older.Number > base.Number {

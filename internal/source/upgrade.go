@@ -127,5 +127,13 @@ func (s *daemon) givenToLocked(name string) uint64 {
 	if slices.Contains(s.unserved, name) {
 		return 0
 	}
-	return s.givenBefore
+	if _, forgetful := s.driver.(driver.Reholder); !forgetful || s.original || s.givenBefore == 0 {
+		return s.givenBefore
+	}
+	// The ledger may be old, and the shelter may have failed to record later numbers. Any of the
+	// site's snapshots may then have been shown, up to the newest that this run finds.
+	if !s.loop.looked {
+		return max(s.givenBefore, s.highestBefore, s.history.Newest().Number) + 1
+	}
+	return max(s.givenBefore, min(s.loop.firstFound, s.history.Newest().Number))
 }

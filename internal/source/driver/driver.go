@@ -14,6 +14,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/google/uuid"
@@ -33,6 +34,8 @@ var (
 	// was taken, or a file that it lacks. It takes proof: the file system is the same one,
 	// it answers, and the thing isn't in it or differs.
 	ErrGone = errors.New("snapshot or file is gone")
+	// ErrDeleted is an ErrGone about a whole snapshot, which the next Held leaves out.
+	ErrDeleted = fmt.Errorf("%w", ErrGone)
 	// ErrUnreadable reports a file that is there, but that no wait will make readable.
 	// The errors of a damaged disk needn't be wrapped in it: see IsDamage.
 	ErrUnreadable = errors.New("the file can't be read")
@@ -48,6 +51,8 @@ type Snapshot struct {
 	Age   Age
 	// Made is when the site took a snapshot that was adopted, if the site may delete it though it is held.
 	Made time.Time
+	// Repeats names, in Take, an earlier snapshot that has the very same files, even if both are gone.
+	Repeats uuid.UUID
 	// Doubt says, in Held, why the snapshot can't be seen just now. Without one, it just was.
 	Doubt error
 	// Partial says, in Held, that a part of the snapshot is gone.
@@ -149,7 +154,7 @@ type Driver interface {
 	// Changes emits, once each and in any order, every inode number whose file id,
 	// attributes, names or contents differ between two held snapshots, as it is in
 	// the newer. That includes each file under a deleted directory. It may also
-	// emit files that haven't changed.
+	// emit files that haven't changed. If the older is gone, so is the answer, unless the driver has a record of it.
 	Changes(ctx context.Context, older, newer uuid.UUID, emit Emit) error
 	// Open opens a regular file of a held snapshot.
 	Open(ctx context.Context, id uuid.UUID, file Ref) (Reader, error)

@@ -66,8 +66,10 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 	r.startLooked()
 	r.again = again || r.hasMended(ctx)
 	h, err := r.adoptNewest(ctx)
+	var repeated hold
 	if again && r.mustRepeat(err) {
-		h, err = d.repeat(ctx)
+		repeated, _ = d.last()
+		h, err = r.repeat(ctx, repeated)
 	}
 	if again && (errors.Is(err, driver.ErrNothingNew) || errors.Is(err, driver.ErrOlder)) {
 		d.rulesTried = d.rules()
@@ -77,7 +79,9 @@ func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) 
 	if err != nil {
 		return driver.Snapshot{}, err
 	}
-	return h.snapshot(), nil
+	taken := h.snapshot()
+	taken.Repeats = repeated.UUID
+	return taken, nil
 }
 
 // guard returns the source's record of what was last published, or the driver's own where that has the series.
@@ -228,9 +232,7 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	}
 	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(s.path), Rules: r.rules(), Inherited: r.inherited[s.path]}
 	// Its name may have been that of one that is gone, whose release must come first.
-	err := r.sweep(ctx, func(h hold) bool {
-		return slices.ContainsFunc(r.holds, func(c checked) bool { return c.is(h) && c.isGone() })
-	})
+	err := r.sweepGone(ctx, r.previous())
 	if err = cmp.Or(err, r.state.update(func(s *state) { s.Holds = append(s.Holds, *h) })); err != nil {
 		return nil, err
 	}
@@ -260,6 +262,17 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	})
 }
 
+// sweepGone releases the holds that are gone. It keeps the manifest of one, with which the next snapshot is compared.
+func (r *round) sweepGone(ctx context.Context, base *hold) error {
+	isGone := func(h hold) bool {
+		return slices.ContainsFunc(r.holds, func(c checked) bool { return c.is(h) && c.isGone() })
+	}
+	if isGone(*base) {
+		r.releaseGone(ctx, base)
+	}
+	return r.sweep(ctx, func(h hold) bool { return isGone(h) && !base.is(h) })
+}
+
 // endTurns returns the matches whose turn ends with h's adoption. The others stay problems, since they may be newer.
 func (r *round) endTurns(h *hold) (ended []match) {
 	for _, m := range r.matches {
@@ -275,7 +288,7 @@ func (r *round) endTurns(h *hold) (ended []match) {
 // previous returns the hold whose inode numbers are carried on, or one with no manifest.
 func (r *round) previous() *hold {
 	for _, h := range slices.Backward(r.holds) {
-		if !h.isGone() && r.manifests.check(&h.hold) == nil {
+		if (!h.isGone() || r.isListed(&h.hold)) && r.manifests.check(&h.hold) == nil {
 			return &h.hold
 		}
 	}

@@ -41,7 +41,7 @@ func (d *Driver) Scan(ctx context.Context, id uuid.UUID, emit driver.Emit) error
 	return d.compare(ctx, side{hold: &hold{}}, side{h, t}, emit)
 }
 
-// Changes implements driver.Driver. The older snapshot may be in doubt, since its manifest is enough.
+// Changes implements driver.Driver. The older snapshot may be in doubt or gone, since its manifest is enough.
 func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit driver.Emit) error {
 	a, err := d.find(older)
 	if err != nil {
@@ -51,7 +51,7 @@ func (d *Driver) Changes(ctx context.Context, older, newer uuid.UUID, emit drive
 	if err = d.check(a); err == nil {
 		was.top, err = d.reach(a)
 	}
-	if errors.Is(err, driver.ErrGone) {
+	if errors.Is(err, driver.ErrGone) && (d.manifests.check(a) != nil || !d.isListed(a)) {
 		return err
 	} else if err == nil {
 		defer was.top.Close()

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -65,6 +66,36 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 		paths[tree.Ino(be.Uint64(it.Key()[len(m.id)+1:]))] = string(it.Value())
 	}
 	return driver.Gaps{Top: TopOfGaps(string(h.Path)), Paths: paths}, m.fail(it.Error())
+}
+
+// findGapsAgain notes, for a hold that repeats an altered snapshot, which of its recorded names are gaps now.
+// Release c593eaaa noted none.
+func (d *Driver) findGapsAgain(ctx context.Context, last, next *hold) error {
+	t, err := d.reach(last)
+	if errors.Is(err, driver.ErrGone) || errors.Is(err, errUnproven) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer t.Close()
+	finder, err := newGapFinder(string(last.Path))
+	if err != nil {
+		return err
+	}
+	from, to := d.manifests.of(last), d.manifests.of(next)
+	return walkPast(ctx, t, ".", func(e entry) error {
+		if e.Parent == 0 {
+			return visitNothing(e)
+		}
+		was, err := from.lookup(byName, uint64(e.Parent), e.Name)
+		if was == nil {
+			e.SetUnlisted()
+			return err
+		} else if e.Ino = was.Ino; finder.finds(e) {
+			return to.set(to.key(gapPath, uint64(e.Ino), ""), []byte(e.path()))
+		}
+		return nil
+	}, func(uint64, error) error { return nil })
 }
 
 // TopOfGaps returns driver.Gaps.Top for a match.

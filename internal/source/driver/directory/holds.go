@@ -36,6 +36,8 @@ type hold struct {
 	Commanded bool `json:"commanded,omitempty"`
 	// Replaced says that it is gone, though another snapshot may have its identity.
 	Replaced bool `json:"replaced,omitempty"`
+	// Released says that it is gone and its release command has run. It stays only for its manifest.
+	Released bool `json:"released,omitempty"`
 
 	Files       int64     `json:"files"`
 	TopInode    uint64    `json:"top_inode"`
@@ -155,6 +157,16 @@ func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 	return nil
 }
 
+// releaseGone is sweep for a hold that is gone, and whose manifest is still of use.
+func (d *Driver) releaseGone(ctx context.Context, h *hold) {
+	d.releasing.Lock()
+	defer d.releasing.Unlock()
+	if err := d.runRelease(ctx, h); err != nil {
+		slog.Warn("could not release a snapshot that is gone", "error", err)
+	}
+	d.state.amend(edit(h, func(h *hold) { h.Replaced, h.Released = true, ctx.Err() == nil }))
+}
+
 // isAbandoned reports whether the hold's adoption or release didn't end, and nobody can need it.
 func isAbandoned(h hold) bool { return !h.Ready && !h.Inherited }
 
@@ -205,7 +217,7 @@ func (d *Driver) runHold(ctx context.Context, h *hold) error {
 
 // runRelease runs the release command, unless another hold has the same directory.
 func (d *Driver) runRelease(ctx context.Context, h *hold) error {
-	if len(d.sharers(h)) > 0 {
+	if h.Released || len(d.sharers(h)) > 0 {
 		return nil
 	}
 	return run(ctx, d.config.Release, string(h.Path))

@@ -191,7 +191,7 @@ func isLink(path string) bool {
 
 // reach opens h's snapshot, and follows it if it has moved.
 func (d *Driver) reach(h *hold) (*top, error) {
-	gone := fmt.Errorf("%w: %q was deleted or replaced", driver.ErrGone, h.Path)
+	gone := fmt.Errorf("%w: %q was deleted or replaced", driver.ErrDeleted, h.Path)
 	if h.Replaced {
 		return nil, gone
 	}
@@ -214,7 +214,7 @@ func (d *Driver) reach(h *hold) (*top, error) {
 		if err == nil || errors.Is(err, driver.ErrGone) {
 			err = d.checkSight(h)
 		}
-		if errors.Is(err, errRemounted) || errors.Is(err, errUnmounted) || errors.Is(err, errUnwalked) {
+		if errors.Is(err, errRemounted) || errors.Is(err, errUnmounted) || errors.Is(err, errUnwalked) || errors.Is(err, errUnproven) {
 			return nil, fmt.Errorf("%q: %w", h.Path, err)
 		} else if err != nil {
 			return nil, fmt.Errorf("look for %q: %v", h.Path, err) //nolint:errorlint // A whole snapshot's EIO or ENOENT is no file's.

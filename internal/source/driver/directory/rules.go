@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -32,8 +33,40 @@ func (d *Driver) rules() string {
 
 // Outdated implements driver.Repeater.
 func (d *Driver) Outdated() bool {
-	h, rules := d.state.get().newestHold(), d.rules()
-	return rules != "" && rules != d.rulesTried && h.Ready && h.Rules != rules && d.check(&h) == nil
+	rules := d.rules()
+	if rules == "" || rules == d.rulesTried {
+		return false
+	}
+	h, known := d.last()
+	return known && h.Rules != rules
+}
+
+// last returns the newest hold that is here, or that is gone and may still be the head. It is unknown while
+// its file system may be unmounted, since the folder that shows is then another.
+func (d *Driver) last() (_ hold, known bool) {
+	for _, h := range slices.Backward(d.state.get().Holds) {
+		if !h.Ready {
+			continue
+		}
+		if err := d.check(&h); !errors.Is(err, driver.ErrGone) {
+			return h, err == nil || errors.Is(err, errUnproven)
+		} else if d.isListed(&h) {
+			return h, true
+		}
+	}
+	return hold{}, false
+}
+
+// isListed reports whether the source's catalog has a snapshot.
+func (d *Driver) isListed(h *hold) bool {
+	if d.catalog == nil {
+		return false
+	}
+	listing, err := d.catalog(h.UUID)
+	if err == nil {
+		listing.Close()
+	}
+	return err == nil
 }
 
 // mustRepeat reports whether a round that ended with err has left the last snapshot under other rules.
@@ -42,19 +75,28 @@ func (r *round) mustRepeat(err error) bool {
 	if !errors.Is(err, driver.ErrNothingNew) && !errors.Is(err, driver.ErrOlder) && !errors.As(err, &refusal) {
 		return false
 	}
-	s := r.state.get()
-	h := s.newestHold()
-	return string(h.Path) == string(s.Newest) && !h.Age.Before(r.guard) && r.manifests.check(&h) == nil && r.Outdated()
+	h, _ := r.last()
+	return string(h.Path) == string(r.state.get().Newest) && !h.Age.Before(r.guard) && r.manifests.check(&h) == nil && r.Outdated()
 }
 
-// repeat adopts the last snapshot again from its manifest, since one that has been altered can't be walked again.
+// repeat adopts the last snapshot again from its manifest, since one that has been altered or deleted can't be walked again.
 // Its tree stays as it was, and its altered files go on giving errors.
-func (d *Driver) repeat(ctx context.Context) (*hold, error) {
-	last := d.state.get().newestHold()
-	h := last
+func (r *round) repeat(ctx context.Context, last hold) (*hold, error) {
+	d := r.Driver
+	if err := r.sweepGone(ctx, &last); err != nil {
+		return nil, err
+	}
+	current, err := d.find(last.UUID)
+	if err != nil {
+		return nil, err
+	}
+	h := *current
 	h.Manifest, h.Taken, h.Made, h.Rules, h.Sealed = uuid.New(), time.Now().UTC(), last.snapshot().Made, d.rules(), true
 	copy(h.UUID[placeBytes+digestBytes:], h.Manifest[placeBytes+digestBytes:])
-	if err := d.manifests.copy(ctx, &last, &h); err != nil {
+	if err = d.findGapsAgain(ctx, &last, &h); err == nil {
+		err = d.manifests.copy(ctx, &last, &h)
+	}
+	if err != nil {
 		d.manifests.delete(&h)
 		return nil, err
 	}

@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"os"
+	"path/filepath"
 
 	"github.com/google/uuid"
 
@@ -18,7 +20,21 @@ func (d *Driver) Ways(_ context.Context, id uuid.UUID) (tree.Ways, error) {
 	if err != nil {
 		return nil, err
 	}
-	return WaysTo(d.config, string(h.Path))
+	match := string(h.Path)
+	guard := filepath.Dir(match) // the lowest directory that may count
+	if _, _, hidden := driver.SplitHidden(match); hidden {
+		guard = match
+	}
+	if _, err := lstat(guard); !isMissing(err) {
+		return WaysTo(d.config, match)
+	}
+	// Those that were deleted with the snapshot go on guarding it.
+	toFolder := driver.WaysInto
+	if d.config.IgnoreFolderMode {
+		toFolder = driver.WaysTo
+	}
+	ways, err := toFolder(d.pattern.base())
+	return ways, cmp.Or(err, driver.ErrNoPath)
 }
 
 // WaysTo returns the ways to the live tree that a match is a snapshot of. If its path doesn't say

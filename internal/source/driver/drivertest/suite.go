@@ -135,13 +135,17 @@ func holds(h *Harness) {
 }
 
 // requireGone checks that nothing comes from the middle one of three snapshots,
-// and that the others work.
-func (h *Harness) requireGone(s []*Taken) {
+// and that the others work. If the driver still has a record of it, that may give the exact changes since.
+func (h *Harness) requireGone(s []*Taken, recorded bool) {
 	ctx := h.t.Context()
 	require.ErrorIs(h.t, h.Read(s[1], h.someFile(s[1])), driver.ErrGone)
 	require.ErrorIs(h.t, h.Driver.Scan(ctx, s[1].UUID, discard), driver.ErrGone)
 	require.ErrorIs(h.t, h.Driver.Changes(ctx, s[0].UUID, s[1].UUID, discard), driver.ErrGone)
-	require.ErrorIs(h.t, h.Driver.Changes(ctx, s[1].UUID, s[2].UUID, discard), driver.ErrGone)
+	if err := h.Driver.Changes(ctx, s[1].UUID, s[2].UUID, discard); err == nil && recorded {
+		h.Changes(s[1], s[2])
+	} else {
+		require.ErrorIs(h.t, err, driver.ErrGone)
+	}
 	h.RequireHeld(s[0], s[2])
 	h.Changes(s[0], s[2])
 	h.ReadAll(s[0])
@@ -150,7 +154,7 @@ func (h *Harness) requireGone(s []*Taken) {
 func released(h *Harness) {
 	s := h.take(3)
 	h.Release(s[1])
-	h.requireGone(s)
+	h.requireGone(s, false)
 }
 
 func deleted(h *Harness) {
@@ -158,7 +162,8 @@ func deleted(h *Harness) {
 	path := h.Path(s[1].Snapshot)
 	s = append(s, h.take(1)...)
 	h.Destroy(path)
-	h.requireGone(s)
+	_, keepsRecords := h.Driver.(driver.Reholder)
+	h.requireGone(s, keepsRecords)
 	h.Release(s[1])
 	h.Changes(s[2], h.take(1)[0])
 }
