@@ -101,6 +101,7 @@ Each file here records one design decision: the problem, the options with their 
 | [agent-restarts](agent-restarts.md) | A keeper holds the mounts while no agent runs |
 | [older-kernels](older-kernels.md) | What differs before Linux 6.9 |
 | [views-for-users](views-for-users.md) | A helper with a file capability makes a user's mount namespace |
+| [guards](guards.md) | The directories above a mount become an ACL of its top |
 | [read-ahead](read-ahead.md), [columns-and-rows](columns-and-rows.md) | One policy of read-ahead, which learns the lengths of runs |
 | [stalled-read-ahead](stalled-read-ahead.md) | The oldest read-ahead fails once too many wait |
 | [read-timeout](read-timeout.md) | What a timeout means on a mount. *Its clocks for page faults were replaced by failed-reads* |

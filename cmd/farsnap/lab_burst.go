@@ -52,12 +52,13 @@ status 1.`,
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
 	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
 	flags.StringVar(&options.ZFS, "zfs", "", "write the tree to a new child of this `dataset`, and use that as the source")
+	flags.BoolVar(&options.Guarded, "guarded", false, "put the tree below a directory that only one group may enter")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
 	cmd.MarkFlagsOneRequired("files", "cluster", "env")
-	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "btrfs", "zfs"} {
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "btrfs", "zfs", "guarded"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
-	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs")
+	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs", "guarded")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !flags.Changed("seed") {

@@ -93,6 +93,8 @@ type Synthetic struct {
 	Changes []int64 `toml:"changes,omitempty"`
 	// Appends makes a write in place add to a file's end, and leave its other bytes.
 	Appends bool `toml:"appends,omitempty"`
+	// Guarded puts the tree below a directory that only root and the source's group may enter.
+	Guarded bool `toml:"guarded,omitempty"`
 }
 
 // Destination is what the machines of the remote site share.

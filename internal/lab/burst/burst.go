@@ -43,6 +43,7 @@ type Options struct {
 	Dir     string // in which to make the lab's directory; "": the system's temporary one
 	Btrfs   string // a directory on btrfs in which to write the source's tree
 	ZFS     string // or a dataset
+	Guarded bool   // a synthetic tree lies below a closed directory
 
 	Progress io.Writer
 }

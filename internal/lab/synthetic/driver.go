@@ -3,13 +3,16 @@ package synthetic
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
@@ -23,6 +26,7 @@ type Driver struct {
 	changes []int64
 	path    string // of the state file
 	shared  meter
+	guarded bool
 
 	saving sync.Mutex // held from reading the state to replacing it
 	mu     sync.RWMutex
@@ -38,7 +42,7 @@ func Open(cfg config.Synthetic, stateDir string) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{model: model, changes: cfg.Changes}
+	d := &Driver{model: model, changes: cfg.Changes, guarded: cfg.Guarded}
 	if len(d.changes) == 0 {
 		d.changes = []int64{cfg.Files / 100}
 	}
@@ -53,6 +57,14 @@ func Open(cfg config.Synthetic, stateDir string) (*Driver, error) {
 
 // Model returns the oracle for the driver's snapshots.
 func (d *Driver) Model() *Model { return d.model }
+
+// Ways implements driver.Nested.
+func (d *Driver) Ways(context.Context, uuid.UUID) (tree.Ways, error) {
+	if !d.guarded {
+		return nil, nil
+	}
+	return tree.Ways{{{Attr: tree.Attr{Mode: syscall.S_IFDIR | 0o750, GID: uint32(os.Getgid())}}}}, nil
+}
 
 // Take implements driver.Driver.
 func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {

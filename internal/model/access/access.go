@@ -23,33 +23,39 @@ type User struct {
 	GIDs []uint32 // the primary group and the supplementary ones
 }
 
-// The layout of system.posix_acl_access: a header, then entries of a tag,
+// ACLXattr has a file's POSIX ACL.
+const ACLXattr = "system.posix_acl_access"
+
+// The layout of ACLXattr: a header, then entries of a tag,
 // permissions and an id, sorted by tag.
 const (
+	aclVersion    = 2
 	aclHeaderSize = 4
 	aclEntrySize  = 8
 
+	aclOwner       = 0x01
 	aclUser        = 0x02
 	aclOwningGroup = 0x04
 	aclGroup       = 0x08
+	aclMask        = 0x10
+	aclOthers      = 0x20
 )
 
 // posixACL returns the ACL that Linux would consult for a file of that mode. One that
 // the snapshot has omitted is found, and empty.
 func posixACL(file *tree.Attr, mode uint32) (acl []byte, found bool) {
-	value, found, err := file.Xattr("system.posix_acl_access")
+	value, found, err := file.Xattr(ACLXattr)
 	return []byte(value), (found || err != nil) && mode&0o070 != 0
 }
 
 // May decides as Linux does in a view whether the user has one permission on a file.
 // If the file has tree.Ways, they must also get there.
 func (u User) May(file *tree.Attr, permission Bit) bool {
-	if u.UID == 0 {
-		return true
-	}
-	if !u.mayPass(file.Ways()) {
-		return false
-	}
+	return u.UID == 0 || u.mayPass(file.Ways()) && u.granted(file, permission)
+}
+
+// granted looks only at the file's mode and ACL.
+func (u User) granted(file *tree.Attr, permission Bit) bool {
 	mode, bit := Mode(file), uint32(permission)
 	// With an ACL, the mode's group bits are its mask.
 	owner, mask, other := mode&(bit<<6) != 0, mode&(bit<<3) != 0, mode&bit != 0

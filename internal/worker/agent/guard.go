@@ -17,17 +17,14 @@ type guard struct {
 	Above   []*pb.EntryReply `json:"above"`
 }
 
-// admits returns the check for fusefs.FS.Guard.
-func (g *guard) admits() func(access.User) bool {
+func (g *guard) access() *access.Guard {
 	dirs := make([]tree.Entry, len(g.Above))
 	for i, above := range g.Above {
 		if dir, err := above.Tree(); err == nil { // or else it has no permissions
 			dirs[i] = dir
 		}
 	}
-	return func(user access.User) bool {
-		return user.UID == g.Mounter || !slices.ContainsFunc(dirs, func(dir tree.Entry) bool { return !user.May(&dir.Attr, access.Search) })
-	}
+	return &access.Guard{Mounter: g.Mounter, Above: dirs}
 }
 
 // guardLocked closes a view that is about to be served, as far as it needs that.
@@ -36,10 +33,10 @@ func (a *agent) guardLocked(m *mounted) {
 	root, _ := m.Root.Tree() // An agent that knew nothing of ways has left them in it.
 	switch {
 	case m.Guard != nil:
-		m.fs.Guard(m.Guard.admits())
+		m.fs.Guard(m.Guard.access())
 	case !m.AboveChecked && at >= 0 && (len(m.Pin.Subtree) > 0 || root.Ways() != nil):
 		// An older release made it, and didn't record what lies above. An empty entry closes it to other users.
 		slog.Warn("an old mount is closed to all but its mounter; mount it again", "view", m.id)
-		m.fs.Guard((&guard{Mounter: m.Uses[at].Owner.GetUid(), Above: []*pb.EntryReply{{}}}).admits())
+		m.fs.Guard((&guard{Mounter: m.Uses[at].Owner.GetUid(), Above: []*pb.EntryReply{{}}}).access())
 	}
 }

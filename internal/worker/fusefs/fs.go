@@ -89,7 +89,8 @@ type FS struct {
 	entries  entryCache
 	unlocker unlocker
 	browsing browsing
-	admit    func(access.User) bool // nil without a guard
+	admit    func(access.User) bool // nil unless a guard needs it
+	topACL   string                 // of a guard
 	known    sync.Map               // of tree.Link to tree.Entry
 	inTheWay sync.Map               // of pageUser to *reader: see askToGiveWay
 	overlays func(thread int) []uint64

@@ -10,12 +10,18 @@ import (
 	"farsnap/internal/model/access"
 )
 
-// Guard closes the view to the users whom admit refuses. Call it before Serve.
+// Guard closes the view to the users whom g refuses. Call it before Serve.
 //
-// The kernel checks the top directory's mode at each path through it, and first asks
-// for attributes that have expired. A guarded view's always have, and a user who isn't
-// admitted gets EACCES for them. That costs each such path one request.
-func (f *FS) Guard(admit func(access.User) bool) { f.admit = admit }
+// A mount's top is the only directory of the view that the kernel checks on every path, so the guard
+// becomes an ACL of the top, which isn't listed among its xattrs. Where no ACL is exact, the top's
+// attributes are always expired instead. The kernel then asks for them at each path, and a user who
+// isn't admitted gets EACCES. See journal/guards.md.
+func (f *FS) Guard(g *access.Guard) {
+	var exact bool
+	if f.topACL, exact = g.ACL(&f.root.Attr); !exact {
+		f.admit = g.Admits
+	}
+}
 
 // attrValid returns for how many seconds the kernel may cache a node's attributes.
 func (f *FS) attrValid(node uint64) uint64 {
@@ -26,9 +32,9 @@ func (f *FS) attrValid(node uint64) uint64 {
 }
 
 // expireTop is for a mount that was served without a guard before, whose top's attributes
-// would otherwise stay cached.
+// and ACL would otherwise stay cached.
 func (f *FS) expireTop() {
-	if f.admit != nil {
+	if f.admit != nil || f.topACL != "" {
 		f.invalidate(fuse.NotifyInvalInodeOut{Ino: topNode, Off: -1})
 	}
 }

@@ -5,11 +5,16 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
 )
 
 // getXAttr is also how the kernel gets ACLs.
 func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error) {
 	getxattrs.Inc()
+	if c.in.NodeId == topNode && name == access.ACLXattr && f.topACL != "" {
+		return fit(f.topACL, room, out)
+	}
 	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
 		return 0, err
 	}
