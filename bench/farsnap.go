@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/google/uuid"
-	"github.com/prometheus/procfs"
 
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
@@ -79,7 +78,7 @@ var streamRoles = [...]string{lab.Source, lab.Link, "store", "worker"}
 func (s *site) cpu() (seconds [len(streamRoles)]float64) {
 	for _, name := range must(s.cluster.Names(lab.All)) {
 		if i := slices.Index(streamRoles[:], lab.KindOf(name)); i >= 0 {
-			seconds[i] += must(must(procfs.NewProc(s.cluster.PID(name))).Stat()).CPUTime()
+			seconds[i] += cpuOf(s.cluster.PID(name))
 		}
 	}
 	return seconds

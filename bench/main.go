@@ -21,9 +21,10 @@ import (
 )
 
 var (
-	program = flag.String("farsnap", "farsnap", "the `binary` to measure")
-	pyenv   = flag.String("env", "", "a Python `environment` with numpy, scipy, pandas, scikit-learn and matplotlib, or with what formats.py imports")
-	image   = flag.String("image", "", "the `file` in which the subvolume row keeps its btrfs image between runs")
+	program  = flag.String("farsnap", "farsnap", "the `binary` to measure")
+	pyenv    = flag.String("env", "", "a Python `environment` with numpy, scipy, pandas, scikit-learn and matplotlib, or with what formats.py imports")
+	image    = flag.String("image", "", "the `file` in which the subvolume row keeps its btrfs image between runs")
+	cacheDir = flag.String("cache", "", "the `directory` that stands for a worker's disk in the epoch row (default: the temporary one)")
 )
 
 // rows maps a name to its measurement, and to its default argument.
@@ -42,6 +43,7 @@ var rows = map[string]struct {
 	"streams":   {streams, "5M"},
 	"scattered": {scattered, "5M"},
 	"format":    {format, "parquet"},
+	"epoch":     {laterEpochs, "farsnap"},
 	"edits":     {edits, "3m"},
 	"names":     {names, "1M"},
 	"walk":      {walk, "1M"},

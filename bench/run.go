@@ -107,10 +107,11 @@ func outputOf(cmd *exec.Cmd) []byte {
 }
 
 // daemon starts a command, with the flags in one string, and kills it at the end.
-func (r *run) daemon(flags string, args ...string) {
+func (r *run) daemon(flags string, args ...string) (pid int) {
 	cmd := command(context.Background(), append(args, strings.Fields(flags)...))
 	check(cmd.Start())
 	r.later(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	return cmd.Process.Pid
 }
 
 // await repeats try until it doesn't fail, for a minute at most.

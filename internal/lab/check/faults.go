@@ -14,13 +14,14 @@ import (
 
 // The faults that the judge has to know.
 const (
-	kill        = "kill"
-	wipeWorker  = "wipe-worker"
-	restoreSite = "restore-site"
-	movePool    = "move-pool"
-	unmount     = "unmount"
-	wipeSite    = "wipe-catalogs"
-	badParents  = "bad-parents"
+	kill         = "kill"
+	wipeWorker   = "wipe-worker"
+	restoreSite  = "restore-site"
+	movePool     = "move-pool"
+	unmount      = "unmount"
+	wipeSite     = "wipe-catalogs"
+	damagedCache = "damaged-cache"
+	badParents   = "bad-parents"
 )
 
 // A tiny store soon evicts, and a roomy one seldom does.
@@ -71,6 +72,9 @@ var faults = []fault{
 	{name: "old-disk", targets: withDisks, extra: 1, lossy: true, do: (*rig).oldDisk},
 	{name: "flip-bits", targets: withDisks, extra: 1, lossy: true, do: (*rig).flipBits},
 	{name: wipeWorker, targets: []string{"worker"}, needs: mounts, do: (*rig).wipe},
+	{name: damagedCache, targets: []string{"worker"}, extra: 1, needs: mounts, do: (*rig).damageCache},
+	{name: "full-cache", targets: []string{"worker"}, extra: 1, needs: cacheDisks, do: (*rig).fillCache},
+	{name: "hung-cache", targets: []string{"worker"}, extra: 1, needs: tracedAgents, do: (*rig).hangCache},
 	{name: movePool, targets: []string{lab.Source}, extra: 1, lossy: true, do: (*rig).movePool},
 	{name: "break-holds", targets: []string{"the source's holds"}, alone: true, do: (*rig).breakHolds},
 	{name: "eviction", targets: []string{"store"}, alone: true, do: (*rig).shrinkStore},

@@ -34,27 +34,24 @@ func (r *rig) failReads(ctx context.Context, _ string) (func() error, error) {
 	}
 	failing, cancel := context.WithTimeout(ctx, readErrorTime)
 	defer cancel()
-	var tracers []*exec.Cmd
+	var tracers []func() error
 	for _, who := range r.named("store") {
-		args := []string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(r.lab.PID(who)), "-e", "trace=pread64", "-e", "inject=pread64:error=EIO"}
+		args := []string{"-e", "trace=pread64", "-e", "inject=pread64:error=EIO"}
 		_ = filepath.WalkDir(r.lab.Data(who), func(path string, _ fs.DirEntry, _ error) error {
 			if filepath.Ext(path) == ".seg" {
 				args = append(args, "-P", path)
 			}
 			return nil // The store may have just deleted it.
 		})
-		tracer := exec.CommandContext(failing, "strace", args...)
-		tracer.Cancel = func() error { return tracer.Process.Signal(syscall.SIGTERM) }
-		if err := tracer.Start(); err != nil {
+		wait, err := r.trace(failing, who, args...)
+		if err != nil {
 			return nil, err
 		}
-		tracers = append(tracers, tracer)
+		tracers = append(tracers, wait)
 	}
 	_, err = job.readCold(ctx)
-	for _, tracer := range tracers {
-		if ended := tracer.Wait(); failing.Err() == nil {
-			err = errors.Join(err, fmt.Errorf("strace ended early: %w", ended))
-		}
+	for _, wait := range tracers {
+		err = errors.Join(err, wait())
 	}
 	return func() error {
 		for _, r.unverified = range r.named("store") { // as status then advises
@@ -64,6 +61,18 @@ func (r *rig) failReads(ctx context.Context, _ string) (func() error, error) {
 		}
 		return job.finish(ctx)
 	}, err
+}
+
+// trace has strace tamper with a process's calls until ctx ends.
+func (r *rig) trace(ctx context.Context, who string, args ...string) (wait func() error, err error) {
+	tracer := exec.CommandContext(ctx, "strace", append([]string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(r.lab.PID(who))}, args...)...)
+	tracer.Cancel = func() error { return tracer.Process.Signal(syscall.SIGTERM) }
+	return func() error {
+		if ended := tracer.Wait(); ctx.Err() == nil {
+			return fmt.Errorf("strace ended early: %w", ended)
+		}
+		return nil
+	}, tracer.Start()
 }
 
 // unmountSnapshots hides a directory source's snapshots for a while, just as a pin is due

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -46,6 +47,9 @@ const (
 	mounts    = "mounts"
 	loopDisks = "loop disks"
 	tracing   = "tracing"
+	// These need mounts too.
+	cacheDisks   = "workers' loop disks"
+	tracedAgents = "tracing of agents"
 )
 
 // rig is a lab with the means to break it.
@@ -66,6 +70,7 @@ type rig struct {
 	lab       *lab.Cluster
 	network   *relay.Network
 	disks     map[string]*loopdisk.Disk
+	caches    map[string]*loopdisk.Disk // of workers
 	clients   clientProcesses
 	crowd     *crowdProcess // the last
 	crowds    int
@@ -86,6 +91,13 @@ type rig struct {
 }
 
 func (r *rig) findLimits() {
+	defer func() {
+		for both, other := range map[string]string{cacheDisks: loopDisks, tracedAgents: tracing} {
+			if why := cmp.Or(r.leftOut[mounts], r.leftOut[other]); why != "" {
+				r.leftOut[both] = why
+			}
+		}
+	}()
 	if os.Geteuid() != 0 {
 		r.leftOut[mounts], r.leftOut[loopDisks], r.leftOut[tracing] = "needs root", "needs root", "needs root"
 		return
@@ -130,7 +142,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 		return err
 	}
 	r.undo(r.record.close)
-	for _, step := range []func() error{r.createLab, r.giveDisks, r.insertRelays, r.connect} {
+	for _, step := range []func() error{r.createLab, r.giveDisks, r.giveCaches, r.insertRelays, r.connect} {
 		if err := step(); err != nil {
 			return err
 		}

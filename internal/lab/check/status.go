@@ -63,6 +63,11 @@ func saysDown(problem, who string) bool {
 
 // awaitCleanStatus comes when every fault has healed and every job has ended.
 func (r *rig) awaitCleanStatus(ctx context.Context) {
+	if r.done[damagedCache] { // Status rightly names the damage that a restart has left.
+		if err := r.eraseCache("worker-0"); err != nil {
+			r.say("%v", err)
+		}
+	}
 	if err := r.await(ctx, healTimeout, func(ctx context.Context) error {
 		problems, err := r.problems(ctx)
 		if len(problems) > 0 {
