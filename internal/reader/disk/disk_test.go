@@ -51,7 +51,7 @@ func sample() (ids []block.ID) {
 
 func put(c *Cache, job evict.Job, ids ...block.ID) {
 	for _, id := range ids {
-		c.Put(job, block.Seal(nil, id, contentsOf(id), block.Fast))
+		c.Put(job, block.Seal(nil, id, contentsOf(id), block.Fast), true)
 	}
 }
 

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,14 +20,15 @@ const (
 // drive is one of the cache's directories. One goroutine makes all of its calls but reads,
 // so a disk that hangs stops nothing else.
 type drive struct {
-	cache    *Cache
-	dir      string
-	watch    *watch
-	folder   atomic.Pointer[folder] // nil while it can't be opened
-	writable atomic.Bool
-	damage   damage
+	cache      *Cache
+	dir        string
+	watch      *watch
+	folder     atomic.Pointer[folder] // nil while it can't be opened
+	writable   atomic.Bool
+	damage     damage
+	writeNanos atomic.Int64 // for a batch, on a moving average
 
-	mu     sync.Mutex
+	mu     monitor.Monitor
 	queue  []*batch     // only the last takes more
 	queued atomic.Int64 // bytes
 	wake   chan struct{}
@@ -107,7 +107,10 @@ func (d *drive) writeNext(wait time.Duration) bool {
 	if f := d.folder.Load(); f == b.folder {
 		d.watch.upkeep.begin()
 		defer d.watch.upkeep.end()
-		if err := f.write(b); err != nil {
+		began := time.Now()
+		err := f.write(b)
+		d.writeNanos.Add((int64(time.Since(began)) - d.writeNanos.Load()) / maxQueued)
+		if err != nil {
 			droppedBytes.Add(float64(len(b.pages)))
 			d.note(err)
 		}

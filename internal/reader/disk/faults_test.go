@@ -109,7 +109,7 @@ func TestWritesThatHangHoldUpNobodyAndTakeBoundedMemory(t *testing.T) {
 		data, frame := contentsOf(blocksOf(noise, block.Size)[0]), block.Frame{}
 		for _, id := range blocksOf(noise, (maxQueued+10)*batchSize/block.Size*block.Size) {
 			frame = block.Seal(frame[:0], id, data, block.Plain)
-			r.Put(1, frame)
+			r.Put(1, frame, false)
 		}
 		assert.Equal(t, len(sample()), r.hits(sample()...))
 		assert.Zero(t, time.Since(began))
@@ -173,4 +173,22 @@ func TestTheCacheGivesWayToTheFileSystemsOtherUsers(t *testing.T) {
 		r.put(ids...)
 		assert.Equal(t, len(ids), r.hits(ids...))
 	})
+}
+
+func TestAFastDiskSetsThePaceAndASlowOneIsLeftBehind(t *testing.T) {
+	for _, took := range []time.Duration{fastWrite / 2, 100 * fastWrite} {
+		test(t, 1, 1<<30, func(t *testing.T, r *rig) {
+			slow := r.withFault(unix.SYS_PWRITE64, func() syscall.Errno { time.Sleep(took); return 0 })
+			ids, began := blocksOf(noise, (maxQueued+10)*batchSize/block.Size*block.Size), time.Now()
+			data, frame := contentsOf(ids[0]), block.Frame{}
+			for _, id := range ids {
+				frame = block.Seal(frame[:0], id, data, block.Plain)
+				r.Put(1, frame, true)
+			}
+			assert.Less(t, time.Since(began), 2*time.Second)
+			slow.Store(false)
+			pass(time.Second)
+			assert.Equal(t, took < fastWrite, r.Usage().Blocks == int64(len(ids)))
+		})
+	}
 }

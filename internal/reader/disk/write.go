@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	batchSize = 4 * maxPages * pageSize
 	// maxQueued bounds the batches that wait for the disks, which have equal parts of that.
 	maxQueued = 128
+	// A patient caller waits up to roomWait for a disk that has lately written a batch in fastWrite.
+	roomWait, fastWrite = 100 * time.Millisecond, 4 * time.Millisecond
 )
 
 // batch is blocks that are written together.
@@ -27,9 +30,9 @@ type batch struct {
 
 var batches = sync.Pool{New: func() any { return &batch{pages: alignedPages(batchSize / pageSize)[:0]} }}
 
-// Put offers a checked frame that a job has fetched. It takes a copy, and never waits for a
-// disk: what the disks can't keep up with is left out.
-func (c *Cache) Put(job evict.Job, frame block.Frame) {
+// Put offers a checked frame that a job has fetched. It takes a copy. What the disks can't keep up
+// with is left out, unless the caller is patient and they are fast. It then goes at their pace.
+func (c *Cache) Put(job evict.Job, frame block.Frame, patient bool) {
 	if c == nil {
 		return
 	}
@@ -47,6 +50,9 @@ func (c *Cache) Put(job evict.Job, frame block.Frame) {
 	case f == nil || !packed && len(data) != id.Len():
 		droppedBytes.Add(float64(size))
 	case f.policy.Miss(n.key, job, size, full):
+		if patient {
+			f.drive.awaitRoom()
+		}
 		f.drive.enqueue(f, job, n, data, packed)
 	default:
 		passedBytes.Add(float64(size))
@@ -79,6 +85,14 @@ func (c *Cache) folderFor(n name, size int64) (first *folder, full bool) {
 		}
 	}
 	return first, true
+}
+
+// awaitRoom leaves half of the queue for callers that can't wait.
+func (d *drive) awaitRoom() {
+	hasRoom := func() bool { return d.queued.Load() < maxQueued/2*batchSize/int64(len(d.cache.drives)) }
+	if !hasRoom() && d.writeNanos.Load() < int64(fastWrite) {
+		d.mu.AwaitFor(context.Background(), roomWait, hasRoom)
+	}
 }
 
 func (d *drive) enqueue(f *folder, job evict.Job, n name, data []byte, packed bool) {
@@ -136,7 +150,7 @@ func (d *drive) takeBatch(wait time.Duration) *batch {
 }
 
 func (d *drive) recycle(b *batch) {
-	d.queued.Add(-int64(len(b.pages)))
+	d.mu.Update(func() { d.queued.Add(-int64(len(b.pages))) })
 	b.folder, b.pages, b.rows = nil, b.pages[:0], b.rows[:0]
 	batches.Put(b)
 }

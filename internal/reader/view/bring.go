@@ -87,7 +87,7 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 func (v *View) land(w want, frames []block.Frame, size int64) {
 	v.stats.site.add(fromSite, size)
 	for _, frame := range frames {
-		v.host.disk.Put(evict.Job(v.id), frame)
+		v.host.disk.Put(evict.Job(v.id), frame, w.tally == nil || w.tally == &v.stats.readAhead) // A start's feeds and fills wait for no disk.
 	}
 	v.host.memory.Put(frames, size, w.tally, w.tally == nil && w.finishes(frames[0].ID()))
 }
