@@ -9,7 +9,10 @@
 // Only Budget is safe for concurrent use.
 package prefetch
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// linkOpening leaves room, within 256 MiB, for the link's own framing.
@@ -18,8 +21,9 @@ const (
 	siteOpening, listReserve = 8 << 20, 7 << 20
 	// maxSiteBalance keeps a long stream from paying for a flood of small files.
 	maxSiteBalance = 1 << 30
-	// A front prefetches for its followers, and spends the openings of so many of them.
-	maxLinkCrowd, maxSiteCrowd = 8, 64
+	// A front prefetches for its followers, and spends their openings too. On the link, an opening also grows by
+	// what the view's waits for the source were worth.
+	maxOpening, maxSiteCrowd = 8 * linkOpening, 64
 	// readAheadReserve is the part of the link's balance that only read-ahead may spend, so
 	// that a useless prefetch of other files can't slow a stream.
 	readAheadReserve = 16 << 20
@@ -29,7 +33,7 @@ const (
 type Account int
 
 const (
-	// ReadAhead is all of the link's balance: twice the bytes read, plus 256 MiB.
+	// ReadAhead is all of the link's balance: twice the bytes read, plus the opening.
 	ReadAhead Account = iota
 	// Link is that balance, less a reserve for read-ahead.
 	Link
@@ -37,7 +41,21 @@ const (
 	Site
 	// List is that balance, and a reserve for the packs of a reading list.
 	List
+	// Unlimited always has enough.
+	Unlimited
 )
+
+// Account returns the one that pays for read-ahead of this urgency.
+func (u Urgency) Account() Account {
+	switch u {
+	case Whole:
+		return Link
+	case Rest:
+		return Unlimited
+	default:
+		return ReadAhead
+	}
+}
 
 // Budget counts bytes as they travel. A prefetch takes its full length in advance, and gets
 // back what compression saved and what didn't travel for its sake. The zero value is a new view's.
@@ -45,6 +63,7 @@ type Budget struct {
 	mu         sync.Mutex
 	link, site int64 // apart from the openings
 	crowd      int64 // views beside this one
+	waits      waits
 }
 
 // Earn credits bytes that the job has read.
@@ -52,6 +71,13 @@ func (b *Budget) Earn(read int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.link, b.site = b.link+2*read, min(b.site+read-read/8, maxSiteBalance)
+}
+
+// Waited credits a wait for the source.
+func (b *Budget) Waited(now time.Time, waited time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waits.add(now, waited)
 }
 
 // Lead notes that the view is a front for so many views, itself included.
@@ -89,14 +115,18 @@ func (b *Budget) Spare(p Account) int64 {
 }
 
 func (b *Budget) balance(p Account) *int64 {
-	if p == Site || p == List {
+	switch p {
+	case Site, List:
 		return &b.site
+	case Unlimited:
+		return new(int64(maxOffset))
+	default:
+		return &b.link
 	}
-	return &b.link
 }
 
 func (b *Budget) spareLocked(p Account) int64 {
-	opening := linkOpening * min(1+b.crowd, maxLinkCrowd)
+	opening := min(linkOpening*(1+b.crowd)+b.waits.earned, maxOpening)
 	switch p {
 	case Site:
 		opening = siteOpening * min(1+b.crowd, maxSiteCrowd)

@@ -19,7 +19,9 @@ const (
 	Near
 	// Far is the part after that, which the stores hydrate.
 	Far
-	// Rest is all of a file that is read out of order, which the stores hydrate.
+	// Whole is all of a file that look-ahead finds read out of order, which the stores hydrate.
+	Whole
+	// Rest is the same without look-ahead, and on far more evidence. It needs no budget.
 	Rest
 )
 
@@ -29,8 +31,8 @@ const (
 	maxLeftOpenings = 3
 	// likelyCredit is what the start of a part with a likely end may always cost.
 	likelyCredit = 1 << 20
-	// unlimited is the credit of a prefetch that is likely to be read.
-	unlimited = math.MaxInt64
+	// unlimited is the credit of a prefetch that is likely to be read, and free that of one which isn't even charged.
+	unlimited, free = math.MaxInt64 - 1, math.MaxInt64
 )
 
 // Fetcher starts to fetch some blocks of one file, and returns how many of the first it took
@@ -41,9 +43,13 @@ type Fetcher func(Urgency, []block.ID) int
 type File struct {
 	tree.Stub
 	Holes tree.Holes // whose blocks are never asked for
-	// Eager says that much of it is likely to be wanted, in any order. It needs no credit.
-	Eager bool
+	// LookAhead is the view's setting.
+	LookAhead  bool
+	Executable bool
 }
+
+// eager reports whether look-ahead would fetch all of the file anyway. It then needs no credit.
+func (f File) eager() bool { return f.LookAhead && f.Size <= wholeBelow }
 
 // Files decides on read-ahead, for the files of several blocks that are being read.
 //
@@ -51,6 +57,7 @@ type File struct {
 //	A part, to its likely end         when earlier parts came as far, on credit
 //	Windows that widen with the run   otherwise, on credit
 //	The rest of a file                when its readers keep waiting, on credit unless they read at random
+//	The same, with look-ahead         when they have waited as long as that takes
 type Files struct {
 	states    *lru.Cache[tree.Ino, *fileState]
 	nearLimit int64
@@ -98,6 +105,9 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	state := f.state(file.Ino)
 	r := f.note(file, state, start, end)
+	if !r.head && r.reads == 1 {
+		f.fetchWhole(file, state, fetch) // This read will probably wait too.
+	}
 	to, likely, known := r.widening(f.nearLimit), int64(0), false
 	if !r.head {
 		likely, known = f.parts.likelyEnd(r)
@@ -119,9 +129,12 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	advance := func(from, to, step int64, urgency Urgency) int64 {
 		credit := f.ledger.credit
-		if file.Eager || urgency == Opening && r.head {
+		switch {
+		case file.eager():
+			credit = free
+		case urgency == Opening && r.head:
 			credit = unlimited
-		} else if known && r.reads == 1 {
+		case known && r.reads == 1:
 			credit = max(credit, likelyCredit)
 		}
 		return f.advance(stretch{file, r.backward, max(from, blockEnd(r.end)), to}, step, credit, urgency, fetch)
@@ -148,64 +161,58 @@ func (f *Files) ReadListed(file File, start, end int64) {
 // note returns the read's run, and learns from it.
 func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	f.reads++
-	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings || file.Eager || file.Size <= opening)
+	r := state.extend(start, end, f.reads, f.leftOpenings < maxLeftOpenings)
 	r.pace.add(f.now, end-start)
 	state.noteCopy()
 	fresh := f.ledger.read(file.Stub, start, end)
 	state.read += fresh
-	if state.waits >= wholeFileWaits && !file.Eager {
+	if state.waits.count >= restWaits && !file.eager() {
 		f.waitedRead += fresh
 	}
 	// The kernel reads up to twice past the end of a part, so two reads of each earn nothing.
 	if r.head || r.reads > 2 {
 		f.ledger.credit += end - start
 	}
-	switch {
-	case r.start == 0 && end >= opening:
+	// A library isn't read in order, but its opening isn't wasted either.
+	if r.start == 0 && end >= min(file.Size, opening) || file.eager() && len(state.runs) > 1 {
 		f.leftOpenings = 0
-	case !r.head && r.reads == 1:
+	}
+	if !r.head && r.reads == 1 {
 		f.parts.add(r)
-		if len(state.runs) == 2 && state.runs[0].head && start > opening && !file.Eager {
-			f.leftOpenings++
-		}
 	}
 	state.indexed = state.indexed || !r.head && end == file.Size && r.length() < opening
 	return r
 }
 
-// Waited notes a read that waited for the source. All of a file is fetched once its readers have
-// waited as long as that would take, as far as the spare budget and the credit go.
-func (f *Files) Waited(file File, now time.Time, waited time.Duration, spare int64, fetch Fetcher) {
+// Waited notes a read that had to ask a store, and fetches the rest of its file if that is now due.
+func (f *Files) Waited(file File, now time.Time, m Miss, fetch Fetcher) {
 	if file.Size <= block.Size {
 		return
 	}
 	state := f.state(file.Ino)
-	state.noteWait(now, waited)
-	if state.waits == wholeFileWaits && !file.Eager {
-		f.waitedSize, f.waitedRead = f.waitedSize+file.Size, f.waitedRead+state.read
+	if m.First && state.read < min(file.Size, opening) {
+		f.leftOpenings++ // until some opening is read to its end
 	}
-	if state.waits < wholeFileWaits || state.earned < file.Size {
+	if !m.Cold {
 		return
 	}
-	// Lone reads earn no credit, however much of the file they come to.
-	file.Eager = file.Eager || state.scattered(file.Size)
-	credit := f.restCredit(file, state)
-	// A lesser part would save few waits, and leave nothing for others.
-	if state.fetched > 0 || 2*spare >= file.Size && credit >= (file.Size-state.read)/4 {
-		to := state.fetched + min(spare, wholeFileStep)
-		state.fetched = f.advance(stretch{file, false, state.fetched, to}, 1, credit, Rest, fetch)
+	state.cold = true
+	state.waits.add(now, m.Waited)
+	if state.waits.count == restWaits && !file.eager() {
+		f.waitedSize, f.waitedRead = f.waitedSize+file.Size, f.waitedRead+state.read
+	}
+	if !f.fetchWhole(file, state, fetch) && state.waits.count >= restWaits {
+		f.fetchRest(file, state, fetch)
 	}
 }
 
-// restCredit returns what the rest of a file may cost. That is only what reads have earned,
-// and nothing for a job that reads less than half of this file and of its others.
-func (f *Files) restCredit(file File, state *fileState) int64 {
-	othersSize, othersRead := f.waitedSize-file.Size, f.waitedRead-state.read
-	switch {
-	case file.Eager:
-		return unlimited
-	case 2*state.read < file.Size && 2*othersRead < othersSize:
-		return 0
+// ReadThrough reports whether the latest read, which ends at end, was the last of a long cold file
+// that the job has read in order. It returns the miss that this is for the file's region.
+func (f *Files) ReadThrough(file File, end int64) (m Miss, is bool) {
+	if end < file.Size || file.Size <= opening || !file.eager() {
+		return m, false
 	}
-	return max(f.ledger.credit-firstCredit, 0)
+	state := f.state(file.Ino)
+	m = Miss{Cold: true, Long: true, Crowd: 1, Waited: time.Duration(float64(state.waits.earned) / linkRate * float64(time.Second))}
+	return m, state.waits.count > 0 && len(state.runs) == 1 && state.runs[0].start == 0
 }

@@ -1,13 +1,10 @@
 package prefetch
 
 import (
-	"cmp"
-	"iter"
 	"slices"
 	"time"
 
 	"farsnap/internal/base/lru"
-	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
@@ -38,12 +35,16 @@ const (
 	maxRegions    = 16384
 )
 
-// Miss is a file's first read, which had to ask a store.
+// Miss is a read that had to ask a store.
 type Miss struct {
 	Dir    tree.Ino
 	Waited time.Duration
-	Cold   bool  // the store had to ask the source
-	Crowd  int64 // views that it held up
+	First  bool // it was the first of the file's first block
+	// Long says that it stands for all reads of a file that is longer than an opening, which the job has
+	// read through. That speaks for other such files, and says nothing of the short ones among them.
+	Long  bool
+	Cold  bool  // the store had to ask the source
+	Crowd int64 // views that it held up
 	// Following says that a list brings the view's files, of which this one wasn't hydrated or has changed.
 	Following bool
 	// Since, unless zero, is the newest snapshot in the list. The file's contents are newer.
@@ -53,26 +54,33 @@ type Miss struct {
 // Counts reports whether a miss says anything about the file's neighbours. One wait is a
 // small part of reading a long file.
 func (m Miss) Counts(file tree.Stub, lookAhead bool) bool {
-	if m.Cold {
-		return lookAhead && file.Size <= opening
+	switch {
+	case !m.First || file.Size > opening:
+		return false
+	case m.Cold:
+		return lookAhead
 	}
-	return file.Size <= opening && (!m.Following || m.Since > 0)
+	return !m.Following || m.Since > 0
 }
 
 // Fill is an order to fetch the files of a subtree.
 type Fill struct {
 	Dir   tree.Ino
 	Since uint64 // only contents that appeared after this snapshot
-	// HydrateOnly leaves the files in the stores, since a list will bring them from there.
+	Long  bool   // only the long files
+	// HydrateOnly leaves the files in the stores, since a list or read-ahead will bring them from there.
 	HydrateOnly bool
 }
 
-// region is the subtree under one directory.
+// region is the files under one directory: all of them, or the long ones.
 type region struct {
+	dir    tree.Ino
 	size   *pb.MeasureReply // nil until measured
 	seen   int              // misses ever
-	misses int              // since its last fill
-	earned int64
+	misses int              // that no fill has answered
+	earned int64            // by those
+	// covered is the part of its cost that fills below it have had.
+	covered int64
 	// rounds counts the fills in a row that brought next to nothing. Each doubles the price of the next.
 	rounds  int
 	filling bool
@@ -80,134 +88,138 @@ type region struct {
 	hits    int64 // the view's, when its last fill began
 }
 
+type regionKey struct {
+	dir  tree.Ino
+	long bool
+}
+
 // Regions is a view's memory of where its job has waited.
 type Regions struct {
-	all *lru.Cache[tree.Ino, *region]
+	all *lru.Cache[regionKey, *region]
 }
 
 // NewRegions returns the policy of a view that has waited for nothing.
-func NewRegions() *Regions { return &Regions{lru.New[tree.Ino, *region](maxRegions)} }
+func NewRegions() *Regions { return &Regions{lru.New[regionKey, *region](maxRegions)} }
 
-func (rs *Regions) region(dir tree.Ino) *region {
-	r, found := rs.all.Get(dir)
+func (rs *Regions) region(dir tree.Ino, long bool) *region {
+	r, found := rs.all.Get(regionKey{dir, long})
 	if !found {
-		r = &region{}
-		rs.all.Add(dir, r)
+		r = &region{dir: dir}
+		rs.all.Add(regionKey{dir, long}, r)
 	}
 	return r
 }
 
-// Credit counts a miss for the directories around it, innermost first. It returns those that
-// could be filled, and must now be measured. A miss within a fill that is under way counts for
-// nothing: that fill is its answer.
-func (rs *Regions) Credit(m Miss, around []tree.Ino) (unmeasured []tree.Ino) {
-	if rs.anyFilling(around) {
-		return nil
+// open returns the regions around a miss, or none if a fill of one is under way: that is its answer.
+func (rs *Regions) open(m Miss, around []tree.Ino) []*region {
+	regions := make([]*region, len(around))
+	for i, dir := range around {
+		if regions[i] = rs.region(dir, m.Long); regions[i].filling {
+			return nil
+		}
 	}
-	gain := max(storeWaitWorth, worth(m.Waited))
-	if !m.Cold && m.Since == 0 {
-		gain = max(storeWaitWorth, gain/busyStores)
-	}
-	for _, dir := range around {
-		r := rs.region(dir)
-		r.seen, r.misses, r.earned = r.seen+1, r.misses+1, r.earned+gain
-	}
-	return slices.DeleteFunc(rs.candidates(around), func(dir tree.Ino) bool { return rs.region(dir).size != nil })
+	return regions
 }
 
-func (rs *Regions) anyFilling(around []tree.Ino) bool {
-	return slices.ContainsFunc(around, func(dir tree.Ino) bool { return rs.region(dir).filling })
+// Credit counts a miss for the directories around it, innermost first. It returns those that
+// could soon be filled, and must now be measured.
+func (rs *Regions) Credit(m Miss, around []tree.Ino) (unmeasured []tree.Ino) {
+	gain, misses := max(storeWaitWorth, worth(m.Waited)), minMisses
+	if m.Cold {
+		misses-- // Measuring takes about as long as the next wait.
+	} else if m.Since == 0 {
+		gain = max(storeWaitWorth, gain/busyStores)
+	}
+	regions := rs.open(m, around)
+	for _, r := range regions {
+		r.seen, r.misses, r.earned = r.seen+1, r.misses+1, r.earned+gain
+	}
+	for _, i := range candidates(regions, misses) {
+		if regions[i].size == nil {
+			unmeasured = append(unmeasured, regions[i].dir)
+		}
+	}
+	return unmeasured
 }
 
 // candidates leaves out a directory whose misses all lie under one child, so that a fill is
 // never wider than where the job has been.
-func (rs *Regions) candidates(around []tree.Ino) (dirs []tree.Ino) {
+func candidates(regions []*region, misses int) (indexes []int) {
 	below := 0
-	for _, dir := range around {
-		r := rs.region(dir)
+	for i, r := range regions {
 		if r.size.GetTooLarge() {
 			break
-		} else if r.misses >= minMisses && r.seen > below {
-			dirs = append(dirs, dir)
+		} else if r.misses >= misses && r.seen > below {
+			indexes = append(indexes, i)
 		}
 		below = r.seen
 	}
-	return dirs
+	return indexes
 }
 
 // Measured notes a directory's size.
-func (rs *Regions) Measured(dir tree.Ino, size *pb.MeasureReply) { rs.region(dir).size = size }
+func (rs *Regions) Measured(dir tree.Ino, size *pb.MeasureReply) {
+	rs.region(dir, false).size, rs.region(dir, true).size = size, size
+}
 
 // Choose returns the widest region around a miss that has earned its price. spare is the budget
 // for a fill, and hits is how many of the view's reads have found their file prefetched by one.
 func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fill, chosen bool) {
-	if rs.anyFilling(around) || spare < fileStart {
+	if spare < fileStart {
 		return fill, false
 	}
-	for _, dir := range slices.Backward(rs.candidates(around)) {
-		r := rs.region(dir)
+	regions := rs.open(m, around)
+	for _, i := range slices.Backward(candidates(regions, minMisses)) {
+		r := regions[i]
 		if r.size == nil {
 			continue
 		}
-		files, bytes := r.contents()
-		if m.Since > 0 {
+		files, bytes := r.contents(m.Long)
+		if bytes = max(bytes-r.covered, 0); m.Since > 0 {
 			bytes = 0 // Changed files are taken to be few, so the price is that of the walk.
 		}
 		price := files*fileCost + min(bytes, 4*spare)
-		if r.filled && r.rounds == 0 && minHitShare*(hits-r.hits) < int64(r.misses) {
+		if r.filled && r.rounds == 0 && !m.Long && minHitShare*(hits-r.hits) < int64(r.misses) {
 			price *= unreadPenalty
 		}
-		if r.earned*min(m.Crowd, maxCrowd)>>r.rounds >= price {
-			r.filling, r.filled, r.hits = true, m.Since == 0, hits
-			return Fill{Dir: dir, Since: m.Since, HydrateOnly: m.Following && m.Since == 0}, true
+		if r.earned*min(m.Crowd, maxCrowd)>>r.rounds < price {
+			continue
 		}
+		// A wait buys one fill. Otherwise a single file beside an environment would buy all that lies around it.
+		spent := min(price, r.earned)
+		for _, above := range regions[i+1:] {
+			above.misses, above.earned = max(above.misses-int(spent*int64(r.misses)/max(r.earned, 1)), 0), max(above.earned-spent, 0)
+			if !r.filled {
+				above.covered += bytes
+			}
+		}
+		r.filling, r.filled, r.hits = true, m.Since == 0, hits
+		return Fill{Dir: r.dir, Since: m.Since, Long: m.Long, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
 	}
 	return fill, false
 }
 
-// contents returns the number of a region's files, and the length of their starts.
-func (r *region) contents() (files, bytes int64) {
+// contents returns the number of a region's files, and the length of their starts, or of all of the long ones.
+func (r *region) contents(long bool) (files, bytes int64) {
 	for bits, n := range r.size.Files[:min(len(r.size.Files), len(r.size.Bytes))] {
-		files, bytes = files+n, bytes+min(r.size.Bytes[bits], n*fileStart)
+		files += n
+		if all := r.size.Bytes[bits]; !long {
+			bytes += min(all, n*fileStart)
+		} else if isLong(all / max(n, 1)) {
+			bytes += all
+		}
 	}
 	return files, bytes
 }
 
-// Filled notes the end of a fill, and whether it brought much of what it asked for into memory.
-func (rs *Regions) Filled(dir tree.Ino, brought bool) {
-	r := rs.region(dir)
+func isLong(size int64) bool { return size > opening && size <= wholeBelow }
+
+// Filled notes the end of a fill, and whether it brought much of what it asked for.
+func (rs *Regions) Filled(fill Fill, brought bool) {
+	r := rs.region(fill.Dir, fill.Long)
 	r.filling, r.misses, r.earned = false, 0, 0
 	r.rounds = min(r.rounds+1, maxRounds)
 	if brought {
 		r.rounds = 0
-	}
-}
-
-// Order yields the blocks of a fill, which may be millions, without the holes. Small files come
-// first: each saves a round trip, so those give the most for their bytes.
-func Order(files []File) iter.Seq[block.ID] {
-	slices.SortFunc(files, func(a, b File) int { return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino)) })
-	files = slices.Compact(files)
-	return func(yield func(block.ID) bool) {
-		span := func(file File, from, to int64) bool {
-			for id := range block.Data(file.Stub, file.Holes) {
-				if id.Offset() >= to {
-					break
-				} else if id.Offset() >= from && !yield(id) {
-					return false
-				}
-			}
-			return true
-		}
-		for _, file := range files {
-			if !span(file, 0, fileStart) {
-				return
-			}
-		}
-		for _, file := range files {
-			if file.Size <= wholeBelow && !span(file, fileStart, wholeBelow) {
-				return
-			}
-		}
 	}
 }

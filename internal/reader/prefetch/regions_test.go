@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"iter"
 	"runtime"
 	"slices"
 	"testing"
@@ -17,8 +18,8 @@ import (
 const home, env, firstDir tree.Ino = 2, 3, 100
 
 var (
-	cold = Miss{Cold: true, Waited: 60 * time.Millisecond, Crowd: 1}
-	warm = Miss{Waited: time.Millisecond, Crowd: 1}
+	cold = Miss{First: true, Cold: true, Waited: 60 * time.Millisecond, Crowd: 1}
+	warm = Miss{First: true, Waited: time.Millisecond, Crowd: 1}
 )
 
 // missesUntilFill waits for one file in each directory, and returns how many it took for env to be filled.
@@ -32,7 +33,7 @@ func missesUntilFill(rs *Regions, m Miss, spare int64, hits func(misses int) int
 		if fill, chosen := rs.Choose(m, around, spare, hits(n)); chosen && fill.Dir < firstDir {
 			return n, fill
 		} else if chosen {
-			rs.Filled(fill.Dir, true)
+			rs.Filled(fill, true)
 		}
 	}
 	return 0, Fill{}
@@ -70,7 +71,7 @@ func TestFillingBacksOffWhereItGoesUnread(t *testing.T) {
 		missesUntilFill(rs, warm, 8<<20, noHits)
 		during, _ := missesUntilFill(rs, warm, 8<<20, hits)
 		assert.Zero(t, during, "a fill is under way")
-		rs.Filled(env, brought)
+		rs.Filled(Fill{Dir: env}, brought)
 		misses, _ := missesUntilFill(rs, warm, 8<<20, hits)
 		return misses
 	}
@@ -85,19 +86,45 @@ func TestOnlySomeMissesSayAnythingOfTheirNeighbours(t *testing.T) {
 	assert.True(t, cold.Counts(file, true))
 	assert.True(t, warm.Counts(file, false))
 	assert.False(t, cold.Counts(large(1, 0).Stub, true))
-	assert.False(t, Miss{Following: true}.Counts(file, true))
+	assert.False(t, Miss{First: true, Following: true}.Counts(file, true))
+}
+
+func order(files []File) iter.Seq[block.ID] {
+	s := NewSelection(Fill{Dir: env})
+	for _, file := range files {
+		a := tree.Attr{FileID: tree.FileID{Ino: file.Ino}, Mode: 0o100644, Size: file.Size, Version: file.Version, Holes: file.Holes}
+		s.Add(&tree.Entry{Link: tree.Link{Parent: env}, Attr: a}, false)
+	}
+	return s.Blocks()
+}
+
+func TestAFillBeginsWithFilesLikeThoseReadAndNearThem(t *testing.T) {
+	s, ino := NewSelection(Fill{Dir: env}), firstDir
+	add := func(dir tree.Ino, name string, mode uint32, opened bool) tree.Ino {
+		ino++
+		s.Add(&tree.Entry{Link: tree.Link{Parent: dir, Name: name}, Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: mode, Size: 1}}, opened)
+		return ino
+	}
+	const dir, file = 0o40755, 0o100644
+	header, far, near := add(env, "z.h", file, false), add(add(env, "other", dir, false), "a.so", file, false), add(env, "b.so.2", file, false)
+	add(env, "libz.so.1.3", file, true)
+	var got []tree.Ino
+	for id := range s.Blocks() {
+		got = append(got, id.Stub.Ino)
+	}
+	assert.Equal(t, []tree.Ino{near, far, header}, got)
 }
 
 func TestAFillTakesSmallFilesFirstAndOnlyTheStartOfLargeOnes(t *testing.T) {
 	middling := tree.Stub{Ino: 9, Size: fileStart + 1}
-	ids := slices.Collect(Order([]File{{Stub: large(5, 0).Stub}, {Stub: middling}, {Stub: small(1).Stub}, {Stub: middling}}))
+	ids := slices.Collect(order([]File{{Stub: large(5, 0).Stub}, {Stub: middling}, {Stub: small(1).Stub}, {Stub: middling}}))
 	want := block.Span(block.Span([]block.ID{small(1)}, middling, 0, fileStart), large(5, 0).Stub, 0, fileStart)
 	assert.Equal(t, append(want, block.ID{Stub: middling, Index: 4}), ids)
 }
 
 func TestAFillLeavesOutHoles(t *testing.T) {
 	file := File{Stub: tree.Stub{Ino: 9, Size: wholeBelow}, Holes: tree.HolesAt(tree.Range{Start: block.Size, End: wholeBelow - block.Size})}
-	assert.Equal(t, []block.ID{{Stub: file.Stub}, {Stub: file.Stub, Index: wholeBelow/block.Size - 1}}, slices.Collect(Order([]File{file})))
+	assert.Equal(t, []block.ID{{Stub: file.Stub}, {Stub: file.Stub, Index: wholeBelow/block.Size - 1}}, slices.Collect(order([]File{file})))
 }
 
 func TestReadAheadLeavesOutAHoleThatEndsItsFile(t *testing.T) {
@@ -111,15 +138,28 @@ func TestAFillListsOnlyTheBlocksThatAreTaken(t *testing.T) {
 	for i := range files {
 		files[i].Stub = tree.Stub{Ino: tree.Ino(i), Size: wholeBelow}
 	}
+	blocks := order(files)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	for id := range Order(files) {
+	for id := range blocks {
 		if id.Stub.Ino == 1000 {
 			break
 		}
 	}
 	runtime.ReadMemStats(&after)
 	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(8<<20))
+}
+
+func TestWaitsAddToTheBudgetUpToALimit(t *testing.T) {
+	var b Budget
+	now := time.Now()
+	b.Waited(now, trip)
+	assert.Equal(t, linkOpening+worth(trip), b.Spare(ReadAhead))
+	for i := range time.Duration(1000) {
+		b.Waited(now.Add(i*time.Second), trip)
+	}
+	assert.EqualValues(t, maxOpening, b.Spare(ReadAhead))
+	assert.EqualValues(t, siteOpening, b.Spare(Site))
 }
 
 func TestBudgets(t *testing.T) {

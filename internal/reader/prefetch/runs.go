@@ -3,9 +3,6 @@ package prefetch
 import (
 	"math"
 	"slices"
-	"time"
-
-	"farsnap/internal/model/block"
 )
 
 // Read-ahead has two windows. The near one brings blocks from the stores into
@@ -37,22 +34,6 @@ const shortWindow, longPart = 4 << 20, 16 << 20
 // maxOffset keeps the windows' ends from overflowing in a sparse file of 8 EiB.
 // It is a multiple of the block size.
 const maxOffset = 1 << 62
-
-// A wait for the source is worth the bytes that a prefetch could have brought in
-// that time. Long waits mean a busy link, which would have brought no more.
-const (
-	linkRate       = 1 << 30 // bytes a second
-	maxWorthwhile  = 100 * time.Millisecond
-	wholeFileStep  = 256 << 20
-	wholeFileWaits = 2 // one wait may be a look at the header
-)
-
-// A file is read at random once it has cost minScatter round trips, and one for each scatterGap.
-const minScatter, scatterGap = 20, 5 << 20
-
-func worth(waited time.Duration) int64 {
-	return int64(min(waited, maxWorthwhile).Seconds() * linkRate)
-}
 
 // run is a sequence of reads that follow one another. near and far are where the
 // windows end.
@@ -146,12 +127,9 @@ type fileState struct {
 	indexed bool   // a part has reached its end, where Parquet, zip and others keep an index
 	cold    bool   // some of it wasn't hydrated
 	read    int64  // the length of the blocks that reads have touched
-	waits   int
-	trips   int       // waits that overlapped no earlier one
-	latest  int64     // where the latest read started
-	returns int       // runs that started below the read before them
-	waited  time.Time // until when
-	earned  int64
+	waits   waits
+	latest  int64 // where the latest read started
+	returns int64 // runs that started below the read before them
 	fetched int64 // how far a fetch of the whole file has come
 }
 
@@ -216,21 +194,4 @@ func (s *fileState) noteCopy() {
 	if faults && together && end > r.end {
 		r.copyEnd = end
 	}
-}
-
-// noteWait counts time once, however many readers spent it waiting.
-func (s *fileState) noteWait(now time.Time, waited time.Duration) {
-	fresh := float64(min(waited, now.Sub(s.waited))) / float64(max(waited, 1))
-	s.earned += int64(fresh * float64(worth(waited)))
-	if fresh == 1 {
-		s.trips++
-	}
-	s.cold, s.waits, s.waited = true, s.waits+1, now
-}
-
-// scattered reports whether readers have waited for a fifth of the file's blocks, or keep waiting
-// as they jump to and fro in it. A column's parts are read upwards or all at once, so they are neither.
-func (s *fileState) scattered(size int64) bool {
-	atRandom := int64(s.trips) >= max(minScatter, size/scatterGap) && 4*s.returns >= s.trips
-	return atRandom || int64(s.waits) >= max(minScatter, block.Count(size)/5)
 }

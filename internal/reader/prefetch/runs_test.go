@@ -20,7 +20,6 @@ const (
 type job struct {
 	*Files
 	now     time.Time
-	spare   int64
 	asked   map[block.ID]time.Time // and when it arrives
 	touched map[block.ID]bool
 	calls   map[Urgency][]int // the blocks of each
@@ -30,7 +29,7 @@ type job struct {
 
 func newJob() *job {
 	return &job{
-		Files: NewFiles(1 << 30), now: time.Now(), spare: 1 << 40,
+		Files: NewFiles(1 << 30), now: time.Now(),
 		asked: map[block.ID]time.Time{}, touched: map[block.ID]bool{}, calls: map[Urgency][]int{},
 	}
 }
@@ -66,7 +65,7 @@ func (j *job) readOnce(file File, start, end int64) (stream bool) {
 		j.FoundCold(file.Ino)
 	}
 	if cold {
-		j.Waited(file, j.now, trip, j.spare, j.fetch)
+		j.Waited(file, j.now, Miss{Waited: trip, First: start == 0, Cold: true}, j.fetch)
 	}
 	return stream
 }
@@ -86,7 +85,7 @@ func TestAFilesOpeningIsOneUrgentPrefetch(t *testing.T) {
 	j := newJob()
 	j.ledger.credit = 0
 	for ino := range 100 {
-		j.readOnce(fileOf(ino, 1<<30), 0, kernelRead)
+		j.Read(fileOf(ino, 1<<30), 0, kernelRead, j.fetch)
 	}
 	assert.Len(t, j.calls[Opening], 100, "with no credit, and however many are open")
 	assert.Equal(t, opening/block.Size-1, j.calls[Opening][99])
@@ -115,15 +114,6 @@ func TestEachWindowOfAFileHasItsTime(t *testing.T) {
 	files.FoundCold(file.Ino)
 	stream(32<<20, 33<<20)
 	assert.InDelta(t, (33<<20+firstCredit-maxNear)/block.Size, fetched[Far], longStep/block.Size/2, "as far as the credit goes")
-
-	file.Eager = true // So only the budget limits the rest.
-	now := time.Now()
-	for i := range 20 {
-		files.Waited(file, now.Add(time.Duration(i)*time.Second), trip, 100<<20, fetch)
-	}
-	assert.Zero(t, fetched[Rest], "the budget covers too little of it")
-	files.Waited(file, now.Add(time.Minute), trip, 600<<20, fetch)
-	assert.Equal(t, wholeFileStep/block.Size, fetched[Rest])
 }
 
 func TestAStreamWidensAndLosesNoMoreThanItRead(t *testing.T) {
@@ -308,11 +298,6 @@ func TestTheRestComesOnceMuchOfAFileIsRead(t *testing.T) {
 	assert.NotEmpty(t, j.calls[Rest])
 	assert.Less(t, readSome(j, 1, order[pieces*2/3:]), pieces/50)
 	assert.Less(t, readSome(j, 2, order), pieces/8, "the next file of the kind comes sooner")
-
-	j = newJob()
-	j.spare = 100 << 20
-	readSome(j, 1, order)
-	assert.Empty(t, j.calls[Rest], "the budget covers too little of it")
 }
 
 func TestTheRestComesForReadsAtRandomButNotForAColumn(t *testing.T) {
@@ -340,14 +325,14 @@ func TestTheRestComesOnceReadersSideBySideHaveWaitedForAFifth(t *testing.T) {
 	for n, i := range rand.New(rand.NewPCG(1, 0)).Perm(blocks)[:blocks/5] {
 		assert.Empty(t, j.calls[Rest])
 		j.Read(file, int64(i)*block.Size, int64(i)*block.Size+100, j.fetch)
-		j.Waited(file, j.now.Add(time.Duration(n/16)*trip), trip, j.spare, j.fetch)
+		j.Waited(file, j.now.Add(time.Duration(n/16)*trip), cold, j.fetch)
 	}
 	assert.Len(t, j.asked, blocks)
 }
 
 func TestAnEagerFileComesWholeWithoutCredit(t *testing.T) {
 	j, file := newJob(), fileOf(1, 60<<20)
-	file.Eager = true
+	file.LookAhead = true
 	j.read(file, 50<<20, 4096)
 	j.read(file, 20<<20, 4096)
 	assert.Len(t, j.asked, 240)
@@ -356,7 +341,7 @@ func TestAnEagerFileComesWholeWithoutCredit(t *testing.T) {
 
 func TestNoBlockOfAHoleIsAskedFor(t *testing.T) {
 	j, file := newJob(), fileOf(1, 1<<30)
-	file.Holes, file.Eager = tree.HolesAt(tree.Range{Start: 1<<20 + 5, End: 3 << 20}, tree.Range{Start: 9 << 20, End: 900 << 20}), true
+	file.Holes, file.LookAhead = tree.HolesAt(tree.Range{Start: 1<<20 + 5, End: 3 << 20}, tree.Range{Start: 9 << 20, End: 900 << 20}), true
 	for data := range file.Holes.Data(tree.Range{End: file.Size}) {
 		j.read(file, data.Start, data.Len())
 	}
@@ -365,14 +350,14 @@ func TestNoBlockOfAHoleIsAskedFor(t *testing.T) {
 }
 
 func TestWaitsThatOverlapCountOnce(t *testing.T) {
-	var s fileState
+	var w waits
 	now := time.Now()
 	for range 30 {
-		s.noteWait(now, trip)
+		w.add(now, trip)
 	}
-	assert.Equal(t, worth(trip), s.earned)
-	s.noteWait(now.Add(time.Second), trip)
-	assert.Equal(t, 2*worth(trip), s.earned)
+	assert.Equal(t, worth(trip), w.earned)
+	w.add(now.Add(time.Second), trip)
+	assert.Equal(t, 2*worth(trip), w.earned)
 }
 
 func TestAColdStreamsWindowsFollowItsRate(t *testing.T) {

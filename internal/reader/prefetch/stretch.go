@@ -63,7 +63,7 @@ func (f *Files) advance(s stretch, step, credit int64, urgency Urgency, fetch Fe
 	if len(ids) > 0 && (len(ids) == len(all) || int64(len(ids))*block.Size >= min(step, nearStep)) {
 		taken = fetch(urgency, slices.Clone(ids))
 	}
-	if !s.file.Eager {
+	if credit != free {
 		f.ledger.charge(ids[:min(taken, len(ids))])
 	}
 	if taken < len(all) {

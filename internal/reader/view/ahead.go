@@ -16,6 +16,8 @@ const (
 	// maxAhead bounds a view's calls for read-ahead. Each view has its own, so that one whose
 	// calls are stuck behind the link stops no other's.
 	maxAhead = 128
+	// The rest of a file may take minutes, so it leaves most of those calls to others.
+	maxAheadForRest = maxAhead / 8
 	// feedFile is the shortest file whose streams may be worth a feed.
 	feedFile = 32 << 20
 	// feedPause is how long a view does without the feed of a file whose pack was late. A pack
@@ -25,7 +27,7 @@ const (
 
 var classes = [...]pb.Class{
 	prefetch.Opening: pb.Class_CLASS_WAITED, prefetch.Near: pb.Class_CLASS_AHEAD,
-	prefetch.Far: pb.Class_CLASS_AHEAD, prefetch.Rest: pb.Class_CLASS_BACKGROUND,
+	prefetch.Far: pb.Class_CLASS_AHEAD, prefetch.Whole: pb.Class_CLASS_LOOK_AHEAD, prefetch.Rest: pb.Class_CLASS_BACKGROUND,
 }
 
 // readingAhead carries out what prefetch.Files decides.
@@ -40,14 +42,12 @@ type readingAhead struct {
 	lateAt   time.Time
 }
 
-// describe calls a file eager if look-ahead would fetch it anyway.
 func (v *View) describe(file *tree.Entry) prefetch.File {
-	eager := file.Size > block.Size && file.Size <= block.SharedFile && v.looksAhead()
-	return prefetch.File{Stub: file.Stub(), Holes: file.Holes, Eager: eager}
+	return prefetch.File{Stub: file.Stub(), Holes: file.Holes, Executable: file.Mode&0o111 != 0, LookAhead: file.Size > block.Size && v.looksAhead()}
 }
 
 // readAhead notes a read, and returns its class. A reading list fetches ahead of one that is listed.
-func (v *View) readAhead(file prefetch.File, start, end int64, listed bool, now time.Time) pb.Class {
+func (v *View) readAhead(file prefetch.File, dir tree.Ino, start, end int64, listed bool, now time.Time) pb.Class {
 	if file.Size <= block.Size {
 		return pb.Class_CLASS_WAITED
 	}
@@ -57,17 +57,35 @@ func (v *View) readAhead(file prefetch.File, start, end int64, listed bool, now 
 	v.files.holes = file.Holes
 	if listed {
 		v.files.ReadListed(file, start, end)
-	} else if v.files.Read(file, start, end, v.files.fetch) {
+		return pb.Class_CLASS_WAITED
+	}
+	stream := v.files.Read(file, start, end, v.files.fetch)
+	if m, is := v.files.ReadThrough(file, end); is {
+		m.Dir = dir
+		v.fills.offer(m)
+	}
+	if stream {
 		return pb.Class_CLASS_AHEAD
 	}
 	return pb.Class_CLASS_WAITED
 }
 
-func (v *View) waitedOnFile(file prefetch.File, waited time.Duration) {
+// noteMiss tells the policies of a read that had to ask a store.
+func (v *View) noteMiss(file prefetch.File, id block.ID, m prefetch.Miss) {
+	now := time.Now()
+	if m.Cold {
+		v.stats.waitedCold(m.Waited)
+		v.budget.Waited(now, m.Waited)
+	}
+	v.updateList(func(time.Time) {
+		if m := v.follow.Missed(id, m); m.Counts(file.Stub, v.looksAhead()) {
+			v.fills.offer(m)
+		}
+	})
 	v.files.Lock()
 	defer v.files.Unlock()
 	v.files.holes = file.Holes
-	v.files.Waited(file, time.Now(), waited, v.budget.Spare(prefetch.Link), v.files.fetch)
+	v.files.Waited(file, now, m, v.files.fetch)
 }
 
 func (v *View) isCold(ino tree.Ino) bool {
@@ -81,19 +99,20 @@ func (v *View) isCold(ino tree.Ino) bool {
 // reader will meet the error.
 func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	file, rising := ids[0].Stub, ids[0].Index <= ids[len(ids)-1].Index
-	if v.files.calls >= maxAhead {
+	if v.files.calls >= maxAhead || urgency == prefetch.Rest && v.files.calls >= maxAheadForRest {
 		return 0
 	} else if urgency == prefetch.Near && rising && v.files.mayFeed(ids) && v.host.feeds.Popular(list.Feed{File: file}) {
 		return v.feedAheadLocked(ids)
 	}
-	taken := v.budget.Take(prefetch.ReadAhead, int64(len(ids))*block.Size)
+	account := urgency.Account()
+	taken := v.budget.Take(account, int64(len(ids))*block.Size)
 	ids = ids[:taken/block.Size]
 	count, ask := len(ids), site.Ask{Class: classes[urgency], Job: v.job}
 	if urgency <= prefetch.Near {
 		ids = v.host.claim(ids)
 	}
 	if len(ids) == 0 {
-		v.budget.Refund(prefetch.ReadAhead, taken)
+		v.budget.Refund(account, taken)
 		return count
 	}
 	v.goAheadLocked(file.Ino, func() (cold bool) {
@@ -103,7 +122,7 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 		} else {
 			outcome, _ = v.host.site.Hydrate(v.ctx, ask, ids)
 		}
-		v.budget.Refund(prefetch.ReadAhead, taken-outcome.PulledWireBytes)
+		v.budget.Refund(account, taken-outcome.PulledWireBytes)
 		v.stats.prefetchedWire.Add(outcome.PulledWireBytes)
 		return outcome.ColdBytes > 0
 	})

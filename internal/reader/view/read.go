@@ -102,7 +102,7 @@ func (r *demand) announce(ctx context.Context, ids []block.ID) (listed bool) {
 		v.awaitList(ctx, last, now)
 		listed = v.onList(last)
 	}
-	r.class = v.readAhead(r.file, r.part.Start, r.part.End, listed, now)
+	r.class = v.readAhead(r.file, r.dir, r.part.Start, r.part.End, listed, now)
 	return listed
 }
 
@@ -193,12 +193,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	}
 	v.stats.storeWaits.Add(1)
 	v.budget.Charge(outcome.PulledWireBytes - r.part.Len())
-	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), Cold: outcome.ColdBytes > 0}
-	if m.Cold {
-		v.stats.waitedCold(m.Waited)
-		v.waitedOnFile(r.file, m.Waited)
-	}
-	v.noteMiss(ids[0], m, r.first && r.part.Start == 0)
+	v.noteMiss(r.file, ids[0], prefetch.Miss{Dir: r.dir, Waited: time.Since(started), First: r.first && r.part.Start == 0, Cold: outcome.ColdBytes > 0})
 	return nil
 }
 

@@ -1,0 +1,67 @@
+package prefetch
+
+import "farsnap/internal/model/block"
+
+const (
+	// restWaits come before the rest of a file does: one may be a look at the header.
+	restWaits = 2
+	restStep  = 256 << 20
+	// A file is read at random once it has cost minScatter round trips, and one for each scatterGap.
+	minScatter, scatterGap = 20, 5 << 20
+	// One return may be from an index at the file's end.
+	minReturns = 2
+	// A longer executable is probably data, from a file system that marks everything so.
+	maxProgram = 1 << 30
+)
+
+// toAndFro reports whether readers keep jumping back. A column's parts are read upwards, or all at once.
+func (s *fileState) toAndFro() bool { return s.returns >= minReturns && 4*s.returns >= s.waits.trips }
+
+// scattered reports whether readers have waited for a fifth of the file's blocks, or have long read it at random.
+func (s *fileState) scattered(size int64) bool {
+	atRandom := s.waits.trips >= max(minScatter, size/scatterGap) && s.toAndFro()
+	return atRandom || s.waits.count >= max(minScatter, block.Count(size)/5)
+}
+
+// worthWhole reports whether look-ahead should take all of a cold file that is read out of order, as a mapped library is.
+// It should once readers have waited as long as that takes. A program is sure to get there, so it needn't wait.
+func (s *fileState) worthWhole(file File) bool {
+	if !file.LookAhead || !s.cold || len(s.runs) < 2 {
+		return false
+	}
+	program := file.Executable && s.runs[0].start == 0 && file.Size <= maxProgram
+	return program || s.waits.earned >= file.Size && (file.eager() || s.toAndFro())
+}
+
+// fetchWhole reports whether it has asked for more of such a file.
+func (f *Files) fetchWhole(file File, state *fileState, fetch Fetcher) bool {
+	if !state.worthWhole(file) {
+		return false
+	}
+	from := state.fetched
+	state.fetched = f.advance(stretch{file, false, from, from + maxOpening}, 1, free, Whole, fetch)
+	return state.fetched > from
+}
+
+// fetchRest takes the next step through a file that readers keep waiting for. Lone reads earn no
+// credit, so readers at random pay with the time that they have waited.
+func (f *Files) fetchRest(file File, state *fileState, fetch Fetcher) {
+	credit := int64(free)
+	if !state.scattered(file.Size) {
+		credit = f.restCredit(file, state)
+	}
+	// A lesser part would save few waits, and leave nothing for others.
+	if state.fetched > 0 || credit >= (file.Size-state.read)/4 {
+		state.fetched = f.advance(stretch{file, false, state.fetched, state.fetched + restStep}, 1, credit, Rest, fetch)
+	}
+}
+
+// restCredit returns what the rest of a file may cost. That is only what reads have earned,
+// and nothing for a job that reads less than half of this file and of its others.
+func (f *Files) restCredit(file File, state *fileState) int64 {
+	othersSize, othersRead := f.waitedSize-file.Size, f.waitedRead-state.read
+	if file.eager() || 2*state.read < file.Size && 2*othersRead < othersSize {
+		return 0
+	}
+	return max(f.ledger.credit-firstCredit, 0)
+}

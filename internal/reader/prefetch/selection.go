@@ -1,0 +1,153 @@
+package prefetch
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+)
+
+// Files are foreign to a job if they come to over foreignBytes, and under one byte in
+// familiarShare is in a file of a kind that it has read.
+const foreignBytes, familiarShare = wholeBelow, 64
+
+// kind is what a file's name and mode say of its use.
+type kind struct {
+	extension string // without a version, so that of libz.so.1.3 is "so"
+	program   bool   // it has no extension, and may be run
+}
+
+func kindOf(e *tree.Entry) kind {
+	name := strings.TrimRight(e.Name, ".0123456789")
+	if dot := strings.LastIndexByte(name, '.'); dot > 0 {
+		return kind{extension: name[dot+1:]}
+	}
+	return kind{program: e.Mode&0o111 != 0}
+}
+
+// Selection chooses a fill's blocks from the files of its subtree.
+type Selection struct {
+	fill    Fill
+	folders map[tree.Ino]*folder
+	kinds   map[kind]*int // how many files of each the job has read
+	// telling says that it has read two of one kind. Until then, each file may be a kind of its own.
+	telling bool
+}
+
+type folder struct {
+	files   []candidate
+	folders []*folder
+	parent  *folder
+	visited bool // the job has read a file in it or below
+}
+
+type candidate struct {
+	tree.Stub
+	holes    tree.Holes
+	distance int  // how many directories lie between it and one that the job has been in
+	alike    *int // files of its kind that the job has read
+}
+
+func (c candidate) familiar() bool { return *c.alike > 0 }
+
+// NewSelection returns an empty one.
+func NewSelection(fill Fill) *Selection {
+	return &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[kind]*int{}}
+}
+
+// Add takes an entry of the subtree, after that of its directory. opened says that the job has read from it.
+func (s *Selection) Add(e *tree.Entry, opened bool) {
+	in := s.folders[e.Parent]
+	if e.IsDir() {
+		s.folders[e.Ino] = &folder{parent: in}
+		in.folders = append(in.folders, s.folders[e.Ino])
+	}
+	if !e.IsRegular() || e.Size == 0 || s.fill.Long && !isLong(e.Size) {
+		return
+	}
+	k := kindOf(e)
+	alike := s.kinds[k]
+	if alike == nil {
+		alike = new(0)
+		s.kinds[kind{strings.Clone(k.extension), k.program}] = alike
+	}
+	if opened {
+		*alike++
+		s.telling = s.telling || *alike > 1
+		for ; in != nil && !in.visited; in = in.parent {
+			in.visited = true
+		}
+	} else if s.fill.Since == 0 || e.Version.Number > s.fill.Since {
+		in.files = append(in.files, candidate{e.Stub(), e.Holes, 0, alike})
+	}
+}
+
+// gather appends the files under a directory, but for foreign ones, such as a data set that lies beside an
+// environment. It judges the directory's own files, and then all that is left of the subtree.
+func (s *Selection) gather(files []candidate, dir *folder, distance int) []candidate {
+	if !dir.visited {
+		distance++
+	}
+	from := len(files)
+	for _, file := range dir.files {
+		file.distance = distance
+		files = append(files, file)
+	}
+	files = s.withoutForeign(files, from)
+	for _, below := range dir.folders {
+		files = s.gather(files, below, distance)
+	}
+	return s.withoutForeign(files, from)
+}
+
+func (s *Selection) withoutForeign(files []candidate, from int) []candidate {
+	var bytes, familiar int64
+	for _, file := range files[from:] {
+		if bytes += min(file.Size, wholeBelow); file.familiar() {
+			familiar += min(file.Size, wholeBelow)
+		}
+	}
+	if !s.telling || bytes <= foreignBytes || familiar*familiarShare >= bytes {
+		return files
+	}
+	return files[:from+len(slices.DeleteFunc(files[from:], func(file candidate) bool { return !file.familiar() }))]
+}
+
+// Blocks yields the fill's blocks, which may be millions, without the holes. It takes the start of each file, and then
+// the rest of those that aren't large. Small files of the kinds that the job reads come first: each saves a round
+// trip, so those give the most for their bytes. Long files come whole and by name, as they tend to be read.
+func (s *Selection) Blocks() iter.Seq[block.ID] {
+	files, start := s.gather(nil, s.folders[s.fill.Dir], 0), int64(wholeBelow)
+	s.folders = nil
+	if !s.fill.Long {
+		slices.SortFunc(files, func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(min(*b.alike, 1), min(*a.alike, 1)), cmp.Compare(a.distance, b.distance), cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino))
+		})
+		files, start = slices.CompactFunc(files, func(a, b candidate) bool { return a.Stub == b.Stub }), fileStart
+	}
+	return func(yield func(block.ID) bool) {
+		span := func(file candidate, from, to int64) bool {
+			for id := range block.Data(file.Stub, file.holes) {
+				if id.Offset() >= to {
+					break
+				} else if id.Offset() >= from && !yield(id) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, file := range files {
+			if !span(file, 0, start) {
+				return
+			}
+		}
+		for _, file := range files {
+			if file.Size > start && file.Size <= wholeBelow && !span(file, start, wholeBelow) {
+				return
+			}
+		}
+	}
+}
