@@ -99,14 +99,14 @@ func TestAColdStreamIsNotHeldBackByTheRoundTrip(t *testing.T) {
 
 func TestReadAheadStaysWithinItsBudget(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
+		// Look-ahead takes each of these for a library.
 		for i := range 300 {
-			r.read(0, ownFile(0, i, 100<<20), 0, 100)
+			r.read(0, ownFile(0, i, 50<<20), 0, 100)
+			r.read(0, ownFile(0, i, 50<<20), 40<<20, 40<<20+100)
 		}
-		// The headers' own blocks are charged too, until the budget is spent.
 		stats, link := r.settled(0)
-		assert.Greater(t, stats.Prefetch.ReadAhead.FetchedBytes, int64(200<<20))
-		assert.Less(t, stats.GuessedWireBytes, int64(230<<20))
-		assert.Less(t, link, int64(256<<20+300*block.Size))
+		assert.Greater(t, stats.GuessedWireBytes, int64(1<<30))
+		assert.Less(t, link, int64(2<<30+600*block.Size))
 	})
 }
 
@@ -122,8 +122,8 @@ func TestAViewHasOnlySoManyCallsForReadAhead(t *testing.T) {
 	})
 }
 
-func TestScatteredReadsFetchTheWholeFileIfTheBudgetCoversIt(t *testing.T) {
-	withRig(t, Scenario{Workers: 2, Files: 1e5}, func(r rig) {
+func TestScatteredReadsFetchTheWholeFileUnlessItIsFarLonger(t *testing.T) {
+	withRig(t, Scenario{Workers: 2, Files: 1e5, NoLookAhead: true}, func(r rig) {
 		scatter := func(worker int, size int64) view.Stats {
 			random := rand.New(rand.NewPCG(1, 2))
 			for range 100 {
@@ -150,11 +150,13 @@ func TestAShuffledReadOfAWholeFileSoonStopsWaiting(t *testing.T) {
 }
 
 func TestLookAheadStaysWithinItsBudget(t *testing.T) {
-	withRig(t, Scenario{Workers: 1, Coarse: 50}, func(r rig) {
-		r.readAll(0, r.workers[0].files[:40])
+	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
+		var files []*tree.Entry
+		r.layOut(func(t madeTree) { files = t.files("%d", 12_000, 1<<20) })
+		r.readAll(0, files[len(files)-300:])
 		stats, link := r.settled(0)
-		assert.Greater(t, link, int64(200<<20))
-		assert.Less(t, link, 256<<20+2*stats.ReadBytes)
+		assert.Greater(t, link, int64(1<<30))
+		assert.Less(t, link, 2<<30+3*stats.ReadBytes)
 	})
 }
 
@@ -200,14 +202,12 @@ func TestAFillFromTheStoresStaysWithinItsBudget(t *testing.T) {
 }
 
 func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
-	withRig(t, Scenario{Workers: 4, Coarse: 50}, func(r rig) {
-		var readers sync.WaitGroup
-		for i, w := range r.workers {
-			readers.Go(func() { r.readAll(i, w.files[:40]) })
-		}
-		readers.Wait()
+	withRig(t, Scenario{Workers: 8, Files: 1e5}, func(r rig) {
+		var files []*tree.Entry
+		r.layOut(func(t madeTree) { files = append(t.files("%d", 10, 1<<10), t.files("long%d", 60, 60<<20)...) })
+		r.together(func(worker int) { r.readAll(worker, files[:4]) })
 		_, link := r.settled(0)
-		assert.Greater(t, link, int64(400<<20), "the region is 500 MB, and one view's budget half of that")
+		assert.Greater(t, link, int64(1<<30), "the region is 1.3 GB, and one view's budget under half of that")
 	})
 }
 
@@ -238,20 +238,12 @@ func TestAViewThatBeginsWithAFileOfItsOwnStillFindsTheList(t *testing.T) {
 }
 
 func TestAFillHasOnlySoManyBatchesOut(t *testing.T) {
-	withRig(t, Scenario{Workers: 8, Coarse: 50, LinkMBps: 10}, func(r rig) {
-		var readers sync.WaitGroup
-		for i, w := range r.workers {
-			r.setCache(i, 8<<30)
-			readers.Go(func() { r.readAll(i, w.files[:20]) })
-		}
-		defer readers.Wait()
-		// No batch can land so soon on this link.
-		var most int64
-		for ; most < 256<<20 && r.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			for _, w := range r.workers {
-				most = max(most, w.view.Stats().LookAheadBytes)
-			}
-		}
-		assert.InDelta(t, 16*32<<20, most, 64<<20)
+	withRig(t, Scenario{Workers: 1, Files: 1e5, LinkMBps: 0.1}, func(r rig) {
+		var files []*tree.Entry
+		r.layOut(func(t madeTree) { files = append(t.files("%d", 4, 1<<10), t.files("long%d", 100, 10<<20)...) })
+		r.setCache(0, 8<<20) // So a batch has 1.5 MiB.
+		r.readAll(0, files[:4])
+		time.Sleep(time.Second) // No batch can land so soon on this link.
+		assert.InDelta(t, 64*1.5*(1<<20), r.workers[0].view.Stats().LookAheadBytes, 4<<20)
 	})
 }

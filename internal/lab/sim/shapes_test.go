@@ -144,17 +144,15 @@ func TestLookAheadTakesALargeLibraryWholeButNotATable(t *testing.T) {
 		})
 		program.Mode |= 0o111
 		table.Mode |= 0o111
-		touch := func(file *tree.Entry) int {
-			return r.coldWaits(func() {
-				r.read(0, file, 0, 1<<10)
-				for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(size / fault)[:200] {
-					r.read(0, file, int64(i)*fault, int64(i+1)*fault)
-				}
-			})
-		}
-		slower := touch(library)
-		assert.Less(t, slower, 20)
-		assert.Less(t, touch(program), slower-3)
+		assert.Less(t, r.coldWaits(func() {
+			for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(size / fault)[:200] {
+				r.read(0, library, int64(i)*fault, int64(i+1)*fault)
+			}
+		}), 20)
+
+		r.read(0, program, 0, 1<<10)
+		r.read(0, program, size/2, size/2+fault)
+		assert.EqualValues(t, size, r.crossed([]*tree.Entry{program}), "a loader's second read is enough")
 
 		r.read(0, table, size-fault, size)
 		for at := int64(1 << 20); at < size; at += size / 40 {

@@ -25,7 +25,7 @@ func (r rig) layOut(build func(madeTree)) {
 			t.paginate(e.Ino)
 		}
 	}
-	r.world.files, r.wan.files = t.namespace, t.namespace
+	r.files, r.wan.files = t.namespace, t.namespace
 }
 
 // file adds a file, and the directories above it.
