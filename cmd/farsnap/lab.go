@@ -103,6 +103,7 @@ func newLabUp() *cobra.Command {
 	flags.BoolVar(&options.AcceptOneCopy, "accept-one-copy", false, "evacuate even if there is only one store")
 	flags.Var(&options.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.Var(&options.DiskCache, "disk-cache", "that each agent keeps on disk (default: none)")
+	flags.Var(&options.PoolAfter, "pool-after", "from a job's start until its workers pool those caches (default 30s)")
 	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
 	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: half of what the live tree leaves)")
 	flags.Var(&options.PinLifetime, "pin-lifetime", "of a pin that nobody renews (default 24h)")

@@ -38,6 +38,7 @@ status 1.`,
 	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
 	flags.Var(&options.CacheSize, "cache", "of each worker (default: an equal part of a quarter of the free memory, 256 MiB at most)")
 	flags.Var(&options.Lab.DiskCache, "disk-cache", "that each mount's agent keeps on disk (default: none)")
+	flags.Var(&options.Lab.PoolAfter, "pool-after", "from a job's start until its workers pool those caches (default 30s)")
 	flags.BoolVar(&options.Kill, "kill", false, "kill a store and the leading catalog node at the peak")
 	fault := flags.String("fault", "", "the faults variant's only one, as HARM:ROLE with kill, pause, slow or cut, and "+strings.Join(burst.Roles, ", "))
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "after which workers that aren't ready have failed")
@@ -55,7 +56,7 @@ status 1.`,
 	flags.BoolVar(&options.Guarded, "guarded", false, "put the tree below a directory that only one group may enter")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
 	cmd.MarkFlagsOneRequired("files", "cluster", "env")
-	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "btrfs", "zfs", "guarded"} {
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "pool-after", "btrfs", "zfs", "guarded"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
 	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs", "guarded")

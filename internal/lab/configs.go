@@ -80,7 +80,7 @@ func (c *Cluster) writeConfigs() error {
 			Agent:       &config.Agent{Dir: c.Data(name), Socket: filepath.Join(c.Dir, "run", name+".sock"), CacheSize: o.AgentCache},
 		}
 		if o.DiskCache != 0 {
-			configs[name].Agent.Disk = config.DiskCache{Dirs: []string{c.CacheDisk(name)}, Capacity: o.DiskCache}
+			configs[name].Agent.Disk = config.DiskCache{Dirs: []string{c.CacheDisk(name)}, Capacity: o.DiskCache, PoolAfter: o.PoolAfter}
 		}
 		if o.Neighbours {
 			configs[name].Agent.PeerListen = c.address(storePorts + o.Stores + i)

@@ -58,6 +58,7 @@ type Options struct {
 	HoldBudget      config.Size
 	PinLifetime     config.Duration
 	ReclaimInterval config.Duration
+	PoolAfter       config.Duration
 	AcceptOneCopy   bool
 	LookAhead       bool
 	Neighbours      bool // agents pass popular contents to each other

@@ -75,7 +75,14 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 			}
 		}
 	}
-	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error { return stream.SendMsg(r) })
+	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error {
+		if request.Signed {
+			if err := r.Prove(v.s.id.Prove); err != nil {
+				return err
+			}
+		}
+		return stream.SendMsg(r)
+	})
 	c.withFrames, c.hydratedOnly, c.checked = withFrames, request.HydratedOnly, request.Checked && !withFrames
 	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	return c.run(stream.Context(), ids)

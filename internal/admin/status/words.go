@@ -196,6 +196,9 @@ func places(v agent.View) string {
 // suppliers says where a view's bytes came from.
 func suppliers(v agent.View) string {
 	text := "site " + size(v.Stats.SiteBytes)
+	if v.Stats.PoolBytes > 0 {
+		text = "pool " + size(v.Stats.PoolBytes) + ", " + text
+	}
 	if v.Stats.DiskBytes > 0 {
 		text = "disk " + size(v.Stats.DiskBytes) + ", " + text
 	}

@@ -125,6 +125,7 @@ func (d DiskCache) check(k *checker) {
 		listed[path.Clean(dir)] = true
 	}
 	k.unit("agent.disk.capacity", d.Capacity)
+	k.unit("agent.disk.pool_after", d.PoolAfter)
 	least := Size(MinCapacity * len(d.Dirs))
 	k.that(d.Capacity == 0 || d.Capacity >= least, "agent.disk.capacity is only %v; set it to at least %v", d.Capacity, least)
 }

@@ -169,6 +169,8 @@ type DiskCache struct {
 	Dirs []string `toml:"dirs,omitempty"` // one on each disk
 	// Capacity is shared equally among them. Without it, the cache may take four fifths of each file system.
 	Capacity Size `toml:"capacity,omitempty"`
+	// PoolAfter is how long after its start a job's workers begin to pool their disks. They need PeerListen for that.
+	PoolAfter Duration `toml:"pool_after,omitempty"`
 }
 
 // Scratch binds a local directory over a directory of a view.

@@ -41,6 +41,7 @@ var owners = []struct {
 	{"farsnap_store_", []string{store}},
 	{"farsnap_fuse_", []string{worker}},
 	{"farsnap_disk_cache_", []string{worker}},
+	{"farsnap_pool_", []string{worker}},
 	{"farsnap_view_", []string{worker}},
 	{"farsnap_neighbour_", []string{worker}},
 }

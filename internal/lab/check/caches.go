@@ -45,7 +45,7 @@ func (r *rig) giveCaches() error {
 			r.undo(d.Unmount)
 		}
 		if err := r.configure(who, func(cfg *config.Config) {
-			cfg.Agent.Disk = config.DiskCache{Dirs: []string{r.cacheDir(who)}, Capacity: cacheCapacity}
+			cfg.Agent.Disk = config.DiskCache{Dirs: []string{r.cacheDir(who)}, Capacity: cacheCapacity, PoolAfter: config.Duration(roundTrip)}
 		}); err != nil {
 			return err
 		}

@@ -50,17 +50,18 @@ type Service struct {
 	renewals map[uint64]chan struct{} // by the new list's id; closed at the end
 
 	tracker *tracker
+	pools   *pools
 }
 
 // New returns a service without lists. home reaches the home node, which may be this one.
 func New(home pb.ListsClient) *Service {
-	return &Service{id: rand.Uint64(), home: home, lists: newLibrary(), renewals: map[uint64]chan struct{}{}, tracker: newTracker()}
+	return &Service{id: rand.Uint64(), home: home, lists: newLibrary(), renewals: map[uint64]chan struct{}{}, tracker: newTracker(), pools: newPools()}
 }
 
 // Register serves s.
 func (s *Service) Register(server *wire.Server) {
 	server.Register(&pb.Lists_ServiceDesc, s, wire.Access{
-		"Report": {pki.Worker}, "Join": {pki.Worker}, "Follow": {pki.Worker, pki.Catalog}, "Blocks": {pki.Store},
+		"Report": {pki.Worker}, "Join": {pki.Worker}, "JoinPool": {pki.Worker}, "Follow": {pki.Worker, pki.Catalog}, "Blocks": {pki.Store},
 	})
 }
 

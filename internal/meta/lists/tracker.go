@@ -87,16 +87,23 @@ func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, e
 	}
 	address := r.Address
 	if address != "" {
-		given, err := netip.ParseAddrPort(address)
-		if err != nil || given.Addr().Zone() != "" {
-			return nil, status.Error(codes.InvalidArgument, "a worker's address must be an IP address without a zone, and a port; check agent.peer_listen")
+		if address, err = reachable(ctx, address); err != nil {
+			return nil, err
 		}
-		if caller, known := peer.FromContext(ctx); known && given.Addr().IsUnspecified() {
-			given = netip.AddrPortFrom(caller.Addr.(*net.TCPAddr).AddrPort().Addr().Unmap(), given.Port())
-		}
-		address = given.String()
 	}
 	return s.tracker.join(feed, int(uint32(r.Wave)%list.Waves), address, max(int(r.Stores), 1), time.Now()), nil
+}
+
+// reachable returns the address at which others reach a calling worker that listens at this one.
+func reachable(ctx context.Context, address string) (string, error) {
+	given, err := netip.ParseAddrPort(address)
+	if err != nil || given.Addr().Zone() != "" {
+		return "", status.Error(codes.InvalidArgument, "a worker's address must be an IP address without a zone, and a port; check agent.peer_listen")
+	}
+	if caller, known := peer.FromContext(ctx); known && given.Addr().IsUnspecified() {
+		given = netip.AddrPortFrom(caller.Addr.(*net.TCPAddr).AddrPort().Addr().Unmap(), given.Port())
+	}
+	return given.String(), nil
 }
 
 func (t *tracker) join(feed list.Feed, number int, address string, stores int, now time.Time) *pb.JoinReply {

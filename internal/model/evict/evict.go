@@ -45,6 +45,7 @@ type Unit[T any] struct {
 	used          float64 // about when its bytes were last read, on average
 	job           Job     // the last to use it
 	shared        bool    // another job has read it
+	spare         bool
 }
 
 // ghost is a block that was turned away.
@@ -71,10 +72,15 @@ func New[T any](capacity int64) *Policy[T] {
 }
 
 // Add returns a new unit, which is empty. Of units that are otherwise alike, the first added goes first.
-func (p *Policy[T]) Add(value T) *Unit[T] {
+func (p *Policy[T]) Add(value T) *Unit[T] { return p.add(value, false) }
+
+// AddSpare is Add for blocks that are nearly as easy to get elsewhere. They make way for any that Miss is asked about.
+func (p *Policy[T]) AddSpare(value T) *Unit[T] { return p.add(value, true) }
+
+func (p *Policy[T]) add(value T, spare bool) *Unit[T] {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	u := &Unit[T]{Value: value, used: p.now}
+	u := &Unit[T]{Value: value, used: p.now, spare: spare}
 	p.units, p.validTo = append(p.units, u), 0
 	return u
 }
@@ -119,8 +125,8 @@ func (p *Policy[T]) Miss(key uint64, job Job, bytes int64, full bool) (keep bool
 	if !full {
 		return true
 	}
-	if p.chooseLocked(); p.next == nil || p.unwanted {
-		return p.unwanted
+	if p.chooseLocked(); p.next == nil || p.unwanted || p.next.spare {
+		return p.next != nil
 	}
 	place, seen := p.ghostLocked(key), ghost{mark: uint16(key>>48) | 1, tick: uint16(int64(p.now))}
 	last := *place
@@ -156,7 +162,7 @@ func (p *Policy[T]) ghostLocked(key uint64) *ghost {
 	return &p.ghosts[key%uint64(len(p.ghosts))]
 }
 
-// chooseLocked finds the idlest of the unwanted units, or else the idlest of all.
+// chooseLocked finds the idlest of the unwanted units, or else of the spare ones, or else of all.
 func (p *Policy[T]) chooseLocked() {
 	if p.now < p.validTo {
 		return
@@ -174,7 +180,7 @@ func (p *Policy[T]) chooseLocked() {
 		if !wanted && u.shared && u.bytes <= sharedRoom {
 			wanted, sharedRoom = true, sharedRoom-u.bytes
 		}
-		if unwanted := !wanted || p.now-u.used > staleTicks; unwanted || !p.unwanted {
+		if unwanted := !wanted || p.now-u.used > staleTicks; unwanted || !p.unwanted && (u.spare || p.next == nil || !p.next.spare) {
 			p.next, p.unwanted = u, unwanted
 		}
 		blocks += u.blocks

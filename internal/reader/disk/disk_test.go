@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/base/testenv/frozen"
@@ -51,7 +52,7 @@ func sample() (ids []block.ID) {
 
 func put(c *Cache, job evict.Job, ids ...block.ID) {
 	for _, id := range ids {
-		c.Put(job, block.Seal(nil, id, contentsOf(id), block.Fast), true)
+		c.Put(job, block.Seal(nil, id, contentsOf(id), block.Fast), Patient)
 	}
 }
 
@@ -167,7 +168,7 @@ func TestAnyPartOfABlockIsGivenBackAfterARestart(t *testing.T) {
 			}
 		}
 		long, _ := r.find(r.nameOf(blocksOf(kinds*103+text, 100_000)[0]))
-		assert.Zero(t, long.packedPages())
+		assert.False(t, long.is(packed))
 		assert.Empty(t, r.Problems())
 	})
 }
@@ -289,9 +290,13 @@ func TestFrozen(t *testing.T) {
 		})
 	}
 	ids := slices.Concat(blocksOf(noise, 9000), blocksOf(text, block.Size+20_000), blocksOf(zeros, 9000))
+	proven := block.Seal(nil, ids[0], contentsOf(ids[0]), block.Fast)
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
-			use(t, dir, func(_ *testing.T, c *Cache) { put(c, 1, ids...) })
+			use(t, dir, func(_ *testing.T, c *Cache) {
+				put(c, 1, ids...)
+				c.PutSigned(1, proven, []byte("proof"))
+			})
 			use(t, dir, func(t *testing.T, c *Cache) { hits(t, c, 1, ids[2]) })
 		},
 		Read: func(t *testing.T, dir string) (err error) {
@@ -301,6 +306,9 @@ func TestFrozen(t *testing.T) {
 					err = errors.New(problems[0].What)
 				} else {
 					require.Equal(t, len(ids), hits(t, c, 1, ids...))
+					signed, lacking := c.GetSigned(1, ids, mem.DefaultBufferPool())
+					require.Equal(t, block.AppendSigned(nil, proven, []byte("proof")), signed.Materialize())
+					require.Equal(t, ids[1:], lacking)
 				}
 			})
 			return err

@@ -29,8 +29,9 @@ type drive struct {
 	writeNanos atomic.Int64 // for a batch, on a moving average
 
 	mu     monitor.Monitor
-	queue  []*batch     // only the last takes more
-	queued atomic.Int64 // bytes
+	queue  []*batch
+	open   [lanes]*batch // of those, the ones that take more
+	queued atomic.Int64  // bytes
 	wake   chan struct{}
 	due    *time.Timer // wakes it for a batch that isn't full
 }

@@ -109,7 +109,7 @@ func TestWritesThatHangHoldUpNobodyAndTakeBoundedMemory(t *testing.T) {
 		data, frame := contentsOf(blocksOf(noise, block.Size)[0]), block.Frame{}
 		for _, id := range blocksOf(noise, (maxQueued+10)*batchSize/block.Size*block.Size) {
 			frame = block.Seal(frame[:0], id, data, block.Plain)
-			r.Put(1, frame, false)
+			r.Put(1, frame, Hasty)
 		}
 		assert.Equal(t, len(sample()), r.hits(sample()...))
 		assert.Zero(t, time.Since(began))
@@ -183,7 +183,7 @@ func TestAFastDiskSetsThePaceAndASlowOneIsLeftBehind(t *testing.T) {
 			data, frame := contentsOf(ids[0]), block.Frame{}
 			for _, id := range ids {
 				frame = block.Seal(frame[:0], id, data, block.Plain)
-				r.Put(1, frame, true)
+				r.Put(1, frame, Patient)
 			}
 			assert.Less(t, time.Since(began), 2*time.Second)
 			slow.Store(false)

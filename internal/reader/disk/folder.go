@@ -37,7 +37,7 @@ type folder struct {
 
 	share, segmentSize int64
 	segments           map[*segment]struct{}
-	open               *segment // takes the next write
+	open               [lanes]*segment // take the next writes
 	lastSerial         uint64
 
 	used, rows atomic.Int64
@@ -119,7 +119,11 @@ func (f *folder) load() error {
 }
 
 func (f *folder) adopt(seg *segment) {
-	seg.unit, f.segments[seg] = f.policy.Add(seg), struct{}{}
+	add := f.policy.Add
+	if seg.lane() == spareLane {
+		add = f.policy.AddSpare
+	}
+	seg.unit, f.segments[seg] = add(seg), struct{}{}
 	f.drive.cache.index.enrol(seg)
 }
 
@@ -133,8 +137,8 @@ func (f *folder) grow(seg *segment, job evict.Job, rows []row, bytes int64) {
 }
 
 func (f *folder) forget(seg *segment) {
-	if seg == f.open {
-		f.open = nil
+	if seg == f.open[seg.lane()] {
+		f.open[seg.lane()] = nil
 	}
 	seg.gone.Store(true)
 	f.drive.cache.index.remove(seg)
@@ -186,8 +190,8 @@ func (f *folder) write(b *batch) error {
 	if err := f.makeRoom(size); err != nil {
 		return err
 	}
-	if f.open == nil || f.open.size+size > f.segmentSize {
-		f.lastSerial++
+	if open := f.open[b.lane]; open == nil || open.size+size > f.segmentSize {
+		f.lastSerial = (f.lastSerial/uint64(lanes)+1)*uint64(lanes) + uint64(b.lane)
 		seg := &segment{folder: f, serial: f.lastSerial}
 		if err := seg.delete(); err != nil { // A crash may have left rows without their pages.
 			return err
@@ -195,14 +199,14 @@ func (f *folder) write(b *batch) error {
 			return err
 		}
 		f.adopt(seg)
-		f.open = seg
+		f.open[b.lane] = seg
 	}
-	seg := f.open
+	seg := f.open[b.lane]
 	for i := range b.rows {
-		b.rows[i].extent += newExtent(seg.size/pageSize, 0)
+		b.rows[i].extent += extent(seg.size / pageSize)
 	}
 	if err := seg.append(b.pages, b.rows); err != nil {
-		if f.open = nil; seg.size == 0 {
+		if f.open[b.lane] = nil; seg.size == 0 {
 			f.forget(seg)
 			_ = seg.delete() // The next start tries again.
 		}

@@ -5,29 +5,40 @@ import (
 	"sync"
 )
 
-// An entry of the index takes 12 bytes, and has 61 bits of a block's key: 12 by its shard,
+// An entry of the index takes 12 bytes, and has 59 bits of a block's key: 12 by its shard,
 // 32 as the key there, and the rest in the value. Two blocks that agree in those cost a miss.
 const (
 	shardBits   = 12
 	numberBits  = 22
 	pageBits    = 18
-	packedBits  = 7
+	countBits   = 7
+	extentBits  = pageBits + countBits + 2
 	maxSegments = 1 << numberBits
 
 	// Entries of evicted segments are swept out once they are one in sweepPart.
 	sweepPart = 8
 )
 
-// extent is where a block lies in its segment: its first page, and above that the count of its
-// pages if they hold a frame. Otherwise they hold its plain contents, whose length its id gives.
+// extent is where a block lies in its segment: its first page, above that the count of its pages, and then its form.
 type extent uint32
 
-func newExtent(page int64, packedPages int) extent {
-	return extent(page) | extent(packedPages)<<pageBits
-}
+const (
+	// packed pages hold the block's frame, and others its plain contents.
+	packed extent = 1 << (pageBits + countBits + iota)
+	// signed ones go on with a store's proof.
+	signed
+)
 
-func (e extent) page() int64      { return int64(e % (1 << pageBits)) }
-func (e extent) packedPages() int { return int(e >> pageBits % (1 << packedBits)) }
+func newExtent(page, count int, form extent) extent { return extent(page|count<<pageBits) | form }
+
+func (e extent) page() int64         { return int64(e % (1 << pageBits)) }
+func (e extent) pages() int          { return int(e >> pageBits % (1 << countBits)) }
+func (e extent) is(form extent) bool { return e&form != 0 }
+
+// outranks reports whether e stays when its block is written again in another form.
+func (e extent) outranks(other extent) bool {
+	return !other.is(signed) && (e.is(signed) || !e.is(packed) && other.is(packed))
+}
 
 // record is a block on a disk.
 type record struct {
@@ -40,7 +51,7 @@ type entry struct{ number, extent uint32 }
 
 func (r record) entry(key uint64) entry {
 	rest := uint32(key >> (32 + shardBits))
-	return entry{r.segment.number | rest<<numberBits, uint32(r.extent) | rest>>(32-numberBits)<<(pageBits+packedBits)}
+	return entry{r.segment.number | rest<<numberBits, uint32(r.extent) | rest>>(32-numberBits)<<extentBits}
 }
 
 type shard struct {
@@ -72,18 +83,16 @@ func (x *index) get(key uint64) (record, bool) {
 		return record{}, false
 	}
 	x.mu.RLock()
-	r := record{x.segments[e.number%maxSegments], extent(e.extent % (1 << (pageBits + packedBits)))}
+	r := record{x.segments[e.number%maxSegments], extent(e.extent % (1 << extentBits))}
 	x.mu.RUnlock()
 	return r, r.segment != nil && r.entry(key) == e
 }
 
-// add lists a segment's rows. They replace others of the same blocks, but a frame doesn't replace plain contents.
+// add lists a segment's rows. They replace others of the same blocks, unless those outrank them.
 func (x *index) add(seg *segment, rows []row) {
 	for _, row := range rows {
-		if row.packedPages() > 0 {
-			if old, found := x.get(row.key); found && old.packedPages() == 0 {
-				continue
-			}
+		if old, found := x.get(row.key); found && old.outranks(row.extent) {
+			continue
 		}
 		s := x.shardOf(row.key)
 		s.Lock()

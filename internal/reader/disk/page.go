@@ -15,7 +15,7 @@ const (
 	pageSize    = 4 << 10
 	payloadSize = pageSize - 8
 
-	maxPages = (block.MaxFrameSize + payloadSize - 1) / payloadSize
+	maxPages = (block.MaxFrameSize + 2 + block.MaxProofSize + payloadSize - 1) / payloadSize
 )
 
 var le = binary.LittleEndian
@@ -27,13 +27,14 @@ func pageSum(page []byte, seed uint64, number int) uint64 {
 	return xxh3.Hash(page[:payloadSize]) ^ (seed + uint64(number))
 }
 
-// encodePages fills pages, which are just enough for the data.
-func encodePages(pages, data []byte, seed uint64) {
+// encodePages fills pages, which are just enough for the data and the trailer after it.
+func encodePages(pages, data, trailer []byte, seed uint64) {
 	for number := 0; len(pages) > 0; number, pages = number+1, pages[pageSize:] {
 		n := copy(pages[:payloadSize], data)
-		clear(pages[n:payloadSize])
+		m := copy(pages[n:payloadSize], trailer)
+		clear(pages[n+m : payloadSize])
 		le.PutUint64(pages[payloadSize:], pageSum(pages, seed, number))
-		data = data[n:]
+		data, trailer = data[n:], trailer[m:]
 	}
 }
 

@@ -25,7 +25,8 @@ type fetch struct {
 	id           block.ID
 	name         name
 	job          evict.Job
-	first, count int       // pages of the block
+	first, count int // pages of the block
+	unpacks      bool
 	began        time.Time // zero unless it is among the recent
 
 	users  atomic.Int32
@@ -60,7 +61,7 @@ func (c *Cache) Copy(job evict.Job, id block.ID, skip int, into []byte) bool {
 	f := c.recent.get(id)
 	if f == nil {
 		f = newFetch(job, id, n, r, skip, skip+len(into))
-		if r.packedPages() > 0 && len(into) < id.Len() { // The kernel reads a block in pieces.
+		if r.is(packed) && len(into) < id.Len() { // The kernel reads a block in pieces.
 			c.recent.add(f, 0)
 		}
 		c.start(f)
@@ -78,22 +79,14 @@ func (c *Cache) Copy(job evict.Job, id block.ID, skip int, into []byte) bool {
 	if !f.began.IsZero() && int(f.copied.Add(int32(len(into)))) >= id.Len() {
 		c.recent.remove(f)
 	}
-	r.segment.folder.policy.Hit(r.segment.unit, job, int64(r.pages(id)*pageSize*len(into)/id.Len()))
+	r.segment.folder.policy.Hit(r.segment.unit, job, int64(r.pages()*pageSize*len(into)/id.Len()))
 	return true
-}
-
-// pages returns how many the block takes.
-func (r record) pages(id block.ID) int {
-	if r.packedPages() > 0 {
-		return r.packedPages()
-	}
-	return pagesFor(id.Len())
 }
 
 // newFetch returns a fetch of those bytes of a block, or of all of a frame. The caller must release it.
 func newFetch(job evict.Job, id block.ID, n name, r record, from, to int) *fetch {
-	f := &fetch{record: r, id: id, name: n, job: job, count: r.packedPages(), room: rooms.Get().(*room), done: make(chan struct{})}
-	if f.count == 0 {
+	f := &fetch{record: r, id: id, name: n, job: job, count: r.pages(), room: rooms.Get().(*room), done: make(chan struct{})}
+	if f.unpacks = r.is(packed); !f.unpacks {
 		f.first, f.count = from/payloadSize, pagesFor(to)-from/payloadSize
 	}
 	f.users.Store(1)
@@ -128,7 +121,7 @@ func (c *Cache) start(f *fetch) {
 		if err == nil && !checkPages(pages, f.name.seed^f.segment.folder.secret, f.first) {
 			err = errWrongBytes
 		}
-		if err == nil && f.packedPages() > 0 {
+		if err == nil && f.unpacks {
 			err = c.unpack(f)
 		}
 		if f.ok = err == nil; !f.ok && c.index.drop(f.name.key, f.record) && !f.segment.gone.Load() {
@@ -150,8 +143,8 @@ func (c *Cache) unpack(f *fetch) error {
 	if f.contents, err = frame.Contents(f.room.scratch); err != nil {
 		return errWrongBytes
 	}
-	if frame.Compressed() && len(f.contents) > worthUnpacking {
-		c.keepUnpacked(f.job, f.name, f.contents)
+	if frame.Compressed() && len(f.contents) > worthUnpacking && !f.is(signed) {
+		c.putIfRoom(write{job: f.job, name: f.name, data: f.contents, lane: f.segment.lane()})
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ type row struct {
 // segment is a file of pages, and beside it a file of their rows. Both only grow.
 type segment struct {
 	folder *folder
-	serial uint64 // its name, which rises in a folder
+	serial uint64 // its name, which rises in a folder, and gives its lane
 	number uint32 // in the index
 	unit   *evict.Unit[*segment]
 	file   *os.File
@@ -43,6 +43,13 @@ type segment struct {
 
 	size, rows int64 // only for the drive's goroutine
 }
+
+// lane keeps apart the blocks that are to leave a full cache first.
+type lane uint64
+
+const mainLane, spareLane, lanes lane = 0, 1, 2
+
+func (s *segment) lane() lane { return lane(s.serial) % lanes }
 
 func (s *segment) name(suffix string) string { return fmt.Sprintf("%016x%s", s.serial, suffix) }
 
@@ -107,7 +114,7 @@ func (s *segment) readRows(size int64) ([]row, error) {
 	rows := make([]row, 0, len(text)/rowSize)
 	for text := range slices.Chunk(text[:len(text)/rowSize*rowSize], rowSize) {
 		r := row{le.Uint64(text), extent(le.Uint32(text[8:]))}
-		if le.Uint32(text[12:]) == s.rowCheck(text) && r.page() < size/pageSize && r.packedPages() <= maxPages {
+		if le.Uint32(text[12:]) == s.rowCheck(text) && r.page()+int64(r.pages()) <= size/pageSize && r.pages() <= maxPages {
 			rows = append(rows, r)
 		}
 	}

@@ -21,6 +21,7 @@ const (
 // batch is blocks that are written together.
 type batch struct {
 	folder  *folder
+	lane    lane
 	pages   []byte
 	rows    []row
 	job     evict.Job // of the last
@@ -30,46 +31,76 @@ type batch struct {
 
 var batches = sync.Pool{New: func() any { return &batch{pages: alignedPages(batchSize / pageSize)[:0]} }}
 
-// Put offers a checked frame that a job has fetched. It takes a copy. What the disks can't keep up
-// with is left out, unless the caller is patient and they are fast. It then goes at their pace.
-func (c *Cache) Put(job evict.Job, frame block.Frame, patient bool) {
+// Care is how much it matters that a block is kept.
+type Care int
+
+const (
+	// Hasty blocks are left out if the disks can't keep up.
+	Hasty Care = iota
+	// Patient ones make the caller go at the disks' pace, if those are fast.
+	Patient
+	// Spare ones are hasty, and take only room that no running job needs.
+	Spare
+)
+
+// write is a block on its way into a batch.
+type write struct {
+	job           evict.Job
+	name          name
+	data, trailer []byte
+	form          extent
+	lane          lane
+}
+
+func (c *Cache) newWrite(job evict.Job, frame block.Frame) write {
+	w := write{job: job, name: c.nameOf(frame.ID()), data: frame, form: packed}
+	if !frame.Compressed() && len(frame) == block.HeaderSize+frame.ID().Len() {
+		w.data, w.form = frame[block.HeaderSize:], 0
+	}
+	return w
+}
+
+func (w write) size() int64 { return int64(pagesFor(len(w.data)+len(w.trailer)) * pageSize) }
+
+// Put offers a checked frame that a job has fetched. It takes a copy.
+func (c *Cache) Put(job evict.Job, frame block.Frame, care Care) {
 	if c == nil {
 		return
 	}
-	id := frame.ID()
-	n := c.nameOf(id)
-	if _, found := c.find(n); found {
+	w := c.newWrite(job, frame)
+	if _, found := c.find(w.name); found {
 		return
-	}
-	data, packed := []byte(frame), frame.Compressed() || len(frame) == block.HeaderSize
-	if !packed {
-		data = frame[block.HeaderSize:]
-	}
-	size := int64(pagesFor(len(data)) * pageSize)
-	switch f, full := c.folderFor(n, size); {
-	case f == nil || !packed && len(data) != id.Len():
-		droppedBytes.Add(float64(size))
-	case f.policy.Miss(n.key, job, size, full):
-		if patient {
+	} else if care == Spare {
+		w.lane = spareLane
+		c.putIfRoom(w)
+	} else if f, full := c.folderFor(w.name, w.size()); f == nil {
+		droppedBytes.Add(float64(w.size()))
+	} else if f.admits(job, w.name, w.size(), full) {
+		if care == Patient {
 			f.drive.awaitRoom()
 		}
-		f.drive.enqueue(f, job, n, data, packed)
-	default:
-		passedBytes.Add(float64(size))
+		f.enqueue(w)
 	}
 }
 
-// keepUnpacked writes a block again, unless that would displace what a running job has used.
-func (c *Cache) keepUnpacked(job evict.Job, n name, contents []byte) {
-	f, full := c.folderFor(n, int64(len(contents)))
-	if f == nil {
-		return
-	} else if full {
-		if _, unwanted := f.policy.Victim(); !unwanted {
-			return
-		}
+func (f *folder) admits(job evict.Job, n name, size int64, full bool) bool {
+	admitted := f.policy.Miss(n.key, job, size, full)
+	if !admitted {
+		passedBytes.Add(float64(size))
 	}
-	f.drive.enqueue(f, job, n, contents, false)
+	return admitted
+}
+
+// putIfRoom displaces nothing that a running job has used.
+func (c *Cache) putIfRoom(w write) {
+	f, full := c.folderFor(w.name, w.size())
+	if f != nil && full {
+		_, unwanted := f.policy.Victim()
+		full = !unwanted
+	}
+	if !full {
+		f.enqueue(w)
+	}
 }
 
 // folderFor returns the first folder with room, or else the first that works. The order depends on the block.
@@ -95,38 +126,39 @@ func (d *drive) awaitRoom() {
 	}
 }
 
-func (d *drive) enqueue(f *folder, job evict.Job, n name, data []byte, packed bool) {
-	count, packedPages := pagesFor(len(data)), 0
-	if packed {
-		packedPages = count
-	}
+func (f *folder) enqueue(w write) {
+	d, size := f.drive, int(w.size())
 	d.mu.Lock()
-	b := d.batchForLocked(f, count*pageSize)
+	b := d.batchForLocked(f, w.lane, size)
 	if b == nil {
 		d.mu.Unlock()
-		droppedBytes.Add(float64(count * pageSize))
+		droppedBytes.Add(float64(size))
 		return
 	}
 	at := len(b.pages)
-	b.pages, b.job = b.pages[:at+count*pageSize], job
-	b.rows = append(b.rows, row{n.key, newExtent(int64(at/pageSize), packedPages)})
+	b.pages, b.job = b.pages[:at+size], w.job
+	b.rows = append(b.rows, row{w.name.key, newExtent(at/pageSize, size/pageSize, w.form)})
 	pages := b.pages[at:]
-	d.queued.Add(int64(len(pages)))
+	d.queued.Add(int64(size))
 	b.filling.Add(1)
 	d.mu.Unlock()
-	encodePages(pages, data, n.seed^f.secret)
+	encodePages(pages, w.data, w.trailer, w.name.seed^f.secret)
 	b.filling.Done()
 }
 
+// queueShares is how long the queue may be for each lane. Spare blocks make no patient caller wait.
+var queueShares = [lanes]int{mainLane: maxQueued, spareLane: maxQueued / 4}
+
 // batchForLocked returns a batch with that much room, or nil if the queue is full.
-func (d *drive) batchForLocked(f *folder, size int) *batch {
-	if n := len(d.queue); n > 0 && d.queue[n-1].folder == f && len(d.queue[n-1].pages)+size <= batchSize {
-		return d.queue[n-1]
-	} else if n > maxQueued/len(d.cache.drives) {
+func (d *drive) batchForLocked(f *folder, l lane, size int) *batch {
+	if b := d.open[l]; b != nil && b.folder == f && len(b.pages)+size <= batchSize {
+		return b
+	} else if len(d.queue) > queueShares[l]/len(d.cache.drives) {
 		return nil
 	}
 	b := batches.Get().(*batch)
-	b.folder, b.began, d.queue = f, time.Now(), append(d.queue, b)
+	b.folder, b.lane, b.began = f, l, time.Now()
+	d.queue, d.open[l] = append(d.queue, b), b
 	monitor.Signal(d.wake)
 	return b
 }
@@ -138,10 +170,13 @@ func (d *drive) takeBatch(wait time.Duration) *batch {
 		return nil
 	}
 	b := d.queue[0]
-	if left := wait - time.Since(b.began); left > 0 && len(d.queue) == 1 {
-		d.mu.Unlock()
-		d.due.Reset(left)
-		return nil
+	if d.open[b.lane] == b {
+		if left := wait - time.Since(b.began); left > 0 && len(d.queue) <= int(lanes) {
+			d.mu.Unlock()
+			d.due.Reset(left)
+			return nil
+		}
+		d.open[b.lane] = nil
 	}
 	d.queue[0], d.queue = nil, d.queue[1:]
 	d.mu.Unlock()

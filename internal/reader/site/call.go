@@ -44,6 +44,7 @@ func (c *call) run() error {
 		defer c.to.reading.Add(-1)
 	}
 	request := &pb.BlockRequest{Ids: block.PackIDs(c.ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.ask.HydratedOnly}
+	request.Signed = c.ask.Signed != nil
 	if c.second {
 		request.Job, request.HydratedOnly = "", true
 	} else {
@@ -121,13 +122,16 @@ func (c *call) onTick() {
 
 // take handles one reply.
 func (c *call) take(reply *pb.BlockReply) error {
-	for rest := reply.Frames; len(rest) > 0 && c.deliver != nil; {
+	for i, rest := 0, reply.Frames; len(rest) > 0 && c.deliver != nil; i++ {
 		frame, after, err := block.Parse(rest)
 		if err != nil {
 			return err
 		}
 		if c.settle(frame.ID()) {
 			c.deliver(frame)
+			if c.ask.Signed != nil && i < len(reply.Proofs) {
+				c.ask.Signed(frame, reply.Proofs[i])
+			}
 			if c.second {
 				c.delivered = append(c.delivered, frame.ID())
 			}

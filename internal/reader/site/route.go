@@ -20,12 +20,16 @@ type Ask struct {
 	Job   string
 	// HydratedOnly fetches nothing, and reports what is lacking as Missing.
 	HydratedOnly bool
+	// Signed, if set, is lent each frame of a Read after deliver, with a store's proof of it.
+	Signed func(frame block.Frame, proof []byte)
 }
 
 // Outcome sums up the stores' replies; pb.BlockReply explains the fields.
 type Outcome struct {
 	Missing, Gone, Failed                   []block.ID
 	ColdBytes, PulledBytes, PulledWireBytes int64
+	// Unasked says that other workers had all of the blocks.
+	Unasked bool
 }
 
 // Read gets blocks from the stores. It calls deliver, from several goroutines, once with each

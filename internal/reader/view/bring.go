@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/model/evict"
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/memory"
+	"farsnap/internal/reader/pool"
 	"farsnap/internal/reader/site"
 )
 
@@ -24,13 +24,11 @@ type want struct {
 	// claimed says that the caller has begun the blocks' flights. A fill begins none, since a
 	// read would then wait behind the link's lowest classes.
 	claimed bool
+	// Bring sets these: the pin's workers pool their disks, and the frames come from one of them.
+	pooled, fromPeer bool
 }
 
 func (w want) finishes(id block.ID) bool { return w.readTo >= id.Offset()+int64(id.Len()) }
-
-// A supplier is asked before the stores. It calls deliver once with each frame that it has checked,
-// and returns the other blocks. It has no way to fail a read.
-type supplier func(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (rest []block.ID)
 
 // hasLocal reports whether copyLocal would probably find a block. It never waits.
 func (h *Host) hasLocal(id block.ID) bool { return h.memory.Has(id) || h.disk.Has(id) }
@@ -46,7 +44,7 @@ func (h *Host) claim(ids []block.ID) []block.ID {
 	return slices.DeleteFunc(ids, func(id block.ID) bool { return h.hasLocal(id) || h.flights.begin(id) != nil })
 }
 
-// bring asks each supplier for blocks, and then the stores. It ends each claimed flight as its block lands.
+// bring asks for blocks at their homes among the pin's workers, and then at the stores. It ends each claimed flight as its block lands.
 func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome, error) {
 	deliver := func(frame block.Frame) {
 		v.land(w, []block.Frame{bytes.Clone(frame)}, int64(len(frame)))
@@ -57,8 +55,12 @@ func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome,
 			v.host.flights.end(frame.ID())
 		}
 	}
-	for _, supply := range v.suppliers {
-		ids = supply(ctx, w.Ask, ids, deliver)
+	if w.pooled = v.pool.Active(); w.pooled {
+		w.fromPeer = true
+		lacking := v.pool.Get(ctx, ids, v.hintWait(pool.Patience), deliver)
+		if ids, w.Signed, w.fromPeer = lacking.IDs, lacking.Giver(), false; len(ids) == 0 {
+			return site.Outcome{Unasked: true}, nil
+		}
 	}
 	outcome, err := v.host.site.Read(ctx, w.Ask, ids, deliver)
 	if err == nil {
@@ -85,9 +87,9 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 
 // land is the one place that keeps checked frames. They share so many bytes of memory.
 func (v *View) land(w want, frames []block.Frame, size int64) {
-	v.stats.site.add(fromSite, size)
+	v.noteArrival(w, size)
 	for _, frame := range frames {
-		v.host.disk.Put(evict.Job(v.id), frame, w.tally == nil || w.tally == &v.stats.readAhead) // A start's feeds and fills wait for no disk.
+		v.keepOnDisk(w, frame)
 	}
 	v.host.memory.Put(frames, size, w.tally, w.tally == nil && w.finishes(frames[0].ID()))
 }

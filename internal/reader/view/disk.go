@@ -2,17 +2,66 @@ package view
 
 import (
 	"sync/atomic"
+	"time"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/evict"
 	"farsnap/internal/reader/disk"
+	"farsnap/internal/reader/pool"
 )
 
-// UseDisk has the host's views keep contents in a cache on disk. It must come before the first view.
-func (h *Host) UseDisk(cache *disk.Cache) { h.disk = cache }
+// UseDisk has the host's views keep contents in a cache on disk, and share that in the pool, unless it is nil.
+// A view joins that only after a while, so that its job's start pays nothing for it. It must come before the first view.
+func (h *Host) UseDisk(cache *disk.Cache, p *pool.Pool, after time.Duration) {
+	h.disk, h.pool, h.poolAfter = cache, p, after
+}
+
+// onDisk is a view's use of its worker's disks, and of others'.
+type onDisk struct {
+	diskJob   evict.Job
+	pool      *pool.Member // may be nil
+	leavePool func()
+	returning returning
+}
+
+func (v *View) joinDisk(poolAfter time.Duration) {
+	v.diskJob = pool.JobOf(v.pin.Id)
+	if v.host.pool != nil && v.pin.Name != "" { // No other worker can join a pin without a name.
+		v.pool, v.leavePool = v.host.pool.Join(v.pin.Id, poolAfter)
+	}
+}
+
+func (v *View) leaveDisk() {
+	if v.pool != nil {
+		v.leavePool()
+	}
+	v.host.disk.End(v.diskJob)
+}
+
+// keepOnDisk is lent each frame that lands.
+func (v *View) keepOnDisk(w want, frame block.Frame) {
+	switch {
+	case w.pooled && v.pool.IsHome(frame.ID()): // The pool keeps it, with its proof.
+	case w.pooled:
+		v.host.disk.Put(v.diskJob, frame, disk.Spare)
+	case w.tally == nil || w.tally == &v.stats.readAhead:
+		v.host.disk.Put(v.diskJob, frame, disk.Patient)
+	default: // A start's feeds and fills wait for no disk.
+		v.host.disk.Put(v.diskJob, frame, disk.Hasty)
+	}
+}
+
+func (v *View) noteArrival(w want, bytes int64) {
+	if w.fromPeer {
+		v.stats.pool.add(fromPool, bytes)
+		v.returning.note(2 * missCost) // The read has been taken for a miss.
+	} else {
+		v.stats.site.add(fromSite, bytes)
+	}
+}
 
 func (v *View) copyFromDisk(id block.ID, skip int, into []byte) bool {
-	if !v.host.disk.Copy(evict.Job(v.id), id, skip, into) {
+	if !v.host.disk.Copy(v.diskJob, id, skip, into) {
 		return false
 	}
 	v.stats.disk.add(fromDisk, int64(min(len(into), id.Len()-skip)))

@@ -75,6 +75,7 @@ func (v *View) demandFor(file *tree.Entry, part tree.Range) demand {
 func (r *demand) run(ctx context.Context) error {
 	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
+	v.pool.Read(int64(len(r.into)))
 	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.part.Start, r.part.End)
 	r.class = pb.Class_CLASS_WAITED
 	listed := r.announce(ctx, ids)
@@ -190,6 +191,8 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		return fmt.Errorf("%v: %w", outcome.Failed[0], ErrSourceRead)
 	case len(outcome.Missing) > 0 || damage != nil:
 		return fmt.Errorf("%v: %w", ids[0], block.ErrDamaged)
+	case outcome.Unasked:
+		return nil
 	}
 	v.stats.storeWaits.Add(1)
 	v.budget.Charge(outcome.PulledWireBytes - r.part.Len())

@@ -29,10 +29,12 @@ type Stats struct {
 	// LookAheadUnreadBytes the part in files that the job hasn't opened.
 	LookAheadBytes       int64 `json:"look_ahead_bytes"`
 	LookAheadUnreadBytes int64 `json:"look_ahead_unread_bytes"`
-	// SiteBytes came from stores and other workers, as they travelled.
+	// SiteBytes came from stores and in feeds, as they travelled.
 	SiteBytes int64 `json:"site_bytes"`
 	// DiskBytes is the part of ReadBytes that came from this worker's own disks.
 	DiskBytes int64 `json:"disk_bytes"`
+	// PoolBytes came from the disks of the pin's other workers, as they travelled.
+	PoolBytes int64 `json:"pool_bytes"`
 	// ListWait is the time that reads waited for a reading list and its feed, added up.
 	ListWait time.Duration `json:"list_wait_nanos"`
 	// Prefetch has what each kind of prefetch brought into memory.
@@ -59,7 +61,7 @@ var (
 	suppliedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "farsnap_view_supplied_bytes_total", Help: "Bytes that this worker's views have taken, by where they came from.",
 	}, []string{"from"})
-	fromSite, fromDisk = suppliedBytes.WithLabelValues("site"), suppliedBytes.WithLabelValues("disk")
+	fromSite, fromDisk, fromPool = suppliedBytes.WithLabelValues("site"), suppliedBytes.WithLabelValues("disk"), suppliedBytes.WithLabelValues("pool")
 )
 
 // supplied counts a view's bytes from one place.
@@ -73,7 +75,7 @@ func (s *supplied) add(all prometheus.Counter, bytes int64) {
 type counters struct {
 	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos atomic.Int64
 
-	site, disk supplied
+	site, disk, pool supplied
 
 	readAhead, fileFeed, list, region memory.Tally
 }
@@ -92,7 +94,8 @@ func (v *View) Stats() Stats {
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
-		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), ListWait: time.Duration(v.stats.listNanos.Load()),
+		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
+		ListWait: time.Duration(v.stats.listNanos.Load()),
 		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region)},
 	}
 }

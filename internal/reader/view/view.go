@@ -23,12 +23,12 @@ import (
 	"time"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/model/evict"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/memory"
+	"farsnap/internal/reader/pool"
 	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
@@ -71,12 +71,14 @@ type Lease interface {
 
 // Host holds what the views of one worker share.
 type Host struct {
-	site    Site
-	feeds   *feed.Worker
-	pages   *pageCache
-	memory  *memory.Cache
-	disk    *disk.Cache // may be nil
-	flights flights[block.ID]
+	site      Site
+	feeds     *feed.Worker
+	pages     *pageCache
+	memory    *memory.Cache
+	disk      *disk.Cache // may be nil
+	pool      *pool.Pool  // likewise
+	poolAfter time.Duration
+	flights   flights[block.ID]
 }
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
@@ -120,8 +122,7 @@ type View struct {
 	cancel     context.CancelCauseFunc
 	background sync.WaitGroup
 
-	relisted  relisted
-	suppliers []supplier // in the order in which they are asked
+	relisted relisted
 
 	walk   walkState
 	files  readingAhead
@@ -131,7 +132,7 @@ type View struct {
 	budget prefetch.Budget
 	stats  *counters // apart, since cached blocks point to its tallies and outlast the view
 
-	returning returning
+	onDisk
 }
 
 // untimed marks the context of Open's own lookups.
@@ -153,6 +154,7 @@ func (h *Host) Enter(ctx context.Context, l Lease, options Options, pass func(pa
 		return nil, err
 	}
 	v.setRoot(root)
+	v.joinDisk(h.poolAfter)
 	return v, nil
 }
 
@@ -193,6 +195,7 @@ func (v *View) setRoot(root tree.Entry) {
 func (h *Host) Reopen(l Lease, options Options, root tree.Entry) *View {
 	v := h.newView(l, options)
 	v.setRoot(root)
+	v.joinDisk(0)
 	return v
 }
 
@@ -219,7 +222,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 func (v *View) Close() {
 	v.cancel(fs.ErrClosed)
 	v.background.Wait()
-	v.host.disk.End(evict.Job(v.id))
+	v.leaveDisk()
 }
 
 // Pin returns the view's pin, which the caller must not change.

@@ -773,6 +773,126 @@ func (x *JoinReply) GetLevel() int32 {
 	return 0
 }
 
+type JoinPoolRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pin           string                 `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`         // its id
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // at which the worker serves Pool, as in JoinRequest
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`       // from the last reply
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinPoolRequest) Reset() {
+	*x = JoinPoolRequest{}
+	mi := &file_farsnap_v2_lists_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinPoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinPoolRequest) ProtoMessage() {}
+
+func (x *JoinPoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_lists_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinPoolRequest.ProtoReflect.Descriptor instead.
+func (*JoinPoolRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JoinPoolRequest) GetPin() string {
+	if x != nil {
+		return x.Pin
+	}
+	return ""
+}
+
+func (x *JoinPoolRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *JoinPoolRequest) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+type PoolMembers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"` // left out if the sum is the request's
+	Own           string                 `protobuf:"bytes,2,opt,name=own,proto3" json:"own,omitempty"`             // the caller's
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolMembers) Reset() {
+	*x = PoolMembers{}
+	mi := &file_farsnap_v2_lists_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolMembers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolMembers) ProtoMessage() {}
+
+func (x *PoolMembers) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_lists_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolMembers.ProtoReflect.Descriptor instead.
+func (*PoolMembers) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PoolMembers) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *PoolMembers) GetOwn() string {
+	if x != nil {
+		return x.Own
+	}
+	return ""
+}
+
+func (x *PoolMembers) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 type PackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -784,7 +904,7 @@ type PackRequest struct {
 
 func (x *PackRequest) Reset() {
 	*x = PackRequest{}
-	mi := &file_farsnap_v2_lists_proto_msgTypes[8]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +916,7 @@ func (x *PackRequest) String() string {
 func (*PackRequest) ProtoMessage() {}
 
 func (x *PackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_lists_proto_msgTypes[8]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +929,7 @@ func (x *PackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRequest.ProtoReflect.Descriptor instead.
 func (*PackRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PackRequest) GetSegment() *Segment {
@@ -843,7 +963,7 @@ type PackPiece struct {
 
 func (x *PackPiece) Reset() {
 	*x = PackPiece{}
-	mi := &file_farsnap_v2_lists_proto_msgTypes[9]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +975,7 @@ func (x *PackPiece) String() string {
 func (*PackPiece) ProtoMessage() {}
 
 func (x *PackPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_lists_proto_msgTypes[9]
+	mi := &file_farsnap_v2_lists_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +988,7 @@ func (x *PackPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackPiece.ProtoReflect.Descriptor instead.
 func (*PackPiece) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_lists_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PackPiece) GetBytes() []byte {
@@ -959,19 +1079,28 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\aparents\x18\x02 \x03(\tR\aparents\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\rR\x05store\x12\x12\n" +
 	"\x04rank\x18\x04 \x01(\x03R\x04rank\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\x05R\x05level\"b\n" +
+	"\x05level\x18\x05 \x01(\x05R\x05level\"O\n" +
+	"\x0fJoinPoolRequest\x12\x10\n" +
+	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"O\n" +
+	"\vPoolMembers\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x10\n" +
+	"\x03own\x18\x02 \x01(\tR\x03own\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"b\n" +
 	"\vPackRequest\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v2.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\"9\n" +
 	"\tPackPiece\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x05R\x06length2\xf0\x01\n" +
+	"\x06length\x18\x02 \x01(\x05R\x06length2\xb2\x02\n" +
 	"\x05Lists\x127\n" +
 	"\x06Report\x12\x16.farsnap.v2.PathReport\x1a\x15.farsnap.v2.ListPlace\x12<\n" +
 	"\x06Follow\x12\x19.farsnap.v2.FollowRequest\x1a\x17.farsnap.v2.FollowReply\x128\n" +
 	"\x06Blocks\x12\x13.farsnap.v2.Segment\x1a\x19.farsnap.v2.SegmentBlocks\x126\n" +
-	"\x04Join\x12\x17.farsnap.v2.JoinRequest\x1a\x15.farsnap.v2.JoinReply2?\n" +
+	"\x04Join\x12\x17.farsnap.v2.JoinRequest\x1a\x15.farsnap.v2.JoinReply\x12@\n" +
+	"\bJoinPool\x12\x1b.farsnap.v2.JoinPoolRequest\x1a\x17.farsnap.v2.PoolMembers2?\n" +
 	"\x04Feed\x127\n" +
 	"\x03Get\x12\x17.farsnap.v2.PackRequest\x1a\x15.farsnap.v2.PackPiece0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -987,36 +1116,40 @@ func file_farsnap_v2_lists_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_lists_proto_rawDescData
 }
 
-var file_farsnap_v2_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_farsnap_v2_lists_proto_goTypes = []any{
-	(*Segment)(nil),       // 0: farsnap.v2.Segment
-	(*PathReport)(nil),    // 1: farsnap.v2.PathReport
-	(*ListPlace)(nil),     // 2: farsnap.v2.ListPlace
-	(*FollowRequest)(nil), // 3: farsnap.v2.FollowRequest
-	(*FollowReply)(nil),   // 4: farsnap.v2.FollowReply
-	(*SegmentBlocks)(nil), // 5: farsnap.v2.SegmentBlocks
-	(*JoinRequest)(nil),   // 6: farsnap.v2.JoinRequest
-	(*JoinReply)(nil),     // 7: farsnap.v2.JoinReply
-	(*PackRequest)(nil),   // 8: farsnap.v2.PackRequest
-	(*PackPiece)(nil),     // 9: farsnap.v2.PackPiece
-	(*Version)(nil),       // 10: farsnap.v2.Version
+	(*Segment)(nil),         // 0: farsnap.v2.Segment
+	(*PathReport)(nil),      // 1: farsnap.v2.PathReport
+	(*ListPlace)(nil),       // 2: farsnap.v2.ListPlace
+	(*FollowRequest)(nil),   // 3: farsnap.v2.FollowRequest
+	(*FollowReply)(nil),     // 4: farsnap.v2.FollowReply
+	(*SegmentBlocks)(nil),   // 5: farsnap.v2.SegmentBlocks
+	(*JoinRequest)(nil),     // 6: farsnap.v2.JoinRequest
+	(*JoinReply)(nil),       // 7: farsnap.v2.JoinReply
+	(*JoinPoolRequest)(nil), // 8: farsnap.v2.JoinPoolRequest
+	(*PoolMembers)(nil),     // 9: farsnap.v2.PoolMembers
+	(*PackRequest)(nil),     // 10: farsnap.v2.PackRequest
+	(*PackPiece)(nil),       // 11: farsnap.v2.PackPiece
+	(*Version)(nil),         // 12: farsnap.v2.Version
 }
 var file_farsnap_v2_lists_proto_depIdxs = []int32{
-	10, // 0: farsnap.v2.PathReport.snapshot:type_name -> farsnap.v2.Version
+	12, // 0: farsnap.v2.PathReport.snapshot:type_name -> farsnap.v2.Version
 	0,  // 1: farsnap.v2.JoinRequest.feed:type_name -> farsnap.v2.Segment
 	0,  // 2: farsnap.v2.PackRequest.segment:type_name -> farsnap.v2.Segment
 	1,  // 3: farsnap.v2.Lists.Report:input_type -> farsnap.v2.PathReport
 	3,  // 4: farsnap.v2.Lists.Follow:input_type -> farsnap.v2.FollowRequest
 	0,  // 5: farsnap.v2.Lists.Blocks:input_type -> farsnap.v2.Segment
 	6,  // 6: farsnap.v2.Lists.Join:input_type -> farsnap.v2.JoinRequest
-	8,  // 7: farsnap.v2.Feed.Get:input_type -> farsnap.v2.PackRequest
-	2,  // 8: farsnap.v2.Lists.Report:output_type -> farsnap.v2.ListPlace
-	4,  // 9: farsnap.v2.Lists.Follow:output_type -> farsnap.v2.FollowReply
-	5,  // 10: farsnap.v2.Lists.Blocks:output_type -> farsnap.v2.SegmentBlocks
-	7,  // 11: farsnap.v2.Lists.Join:output_type -> farsnap.v2.JoinReply
-	9,  // 12: farsnap.v2.Feed.Get:output_type -> farsnap.v2.PackPiece
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
+	8,  // 7: farsnap.v2.Lists.JoinPool:input_type -> farsnap.v2.JoinPoolRequest
+	10, // 8: farsnap.v2.Feed.Get:input_type -> farsnap.v2.PackRequest
+	2,  // 9: farsnap.v2.Lists.Report:output_type -> farsnap.v2.ListPlace
+	4,  // 10: farsnap.v2.Lists.Follow:output_type -> farsnap.v2.FollowReply
+	5,  // 11: farsnap.v2.Lists.Blocks:output_type -> farsnap.v2.SegmentBlocks
+	7,  // 12: farsnap.v2.Lists.Join:output_type -> farsnap.v2.JoinReply
+	9,  // 13: farsnap.v2.Lists.JoinPool:output_type -> farsnap.v2.PoolMembers
+	11, // 14: farsnap.v2.Feed.Get:output_type -> farsnap.v2.PackPiece
+	9,  // [9:15] is the sub-list for method output_type
+	3,  // [3:9] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1034,7 +1167,7 @@ func file_farsnap_v2_lists_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_lists_proto_rawDesc), len(file_farsnap_v2_lists_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Lists_Report_FullMethodName = "/farsnap.v2.Lists/Report"
-	Lists_Follow_FullMethodName = "/farsnap.v2.Lists/Follow"
-	Lists_Blocks_FullMethodName = "/farsnap.v2.Lists/Blocks"
-	Lists_Join_FullMethodName   = "/farsnap.v2.Lists/Join"
+	Lists_Report_FullMethodName   = "/farsnap.v2.Lists/Report"
+	Lists_Follow_FullMethodName   = "/farsnap.v2.Lists/Follow"
+	Lists_Blocks_FullMethodName   = "/farsnap.v2.Lists/Blocks"
+	Lists_Join_FullMethodName     = "/farsnap.v2.Lists/Join"
+	Lists_JoinPool_FullMethodName = "/farsnap.v2.Lists/JoinPool"
 )
 
 // ListsClient is the client API for Lists service.
@@ -43,6 +44,8 @@ type ListsClient interface {
 	Blocks(ctx context.Context, in *Segment, opts ...grpc.CallOption) (*SegmentBlocks, error)
 	// Join tells a worker from whom to take a feed.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinReply, error)
+	// JoinPool lists a worker among those that pool their disks for a pin, for 20 s, and returns them.
+	JoinPool(ctx context.Context, in *JoinPoolRequest, opts ...grpc.CallOption) (*PoolMembers, error)
 }
 
 type listsClient struct {
@@ -93,6 +96,16 @@ func (c *listsClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *listsClient) JoinPool(ctx context.Context, in *JoinPoolRequest, opts ...grpc.CallOption) (*PoolMembers, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PoolMembers)
+	err := c.cc.Invoke(ctx, Lists_JoinPool_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ListsServer is the server API for Lists service.
 // All implementations must embed UnimplementedListsServer
 // for forward compatibility.
@@ -111,6 +124,8 @@ type ListsServer interface {
 	Blocks(context.Context, *Segment) (*SegmentBlocks, error)
 	// Join tells a worker from whom to take a feed.
 	Join(context.Context, *JoinRequest) (*JoinReply, error)
+	// JoinPool lists a worker among those that pool their disks for a pin, for 20 s, and returns them.
+	JoinPool(context.Context, *JoinPoolRequest) (*PoolMembers, error)
 	mustEmbedUnimplementedListsServer()
 }
 
@@ -132,6 +147,9 @@ func (UnimplementedListsServer) Blocks(context.Context, *Segment) (*SegmentBlock
 }
 func (UnimplementedListsServer) Join(context.Context, *JoinRequest) (*JoinReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedListsServer) JoinPool(context.Context, *JoinPoolRequest) (*PoolMembers, error) {
+	return nil, status.Error(codes.Unimplemented, "method JoinPool not implemented")
 }
 func (UnimplementedListsServer) mustEmbedUnimplementedListsServer() {}
 func (UnimplementedListsServer) testEmbeddedByValue()               {}
@@ -226,6 +244,24 @@ func _Lists_Join_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lists_JoinPool_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JoinPoolRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ListsServer).JoinPool(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lists_JoinPool_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ListsServer).JoinPool(ctx, req.(*JoinPoolRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lists_ServiceDesc is the grpc.ServiceDesc for Lists service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -248,6 +284,10 @@ var Lists_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Lists_Join_Handler,
+		},
+		{
+			MethodName: "JoinPool",
+			Handler:    _Lists_JoinPool_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -27,6 +27,18 @@ func (r *Reply) Add(frame mem.Buffer, expected int) {
 	r.Bytes += frame.Len()
 }
 
+// Prove adds a proof of each frame.
+func (r *Reply) Prove(prove func(frame []byte) ([]byte, error)) error {
+	for _, frame := range r.frames[min(len(r.frames), 1):] {
+		proof, err := prove(frame.ReadOnlyData())
+		if err != nil {
+			return err
+		}
+		r.Fields().Proofs = append(r.Fields().Proofs, proof)
+	}
+	return nil
+}
+
 // Fields returns Rest, for changing.
 func (r *Reply) Fields() *BlockReply {
 	if r.Rest == nil {

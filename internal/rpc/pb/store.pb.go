@@ -91,6 +91,7 @@ type BlockRequest struct {
 	Store         string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
 	Checked       bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
 	Down          []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
+	Signed        bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *BlockRequest) GetDown() []string {
 	return nil
 }
 
+func (x *BlockRequest) GetSigned() bool {
+	if x != nil {
+		return x.Signed
+	}
+	return false
+}
+
 // BlockReply reports on some of a request's blocks.
 type BlockReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +199,8 @@ type BlockReply struct {
 	// Read, with missing: this store finds all those before it in the first missing block's order down.
 	StandsIn bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	// Hydrate, of read-ahead: block.PackIDs of those just done, which no stand-in need fetch again.
-	Done          []byte `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
+	Done          []byte   `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
+	Proofs        [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"` // wire.Identity.Prove of each frame, if they were asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +301,13 @@ func (x *BlockReply) GetStandsIn() bool {
 func (x *BlockReply) GetDone() []byte {
 	if x != nil {
 		return x.Done
+	}
+	return nil
+}
+
+func (x *BlockReply) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
 	}
 	return nil
 }
@@ -1030,7 +1046,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x0eRecheckRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\fR\x04last\"\xc4\x01\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\"\xdc\x01\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
@@ -1038,7 +1054,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
-	"\x04down\x18\a \x03(\tR\x04down\"\xa8\x02\n" +
+	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
+	"\x06signed\x18\x14 \x01(\bR\x06signed\"\xc0\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -1053,7 +1070,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"cold_bytes\x18\b \x01(\x03R\tcoldBytes\x12\x1b\n" +
 	"\tstands_in\x18\t \x01(\bR\bstandsIn\x12\x12\n" +
 	"\x04done\x18\n" +
-	" \x01(\fR\x04done\"2\n" +
+	" \x01(\fR\x04done\x12\x16\n" +
+	"\x06proofs\x18\x14 \x03(\fR\x06proofs\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +

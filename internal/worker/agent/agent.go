@@ -26,6 +26,7 @@ import (
 	"farsnap/internal/base/dirlock"
 	"farsnap/internal/base/goruntime"
 	"farsnap/internal/reader/disk"
+	"farsnap/internal/reader/pool"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/fusefs"
@@ -75,6 +76,7 @@ type agent struct {
 	entries  *fusefs.Entries
 	disk     diskProbe
 	cache    *disk.Cache // nil without agent.disk.dirs
+	pool     *pool.Pool  // nil without those, or without agent.peer_listen
 	exit     context.CancelFunc
 
 	// creating lets uses that come together share one view. It is held across writes to the disk.
@@ -126,6 +128,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		feeds := a.site.Identity().NewServer()
 		a.host.Feeds().Offer(peers.Addr().String(), int64(cfg.Agent.CacheSize)/2)
 		a.host.Feeds().Register(feeds)
+		if a.pool != nil {
+			a.pool.Register(feeds, peers.Addr().String())
+		}
 		go func() {
 			if err := feeds.Serve(ctx, peers); err != nil {
 				slog.Error("this worker no longer passes on feeds", "error", err)
@@ -187,7 +192,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)-entriesBytes); err != nil {
 		return nil, err
 	}
-	a.openCache(cfg.Agent.Disk)
+	a.openCache(cfg.Agent)
 	var devices map[string]*os.File
 	if a.keeper, devices, err = keeper.Connect(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,19 +12,27 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/disk"
+	"farsnap/internal/reader/pool"
 	"farsnap/internal/rpc/pb"
 )
 
+// poolAfter is longer than a job takes to start, in a burst.
+const poolAfter = 30 * time.Second
+
 // openCache gives the views their cache on disk, if the config has one.
-func (a *agent) openCache(cfg config.DiskCache) {
-	a.cache = disk.Open(disk.Options{Dirs: cfg.Dirs, Capacity: int64(cfg.Capacity), Deployment: a.site.Identity().Deployment()})
-	a.host.UseDisk(a.cache)
+func (a *agent) openCache(cfg *config.Agent) {
+	id := a.site.Identity()
+	a.cache = disk.Open(disk.Options{Dirs: cfg.Disk.Dirs, Capacity: int64(cfg.Disk.Capacity), Deployment: id.Deployment()})
+	if a.cache != nil && cfg.PeerListen != "" {
+		a.pool = pool.New(a.cache, a.site.HomeLists(), id)
+	}
+	a.host.UseDisk(a.cache, a.pool, cmp.Or(time.Duration(cfg.Disk.PoolAfter), poolAfter))
 }
 
 // allowForCache raises the collector's limit by what that cache takes, which grows with its blocks.
 func (a *agent) allowForCache(ctx context.Context, limit int64) {
 	for more := a.cache != nil; more; more = monitor.Sleep(ctx, time.Second) {
-		debug.SetMemoryLimit(limit + a.cache.Memory())
+		debug.SetMemoryLimit(limit + a.cache.Memory() + pool.Memory)
 	}
 }
 
