@@ -135,9 +135,10 @@ func planFlags(flags *pflag.FlagSet, plan *workload.Plan) {
 // variantFlags returns what fills in the default diff, once the flags are read.
 func variantFlags(flags *pflag.FlagSet, plan *workload.Plan) (setDiff func()) {
 	flags.Var((*count)(&plan.Diff), "diff", "files that change in the snapshot shipped meanwhile; 0 ships none (default 6% of the files)")
-	flags.Var(&plan.Variant, "variant", "mixed, again, real, checkpoint, faults or shard (default: the plain burst)")
+	flags.Var(&plan.Variant, "variant", "mixed, again, real, checkpoint, faults, shard or epochs (default: the plain burst)")
 	flags.Uint64Var(&plan.Draw, "draw", 0, "another `number` gives the jobs other slices and files of the same namespace")
-	plan.CheckpointSize, plan.OtherReads = 1e9, 1e6
+	plan.CheckpointSize, plan.OtherReads, plan.EpochSize = 1e9, 1e6, 4e9
+	flags.Var((*config.Size)(&plan.EpochSize), "epoch-size", "how much of its slice each job of the epochs variant reads")
 	flags.Var((*config.Size)(&plan.CheckpointSize), "checkpoint-size", "about that of the checkpoint variant's file")
 	flags.Var((*count)(&plan.OtherReads), "other-reads", "small files that are read between the again variant's bursts")
 	return func() {

@@ -96,6 +96,7 @@ func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View
 	}
 	return &workload.View{
 		FS: fsys, Number: fsys.Snapshot().Number, UUID: fsys.Snapshot().UUID, ListsAttributes: true,
+		Stats: func(context.Context) (view.Stats, error) { return fsys.Stats(), nil },
 		Close: func(context.Context) (view.Stats, error) { return fsys.Stats(), fsys.Close() },
 	}, nil
 }
@@ -115,11 +116,12 @@ func (t *Team) mount(ctx context.Context, configPath, at, pin string) (*workload
 	}
 	return &workload.View{
 		FS: workload.Dir(at), Number: pinned.Snapshot.Number, UUID: pinned.Snapshot.UUID,
+		Stats: func(ctx context.Context) (view.Stats, error) { return t.stats(ctx, configPath, pinned.ID) },
 		Close: func(ctx context.Context) (view.Stats, error) { return t.unmount(ctx, configPath, at, pinned.ID) },
 	}, nil
 }
 
-func (t *Team) unmount(ctx context.Context, configPath, at, pinID string) (stats view.Stats, err error) {
+func (t *Team) stats(ctx context.Context, configPath, pinID string) (stats view.Stats, err error) {
 	var status struct{ Views []agent.View }
 	err = t.Program.Run(ctx, configPath, &status, "status")
 	for _, v := range status.Views {
@@ -127,6 +129,11 @@ func (t *Team) unmount(ctx context.Context, configPath, at, pinID string) (stats
 			stats = v.Stats
 		}
 	}
+	return stats, err
+}
+
+func (t *Team) unmount(ctx context.Context, configPath, at, pinID string) (view.Stats, error) {
+	stats, err := t.stats(ctx, configPath, pinID)
 	if t.KeepMounts {
 		return stats, err
 	}

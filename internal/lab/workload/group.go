@@ -52,6 +52,8 @@ type View struct {
 	// ListsAttributes says that a listing's attributes come at no further cost, so
 	// they are checked too.
 	ListsAttributes bool
+	// Stats, unless nil, returns its counters so far.
+	Stats func(context.Context) (view.Stats, error)
 	// Close, unless nil, ends the view and returns its counters.
 	Close func(context.Context) (view.Stats, error)
 }
@@ -195,8 +197,8 @@ func (c *Group) Run(ctx context.Context, start time.Time) (Result, error) {
 // thread for it, and its monitor polls at that pace. A C program pays for neither.
 func (c *Group) tuneRuntime() (undo func()) {
 	threads := c.plan.Threads
-	if c.plan.Variant == Mixed {
-		threads = max(threads, mixedThreads)
+	if c.plan.Variant == Mixed || c.plan.Variant == Epochs {
+		threads = max(threads, mixedThreads, epochThreads)
 	}
 	const spare, most = 4, 512
 	procs := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(len(c.workers)*threads+spare, most)))

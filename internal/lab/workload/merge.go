@@ -52,11 +52,12 @@ type WorkerResult struct {
 	// Longest is its slowest read of a shared file, with the failed lookup before it.
 	Longest Wait `json:"longest_shared_read,omitzero"`
 
-	Listed         int64 `json:"listed_entries"`
-	ReadBytes      int64 `json:"read_bytes"`
-	LookAhead      bool  `json:"look_ahead,omitempty"`
-	LookAheadBytes int64 `json:"look_ahead_bytes,omitempty"`
-	UnreadBytes    int64 `json:"look_ahead_unread_bytes,omitempty"`
+	Listed         int64   `json:"listed_entries"`
+	ReadBytes      int64   `json:"read_bytes"`
+	LookAhead      bool    `json:"look_ahead,omitempty"`
+	LookAheadBytes int64   `json:"look_ahead_bytes,omitempty"`
+	UnreadBytes    int64   `json:"look_ahead_unread_bytes,omitempty"`
+	Epochs         []Epoch `json:"epochs,omitempty"`
 	Traffic
 }
 
@@ -171,6 +172,7 @@ func (r *Report) count(kind string, w *WorkerResult) {
 	r.LookAheadBytes += w.LookAheadBytes
 	r.UnreadBytes += w.UnreadBytes
 	r.add(w.Traffic)
+	r.Epochs = addEpochs(r.Epochs, w.Epochs)
 }
 
 // judge returns when a job's first worker launched and when its last was ready.
@@ -186,6 +188,9 @@ func (r *Report) judge(job int, workers []*WorkerResult) (launch, end float64) {
 			} else if r.follows(job) && snapshot < r.DiffSnapshot {
 				w.Wrong = fmt.Sprintf("its new pin got snapshot %d after %d was applied", snapshot, r.DiffSnapshot)
 			}
+		}
+		if r.Variant == Epochs && w.failure() == "" && len(w.Epochs) < epochs {
+			w.Failure = "it hadn't read its epochs when the run ended"
 		}
 		switch number := job*jobWorkers + i; {
 		case w.Wrong != "":

@@ -19,6 +19,8 @@
 //	faults      A quarter of the way in, a store, the leading catalog node and the agent
 //	            furthest ahead are killed. Of other agents, 1% each are killed, paused and
 //	            slowed tenfold. Jobs that lose a worker aren't timed.
+//	epochs      Once ready, each job reads the start of its slice three times, with 8 threads a worker,
+//	            and deals the files out anew each time. The page cache keeps none of them.
 //	checkpoint  Every worker maps and reads one incompressible file of 1 GB.
 //	real        Every worker imports numpy, scipy, pandas, scikit-learn and matplotlib.
 //	shard       Each worker reads a random 1/32 of a hydrated slice's small files. The figure
@@ -68,6 +70,8 @@ type Plan struct {
 	Draw uint64 `json:"draw,omitempty"`
 	// CheckpointSize is about the size of the Checkpoint variant's file.
 	CheckpointSize int64 `json:"checkpoint_bytes,omitempty"`
+	// EpochSize is about how much of its slice each job of the Epochs variant reads.
+	EpochSize int64 `json:"epoch_bytes,omitempty"`
 	// OtherReads is how many small files are read between the Again variant's bursts.
 	OtherReads int64 `json:"other_reads,omitempty"`
 	// Env is the Real variant's Python environment on the local disk, and Script is
@@ -85,6 +89,8 @@ func (p Plan) Model() (*synthetic.Model, error) {
 		return nil, fmt.Errorf("a worker can't have %d threads; choose from 1 to %d", p.Threads, maxThreads)
 	case p.Spread < 0 || p.Diff < 0:
 		return nil, errors.New("neither the spread nor the diff can be negative; give zero for none")
+	case p.Variant == Epochs && p.EpochSize < 1e6:
+		return nil, errors.New("an epoch needs at least 1 MB; raise --epoch-size")
 	case p.MaxSize != 0 && p.MaxSize <= readyBytes:
 		return nil, errors.New("workers need files of more than 4 MiB; allow a larger size")
 	}

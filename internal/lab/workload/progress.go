@@ -14,6 +14,8 @@ type Progress struct {
 	Failed int
 	Wrong  int
 	Lost   int
+	// Training is those that are ready, and have yet to finish their epochs.
+	Training int
 
 	SharedFiles, ReadBytes int64
 	// Front is the worker that has read the most shared files, and FrontFiles how many.
@@ -34,6 +36,9 @@ func (c *Group) Progress() (p Progress) {
 				p.Failed++
 			default:
 				p.Passed[len(r.Seconds)]++
+				if c.plan.Variant == Epochs && len(r.Seconds) == moments && len(r.Epochs) < epochs {
+					p.Training++
+				}
 			}
 		})
 		shared := w.shared.Load()
@@ -55,12 +60,13 @@ func (p Progress) Add(o Progress) Progress {
 		p.Front, p.FrontFiles = o.Front, o.FrontFiles
 	}
 	p.Failed, p.Wrong, p.Lost = p.Failed+o.Failed, p.Wrong+o.Wrong, p.Lost+o.Lost
+	p.Training += o.Training
 	p.SharedFiles, p.ReadBytes = p.SharedFiles+o.SharedFiles, p.ReadBytes+o.ReadBytes
 	return p
 }
 
-// Settled returns the number of workers that are ready or never will be.
-func (p Progress) Settled() int { return p.Passed[moments] + p.Failed + p.Wrong + p.Lost }
+// Settled returns the number of workers that have done all that is timed, or never will.
+func (p Progress) Settled() int { return p.Passed[moments] - p.Training + p.Failed + p.Wrong + p.Lost }
 
 func (p Progress) String() string {
 	text := fmt.Sprintf("%d waiting, %d joining, %d listing, %d on shared files, %d starting streams, %d ready",

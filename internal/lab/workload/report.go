@@ -61,6 +61,7 @@ type Report struct {
 	UnreadBytes    int64 `json:"look_ahead_unread_bytes"`
 	Traffic
 	SiteRatio float64 `json:"site_bytes_over_read,omitzero"`
+	Epochs    []Epoch `json:"epochs,omitempty"`
 	// Usage is by kind of process.
 	Usage map[string]Usage `json:"processes"`
 }
@@ -187,6 +188,9 @@ func (r *Report) Print(w io.Writer) {
 		Row(w, "4. First 4 MiB", "%v", r.Steps.Large)
 	} else {
 		Row(w, "2. Read", "%v", r.Steps.Large)
+	}
+	for i, e := range r.Epochs {
+		e.print(w, fmt.Sprint("Epoch ", i+1))
 	}
 	if r.LookAhead {
 		Row(w, "Look-ahead", "on; views asked for %s and left %s unread", Bytes(r.LookAheadBytes), Bytes(r.UnreadBytes))

@@ -29,6 +29,7 @@ const (
 	Checkpoint Variant = "checkpoint" // all workers map one large file
 	Faults     Variant = "faults"     // nodes and workers fail at the peak
 	Shard      Variant = "shard"      // each worker reads its shuffled part of one data set
+	Epochs     Variant = "epochs"     // once ready, each job reads its slice three times
 
 	otherReads Variant = "other-reads" // between the bursts of Again
 	firstEpoch Variant = "first-epoch" // before Shard: the workers read the whole data set
@@ -56,8 +57,8 @@ func (v *Variant) Set(name string) error {
 	if name == "plain" {
 		name = ""
 	}
-	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Shard}, Variant(name)) {
-		return errors.New("choose plain, mixed, again, real, checkpoint, faults or shard")
+	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Shard, Epochs}, Variant(name)) {
+		return errors.New("choose plain, mixed, again, real, checkpoint, faults, shard or epochs")
 	}
 	*v = Variant(name)
 	return nil
@@ -70,7 +71,9 @@ func (*Variant) Type() string { return "name" }
 
 // HasSteps reports whether the workers take the plain burst's steps, beside a diff.
 // Otherwise they join a pin, do one thing, and are ready when it is done.
-func (v Variant) HasSteps() bool { return slices.Contains([]Variant{Plain, Mixed, Again, Faults}, v) }
+func (v Variant) HasSteps() bool {
+	return slices.Contains([]Variant{Plain, Mixed, Again, Faults, Epochs}, v)
+}
 
 // Rounds returns the bursts that make up a plan, each for fresh workers. The last one
 // counts, and the site restarts before one of the Again variant.
