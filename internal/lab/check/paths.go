@@ -18,6 +18,8 @@ const (
 	byList     = "reading lists"
 	byFileFeed = "a popular file's feed"
 	byWorkers  = "other workers"
+	byDisk     = "workers' own disks"
+	byPool     = "the disks of a pin's other workers"
 	byReuse    = "reuse of a patched file's blocks"
 )
 
@@ -54,6 +56,9 @@ func (r *rig) plannedPaths() (paths []string) {
 	if r.options.Source != syntheticSource && !r.options.Small {
 		paths = append(paths, byReuse)
 	}
+	if r.leftOut[mounts] == "" && !r.options.Small && len(r.options.Faults) == 0 {
+		paths = append(paths, byDisk, byPool)
+	}
 	if !r.hasCrowds {
 		return paths
 	}
@@ -67,18 +72,26 @@ func (r *rig) plannedPaths() (paths []string) {
 	return paths
 }
 
-// watchReuse records what the stores reuse, but for the last seconds of one that dies.
-func (r *rig) watchReuse(ctx context.Context) error {
+// watchPaths records what daemons count of some ways, but for the last seconds of one that dies.
+func (r *rig) watchPaths() {
 	const pause = 2 * time.Second
-	for last := map[string]int64{}; monitor.Sleep(ctx, pause); {
-		for who, bytes := range r.counters("farsnap_store_reused_bytes_total", r.named("store")) {
-			if bytes > last[who] {
-				r.record.note(event{Kind: pathUsed, Who: who, What: byReuse, Number: uint64(bytes - last[who])})
+	for _, p := range []struct{ way, kind, metric string }{
+		{byReuse, "store", "farsnap_store_reused_bytes_total"},
+		{byDisk, "worker", `farsnap_view_supplied_bytes_total{from="disk"}`},
+		{byPool, "worker", `farsnap_view_supplied_bytes_total{from="pool"}`},
+	} {
+		r.background(func(ctx context.Context) error {
+			for last := map[string]int64{}; monitor.Sleep(ctx, pause); {
+				for who, bytes := range r.counters(p.metric, r.named(p.kind)) {
+					if bytes > last[who] {
+						r.record.note(event{Kind: pathUsed, Who: who, What: p.way, Number: uint64(bytes - last[who])})
+					}
+					last[who] = bytes
+				}
 			}
-			last[who] = bytes
-		}
+			return nil
+		})
 	}
-	return nil
 }
 
 // counters returns a metric of each of those processes that answers.

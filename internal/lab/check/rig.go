@@ -169,7 +169,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 		return err
 	}
 	r.background(func(ctx context.Context) error { r.watch(ctx, reply.Head.Number); return nil })
-	r.background(r.watchReuse)
+	r.watchPaths()
 	if err := r.kill(lab.All); err != nil {
 		return err
 	}

@@ -225,3 +225,18 @@ func BenchmarkDesigns(*testing.B) {
 		fmt.Println()
 	}
 }
+
+func TestSpareUnitsGoAfterUnwantedOnesAndBeforeAnyOther(t *testing.T) {
+	p := New[string](room)
+	for i, u := range []*Unit[string]{p.Add("running"), p.AddSpare("spare"), p.Add("ended")} {
+		p.Miss(uint64(i), Job(1+i/2), 1, false)
+		p.Wrote(u, Job(1+i/2), 1, 1)
+	}
+	p.End(2)
+	for i, want := range []string{"ended", "spare", "running"} {
+		assert.Equal(t, want != "running", p.Miss(uint64(10+i), 1, 1, true))
+		u, _ := p.Victim()
+		assert.Equal(t, want, u.Value)
+		p.Remove(u)
+	}
+}
