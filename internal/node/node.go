@@ -36,6 +36,9 @@ import (
 // of frames for a stalled disk, the frames held for readers, and the index.
 const storeMemory = 2560 << 20
 
+// A store's pages in passing take up to one part in relayShare of its cache_size, on top of that.
+const relayShare = 8
+
 // catalogMemory covers what a catalog node holds beside its cache: the segments and
 // tables of a transfer, the changes being reclaimed, and the answers under way.
 const catalogMemory = 1536 << 20
@@ -51,7 +54,7 @@ func LimitMemory(cfg *config.Config) {
 		limit += int64(c.CacheSize) + catalogMemory
 	}
 	if s := cfg.Node.Store; s != nil {
-		limit += int64(s.CacheSize) + storeMemory
+		limit += int64(s.CacheSize+s.CacheSize/relayShare) + storeMemory
 	}
 	debug.SetMemoryLimit(limit)
 }
@@ -143,6 +146,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		}
 		defer s.Close()
 		s.Register(server)
+		listing.NewRelay(s.Site().Catalog(), int64(cfg.Node.Store.CacheSize)/relayShare).Register(server)
 		w.Catalogs = s.Catalogs
 		run = append(run, s.Run)
 	}

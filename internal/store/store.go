@@ -183,6 +183,9 @@ func (s *Store) Run(ctx context.Context) error {
 // Catalogs returns the addresses of the catalog nodes that the store follows.
 func (s *Store) Catalogs() []string { return s.site.Catalogs() }
 
+// Site returns the store's connections to the other nodes.
+func (s *Store) Site() *site.Site { return s.site }
+
 // Close comes after Run has returned and the server has stopped.
 func (s *Store) Close() error {
 	s.flights.mu.Lock()

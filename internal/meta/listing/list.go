@@ -20,8 +20,8 @@ const (
 	maxReplyBytes = 4 << 20
 	// pageOverhead is more than compression and framing can add to a page.
 	pageOverhead = 128
-	// popularFrom is about how many times a page can be sent for the cost of loading it.
-	popularFrom = 12
+	// groupSize is about how many times a page can be sent for the cost of loading it.
+	groupSize = 12
 	// A call that has more than smallBudget left waits up to maxAdmission for its turn to load.
 	smallBudget  = 1024
 	maxAdmission = time.Second
@@ -44,8 +44,14 @@ type page struct {
 	entries int
 	dirs    []tree.Ino
 	next    string // the name that the next page follows, if there is one
-	sent    atomic.Int64
+	askers  askers
 }
+
+// askers counts the calls that wanted a page first.
+type askers struct{ count atomic.Uint32 }
+
+// nextGroup returns pb.ListReply's group for one more.
+func (a *askers) nextGroup() uint32 { return (a.count.Add(1) - 1) / groupSize }
 
 var builders = sync.Pool{New: func() any { return new(tree.PageBuilder) }}
 
@@ -80,7 +86,7 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 	if len(w.pages) == 0 {
 		return nil, unavailable(w.err)
 	}
-	return &pb.ListReply{Packs: s.pack(w.pages), Popular: w.pages[0].sent.Load() > popularFrom}, nil
+	return &pb.ListReply{Packs: s.pack(w.pages), Group: w.pages[0].askers.nextGroup()}, nil
 }
 
 // walk gathers the pages of one reply.
@@ -161,7 +167,6 @@ func (w *walk) add(start tree.PageStart) *page {
 	if w.bytesLeft -= p.size + pageOverhead; w.bytesLeft <= 0 && len(w.pages) > 0 {
 		return nil
 	}
-	p.sent.Add(1)
 	w.pages, w.entriesLeft = append(w.pages, p), w.entriesLeft-p.entries
 	return p
 }

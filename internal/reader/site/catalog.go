@@ -28,6 +28,8 @@ func (s *Site) Catalog() pb.CatalogClient { return pb.NewCatalogClient(s) }
 type Affinity struct {
 	grpc.EmptyCallOption
 	Key uint64
+	// Relayed has a call for pages go to a store instead, where stores outnumber the catalog nodes.
+	Relayed bool
 }
 
 // Invoke makes a unary call on a catalog node, and repeats it on others until one
@@ -36,11 +38,16 @@ type Affinity struct {
 // time allowed for an attempt doubles when no node has met it, so a slow call
 // finishes too.
 func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	spread := s.spread
+	spread, relayed := s.spread, false
 	for _, option := range options {
-		if a, ok := option.(Affinity); ok && a.Key != 0 {
-			spread = int(rand.NewPCG(a.Key, 0).Uint64() >> 40)
+		if a, ok := option.(Affinity); ok {
+			if relayed = a.Relayed; a.Key != 0 {
+				spread = int(rand.NewPCG(a.Key, 0).Uint64() >> 40)
+			}
 		}
+	}
+	if relayed && s.askRelay(ctx, spread, request, reply) {
+		return nil
 	}
 	for {
 		bound, err := s.bind(ctx, request)

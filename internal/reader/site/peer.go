@@ -51,6 +51,8 @@ type Peer struct {
 	latency average      // of its replies that didn't wait for the link
 	reading atomic.Int32 // calls for frames under way
 
+	relayFailed atomic.Pointer[time.Time] // when it last failed to pass pages on
+
 	lanes   lanes
 	streams streams
 

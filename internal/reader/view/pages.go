@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,7 @@ type walkState struct {
 	mu          sync.Mutex
 	dirs        *lru.Cache[tree.Ino, *knownDir]
 	popular     tree.Ino // the top of a walk that many others make too
+	group       uint32   // this view's among those
 	budget      int
 	credit      int
 	unused      int // entries that the last calls brought, less those listed since
@@ -110,9 +112,12 @@ type listPlan struct {
 	// path leads from the miss up to the smallest subtree that has the recent misses too.
 	path []ancestor
 	// top is the highest directory from which the job has listed its way down to the miss.
-	// It picks the catalog node, so that one node's cache serves all who make that walk.
-	// It is zero for lookups and popular walks, which the workers spread over all nodes.
-	top tree.Ino
+	// With the group, it picks the machine to ask, so that one cache serves many who make that walk.
+	// It is zero for lookups, which the workers spread over all machines.
+	top   tree.Ino
+	group uint32
+	// relayed lets a store answer.
+	relayed bool
 }
 
 func (w *walkState) plan(m pageMiss, mostBudget int) listPlan {
@@ -129,9 +134,6 @@ func (w *walkState) plan(m pageMiss, mostBudget int) listPlan {
 			top = dir
 		}
 		path, dir = append(path, ancestor{dir, d.Link}), d.Parent
-	}
-	if top == w.popular {
-		top = 0
 	}
 	// Following one path down is no sign of wanting more.
 	descending := !m.listing && slices.ContainsFunc(path, func(a ancestor) bool { return a.Parent == w.last.dir })
@@ -156,7 +158,11 @@ func (w *walkState) plan(m pageMiss, mostBudget int) listPlan {
 	}
 	copy(w.recent[1:], w.recent[:])
 	w.last, w.recent[0] = m, path
-	return listPlan{min(w.budget, max(w.credit, minListBudget)), path[:climb], top}
+	plan := listPlan{budget: min(w.budget, max(w.credit, minListBudget)), path: path[:climb], top: top}
+	if top == w.popular {
+		plan.group = w.group
+	}
+	return plan
 }
 
 // brought charges a call's entries. The time that the call took doesn't count as quiet.
@@ -190,8 +196,8 @@ func (w *walkState) listed(dir tree.Ino, entries int, detail tree.Detail) (prefe
 func (w *walkState) received(plan listPlan, reply *pb.ListReply, pages []*tree.Page) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if reply.Popular && plan.top != 0 {
-		w.popular = plan.top
+	if plan.top != 0 && plan.group == 0 {
+		w.popular, w.group = plan.top, reply.Group
 	}
 	w.stats.Calls++
 	for _, pack := range reply.Packs {
@@ -249,6 +255,8 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 	m.detail, m.at = call.detail, time.Now()
 	// What doesn't fit in the cache would be pushed out before its use.
 	plan := v.walk.plan(m, min(int(v.host.pages.capacity/256)+1, maxListBudget))
+	// A store may still have the old stubs of a snapshot that was listed again.
+	plan.relayed = plan.budget > minListBudget && !v.relisted.any.Load()
 	call.widen(m.dir, plan.path, plan.budget/8)
 	if len(call.starts) > 0 {
 		pages, err = v.fetchPages(ctx, call.starts, call.detail, plan)
@@ -265,7 +273,9 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 // fetchPages returns the page at the first start, among others.
 func (v *View) fetchPages(ctx context.Context, starts []tree.PageStart, detail tree.Detail, plan listPlan) ([]*tree.Page, error) {
 	request := pb.NewListRequest(v.version, starts, detail, plan.budget)
-	reply, err := v.host.site.Catalog().List(ctx, request, site.Affinity{Key: uint64(plan.top)})
+	request.Walk = uint64(plan.top)
+	route := site.Affinity{Key: request.Walk ^ bits.Reverse64(uint64(plan.group)), Relayed: plan.relayed}
+	reply, err := v.host.site.Catalog().List(ctx, request, route)
 	if err != nil {
 		return nil, err
 	}

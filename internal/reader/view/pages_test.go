@@ -11,18 +11,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"path"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -51,7 +46,11 @@ type browser struct {
 }
 
 func browse(t testing.TB, files int64, catalogs int) *browser {
-	l := labtest.Up(t, lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7}, Catalogs: catalogs, Stores: 1, Copies: 1})
+	return browseWith(t, files, catalogs, 1)
+}
+
+func browseWith(t testing.TB, files int64, catalogs, stores int) *browser {
+	l := labtest.Up(t, lab.Options{Synthetic: &config.Synthetic{Files: files, Seed: 7}, Catalogs: catalogs, Stores: stores, Copies: 1})
 	model, err := synthetic.New(synthetic.Spec{Files: files, Seed: 7})
 	require.NoError(t, err)
 	b := &browser{TB: t, lab: l, truth: model.At(0), site: l.Site()}
@@ -318,73 +317,6 @@ func BenchmarkListings(b *testing.B) {
 	}
 	shared := int64(len(lab.below(synthetic.SharedSet)))
 	measure("shared", func(v *view.View, _ int) int64 { lab.start(v, reads); return shared })
-}
-
-// BenchmarkCrowdOfListings has 1,500 workers list their shares at once, from three nodes
-// that have 8 cores each. Run it with -benchtime 1x -listed-files 50000000.
-func BenchmarkCrowdOfListings(b *testing.B) {
-	const workers, catalogs = 1500, 3
-	if runtime.NumCPU() < 32 {
-		b.Skip("it needs 32 cores")
-	}
-	lab := browse(b, *listedFiles, catalogs)
-	var nodes []procfs.Proc
-	for i := range catalogs {
-		node, err := procfs.NewProc(lab.lab.PID(fmt.Sprint("catalog-", i)))
-		require.NoError(b, err)
-		require.NoError(b, exec.Command("taskset", "-apc", fmt.Sprint(8*i, "-", 8*i+7), fmt.Sprint(node.PID)).Run())
-		nodes = append(nodes, node)
-	}
-	spent := make([]float64, catalogs)
-	// busiest returns the most CPU time that a node has taken since the last call.
-	busiest := func() (seconds float64) {
-		for i, node := range nodes {
-			stat, err := node.Stat()
-			require.NoError(b, err)
-			seconds, spent[i] = max(seconds, stat.CPUTime()-spent[i]), stat.CPUTime()
-		}
-		return seconds
-	}
-	all, random := lab.truth.Slices(), rand.New(rand.NewPCG(5, 6))
-	popularity := rand.NewZipf(random, 1.001, 1, uint64(len(all)-1))
-	var shares []string
-	var sites []*site.Site
-	for range workers / synthetic.Shares {
-		for _, share := range all[popularity.Uint64()].Shares {
-			shares, sites = append(shares, share), append(sites, lab.lab.Site())
-		}
-	}
-	time.Sleep(5 * time.Second) // for the last node to finish its seed, and the runtimes to notice their cores
-	defer func() { b.Logf("pages that each node has loaded: %v", lab.loaded()) }()
-	for _, name := range []string{"cold", "again"} {
-		b.Run(name, func(b *testing.B) {
-			var entries, calls, bytes atomic.Int64
-			var running sync.WaitGroup
-			busiest()
-			seconds, start := make([]float64, workers), time.Now()
-			for i := range workers {
-				running.Go(func() {
-					v, err := view.NewHost(sites[i], 512<<20).Open(b.Context(), lab.lease, view.Options{})
-					if !assert.NoError(b, err) {
-						return
-					}
-					defer v.Close()
-					entries.Add(lab.walk(v, shares[i], tree.NamesOnly, func(*tree.Entry) {}))
-					seconds[i] = time.Since(start).Seconds()
-					calls.Add(v.ListStats().Calls)
-					bytes.Add(v.ListStats().Bytes)
-				})
-			}
-			running.Wait()
-			slices.Sort(seconds)
-			b.ReportMetric(seconds[workers/2], "p50-s")
-			b.ReportMetric(seconds[workers*99/100], "p99-s")
-			b.ReportMetric(busiest(), "node-cpu-s")
-			b.ReportMetric(float64(entries.Load())/1e6, "M-entries")
-			b.ReportMetric(float64(bytes.Load())/1e6, "MB")
-			b.ReportMetric(float64(calls.Load())/workers, "calls/worker")
-		})
-	}
 }
 
 func cpuNanos(b *testing.B) int64 {

@@ -26,11 +26,14 @@ const (
 // rest of that directory, the directories below it, and then the same for each
 // of the other starts.
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      *Version               `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Starts        []*PageStart           `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
-	Budget        int32                  `protobuf:"varint,3,opt,name=budget,proto3" json:"budget,omitempty"`                        // capped at 32,768; the reply also stays under 4 MiB
-	NamesOnly     bool                   `protobuf:"varint,4,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"` // tree.NamesOnly
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot  *Version               `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Starts    []*PageStart           `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	Budget    int32                  `protobuf:"varint,3,opt,name=budget,proto3" json:"budget,omitempty"`                        // capped at 32,768; the reply also stays under 4 MiB
+	NamesOnly bool                   `protobuf:"varint,4,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"` // tree.NamesOnly
+	// The top directory of the walk that this call is part of, or 0 for lookups
+	// and sweeps. Those don't queue behind walks.
+	Walk          uint64 `protobuf:"varint,5,opt,name=walk,proto3" json:"walk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +96,13 @@ func (x *ListRequest) GetNamesOnly() bool {
 	return false
 }
 
+func (x *ListRequest) GetWalk() uint64 {
+	if x != nil {
+		return x.Walk
+	}
+	return 0
+}
+
 // PageStart names a full run of a directory's entries: it starts right after
 // `after`, and ends when its tree.PageBuilder is full or the directory ends.
 type PageStart struct {
@@ -150,9 +160,10 @@ func (x *PageStart) GetAfter() []byte {
 type ListReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Packs [][]byte               `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"` // tree.Pack; a directory's full pages are in order
-	// Many have asked for the first page. Workers that walk one subtree ask the same
-	// node, so that only it reads the catalog; this tells them to spread out.
-	Popular       bool `protobuf:"varint,2,opt,name=popular,proto3" json:"popular,omitempty"`
+	// Those who ask for the same first page are counted off in groups. A group
+	// asks one machine for the rest of its walk, so that few load the pages, and
+	// none sends them to all.
+	Group         uint32 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,11 +205,11 @@ func (x *ListReply) GetPacks() [][]byte {
 	return nil
 }
 
-func (x *ListReply) GetPopular() bool {
+func (x *ListReply) GetGroup() uint32 {
 	if x != nil {
-		return x.Popular
+		return x.Group
 	}
-	return false
+	return 0
 }
 
 // LookupRequest asks for one name. Directory 0 and the empty name is the root.
@@ -628,19 +639,20 @@ var File_farsnap_v2_catalog_proto protoreflect.FileDescriptor
 const file_farsnap_v2_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/catalog.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xa4\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xb8\x01\n" +
 	"\vListRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12-\n" +
 	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v2.PageStartR\x06starts\x12\x16\n" +
 	"\x06budget\x18\x03 \x01(\x05R\x06budget\x12\x1d\n" +
 	"\n" +
-	"names_only\x18\x04 \x01(\bR\tnamesOnly\"3\n" +
+	"names_only\x18\x04 \x01(\bR\tnamesOnly\x12\x12\n" +
+	"\x04walk\x18\x05 \x01(\x04R\x04walk\"3\n" +
 	"\tPageStart\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\";\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\"=\n" +
 	"\tListReply\x12\x14\n" +
-	"\x05packs\x18\x01 \x03(\fR\x05packs\x12\x18\n" +
-	"\apopular\x18\x02 \x01(\bR\apopular\"f\n" +
+	"\x05packs\x18\x01 \x03(\fR\x05packs\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\rR\x05groupJ\x04\b\x02\x10\x03\"f\n" +
 	"\rLookupRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -676,7 +688,9 @@ const file_farsnap_v2_catalog_proto_rawDesc = "" +
 	"\x06Lookup\x12\x19.farsnap.v2.LookupRequest\x1a\x16.farsnap.v2.EntryReply\x127\n" +
 	"\x04Stat\x12\x17.farsnap.v2.StatRequest\x1a\x16.farsnap.v2.EntryReply\x12?\n" +
 	"\aMeasure\x12\x1a.farsnap.v2.MeasureRequest\x1a\x18.farsnap.v2.MeasureReply\x126\n" +
-	"\x04Dead\x12\x17.farsnap.v2.DeadRequest\x1a\x15.farsnap.v2.DeadReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Dead\x12\x17.farsnap.v2.DeadRequest\x1a\x15.farsnap.v2.DeadReply2?\n" +
+	"\x05Relay\x126\n" +
+	"\x04List\x12\x17.farsnap.v2.ListRequest\x1a\x15.farsnap.v2.ListReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_farsnap_v2_catalog_proto_rawDescOnce sync.Once
@@ -717,13 +731,15 @@ var file_farsnap_v2_catalog_proto_depIdxs = []int32{
 	4,  // 8: farsnap.v2.Catalog.Stat:input_type -> farsnap.v2.StatRequest
 	6,  // 9: farsnap.v2.Catalog.Measure:input_type -> farsnap.v2.MeasureRequest
 	8,  // 10: farsnap.v2.Catalog.Dead:input_type -> farsnap.v2.DeadRequest
-	2,  // 11: farsnap.v2.Catalog.List:output_type -> farsnap.v2.ListReply
-	5,  // 12: farsnap.v2.Catalog.Lookup:output_type -> farsnap.v2.EntryReply
-	5,  // 13: farsnap.v2.Catalog.Stat:output_type -> farsnap.v2.EntryReply
-	7,  // 14: farsnap.v2.Catalog.Measure:output_type -> farsnap.v2.MeasureReply
-	9,  // 15: farsnap.v2.Catalog.Dead:output_type -> farsnap.v2.DeadReply
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
+	0,  // 11: farsnap.v2.Relay.List:input_type -> farsnap.v2.ListRequest
+	2,  // 12: farsnap.v2.Catalog.List:output_type -> farsnap.v2.ListReply
+	5,  // 13: farsnap.v2.Catalog.Lookup:output_type -> farsnap.v2.EntryReply
+	5,  // 14: farsnap.v2.Catalog.Stat:output_type -> farsnap.v2.EntryReply
+	7,  // 15: farsnap.v2.Catalog.Measure:output_type -> farsnap.v2.MeasureReply
+	9,  // 16: farsnap.v2.Catalog.Dead:output_type -> farsnap.v2.DeadReply
+	2,  // 17: farsnap.v2.Relay.List:output_type -> farsnap.v2.ListReply
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -743,7 +759,7 @@ func file_farsnap_v2_catalog_proto_init() {
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_farsnap_v2_catalog_proto_goTypes,
 		DependencyIndexes: file_farsnap_v2_catalog_proto_depIdxs,
