@@ -3,11 +3,8 @@ package listing
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
@@ -15,13 +12,8 @@ import (
 )
 
 const (
-	maxBudget = 32768
-	// maxReplyBytes counts pages before compression.
-	maxReplyBytes = 4 << 20
 	// pageOverhead is more than compression and framing can add to a page.
 	pageOverhead = 128
-	// groupSize is about how many times a page can be sent for the cost of loading it.
-	groupSize = 12
 	// A call that has more than smallBudget left waits up to maxAdmission for its turn to load.
 	smallBudget  = 1024
 	maxAdmission = time.Second
@@ -42,41 +34,28 @@ type page struct {
 	encoded tree.EncodedPage // of a small one
 	size    int              // before compression
 	entries int
-	dirs    []tree.Ino
-	next    string // the name that the next page follows, if there is one
-	askers  askers
+	outline
 }
-
-// askers counts the calls that wanted a page first.
-type askers struct{ count atomic.Uint32 }
-
-// nextGroup returns pb.ListReply's group for one more.
-func (a *askers) nextGroup() uint32 { return (a.count.Add(1) - 1) / groupSize }
 
 var builders = sync.Pool{New: func() any { return new(tree.PageBuilder) }}
 
 // List implements pb.CatalogServer.
 func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, error) {
 	if len(req.GetStarts()) == 0 {
-		return nil, status.Error(codes.InvalidArgument, "name a page to list")
+		return nil, errNoStart
 	}
-	w := walk{
-		service: s, snapshot: req.GetSnapshot().Tree(), visited: make(map[tree.PageStart]bool, len(req.Starts)),
-		entriesLeft: min(max(int(req.GetBudget()), 1), maxBudget), bytesLeft: maxReplyBytes,
-	}
-	if req.GetNamesOnly() {
-		w.detail = tree.NamesOnly
+	w := walk{service: s, snapshot: req.GetSnapshot().Tree(), detail: detailOf(req), turns: s.walking, entriesLeft: budgetOf(req), bytesLeft: maxReplyBytes}
+	if req.GetWalk() == 0 {
+		w.turns = s.lookingUp
 	}
 	if w.versions, w.err = s.catalog.DirVersions(w.snapshot); w.err != nil {
 		return nil, unavailable(w.err)
 	}
 	defer w.close()
-	for _, start := range req.Starts {
-		w.visited[start.Tree()] = false
-	}
+	t := newTour(req, w.add)
 	for i, start := range req.Starts {
-		if at := start.Tree(); !w.visited[at] && w.mayStart(at.Dir) {
-			w.visit(at)
+		if at := start.Tree(); !t.visited[at] && w.mayStart(at.Dir) {
+			t.visit(at)
 		}
 		if i == 0 && len(w.pages) == 0 && w.err == nil {
 			return nil, errUnreadable
@@ -86,7 +65,7 @@ func (s *Service) List(_ context.Context, req *pb.ListRequest) (*pb.ListReply, e
 	if len(w.pages) == 0 {
 		return nil, unavailable(w.err)
 	}
-	return &pb.ListReply{Packs: s.pack(w.pages), Group: w.pages[0].askers.nextGroup()}, nil
+	return &pb.ListReply{Packs: s.pack(w.pages), Group: w.pages[0].nextGroup()}, nil
 }
 
 // walk gathers the pages of one reply.
@@ -96,10 +75,10 @@ type walk struct {
 	versions catalog.DirVersions
 	detail   tree.Detail
 	reader   *catalog.Reader // opened at the first page that isn't cached
+	turns    chan struct{}   // see admit
 	admitted bool
 
 	pages                  []*page
-	visited                map[tree.PageStart]bool // of the request's starts, which may lie below each other
 	entriesLeft, bytesLeft int
 	err                    error
 }
@@ -109,13 +88,14 @@ func (w *walk) close() {
 		w.reader.Close()
 	}
 	if w.admitted {
-		<-w.service.loading
+		<-w.turns
 	}
 }
 
 // admit has large calls load a few at a time, in order of arrival. Hundreds at once would
 // all finish late, and pins and heartbeats would queue behind them for a core. A call whose
 // turn doesn't come soon is cut short, so that its caller doesn't take the node for dead.
+// Lookups have turns of their own, since a whole burst may be waiting for its front's.
 //
 // It comes before a load is begun or joined, so no load ever waits for admission.
 func (w *walk) admit() {
@@ -123,7 +103,7 @@ func (w *walk) admit() {
 		return
 	}
 	select {
-	case w.service.loading <- struct{}{}:
+	case w.turns <- struct{}{}:
 		w.admitted = true
 	case <-time.After(maxAdmission):
 		w.entriesLeft = smallBudget
@@ -132,29 +112,10 @@ func (w *walk) admit() {
 
 func (w *walk) done() bool { return w.entriesLeft <= 0 || w.bytesLeft <= 0 || w.err != nil }
 
-// visit adds a page, the rest of its directory, and then the directories below those,
-// while the reply has room.
-func (w *walk) visit(start tree.PageStart) {
-	first := len(w.pages)
-	for p := w.add(start); p != nil && p.next != ""; {
-		p = w.add(tree.PageStart{Dir: start.Dir, After: p.next})
-	}
-	for _, p := range w.pages[first:] {
-		for _, dir := range p.dirs {
-			w.visit(tree.PageStart{Dir: dir})
-		}
-	}
-}
-
-// add returns nil if the page is in the reply already, doesn't fit or can't be read.
-func (w *walk) add(start tree.PageStart) *page {
+// add returns nil if the page doesn't fit or can't be read.
+func (w *walk) add(start tree.PageStart) *outline {
 	if w.done() {
 		return nil
-	}
-	if visited, requested := w.visited[start]; visited {
-		return nil
-	} else if requested {
-		w.visited[start] = true
 	}
 	key := pageKey{start, w.versions.Of(start.Dir), w.detail}
 	p, cached := w.service.pages.cached(key)
@@ -168,7 +129,7 @@ func (w *walk) add(start tree.PageStart) *page {
 		return nil
 	}
 	w.pages, w.entriesLeft = append(w.pages, p), w.entriesLeft-p.entries
-	return p
+	return &p.outline
 }
 
 func (w *walk) open() (err error) {
@@ -209,9 +170,7 @@ func (w *walk) load(key pageKey) (p *page, size int, err error) {
 			return false
 		}
 		b.Add(name, a)
-		if a.IsDir() && !a.IsUnreadable() {
-			p.dirs = append(p.dirs, a.Ino)
-		}
+		p.note(a)
 		return true
 	})
 	if err != nil {

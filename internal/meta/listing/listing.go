@@ -3,7 +3,7 @@
 //
 // The unit is a compressed page of up to tree.PageEntries entries. Half of
 // node.catalog.cache_size holds pages, at about 25 bytes an entry, and a page serves every
-// snapshot in which its directory is the same.
+// snapshot in which its directory is the same. In a crowd, stores pass the pages on: see Relay.
 package listing
 
 import (
@@ -45,7 +45,8 @@ type Service struct {
 	measures   *cache[subtree, *pb.MeasureReply]
 	unreadable *cache[subtree, bool]
 	pageIDs    atomic.Uint64
-	loading    chan struct{} // see walk.admit
+
+	walking, lookingUp chan struct{} // see walk.admit
 }
 
 // New returns a service that caches up to cacheBytes of its answers. It calls nothing dead
@@ -59,7 +60,8 @@ func New(c *catalog.Catalog, cacheBytes int64, settled func() (head uint64, err 
 		packs:      newCache[string, []byte](forPacks),
 		measures:   newCache[subtree, *pb.MeasureReply](forMeasures),
 		unreadable: newCache[subtree, bool](forMeasures),
-		loading:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)), // Some wait for the disk.
+		walking:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)), // Some wait for the disk.
+		lookingUp:  make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
 	}
 }
 

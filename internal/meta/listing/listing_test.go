@@ -230,20 +230,24 @@ func TestABusyNodeCutsColdCallsShort(t *testing.T) {
 	c, _, _ := serve(t)
 	service, model := New(c, 64<<20, nil), catalogtest.New(10)
 	warm, cold := model.Fill("warm", 3*tree.PageEntries), model.Fill("cold", 3*tree.PageEntries)
+	looked := model.Fill("looked", 3*tree.PageEntries)
 	s := model.Fold(t, c, catalog.Full)
-	pages := func(dir tree.Ino) int {
-		reply, err := service.List(ctx, request(s, tree.WithAttrs, maxBudget, dir))
+	pages := func(dir, walk tree.Ino) int {
+		req := request(s, tree.WithAttrs, maxBudget, dir)
+		req.Walk = uint64(walk)
+		reply, err := service.List(ctx, req)
 		return len(unpack(t, reply, err))
 	}
-	require.Equal(t, 3, pages(warm))
-	require.Empty(t, service.loading)
-	for range cap(service.loading) {
-		service.loading <- struct{}{}
+	require.Equal(t, 3, pages(warm, warm))
+	require.Empty(t, service.walking)
+	for range cap(service.walking) {
+		service.walking <- struct{}{}
 	}
-	assert.Equal(t, 3, pages(warm))
-	assert.Equal(t, 1, pages(cold))
-	<-service.loading
-	assert.Equal(t, 3, pages(cold))
+	assert.Equal(t, 3, pages(warm, warm))
+	assert.Equal(t, 1, pages(cold, cold))
+	assert.Equal(t, 3, pages(looked, 0), "lookups don't queue behind walks")
+	<-service.walking
+	assert.Equal(t, 3, pages(cold, cold))
 }
 
 func TestListWalksDepthFirstWithinItsBudget(t *testing.T) {

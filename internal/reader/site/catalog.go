@@ -46,8 +46,8 @@ func (s *Site) Invoke(ctx context.Context, method string, request, reply any, op
 			}
 		}
 	}
-	if relayed && s.askRelay(ctx, spread, request, reply) {
-		return nil
+	if p := s.layout.Load().relay(spread); relayed && p != nil {
+		return s.relayed(ctx, p, request, reply, func() error { return s.invoke(ctx, spread, method, request, reply, options) })
 	}
 	for {
 		bound, err := s.bind(ctx, request)

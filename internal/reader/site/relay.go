@@ -8,29 +8,31 @@ import (
 )
 
 const (
-	// RelayTimeout is how long a store has to pass pages on. A busy catalog node answers it
+	// relayTimeout is how long a store has to pass pages on. A busy catalog node answers it
 	// within a second or two, if only with fewer pages.
-	RelayTimeout = 2 * catalogTimeout
+	relayTimeout = 2 * catalogTimeout
 	// relayPause is how long a store that has failed at that isn't asked again.
 	relayPause = time.Minute
 )
 
-// askRelay reports whether a store has answered a call for pages. Only one is tried: the catalog
-// nodes can always answer, and only their errors count.
-func (s *Site) askRelay(ctx context.Context, spread int, request, reply any) bool {
-	p := s.layout.Load().relay(spread)
-	if p == nil {
-		return false
-	}
-	attempt, cancel := context.WithTimeout(ctx, RelayTimeout)
-	defer cancel()
+// relayed asks one store for pages, and then the catalog nodes, whose errors alone count.
+func (s *Site) relayed(ctx context.Context, p *Peer, request, reply any, direct func() error) error {
+	attempt, cancel := context.WithTimeout(ctx, relayTimeout)
 	attempt, done := p.WhileUp(attempt)
-	defer done()
-	err := p.conn.Invoke(attempt, pb.Relay_List_FullMethodName, request, reply)
-	if err != nil && ctx.Err() == nil {
-		p.relayFailed.Store(new(time.Now()))
+	started := time.Now()
+	failure := p.conn.Invoke(attempt, pb.Relay_List_FullMethodName, request, reply)
+	done()
+	cancel()
+	if failure == nil {
+		return nil
 	}
-	return err == nil
+	failed := time.Now()
+	err := direct()
+	// If the catalog nodes are slow too, or fail, the store isn't to blame, and a crowd mustn't turn to them.
+	if err == nil && (failed.Sub(started) < relayTimeout/2 || time.Since(failed) < relayTimeout/4) {
+		p.relayFailed.Store(&failed)
+	}
+	return err
 }
 
 // relay returns the store to ask for pages, or nil if the catalog nodes' networks are as many.

@@ -25,6 +25,7 @@ import (
 var (
 	listers       = flag.Int("listers", 1500, "workers of BenchmarkCrowdOfListings")
 	listingStores = flag.Int("listing-stores", 56, "its stores")
+	ownOrders     = flag.Bool("own-orders", false, "each of its jobs looks up the shared files in another order")
 )
 
 // machines measures some processes of a lab.
@@ -97,7 +98,12 @@ func BenchmarkCrowdOfListings(b *testing.B) {
 					defer v.Close()
 					entries.Add(lab.walk(v, shares[i], tree.NamesOnly, func(*tree.Entry) {}))
 					seconds[i] = time.Since(start).Seconds()
-					lab.start(v, reads)
+					first := 0
+					if *ownOrders {
+						first = i / synthetic.Shares * synthetic.Shares * len(reads) / len(shares)
+					}
+					lab.start(v, reads[first:])
+					lab.start(v, reads[:first])
 					calls.Add(v.ListStats().Calls)
 					bytes.Add(v.ListStats().Bytes)
 				})
