@@ -16,6 +16,7 @@ Each file here records one design decision: the problem, the options with their 
 | [transfer](transfer.md) | One stateless call makes every transfer |
 | [catch-up](catch-up.md) | The leader passes segments on as they arrive |
 | [listings](listings.md) | Listings are compressed pages, cached by the directory's version, and mirrors serve them too |
+| [relayed-listings](relayed-listings.md) | In a crowd, stores pass the catalog nodes' pages on |
 | [holes](holes.md) | An entry lists its file's holes |
 | [large-xattrs](large-xattrs.md) | Oversized xattrs are left out and give `EIO` |
 

@@ -9,6 +9,8 @@ import (
 	"path"
 	"syscall"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -23,6 +25,15 @@ import (
 
 // maxCallsPerConnection bounds the goroutines that one peer can start.
 const maxCallsPerConnection = 4096
+
+var (
+	callsServed = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "farsnap_calls_total", Help: "Calls that this daemon has received from other machines.",
+	}, []string{"method"})
+	handshakes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "farsnap_connections_total", Help: "Connections that this daemon has accepted.",
+	})
+)
 
 // Access says which roles may call each method of a service. Nobody may call a
 // method that it leaves out.
@@ -102,6 +113,7 @@ func (s *Server) authorize(ctx context.Context, method string) error {
 		return status.Errorf(codes.Unimplemented,
 			speaksProtocol+"v2 and doesn't serve %q; check its address, and that both ends run the same release", method)
 	}
+	callsServed.WithLabelValues(method).Inc()
 	if cert := Caller(ctx); !pki.HasRole(cert, roles...) {
 		return status.Errorf(codes.PermissionDenied, "%s needs a certificate with one of the roles %v, and that of %q has %v",
 			path.Base(method), roles, cert.Subject.CommonName, cert.Subject.OrganizationalUnit)

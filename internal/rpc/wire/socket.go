@@ -40,6 +40,7 @@ func (b batchingTLS) ClientHandshake(ctx context.Context, authority string, conn
 }
 
 func (b batchingTLS) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	handshakes.Inc()
 	return b.secure(conn, b.TransportCredentials.ServerHandshake)
 }
 
