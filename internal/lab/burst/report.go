@@ -36,6 +36,9 @@ type Report struct {
 	// WorkerCPU is what one agent and its reader took, on average.
 	WorkerCPU float64 `json:"agent_and_reader_cpu_seconds,omitzero"`
 
+	// Asked is what the catalog nodes and stores were, during the burst.
+	Asked Asked `json:"nodes_were_asked"`
+
 	Killed *Killed `json:"killed,omitempty"`
 	// Earlier has the rounds before this one.
 	Earlier []*workload.Report `json:"earlier_rounds,omitempty"`
@@ -75,6 +78,7 @@ func since(start time.Time) *workload.Seconds {
 type counts struct {
 	toDestination, toSource, tree, changes int64
 	shared                                 synthetic.Traffic
+	asked                                  map[string]Asked
 }
 
 func (r *run) count(ctx context.Context) (c counts, err error) {
@@ -88,7 +92,7 @@ func (r *run) count(ctx context.Context) (c counts, err error) {
 	}
 	c = counts{
 		toDestination: link.BytesToDestination, toSource: link.BytesToSource,
-		tree: status.Link.Classes["tree"].WireBytes, changes: status.Source.ChangesRead,
+		tree: status.Link.Classes["tree"].WireBytes, changes: status.Source.ChangesRead, asked: r.asked(ctx),
 	}
 	if r.Lab.Synthetic != nil {
 		c.shared, err = synthetic.ReadTraffic(filepath.Join(r.cluster.Data(lab.Source), "driver"))
@@ -116,6 +120,7 @@ func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 	out.ToDestination, out.ToSource = after.toDestination-before.toDestination, after.toSource-before.toSource
 	out.DiffBytes, out.DiffFiles = after.tree-before.tree, after.changes-before.changes
 	out.SharedBytes, out.SharedDistinct = after.shared.Bytes-before.shared.Bytes, after.shared.Distinct-before.shared.Distinct
+	out.Asked = askedBetween(before.asked, after.asked)
 	if out.SharedDistinct > 0 {
 		out.SharedRatio = float64(out.SharedBytes) / float64(out.SharedDistinct)
 	}
@@ -141,6 +146,9 @@ func (r *Report) Print(w io.Writer) {
 		row(w, "Diff", "%d files in %s, applied after %v", r.DiffFiles, size(r.DiffBytes), r.DiffSeconds)
 	}
 	row(w, "WAN", "%s to the destination, %s back", size(r.ToDestination), size(r.ToSource))
+	if r.Asked.Connections > 0 {
+		row(w, "The nodes served", "%d calls, on %d new connections", r.Asked.allCalls(), r.Asked.Connections)
+	}
 	if r.SharedDistinct > 0 {
 		row(w, "Shared set", "%s sent, %.3f times the distinct bytes", size(r.SharedBytes), r.SharedRatio)
 	}

@@ -1,0 +1,80 @@
+package burst
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"farsnap/internal/lab"
+)
+
+// Asked counts what nodes have been asked.
+type Asked struct {
+	Calls       map[string]int64 `json:"calls"` // by method
+	Connections int64            `json:"connections"`
+}
+
+// asked returns each node's totals. It leaves out a node that doesn't answer.
+func (r *run) asked(ctx context.Context) map[string]Asked {
+	names, _ := r.cluster.Names(lab.All)
+	all := map[string]Asked{}
+	for _, name := range names {
+		if kind := lab.KindOf(name); kind != "catalog" && kind != "store" {
+			continue
+		}
+		if a, err := readAsked(ctx, r.cluster.StatusURL(name)+"metrics"); err == nil {
+			all[name] = a
+		}
+	}
+	return all
+}
+
+func readAsked(ctx context.Context, url string) (Asked, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	a := Asked{Calls: map[string]int64{}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return a, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return a, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.LegacyValidation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	for _, m := range families["farsnap_calls_total"].GetMetric() {
+		method := m.GetLabel()[0].GetValue()
+		a.Calls[method[strings.LastIndexByte(method, '.')+1:]] = int64(m.GetCounter().GetValue())
+	}
+	for _, m := range families["farsnap_connections_total"].GetMetric() {
+		a.Connections = int64(m.GetCounter().GetValue())
+	}
+	return a, err
+}
+
+// askedBetween sums over the nodes that answered the second time.
+func askedBetween(before, after map[string]Asked) Asked {
+	sum := Asked{Calls: map[string]int64{}}
+	for name, a := range after {
+		sum.Connections += max(a.Connections-before[name].Connections, 0) // It may have restarted.
+		for method, n := range a.Calls {
+			if n -= before[name].Calls[method]; n > 0 {
+				sum.Calls[method] += n
+			}
+		}
+	}
+	return sum
+}
+
+func (a Asked) allCalls() (sum int64) {
+	for _, n := range a.Calls {
+		sum += n
+	}
+	return sum
+}
