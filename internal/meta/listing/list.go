@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"

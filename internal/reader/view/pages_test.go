@@ -266,7 +266,7 @@ func TestOneNodeServesAWalkUntilItIsPopular(t *testing.T) {
 	walk(8)
 	few := b.loaded()
 	require.Less(t, few[1], few[2]/10)
-	walk(12)
+	walk(28) // for three groups in all
 	assert.Greater(t, b.loaded()[0], few[2]/2)
 }
 
