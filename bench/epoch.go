@@ -140,6 +140,8 @@ func laterEpochs(r *run, name string) {
 	measure("random_reads", randomReads, randomReads*pageBytes, func() { readAtRandom(at, shards) })
 	at = w.restart()
 	measure("shuffled_files", sampleCount, inSamples, shuffled)
+	dropPages(at + "/samples") // As in a job's later epoch, the kernel still has their names.
+	measure("shuffled_files_again", sampleCount, inSamples, shuffled)
 }
 
 func ownCPU() float64 {
