@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,9 +29,14 @@ type cachingWorker interface {
 
 const diskCacheBytes = 4 << 30
 
-func (r *run) cachingWorker(name, top string) cachingWorker {
+func (r *run) newCacheDir() string {
 	cache := must(os.MkdirTemp(cmp.Or(*cacheDir, r.dir), "farsnap-bench-"))
-	r.later(func() { _ = os.RemoveAll(cache) })
+	r.cleanups = slices.Insert(r.cleanups, 0, func() { _ = os.RemoveAll(cache) }) // after its client has ended
+	return cache
+}
+
+func (r *run) cachingWorker(name, top string) cachingWorker {
+	cache := r.newCacheDir()
 	switch name {
 	case "local":
 		check(os.CopyFS(cache, os.DirFS(top)))
@@ -40,9 +46,7 @@ func (r *run) cachingWorker(name, top string) cachingWorker {
 		w := &agentWorker{site: r.up("directory:"+filepath.Dir(top)+"/*", "--workers=1"), cache: cache}
 		w.warm()
 		if name == "farsnap" {
-			cfg := must(config.Load(w.cluster.WorkerConfig(0)))
-			cfg.Agent.Disk = config.DiskCache{Dirs: []string{cache}, Capacity: diskCacheBytes}
-			check(cfg.Save(cfg.Path))
+			w.configure(0, func(a *config.Agent) { a.Disk = config.DiskCache{Dirs: []string{cache}, Capacity: diskCacheBytes} })
 		}
 		return w
 	case "juicefs":
@@ -69,6 +73,18 @@ func (l local) restart() string     { dropPages(string(l)); return string(l) }
 func (local) cpuSeconds() float64   { return 0 }
 func (local) fetchedBytes() float64 { return 0 }
 
+func (s *site) configure(worker int, change func(*config.Agent)) {
+	cfg := must(config.Load(s.cluster.WorkerConfig(worker)))
+	change(cfg.Agent)
+	check(cfg.Save(cfg.Path))
+}
+
+func (s *site) restartAgent(worker int) {
+	name := fmt.Sprint("worker-", worker)
+	check(s.cluster.Stop(name))
+	s.output(*program, "lab", "start", s.cluster.Dir, name)
+}
+
 type agentWorker struct {
 	*site
 	cache, at string
@@ -78,10 +94,8 @@ func (w *agentWorker) restart() string {
 	if w.at != "" {
 		w.output(*program, "unmount", w.at, "--config", w.cluster.WorkerConfig(0))
 	}
-	check(unix.Kill(w.cluster.PID("worker-0"), unix.SIGTERM))
-	w.await(func() { expect(w.cluster.PID("worker-0") == 0, "the agent doesn't end") })
+	w.restartAgent(0)
 	dropPages(w.cache)
-	w.output(*program, "lab", "start", w.cluster.Dir, "worker-0")
 	w.at = w.mount()
 	return w.at
 }
@@ -93,7 +107,10 @@ func (w *agentWorker) cpuSeconds() (total float64) {
 	return total
 }
 
-func (w *agentWorker) fetchedBytes() float64 {
+func (w *agentWorker) fetchedBytes() float64 { return w.siteBytes(0) }
+
+// siteBytes returns what a worker's only view has taken from the site.
+func (s *site) siteBytes(worker int) float64 {
 	var status struct {
 		Views []struct {
 			Stats struct {
@@ -101,7 +118,7 @@ func (w *agentWorker) fetchedBytes() float64 {
 			}
 		}
 	}
-	check(json.Unmarshal(w.output(*program, "status", "--json", "--config", w.cluster.WorkerConfig(0)), &status))
+	check(json.Unmarshal(s.output(*program, "status", "--json", "--config", s.cluster.WorkerConfig(worker)), &status))
 	return status.Views[0].Stats.SiteBytes
 }
 

@@ -44,6 +44,7 @@ var rows = map[string]struct {
 	"scattered": {scattered, "5M"},
 	"format":    {format, "parquet"},
 	"epoch":     {laterEpochs, "farsnap"},
+	"loader":    {dataLoader, "files"},
 	"edits":     {edits, "3m"},
 	"names":     {names, "1M"},
 	"walk":      {walk, "1M"},
