@@ -152,19 +152,40 @@ func TestOneBadDiskLeavesTheOthersAlone(t *testing.T) {
 	})
 }
 
-func TestTheCacheGivesWayToTheFileSystemsOtherUsers(t *testing.T) {
+// onSmallDisk gives the cache four fifths of a file system of 16 MiB.
+func onSmallDisk(t *testing.T, run func(t *testing.T, r *rig, dir string)) {
 	dir := t.TempDir()
 	testenv.Need(t, "the right to mount", unix.Mount("tmpfs", dir, "tmpfs", 0, "size=16m"))
 	defer func() { assert.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) }()
 	test(t, 0, 0, func(t *testing.T, r *rig) {
 		r.options.Dirs = []string{dir}
 		r.restart()
+		run(t, r, dir)
+	})
+}
+
+func TestSpaceThatIsFreedLateDoesNotEmptyTheCache(t *testing.T) {
+	onSmallDisk(t, func(t *testing.T, r *rig, dir string) {
+		r.put(blocksOf(noise, 10<<20)...)
+		for _, path := range r.files("*" + pagesSuffix) {
+			file, err := os.Open(path)
+			require.NoError(t, err)
+			defer file.Close()
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "other"), make([]byte, 5<<20), 0o600))
+		pass(freeingTime / 2)
+		assert.InDelta(t, 9<<20, r.bytesOnDisk(), 1<<19)
+	})
+}
+
+func TestTheCacheGivesWayToTheFileSystemsOtherUsers(t *testing.T) {
+	onSmallDisk(t, func(t *testing.T, r *rig, dir string) {
 		ids, other := blocksOf(noise, 4<<20), filepath.Join(dir, "other")
 		r.put(ids...)
 		assert.Equal(t, len(ids), r.hits(ids...))
 		for range 4 {
 			assert.ErrorIs(t, os.WriteFile(other, make([]byte, 16<<20), 0o600), unix.ENOSPC)
-			pass(upkeepInterval)
+			pass(2 * freeingTime)
 		}
 		assert.Zero(t, r.bytesOnDisk())
 		assert.Contains(t, r.problem(), "full")

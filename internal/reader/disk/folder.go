@@ -15,17 +15,6 @@ import (
 	"farsnap/internal/model/evict"
 )
 
-const (
-	// A full folder has about segmentsInShare segments, unless they would be too large.
-	segmentsInShare = 256
-	// The index has room for a block in each bytesPerRow of a folder's share, and for minRows anyway.
-	bytesPerRow, minRows = 32 << 10, 2 << 20
-	// A folder shrinks to leave one part in freePart of its share free on the file system.
-	freePart = 10
-)
-
-var errNoRoom = errors.New("its file system is full")
-
 // folder is the cache on one disk, while that is in use. Only the drive's goroutine changes it.
 type folder struct {
 	drive  *drive
@@ -38,6 +27,7 @@ type folder struct {
 	share, segmentSize int64
 	segments           map[*segment]struct{}
 	open               [lanes]*segment // take the next writes
+	freeing            freeing
 	lastSerial         uint64
 
 	used, rows atomic.Int64
@@ -76,23 +66,6 @@ func (f *folder) takeLock() (err error) {
 		return err
 	}
 	return f.lock.Chmod(0o700)
-}
-
-func (f *folder) takeShare() error {
-	total, _, err := f.space()
-	options := f.drive.cache.options
-	if f.share = min(options.Capacity/int64(len(options.Dirs)), total); options.Capacity == 0 {
-		f.share = total / 5 * 4
-	}
-	f.segmentSize = min(max(f.share/segmentsInShare, batchSize), maxSegmentSize)
-	f.policy = evict.New[*segment](f.share)
-	return err
-}
-
-func (f *folder) space() (total, free int64, err error) {
-	var stat unix.Statfs_t
-	err = unix.Fstatfs(int(f.lock.Fd()), &stat)
-	return int64(stat.Blocks) * stat.Frsize, int64(stat.Bavail) * stat.Frsize, err
 }
 
 // load takes the segments oldest first, and deletes those that it can't use.
@@ -155,34 +128,6 @@ func (f *folder) close() {
 	}
 	f.lock.Close()
 	f.root.Close()
-}
-
-// makeRoom evicts until so many more bytes fit in the share, in the index and on the file system.
-func (f *folder) makeRoom(bytes int64) error {
-	_, free, err := f.space()
-	if err != nil {
-		return err
-	}
-	f.room.Store(max(min(f.share, f.used.Load()+free-f.share/freePart), 0))
-	for {
-		left := min(f.room.Load()-f.used.Load(), (max(f.share/bytesPerRow, minRows)-f.rows.Load())*pageSize)
-		// An eviction frees a whole segment. If that counted as spare, any block would take it.
-		f.spare.Store(left - f.segmentSize)
-		// Each start and each failed write leaves a short segment.
-		if left >= bytes && int64(len(f.segments)) <= f.share/f.segmentSize+4*segmentsInShare {
-			return nil
-		}
-		victim, _ := f.policy.Victim()
-		if victim == nil {
-			return errNoRoom
-		}
-		f.drive.watch.upkeep.begin()
-		evictedBytes.Add(float64(victim.Value.size))
-		f.forget(victim.Value)
-		if err := victim.Value.delete(); err != nil {
-			return err
-		}
-	}
 }
 
 func (f *folder) write(b *batch) error {
