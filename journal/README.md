@@ -99,6 +99,9 @@ Each file here records one design decision: the problem, the options with their 
 | [lean-mount](lean-mount.md) | The mount has its own FUSE loop |
 | [fuse-requests](fuse-requests.md) | Which requests a file costs. *Its loop and lingering were replaced by lean-mount* |
 | [follower-cpu](follower-cpu.md) | Fewer wake-ups in Go's runtime, and BLAKE3 for packs |
+| [worker-disks](worker-disks.md) | A worker's disk has self-checking pages, and takes frames as they come |
+| [pooled-disks](pooled-disks.md) | A reader asks a block's home, and itself fetches what that lacks |
+| [loops](loops.md) | What a running job has used stays in a full cache |
 | [agent-restarts](agent-restarts.md) | A keeper holds the mounts while no agent runs |
 | [older-kernels](older-kernels.md) | What differs before Linux 6.9 |
 | [views-for-users](views-for-users.md) | A helper with a file capability makes a user's mount namespace |

@@ -245,7 +245,7 @@ func (r *recheck) report(to *pb.StoreReport) {
 	if time.Since(time.Unix(r.replaced.Load(), 0)) < replacedShown {
 		to.Problems = append(to.Problems, &pb.Problem{
 			What:   fmt.Sprintf("store %q has replaced wrong blocks that an earlier release stored, and that jobs may have read", to.Name),
-			Remedy: "once no store is rechecking, restart the agents and the jobs, which may have cached them; this notice ends after a day, or when the store restarts",
+			Remedy: "once no store is rechecking, restart the agents and the jobs, which may have cached them (with agent.disk, after `farsnap agent --stop --erase-cache` on all); this notice ends after a day, or when the store restarts",
 		})
 	}
 }
