@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,8 @@ func init() {
 		labFault("pause", "Freeze a process", (*lab.Cluster).Pause),
 		labFault("resume", "Wake a frozen process", (*lab.Cluster).Resume),
 		labFault("wipe", "Kill a process and empty its disk", (*lab.Cluster).Wipe),
+		labDisk("lose-disk", "Destroy one disk of a running store", (*lab.Cluster).LoseDisk),
+		labDisk("replace-disk", "Give a running store an empty disk in place of one", (*lab.Cluster).ReplaceDisk),
 		labVerb("start DIR WHO", "Start a process again, and return when it serves", "start /tmp/lab all", 2,
 			func(ctx context.Context, c *lab.Cluster, args []string) error { return c.Start(ctx, args[0]) }),
 	)
@@ -53,6 +56,16 @@ func labFault(verb, short string, do func(*lab.Cluster, string) error) *cobra.Co
 		func(_ context.Context, c *lab.Cluster, args []string) error { return do(c, args[0]) })
 	cmd.Long = short + ". WHO is source, catalog-N, store-N, worker-N, destination (all catalog and store nodes) or all."
 	return cmd
+}
+
+func labDisk(verb, short string, do func(*lab.Cluster, string, int) error) *cobra.Command {
+	return labVerb(verb+" DIR STORE N", short, verb+" /tmp/lab store-0 2", 3, func(_ context.Context, c *lab.Cluster, args []string) error {
+		number, err := strconv.Atoi(args[1])
+		if err != nil {
+			return usageError{fmt.Errorf("%q is no disk's number; count from 0", args[1])}
+		}
+		return do(c, args[0], number)
+	})
 }
 
 func newLabLink() *cobra.Command {
@@ -98,6 +111,7 @@ func newLabUp() *cobra.Command {
 	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
 	flags.IntVar(&options.Mirrors, "mirrors", 0, "further catalog nodes, which serve listings and don't vote")
 	flags.IntVar(&options.Stores, "stores", 3, "store nodes")
+	flags.IntVar(&options.Disks, "disks", 0, "of each store, as directories (default: only node.dir)")
 	flags.IntVar(&options.Workers, "workers", 2, "workers, each with an agent; none for a user who can't mount")
 	flags.IntVar(&options.Copies, "copies", 2, "copies of hydrated contents: 1 or 2")
 	flags.BoolVar(&options.AcceptOneCopy, "accept-one-copy", false, "evacuate even if there is only one store")
@@ -125,6 +139,9 @@ func newLabUp() *cobra.Command {
 			options.ZFS.Follow = *follow
 		} else if *follow != "" {
 			return usageError{errors.New("--follow needs a btrfs or zfs source")}
+		}
+		if options.Disks < 0 || options.Disks > config.MaxDisks {
+			return usageError{fmt.Errorf("a store can have up to %d disks; check --disks", config.MaxDisks)}
 		}
 		if options.Stores < 1 {
 			return usageError{errors.New("a lab needs at least one store; check --stores")}

@@ -72,6 +72,9 @@ func (c *Cluster) writeConfigs() error {
 	for i, name := range numbered("store", o.Stores) {
 		node := &config.Node{Name: name, Listen: c.address(storePorts + i), Dir: c.Data(name)}
 		node.Store = &config.Store{Capacity: o.StoreCapacity, CacheSize: o.StoreCache, ReclaimInterval: o.ReclaimInterval}
+		for disk := range o.Disks {
+			node.Store.Dirs = append(node.Store.Dirs, c.Disk(name, disk))
+		}
 		configs[name] = &config.Config{Destination: site, Node: node}
 	}
 	for i, name := range numbered("worker", max(o.Workers, 1)) {

@@ -47,6 +47,7 @@ type Options struct {
 	Catalogs, Stores int // default 3
 	Mirrors          int // further catalog nodes, numbered after those that vote
 	Workers          int // agents; a lab without any still has worker-0.toml
+	Disks            int // of each store, as directories; default: only node.dir
 	Copies           int
 	StoreCapacity    config.Size // of each; default: a share of the free disk, 30 GB in all at most
 	StoreCache       config.Size

@@ -123,7 +123,8 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		return found, true
 	}
 	e := c.s.hot.peek(id)
-	if slow = e == nil; slow && !c.withFrames {
+	// Another store asks what is on the disk. The cache may have the frames of one that has failed.
+	if slow = e == nil || c.forwarded && !c.withFrames; slow && !c.withFrames {
 		use, ok := c.s.disk.Has(id)
 		if ok {
 			c.note(id, use)
@@ -179,10 +180,11 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 }
 
 func (c *call) lack(id block.ID) {
-	if c.forwarded && !c.withFrames && !c.checked && !c.s.disk.Lacks(id) {
-		return // A store that searches would take it for gone.
-	}
 	reply := c.out.Fields()
+	if c.forwarded && !c.withFrames && !c.checked && !c.s.disk.Lacks(id) {
+		reply.Unsure = id.Append(reply.Unsure) // A store that searches mustn't take it for gone.
+		return
+	}
 	if len(reply.Missing) == 0 && c.withFrames {
 		reply.StandsIn = c.s.roster.Load().above(id) == nil
 	}

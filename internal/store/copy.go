@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -50,17 +51,25 @@ func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, r rest, term
 
 // lacks returns those of the blocks that aren't on the store's disk, or if checked, that it can't read there.
 func (p *peer) lacks(ctx context.Context, ids []block.ID, checked bool) ([]block.ID, error) {
+	missing, unsure, err := p.look(ctx, ids, checked)
+	return append(missing, unsure...), err
+}
+
+// look is lacks, but sets apart those that may be on a disk which the store can't read just now.
+func (p *peer) look(ctx context.Context, ids []block.ID, checked bool) (missing, unsure []block.ID, err error) {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
 	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true, Store: p.name, Checked: checked})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var packed []byte
-	if err := receive(stream, func(r *pb.BlockReply) error { packed = append(packed, r.Missing...); return nil }); err != nil {
-		return nil, err
-	}
-	return block.UnpackIDs(packed)
+	err = receive(stream, func(r *pb.BlockReply) error {
+		some, missingErr := block.UnpackIDs(r.Missing)
+		others, unsureErr := block.UnpackIDs(r.Unsure)
+		missing, unsure = append(missing, some...), append(unsure, others...)
+		return cmp.Or(missingErr, unsureErr)
+	})
+	return missing, unsure, err
 }
 
 func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) (err error) {

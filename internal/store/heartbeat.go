@@ -25,7 +25,7 @@ type news struct {
 
 // run is never zero, and changes whenever this store may have lost blocks that it
 // didn't mean to: at a restart, and on damage. The others then offer theirs again.
-func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Damaged) }
+func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Losses()) }
 
 // sendHeartbeats calls one store at random each tick, and those for which it has news. So a quiet
 // site makes one call a store and tick, and each store is called about as often. A heartbeat

@@ -67,7 +67,7 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 
 // repairing reports whether some block that readers may have had lacks a copy that is due.
 func (s *Store) repairing(r *roster) bool {
-	return s.exposed.Load() > 0 || s.owesPass(r) || s.owesKept(r)
+	return s.exposed.Load() > 0 || s.owesPass(r) || s.owesKept(r) || s.disk.Stats().Indexing
 }
 
 // owesPass reports whether copies are due in a pass that is yet to start or end. Work goes

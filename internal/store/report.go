@@ -50,13 +50,14 @@ var counters = [countKinds]prometheus.Counter{
 }
 
 var (
-	capacityGauge   = gauge("capacity_bytes", "The configured capacity.")
-	usedGauge       = gauge("used_bytes", "Disk space in use.")
-	keptGauge       = gauge("kept_bytes", "Frames kept for evacuated pins.")
-	keptLimitGauge  = gauge("kept_limit_bytes", "The most that may be kept for evacuated pins.")
-	fetchesGauge    = gauge("fetches", "Blocks on their way to this store.")
-	oldestWaitGauge = gauge("oldest_wait_seconds", "The age of the oldest fetch that a reader is blocked on.")
-	problemsGauge   = gauge("problems", "Things that an operator should mend.")
+	capacityGauge    = gauge("capacity_bytes", "The configured capacity.")
+	usedGauge        = gauge("used_bytes", "Disk space in use.")
+	keptGauge        = gauge("kept_bytes", "Frames kept for evacuated pins.")
+	keptLimitGauge   = gauge("kept_limit_bytes", "The most that may be kept for evacuated pins.")
+	fetchesGauge     = gauge("fetches", "Blocks on their way to this store.")
+	oldestWaitGauge  = gauge("oldest_wait_seconds", "The age of the oldest fetch that a reader is blocked on.")
+	failedDisksGauge = gauge("failed_disks", "Those of node.store.dirs that are out of use.")
+	problemsGauge    = gauge("problems", "Things that an operator should mend.")
 )
 
 func counter(name, help string) prometheus.Counter {
@@ -98,15 +99,7 @@ func (s *Store) Report() *pb.StoreReport {
 		problem(fmt.Sprintf("start it, or run `farsnap retire --dead %s` if it is gone for good", p.name),
 			"remembers store %q, which hasn't enrolled since the catalog nodes lost their list, and may have evacuated data", p.name)
 	}
-	if stats.Failure != nil {
-		problem("free space on its file system, or replace the disk", "can't use its disk: %v", stats.Failure)
-	}
-	if stats.ReadFailure != nil {
-		problem("mend or replace its disk; reads of what only that disk has wait meanwhile", "can't read from its disk: %v", stats.ReadFailure)
-	}
-	if stats.Evicted > 0 && stats.Usable < s.capacity/2 {
-		problem("free space on its file system, or lower node.store.capacity", "evicts at under half of its capacity, since its file system has no more room")
-	}
+	s.reportDisks(report, problem)
 	if t := s.twin.Load(); t != nil && time.Since(t.heard) < s.timing.keptLost {
 		problem("stop one of them, or give it another node.name", "has the same name as the store at %q, which is left out", t.address)
 	}
@@ -115,9 +108,6 @@ func (s *Store) Report() *pb.StoreReport {
 	}
 	if stats.Kept > stats.KeptLimit {
 		problem("raise node.store.capacity, or end old pins", "keeps more evacuated data than its capacity allows")
-	}
-	if stats.Damaged > s.verifiedDamage.Load() {
-		problem("run `farsnap verify`, and replace the disk if this recurs", "has found damage on its disk %d times since it started", stats.Damaged)
 	}
 	if oldest > longWait {
 		problem("check the link and the source", "has a read that has waited for %v", oldest.Round(time.Second))
@@ -154,6 +144,7 @@ func (s *Store) publishMetrics(ctx context.Context) {
 		keptLimitGauge.Set(float64(r.KeptLimitBytes))
 		fetchesGauge.Set(float64(r.Fetches))
 		oldestWaitGauge.Set(float64(r.OldestWaitMillis) / 1000)
+		failedDisksGauge.Set(float64(len(slices.DeleteFunc(r.Disks, func(d *pb.DiskReport) bool { return d.State != diskFailed }))))
 		problemsGauge.Set(float64(len(r.Problems)))
 	}
 }

@@ -146,7 +146,7 @@ func (s *Store) thin(ctx context.Context, bytes int64) (bool, error) {
 		shares := r.byFirst(ids, func(m member) bool { return m.peer == nil || m.active() })
 		delete(shares, nil)
 		for p, share := range shares {
-			has, _ := p.has(ctx, share, true) // Without an answer, they stay.
+			has, _, _ := p.has(ctx, share, true) // Without an answer, they stay.
 			spare = append(spare, slices.DeleteFunc(share, func(id block.ID) bool { return !has[id] })...)
 		}
 		return spare

@@ -66,10 +66,10 @@ func contents(id block.ID) []byte {
 
 var lastIno atomic.Uint64
 
-// files returns the blocks of n files that no other call returns.
+// files returns the blocks of n files that no other call returns. They are no neighbours, so each has its own stores.
 func files(n int, size int64) (ids []block.ID) {
 	for range n {
-		stub := tree.Stub{Ino: tree.Ino(lastIno.Add(1)), Version: tree.Version{Number: 1, Tag: 7}, Size: size}
+		stub := tree.Stub{Ino: tree.Ino(lastIno.Add(1) << 8), Version: tree.Version{Number: 1, Tag: 7}, Size: size}
 		for i := range block.Count(size) {
 			ids = append(ids, block.ID{Stub: stub, Index: i})
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -188,15 +189,19 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 	if !roster.known() || !s.knowsAll.Load() {
 		doubt = errSiteUnknown
 	}
-	found := map[block.ID]bool{}
+	found, unread := map[block.ID]bool{}, map[block.ID]error{}
 	var calls sync.WaitGroup
 	for p, ids := range asks {
 		calls.Go(func() {
-			has, err := p.has(ctx, ids, false)
+			has, unsure, err := p.has(ctx, ids, false)
 			s.takeFound(r, p, has)
 			mu.Lock()
 			defer mu.Unlock()
 			maps.Copy(found, has)
+			why := errUnreadDisk(p.name)
+			for _, id := range unsure {
+				unread[id] = why
+			}
 			if err != nil {
 				doubt = fmt.Errorf("store %q doesn't answer", p.name)
 			}
@@ -208,15 +213,20 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 		if s.disk.Lacks(f.id) {
 			continue
 		}
-		found[f.id] = true // if only in a file that can't be read just now
-		if frame, _, ok := s.disk.Get(f.id); ok && f.decided.CompareAndSwap(false, true) {
+		frame, _, ok := s.disk.Get(f.id)
+		if _, listed := s.disk.Has(f.id); listed {
+			found[f.id] = true // if only in a file that can't be read just now
+		} else {
+			unread[f.id] = errUnreadDisk(s.name)
+		}
+		if ok && f.decided.CompareAndSwap(false, true) {
 			s.end(f, frame, false, nil)
 		}
 	}
 	var waits error
 	var lost []*flight
 	for f, refusal := range refusals {
-		gone := errors.Is(refusal, link.ErrGone)
+		gone, doubt := errors.Is(refusal, link.ErrGone), cmp.Or(doubt, unread[f.id])
 		if gone && !found[f.id] && doubt != nil {
 			waits = doubt
 		}
@@ -271,32 +281,39 @@ func (s *Store) noteUncheckedRoster(ctx context.Context, why error) {
 		"start the catalog nodes that are down, and check that this store reaches them", why)
 }
 
+var errUnread = errors.New("can't read all of its disks")
+
+func errUnreadDisk(store string) error { return fmt.Errorf("store %q %w", store, errUnread) }
+
 func (s *Store) noteDoubt(ctx context.Context, why error) {
 	remedy := "start the stores that are down, or run `farsnap retire --dead` on those that can't be"
 	if errors.Is(why, errSiteUnknown) { // Nobody knows the names to retire.
 		remedy = "start any store that still has its disk; if none has, run `farsnap dismiss --stores` on a catalog node, which fails those reads, and restart their jobs on new pins"
+	} else if errors.Is(why, errUnread) {
+		remedy = "mend or replace that disk, or take it out of node.store.dirs and restart its store"
 	}
 	s.setTrouble(ctx, "tell whether any store has some blocks that the source no longer has, so their reads wait", remedy, why)
 }
 
 // has returns those of the blocks that are on the store's disk, as far as it has answered.
-func (p *peer) has(ctx context.Context, ids []block.ID, checked bool) (map[block.ID]bool, error) {
-	has := map[block.ID]bool{}
+func (p *peer) has(ctx context.Context, ids []block.ID, checked bool) (has map[block.ID]bool, unsure []block.ID, _ error) {
+	has = map[block.ID]bool{}
 	for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-		lacking, err := p.lacks(ctx, chunk, checked)
+		missing, doubted, err := p.look(ctx, chunk, checked)
 		cancel()
 		if err != nil {
-			return has, err
+			return has, unsure, err
 		}
 		for _, id := range chunk {
 			has[id] = true
 		}
-		for _, id := range lacking {
+		unsure = append(unsure, doubted...)
+		for _, id := range append(missing, doubted...) {
 			delete(has, id)
 		}
 	}
-	return has, nil
+	return has, unsure, nil
 }
 
 // takeFound gets the round's flights what a store has, and tells its calls. It doesn't wait.

@@ -235,7 +235,7 @@ func (v service) Release(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 func (v service) Verify(request *pb.StoreAuditRequest, stream pb.Store_VerifyServer) error {
 	err := v.s.verifyAll(stream.Context(), request, stream.Send)
 	if err == nil {
-		v.s.verifiedDamage.Store(v.s.disk.Stats().Damaged)
+		v.s.disk.NoteVerified()
 	}
 	return err
 }

@@ -47,6 +47,9 @@ type timing struct {
 	restAfter func(pass time.Duration) time.Duration
 }
 
+// scrubAllEvery is how many checks of the kept frames there are to one of all frames.
+const scrubAllEvery = 14
+
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
 	copyLate: 500 * time.Millisecond, reuseLate: 2 * time.Second, linkLost: 5 * time.Second,
@@ -66,7 +69,7 @@ type Store struct {
 
 	site *site.Site
 	link *link.Client
-	disk *disk.Disk
+	disk *disk.Set
 	hot  *hotCache
 	// feeds has packs of any owner's frames, which say nothing of this store's disk.
 	feeds *feed.Packs
@@ -95,8 +98,6 @@ type Store struct {
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]
 	shedding            atomic.Pointer[surplus]
-	// verifiedDamage is the disk's count of damage at the end of the last full Verify.
-	verifiedDamage atomic.Int64
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -106,7 +107,7 @@ type Store struct {
 	stopStaying context.CancelFunc
 }
 
-// Open opens the store in node.dir/store. It can serve at once, whether or not
+// Open opens the store's disks. It can serve at once, whether or not
 // the catalog nodes or the source answer.
 func Open(cfg *config.Config, id *wire.Identity) (*Store, error) {
 	return open(cfg, id, vfs.Default, usualTiming)
@@ -116,10 +117,13 @@ func Open(cfg *config.Config, id *wire.Identity) (*Store, error) {
 func CheckFormat(node *config.Node) error {
 	_, err := loadKnownStores(node)
 	_, _, recheckErr := loadRecheck(node)
+	if node.Store != nil && len(node.Store.Dirs) > 0 { // Those may hang, so only Open looks at them.
+		return cmp.Or(err, recheckErr)
+	}
 	return cmp.Or(err, recheckErr, disk.CheckFormat(vfs.Default, diskDir(node)))
 }
 
-func diskDir(node *config.Node) string { return filepath.Join(node.Dir, "store") }
+func diskDir(node *config.Node) string { return filepath.Join(node.Dir, disk.Subdir) }
 
 func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store, err error) {
 	if cfg.Node == nil || cfg.Node.Store == nil || cfg.Destination == nil {
@@ -145,7 +149,12 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.knowsAll.Store(s.known.exists)
 	s.scrubbed.Store(-1)
-	s.disk, err = disk.Open(diskDir(node), disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget})
+	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Scrub: scrubAllEvery * t.scrub}
+	if len(node.Store.Dirs) == 0 {
+		s.disk, err = disk.OpenAlone(node.Dir, options)
+	} else {
+		s.disk, err = disk.OpenSet(node.Dir, node.Store.Dirs, options)
+	}
 	if err != nil {
 		return nil, err
 	}

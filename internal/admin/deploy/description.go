@@ -58,6 +58,7 @@ type node struct {
 	Mirror       bool        `toml:"mirror"`
 	CatalogCache config.Size `toml:"catalog_cache"`
 	Store        config.Size `toml:"store"`
+	StoreDirs    []string    `toml:"store_dirs"`
 	StoreCache   config.Size `toml:"store_cache"`
 	Worker       bool        `toml:"worker"`
 	Status       string      `toml:"status"`
@@ -141,7 +142,7 @@ func (n node) config() *config.Node {
 		c.Catalog = &config.Catalog{PeerListen: config.NextPort(c.Listen), PeerAdvertise: config.NextPort(c.Advertise), CacheSize: n.CatalogCache}
 	}
 	if n.Store != 0 {
-		c.Store = &config.Store{Capacity: n.Store, CacheSize: n.StoreCache}
+		c.Store = &config.Store{Dirs: n.StoreDirs, Capacity: n.Store, CacheSize: n.StoreCache}
 	}
 	return c
 }

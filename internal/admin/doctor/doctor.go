@@ -56,6 +56,10 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 		if n.Store != nil {
 			role, capacity = pki.Store, n.Store.Capacity
 		}
+		if n.Store != nil && len(n.Store.Dirs) > 0 {
+			capacity = 0
+			r.disks(n)
+		}
 		r.directory("node.dir", n.Dir, capacity)
 		r.port(ctx, id, "node.listen", n.Listen, role)
 		if n.Catalog != nil && !n.Catalog.Mirror {

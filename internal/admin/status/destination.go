@@ -159,6 +159,9 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 		node := Node{Name: a.Member.Name, Role: "store", Address: a.Member.Address, State: Unreachable}
 		if s := a.Report; s != nil {
 			node.State, node.UsedBytes, node.CapacityBytes = storeState(s), s.UsedBytes, s.CapacityBytes
+			for _, d := range s.Disks {
+				node.Disks = append(node.Disks, Disk{string(d.Dir), d.State, d.UsedBytes, d.CapacityBytes})
+			}
 			r.addStore(s)
 		} else if a.Slow {
 			node.State = Slow

@@ -136,6 +136,15 @@ type Node struct {
 	Newest        uint64 `json:"newest,omitzero"` // of a catalog node
 	UsedBytes     int64  `json:"used_bytes,omitzero"`
 	CapacityBytes int64  `json:"capacity_bytes,omitzero"`
+	Disks         []Disk `json:"disks,omitempty"` // of a store that has node.store.dirs
+}
+
+// Disk is one of a store's. Its State is serving, indexing, read-only or failed.
+type Disk struct {
+	Dir           string `json:"dir"`
+	State         string `json:"state"`
+	UsedBytes     int64  `json:"used_bytes"`
+	CapacityBytes int64  `json:"capacity_bytes"`
 }
 
 // Job is a pin, or something that has lately used the link.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"net"
 	"path"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -195,5 +196,21 @@ func (n *Node) check(k *checker) {
 		k.unit("node.store.reclaim_interval", n.Store.ReclaimInterval)
 		k.that(n.Store.Capacity > 0, `node.store.capacity is missing; set it to the disk space that the store may use, such as "2 TiB"`)
 		k.that(n.Store.Capacity >= MinCapacity, "node.store.capacity is only %v; set it to at least %v", n.Store.Capacity, Size(MinCapacity))
+		k.disks(n.Store)
+	}
+}
+
+func (k *checker) disks(s *Store) {
+	count := len(s.Dirs)
+	if k.that(count <= MaxDisks, "node.store.dirs has %d directories, and the limit is %d; run a second store for the rest", count, MaxDisks); count > MaxDisks {
+		return
+	}
+	least := Size(count * MinCapacity)
+	k.that(s.Capacity >= least || s.Capacity < MinCapacity, "node.store.capacity is only %v for all %d of node.store.dirs; set it to at least %v", s.Capacity, count, least)
+	seen := map[string]bool{}
+	for _, dir := range s.Dirs {
+		k.that(dir != "", "node.store.dirs has an empty name; give a directory on each disk")
+		k.that(!seen[filepath.Clean(dir)], "node.store.dirs has %q twice; give one directory on each disk", dir)
+		seen[filepath.Clean(dir)] = true
 	}
 }

@@ -139,10 +139,15 @@ type Catalog struct {
 // MinCapacity leaves a store room for a few frames in each open segment.
 const MinCapacity = 8 << 20
 
+// MaxDisks bounds node.store.dirs.
+const MaxDisks = 64
+
 // Store configures the store role.
 type Store struct {
-	Capacity  Size `toml:"capacity"`
-	CacheSize Size `toml:"cache_size,omitempty"` // in memory
+	// Dirs are on a disk each, and share the capacity equally. Without them the store is in Node.Dir.
+	Dirs      []string `toml:"dirs,omitempty"`
+	Capacity  Size     `toml:"capacity"`
+	CacheSize Size     `toml:"cache_size,omitempty"` // in memory
 	// ReclaimInterval is the least time between searches for dead contents. Zero means a minute.
 	ReclaimInterval Duration `toml:"reclaim_interval,omitempty"`
 }

@@ -141,6 +141,11 @@ func (c *Config) Paths() []*string {
 	if c.Node != nil {
 		paths = append(paths, &c.Node.Dir)
 	}
+	if c.Node != nil && c.Node.Store != nil {
+		for i := range c.Node.Store.Dirs {
+			paths = append(paths, &c.Node.Store.Dirs[i])
+		}
+	}
 	if a := c.Agent; a != nil {
 		paths = append(paths, &a.Dir, &a.Socket)
 		for i := range a.Disk.Dirs {

@@ -12,7 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/disk"
 )
 
 // spared reports whether a name in a process's directory is beyond faults. The
@@ -42,6 +44,31 @@ func (r *rig) powerOff(who string) error {
 
 func (r *rig) wipe(_ context.Context, who string) (func() error, error) {
 	return nil, errors.Join(r.kill(who), r.lab.Wipe(who), r.sync(who))
+}
+
+// manyDisks is the store that has storeDisks. The others keep their blocks in node.dir.
+const manyDisks, storeDisks = "store-1", 3
+
+func (r *rig) splitDisk() error {
+	if r.options.Small {
+		return nil
+	}
+	return r.configure(manyDisks, func(cfg *config.Config) {
+		for i := range storeDisks {
+			cfg.Node.Store.Dirs = append(cfg.Node.Store.Dirs, r.lab.Disk(manyDisks, i))
+		}
+	})
+}
+
+// loseDisk destroys a disk under its store. Healing replaces it, and waits until the store has taken that in.
+func (r *rig) loseDisk(ctx context.Context, who string) (func() error, error) {
+	number := r.rand.IntN(storeDisks)
+	return func() error {
+		return errors.Join(r.lab.ReplaceDisk(who, number), r.await(ctx, healTimeout, func(context.Context) error {
+			_, err := os.Stat(filepath.Join(r.lab.Disk(who, number), disk.Subdir))
+			return err
+		}))
+	}, r.lab.LoseDisk(who, number)
 }
 
 func (r *rig) backup(who string) string { return filepath.Join(r.dir, "backups", who) }

@@ -69,6 +69,7 @@ var faults = []fault{
 		return r.disks[who].Fill()
 	}},
 	{name: "wipe", targets: withDisks, extra: 1, lossy: true, do: (*rig).wipe},
+	{name: "lose-disk", targets: []string{manyDisks}, extra: 2, lossy: true, do: (*rig).loseDisk},
 	{name: "old-disk", targets: withDisks, extra: 1, lossy: true, do: (*rig).oldDisk},
 	{name: "flip-bits", targets: withDisks, extra: 1, lossy: true, do: (*rig).flipBits},
 	{name: wipeWorker, targets: []string{"worker"}, needs: mounts, do: (*rig).wipe},
@@ -173,7 +174,9 @@ func (r *rig) restartWith(ctx context.Context, who string, change func(*config.C
 
 func (r *rig) resize(ctx context.Context, capacity config.Size, stores ...string) (err error) {
 	for _, who := range stores {
-		err = errors.Join(err, r.restartWith(ctx, who, func(cfg *config.Config) { cfg.Node.Store.Capacity = capacity }))
+		err = errors.Join(err, r.restartWith(ctx, who, func(cfg *config.Config) {
+			cfg.Node.Store.Capacity = max(capacity, config.Size(len(cfg.Node.Store.Dirs)*config.MinCapacity))
+		}))
 	}
 	return err
 }

@@ -142,7 +142,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 		return err
 	}
 	r.undo(r.record.close)
-	for _, step := range []func() error{r.createLab, r.giveDisks, r.giveCaches, r.insertRelays, r.connect} {
+	for _, step := range []func() error{r.createLab, r.giveDisks, r.splitDisk, r.giveCaches, r.insertRelays, r.connect} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -22,14 +22,6 @@ import (
 	"farsnap/internal/model/block"
 )
 
-// In a file over stripedSize, stripeBlocks neighbouring blocks share their stores, so
-// that a stream makes fewer calls. Other files are placed block by block, which
-// spreads a popular set of them more evenly.
-const (
-	stripedSize  = 64 << 20
-	stripeBlocks = 4
-)
-
 // Store is a store, and where it stands. A machine whose stores name no rack is a rack of its own.
 type Store struct{ Name, Machine, Rack string }
 
@@ -106,7 +98,7 @@ func (r Ring) Widest() Distance { return r.widest }
 // Best returns the first store in the block's order for which usable is true,
 // or -1.
 func (r Ring) Best(id block.ID, usable func(store int) bool) int {
-	key, best, bestScore := group(id), -1, uint64(0)
+	key, best, bestScore := stripeKey(id), -1, uint64(0)
 	for i, seed := range r.seeds {
 		if score := mix(key ^ seed); score >= bestScore && usable(i) {
 			best, bestScore = i, score
@@ -138,22 +130,13 @@ func (r Ring) Holders(id block.ID, usable func(store int) bool) [2]int {
 
 // Order returns all stores in the block's order: its owner, and those who stand in for it.
 func (r Ring) Order(id block.ID) []int {
-	key := group(id)
+	key := stripeKey(id)
 	order := make([]int, len(r.seeds))
 	for i := range order {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(mix(key^r.seeds[b]), mix(key^r.seeds[a])) })
 	return order
-}
-
-// group is all that placement knows of a block. The blocks of a group have the same stores.
-func group(id block.ID) uint64 {
-	stripe := id.Index
-	if id.Stub.Size > stripedSize {
-		stripe /= stripeBlocks
-	}
-	return mix(mix(mix(uint64(id.Stub.Ino))+id.Stub.Version.Tag) + uint64(stripe))
 }
 
 // mix is the SplitMix64 finaliser.

@@ -199,8 +199,10 @@ type BlockReply struct {
 	// Read, with missing: this store finds all those before it in the first missing block's order down.
 	StandsIn bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	// Hydrate, of read-ahead: block.PackIDs of those just done, which no stand-in need fetch again.
-	Done          []byte   `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
-	Proofs        [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"` // wire.Identity.Prove of each frame, if they were asked for
+	Done   []byte   `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
+	Proofs [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"` // wire.Identity.Prove of each frame, if they were asked for
+	// Hydrate, for another store: block.PackIDs of those that aren't listed as missing only because a disk can't be read.
+	Unsure        []byte `protobuf:"bytes,45,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *BlockReply) GetDone() []byte {
 func (x *BlockReply) GetProofs() [][]byte {
 	if x != nil {
 		return x.Proofs
+	}
+	return nil
+}
+
+func (x *BlockReply) GetUnsure() []byte {
+	if x != nil {
+		return x.Unsure
 	}
 	return nil
 }
@@ -836,12 +845,13 @@ type StoreReport struct {
 	OldestWaitMillis int64                  `protobuf:"varint,16,opt,name=oldest_wait_millis,json=oldestWaitMillis,proto3" json:"oldest_wait_millis,omitempty"` // of the fetches that a reader is blocked on
 	Retiring         bool                   `protobuf:"varint,17,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// Whether second copies or kept blocks have yet to reach where they belong.
-	Repairing     bool       `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
-	Rechecking    bool       `protobuf:"varint,60,opt,name=rechecking,proto3" json:"rechecking,omitempty"` // the blocks that an earlier release stored
-	Problems      []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
-	UsableBytes   int64      `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`       // the capacity, or less if the file system has less room
-	Unlisted      []string   `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                                 // the stores that it remembers, and the site has forgotten
-	KeptUnchecked bool       `protobuf:"varint,25,opt,name=kept_unchecked,json=keptUnchecked,proto3" json:"kept_unchecked,omitempty"` // its evacuated blocks aren't known to have their other copies where they belong
+	Repairing     bool          `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
+	Rechecking    bool          `protobuf:"varint,60,opt,name=rechecking,proto3" json:"rechecking,omitempty"` // the blocks that an earlier release stored
+	Problems      []*Problem    `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
+	UsableBytes   int64         `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`       // the capacity, or less if the file system has less room
+	Unlisted      []string      `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                                 // the stores that it remembers, and the site has forgotten
+	Disks         []*DiskReport `protobuf:"bytes,30,rep,name=disks,proto3" json:"disks,omitempty"`                                       // one for each of node.store.dirs
+	KeptUnchecked bool          `protobuf:"varint,25,opt,name=kept_unchecked,json=keptUnchecked,proto3" json:"kept_unchecked,omitempty"` // its evacuated blocks aren't known to have their other copies where they belong
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,11 +1040,86 @@ func (x *StoreReport) GetUnlisted() []string {
 	return nil
 }
 
+func (x *StoreReport) GetDisks() []*DiskReport {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
 func (x *StoreReport) GetKeptUnchecked() bool {
 	if x != nil {
 		return x.KeptUnchecked
 	}
 	return false
+}
+
+type DiskReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           []byte                 `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // serving, indexing, read-only or failed
+	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	CapacityBytes int64                  `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_farsnap_v2_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DiskReport) GetDir() []byte {
+	if x != nil {
+		return x.Dir
+	}
+	return nil
+}
+
+func (x *DiskReport) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *DiskReport) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
 }
 
 var File_farsnap_v2_store_proto protoreflect.FileDescriptor
@@ -1055,7 +1140,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
 	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
-	"\x06signed\x18\x14 \x01(\bR\x06signed\"\xc0\x02\n" +
+	"\x06signed\x18\x14 \x01(\bR\x06signed\"\xd8\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -1071,7 +1156,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\tstands_in\x18\t \x01(\bR\bstandsIn\x12\x12\n" +
 	"\x04done\x18\n" +
 	" \x01(\fR\x04done\x12\x16\n" +
-	"\x06proofs\x18\x14 \x03(\fR\x06proofs\"2\n" +
+	"\x06proofs\x18\x14 \x03(\fR\x06proofs\x12\x16\n" +
+	"\x06unsure\x18- \x01(\fR\x06unsure\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
@@ -1113,7 +1199,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\x12)\n" +
 	"\x10differing_blocks\x18\x05 \x01(\x03R\x0fdifferingBlocks\x12&\n" +
 	"\x0fnot_held_blocks\x18\x06 \x01(\x03R\rnotHeldBlocks\x12+\n" +
-	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\x81\x06\n" +
+	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xaf\x06\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1142,8 +1228,16 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"rechecking\x12/\n" +
 	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12!\n" +
 	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
-	"\bunlisted\x18\x15 \x03(\tR\bunlisted\x12%\n" +
-	"\x0ekept_unchecked\x18\x19 \x01(\bR\rkeptUnchecked2\xcd\x05\n" +
+	"\bunlisted\x18\x15 \x03(\tR\bunlisted\x12,\n" +
+	"\x05disks\x18\x1e \x03(\v2\x16.farsnap.v2.DiskReportR\x05disks\x12%\n" +
+	"\x0ekept_unchecked\x18\x19 \x01(\bR\rkeptUnchecked\"z\n" +
+	"\n" +
+	"DiskReport\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\fR\x03dir\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xcd\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
@@ -1170,7 +1264,7 @@ func file_farsnap_v2_store_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_store_proto_rawDescData
 }
 
-var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_farsnap_v2_store_proto_goTypes = []any{
 	(*RecheckRequest)(nil),    // 0: farsnap.v2.RecheckRequest
 	(*BlockRequest)(nil),      // 1: farsnap.v2.BlockRequest
@@ -1183,42 +1277,44 @@ var file_farsnap_v2_store_proto_goTypes = []any{
 	(*StoreAuditRequest)(nil), // 8: farsnap.v2.StoreAuditRequest
 	(*StoreAudit)(nil),        // 9: farsnap.v2.StoreAudit
 	(*StoreReport)(nil),       // 10: farsnap.v2.StoreReport
-	(Class)(0),                // 11: farsnap.v2.Class
-	(*Problem)(nil),           // 12: farsnap.v2.Problem
-	(*Empty)(nil),             // 13: farsnap.v2.Empty
+	(*DiskReport)(nil),        // 11: farsnap.v2.DiskReport
+	(Class)(0),                // 12: farsnap.v2.Class
+	(*Problem)(nil),           // 13: farsnap.v2.Problem
+	(*Empty)(nil),             // 14: farsnap.v2.Empty
 }
 var file_farsnap_v2_store_proto_depIdxs = []int32{
-	11, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
-	12, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
-	1,  // 2: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
-	1,  // 3: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
-	1,  // 4: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
-	3,  // 5: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
-	5,  // 6: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
-	13, // 7: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
-	8,  // 8: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
-	13, // 9: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
-	7,  // 10: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
-	6,  // 11: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
-	1,  // 12: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
-	0,  // 13: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
-	2,  // 14: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
-	2,  // 15: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
-	2,  // 16: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
-	4,  // 17: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
-	2,  // 18: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
-	13, // 19: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
-	9,  // 20: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
-	10, // 21: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
-	13, // 22: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
-	13, // 23: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
-	2,  // 24: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
-	13, // 25: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
-	14, // [14:26] is the sub-list for method output_type
-	2,  // [2:14] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	12, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
+	13, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
+	11, // 2: farsnap.v2.StoreReport.disks:type_name -> farsnap.v2.DiskReport
+	1,  // 3: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
+	1,  // 4: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
+	1,  // 5: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
+	3,  // 6: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
+	5,  // 7: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
+	14, // 8: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
+	8,  // 9: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
+	14, // 10: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
+	7,  // 11: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
+	6,  // 12: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
+	1,  // 13: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
+	0,  // 14: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
+	2,  // 15: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
+	2,  // 16: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
+	2,  // 17: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
+	4,  // 18: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
+	2,  // 19: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
+	14, // 20: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
+	9,  // 21: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
+	10, // 22: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
+	14, // 23: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
+	14, // 24: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
+	2,  // 25: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
+	14, // 26: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
+	15, // [15:27] is the sub-list for method output_type
+	3,  // [3:15] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_store_proto_init() }
@@ -1233,7 +1329,7 @@ func file_farsnap_v2_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_store_proto_rawDesc), len(file_farsnap_v2_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,10 @@
 package disk
 
-import "farsnap/internal/model/block"
+import (
+	"slices"
+
+	"farsnap/internal/model/block"
+)
 
 // Use is what eviction knows of a block's readers.
 type Use struct {
@@ -17,8 +21,9 @@ func (d *Disk) Has(id block.ID) (Use, bool) {
 // Lacks reports whether the block is known not to be on the disk. Neither Has nor Lacks
 // holds of one that may be kept in a file which can't be read just now.
 func (d *Disk) Lacks(id block.ID) bool {
+	indexing := d.indexing.Load()
 	_, has := d.Has(id)
-	return !has && (d.unread() == nil || !d.kept(id))
+	return !has && !indexing && !d.indexing.Load() && (d.unread() == nil || !d.kept(id))
 }
 
 // Get returns a checked frame. One that is damaged is dropped. One that only can't be read
@@ -81,43 +86,19 @@ func (d *Disk) Note(id block.ID, job uint32) (use Use) {
 func (d *Disk) Remove(ids []block.ID) (removed []block.ID) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
-	for _, id := range ids {
-		if at, _, ok := d.locate(id); ok && !d.kept(id) && d.dropAt(id, at) {
-			removed = append(removed, id)
+	var going []resident
+	for i, isKept := range d.whichKept(ids) {
+		if at, _, ok := d.locate(ids[i]); ok && !isKept {
+			going = append(going, resident{id: ids[i], at: at})
 		}
 	}
-	return removed
+	return d.drop(going...)
 }
 
-// Walk gives fn the IDs of all blocks in order, a page at a time, until it
-// fails. Blocks that come or go meanwhile may be left out.
-func (d *Disk) Walk(fn func([]block.ID) error) error { return d.walk(blockPrefix, fn) }
-
-// WalkKept is Walk for the labelled blocks, present or not.
-func (d *Disk) WalkKept(fn func([]block.ID) error) error { return d.walk(claimPrefix, fn) }
-
-func (d *Disk) walk(prefix byte, fn func([]block.ID) error) error {
-	const pageSize = 4096
-	for from := []byte{prefix}; ; {
-		var page []block.ID
-		err := d.view(func(x *index) error {
-			return x.scan(from, []byte{prefix + 1}, func(key, _ []byte) bool {
-				if id, err := block.ParseID(key[1:]); err == nil && (len(page) == 0 || id != page[len(page)-1]) {
-					page = append(page, id)
-				}
-				return len(page) < pageSize
-			})
-		})
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		last := page[len(page)-1]
-		last.Index++
-		from = last.Append([]byte{prefix})
-		if err := fn(page); err != nil {
-			return err
-		}
-	}
+// isAt reports whether the index lists a block at that row.
+func (d *Disk) isAt(seg *segment, r row) bool {
+	at, _, ok := d.locate(r.id)
+	return ok && at.samePlace(seg.locationOf(r, Use{}))
 }
 
 func (d *Disk) locate(id block.ID) (at location, seg *segment, ok bool) {
@@ -141,16 +122,36 @@ func (d *Disk) locateIn(x *index, id block.ID) (at location, seg *segment, ok bo
 }
 
 // dropAt removes the block's entry if it still points there.
-func (d *Disk) dropAt(id block.ID, at location) (dropped bool) {
-	d.edit(func(x *index) {
-		if now, ok := x.location(id); ok && now.samePlace(at) {
-			x.delete(blockKey(id))
-			d.space.addDead(at)
-			dropped = true
+func (d *Disk) dropAt(id block.ID, at location) bool {
+	return len(d.drop(resident{id: id, at: at})) > 0
+}
+
+// drop is dropAt for many, and returns those that went.
+func (d *Disk) drop(all ...resident) (dropped []block.ID) {
+	for some := range slices.Chunk(all, editRows) {
+		var moves []relocation
+		d.edit(func(x *index) {
+			moves = nil
+			for i, now := range x.locations(idsOf(some)) {
+				if id := some[i].id; now.exists() && now.samePlace(some[i].at) && !slices.ContainsFunc(moves, func(m relocation) bool { return m.id == id }) {
+					moves = append(moves, relocation{id: id, from: now})
+				}
+			}
+			x.relocate(moves)
+		})
+		for _, m := range moves {
+			d.space.addDead(m.from)
+			d.opts.Displaced(m.id)
+			dropped = append(dropped, m.id)
 		}
-	})
-	if dropped {
-		d.opts.Displaced(id)
 	}
 	return dropped
+}
+
+func idsOf(residents []resident) []block.ID {
+	ids := make([]block.ID, len(residents))
+	for i, r := range residents {
+		ids[i] = r.id
+	}
+	return ids
 }

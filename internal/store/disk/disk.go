@@ -1,4 +1,4 @@
-// Package disk keeps a store's frames on its local disk.
+// Package disk keeps a store's frames on its local disks. A Disk is one of them, and a Set is all.
 //
 // Segment files and label files are the truth. The index, in Pebble, only says
 // where to look: every frame is checked against the ID that was asked for, and
@@ -21,6 +21,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,8 +31,9 @@ import (
 
 const (
 	// formatFile is empty: its name carries the version.
-	formatFile   = formatPrefix + "3"
+	formatFile   = formatPrefix + "4"
 	formatPrefix = "format-"
+	lockFile     = "lock"
 
 	// MinCapacity is the least that Open takes.
 	MinCapacity = config.MinCapacity
@@ -41,8 +43,10 @@ const (
 )
 
 // oldFormatFiles name formats that are a part of this one. Labels got their user in 2,
-// and their move in 3, which also has maps among its blocks.
-var oldFormatFiles = []string{formatPrefix + "1", formatPrefix + "2"}
+// and their move in 3, which also has maps among its blocks. The index got its groups in 4.
+var oldFormatFiles = []string{formatPrefix + "1", formatPrefix + "2", formatPrefix + "3"}
+
+var errOtherRelease = errors.New("run the release that wrote it")
 
 // ErrClosed is the result of a write that Close overtook.
 var ErrClosed = errors.New("the store is shutting down")
@@ -54,6 +58,10 @@ type Options struct {
 	// Displaced is told of each block that was dropped or moved, and so has lost
 	// its Use. It must not call the Disk.
 	Displaced func(block.ID)
+	// Scrub is how often every frame is checked. Zero is never.
+	Scrub time.Duration
+
+	promptRows int // unless zero, in place of the constant
 }
 
 // Disk is a directory of frames, with a bounded size.
@@ -63,9 +71,12 @@ type Disk struct {
 	lock  io.Closer
 	reads reads
 
-	indexMu sync.RWMutex // held for writing only to replace the index
-	index   *index
-	editMu  sync.Mutex // makes each read, change and write of the index one step
+	indexMu  sync.RWMutex // held for writing only to replace the index
+	index    *index
+	editMu   sync.Mutex              // makes each read, change and write of the index one step
+	digests  atomic.Pointer[digests] // the index's
+	indexing atomic.Bool             // some segments are yet to be added to the index
+	dangling atomic.Int64            // reasons for dropDangling
 
 	keepMu sync.Mutex // no label is added while a segment is being emptied
 	claims claims
@@ -79,6 +90,7 @@ type Disk struct {
 
 	tidyingPauses   atomic.Int32
 	damaged, doubts atomic.Int64
+	verified        atomic.Int64          // damaged, as of the last NoteVerified
 	homeless        atomic.Pointer[error] // why the index is in memory, if it is
 	failure         atomic.Pointer[error] // of the last write, if it failed
 	unreadable      atomic.Pointer[unreadable]
@@ -110,6 +122,9 @@ func Open(dir string, opts Options) (*Disk, error) {
 	d.running.Go(d.watchReads)
 	d.running.Go(d.retryReads)
 	d.running.Go(d.rehouseIndex)
+	if opts.Scrub > 0 {
+		d.running.Go(d.scrub)
+	}
 	return d, nil
 }
 
@@ -117,11 +132,11 @@ func Open(dir string, opts Options) (*Disk, error) {
 func CheckFormat(fs vfs.FS, dir string) error {
 	names, err := fs.List(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("node.dir: %w", err)
+		return fmt.Errorf("the store's directory: %w", err)
 	}
 	for _, name := range names {
 		if strings.HasPrefix(name, formatPrefix) && !strings.HasSuffix(name, tempSuffix) && name != formatFile && !slices.Contains(oldFormatFiles, name) {
-			return fmt.Errorf("%s is in %q, and this release reads up to %q; run the release that wrote it", dir, name, formatFile)
+			return fmt.Errorf("%s is in %q, and this release reads up to %q; %w", dir, name, formatFile, errOtherRelease)
 		}
 	}
 	return nil
@@ -131,13 +146,13 @@ func CheckFormat(fs vfs.FS, dir string) error {
 func (d *Disk) claimDir() (err error) {
 	fs := d.opts.FS
 	if err := fs.MkdirAll(d.dir, 0o700); err != nil {
-		return fmt.Errorf("node.dir: %w", err)
+		return fmt.Errorf("the store's directory: %w", err)
 	}
 	if err := CheckFormat(fs, d.dir); err != nil {
 		return err
 	}
-	if d.lock, err = fs.Lock(d.path("lock")); err != nil {
-		return fmt.Errorf("lock %s: %w; give each node a node.dir of its own", d.dir, err)
+	if d.lock, err = fs.Lock(d.path(lockFile)); err != nil {
+		return fmt.Errorf("lock %s: %w; give each node a directory of its own", d.dir, err)
 	}
 	if _, err := fs.Stat(d.path(formatFile)); err != nil {
 		if slices.ContainsFunc(oldFormatFiles, func(old string) bool { return fs.Rename(d.path(old), d.path(formatFile)) == nil }) {
@@ -146,7 +161,7 @@ func (d *Disk) claimDir() (err error) {
 			err = d.writeFile(formatFile, nil)
 		}
 		if err := errors.Join(err, d.syncDir(d.dir), d.syncDir(fs.PathDir(d.dir))); err != nil {
-			return errors.Join(fmt.Errorf("node.dir: %w", err), d.lock.Close())
+			return errors.Join(fmt.Errorf("the store's directory: %w", err), d.lock.Close())
 		}
 	}
 	return nil
@@ -165,6 +180,8 @@ func (d *Disk) Close() error {
 		w.seal(nil)
 	}
 	d.saveSegments()
+	_, gone := d.opts.FS.Stat(d.path(formatFile))
+	d.index.fail(gone) // There is then nowhere to save it.
 	return errors.Join(d.index.close(), d.lock.Close())
 }
 
@@ -176,6 +193,9 @@ type Stats struct {
 	Damaged               int64 // frames, labels and indexes found damaged since Open
 	Doubts                int64 // rises whenever a kept frame may have been lost
 	LabelsAdded           int64 // rises whenever Claims gains one
+	Changes               int64 // rises whenever a disk of a Set goes out of use, or comes into it
+	Unverified            bool  // there has been damage since the last NoteVerified
+	Indexing              bool  // the index, and so the digests, are being brought up to date
 	Failure               error // why the disk can't be written, if it can't
 	ReadFailure           error // why some of it can't be read
 }
@@ -183,12 +203,16 @@ type Stats struct {
 // Stats returns the present figures.
 func (d *Disk) Stats() Stats {
 	s := Stats{Kept: d.claims.charged(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load()}
+	s.Unverified = s.Damaged > d.verified.Load()
 	s.Used, s.Evicted = d.space.figures()
 	s.Usable, s.LabelsAdded = d.space.usable(), d.claims.added.Load()
 	if err := cmp.Or(d.failure.Load(), d.homeless.Load()); err != nil {
 		s.Failure = *err
 	}
-	s.ReadFailure = cmp.Or(d.stuckRead(), d.unread())
+	s.Indexing, s.ReadFailure = d.indexing.Load() || d.dangling.Load() > 0, d.stuckRead()
+	if err := d.unread(); !errors.Is(err, ErrIndexing) {
+		s.ReadFailure = cmp.Or(s.ReadFailure, err)
+	}
 	if u := d.unreadable.Load(); u != nil {
 		s.ReadFailure = cmp.Or(s.ReadFailure, u.err)
 	}

@@ -110,7 +110,7 @@ func TestConfirmedWritesSurvivePowerLoss(t *testing.T) {
 				}
 			case 2:
 				c := claim.Draw(t, "claim")
-				require.NoError(t, d.Release(c))
+				require.NoError(t, alone(d).Release(c))
 				delete(claims, c)
 			case 3:
 				_ = put(d, Bulk, fresh(32, block.Size))
@@ -228,7 +228,7 @@ func TestLabelsAndIndexRestoreEachOther(t *testing.T) {
 		assert.Equal(t, len(ids), present(t, d, ids), pattern)
 		assert.Equal(t, keptBytes, d.Stats().Kept)
 	}
-	require.NoError(t, d.Release("pin"))
+	require.NoError(t, alone(d).Release("pin"))
 	assert.Len(t, d.Remove(ids), len(ids), "they stay, as hydrated blocks")
 	assert.Zero(t, d.Stats().Kept)
 	require.NoError(t, d.Close())
@@ -446,9 +446,9 @@ func TestUnknownFormatAndSecondProcessAreRefused(t *testing.T) {
 	require.NoError(t, d.Close())
 
 	dir = t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-4"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-5"), nil, 0o600))
 	_, err = Open(dir, opts)
-	require.ErrorContains(t, err, `"format-4"`)
+	require.ErrorContains(t, err, `"format-5"`)
 	assert.Len(t, glob(t, dir, "*"), 1)
 }
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -67,6 +68,10 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	if err := d.LabelsUnread(); err != nil {
 		return err
 	}
+	generation := d.generation()
+	if d.space.whyUnread(seg) != nil {
+		d.indexLateLocked(seg)
+	}
 	rows, scanned, unread := d.rows(seg)
 	if transient(unread) {
 		return unread
@@ -74,7 +79,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 		d.noteDamage(seg.name(), unread)
 		unread = nil
 	}
-	generation := d.generation()
+	unread = cmp.Or(unread, d.space.whyUnread(seg)) // Rows that aren't in the index would pass for dead.
 	from, size := d.space.describe(seg)
 	residents, bytes := d.judge(seg, rows, from, pressed)
 	for _, to := range []pool{kept, protected, probation} {
@@ -99,7 +104,11 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 		return err
 	}
 	d.space.remove(seg, bytes[pools])
-	d.edit(func(x *index) { x.delete(segmentKey(seg.salt)) })
+	d.edit(func(x *index) {
+		if x.delete(segmentKey(seg.salt)); x.extents[seg.salt].blocks > 0 {
+			d.dangling.Add(1)
+		}
+	})
 	if scanned {
 		d.doubts.Add(1)
 	}
@@ -115,13 +124,14 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 		spared = d.space.sparedJobs()
 	}
 	for _, r := range rows {
-		at, _, ok := d.locate(r.id)
-		if !ok || !at.samePlace(seg.locationOf(r, Use{})) {
-			continue
+		if at, _, ok := d.locate(r.id); ok && at.samePlace(seg.locationOf(r, Use{})) {
+			residents = append(residents, resident{id: r.id, at: at})
 		}
-		to := from
+	}
+	for i, isKept := range d.whichKept(idsOf(residents)) {
+		at, to := residents[i].at, from
 		switch {
-		case d.kept(r.id):
+		case isKept:
 			to = kept
 		case at.use.Shared:
 			to = protected
@@ -132,7 +142,7 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 		case from == kept:
 			to = probation
 		}
-		residents = append(residents, resident{r.id, at, to})
+		residents[i].to = to
 		bytes[to] += int64(at.length)
 	}
 	return residents, bytes
@@ -156,9 +166,10 @@ func (d *Disk) unshare(residents []resident) {
 
 func (d *Disk) move(residents []resident, pressed bool) (stays error) {
 	var movers [pools]mover
+	d.drop(slices.DeleteFunc(slices.Clone(residents), func(r resident) bool { return r.to != pools })...)
 	for _, r := range residents {
 		if r.to == pools {
-			d.dropAt(r.id, r.at)
+			continue
 		} else if frame, _, ok := d.Get(r.id); ok {
 			if err := movers[r.to].add(d.carry[r.to], write{frame: frame, use: Use{Job: r.at.use.Job}}); err != nil {
 				return err

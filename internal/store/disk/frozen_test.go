@@ -46,6 +46,7 @@ func TestFrozen(t *testing.T) {
 			require.True(t, bytes.Equal(data[i], contents))
 			require.Equal(t, Use{Job: job}, use)
 		}
+		requireDigests(t, alone(d), ids)
 		require.Equal(t, map[Claim]int{claimOf(t): 1}, d.Claims())
 		require.Empty(t, d.Remove(ids[:2]))
 		require.Zero(t, d.Stats().Damaged)
@@ -77,7 +78,7 @@ func TestFrozen(t *testing.T) {
 			return nil
 		},
 		Supersede: func(t *testing.T, dir string) {
-			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"4")))
+			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"5")))
 		},
 	}.Test(t)
 }

@@ -10,26 +10,22 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// holdingsPage is the most IDs that Holdings gives at a time.
-const holdingsPage = 4096
-
-// Holdings gives fn the IDs of all blocks of some inodes, in order and a page at a
-// time, until it fails. The inodes must rise.
-func (d *Disk) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
-	for from := []byte{blockPrefix}; ; {
-		var page []block.ID
+// holdingsOf lists all blocks of some inodes, which must rise.
+func (d *Disk) holdingsOf(inodes []tree.Ino) pager {
+	from := []byte{blockPrefix}
+	return func() (page []block.ID, err error) {
 		var left []tree.Ino
-		err := d.view(func(x *index) error {
+		err = d.view(func(x *index) error {
+			if d.indexing.Load() {
+				return ErrIndexing
+			}
 			page, left = d.holdings(x, inodes, from)
-			return x.err()
+			return nil
 		})
-		if err != nil || len(page) == 0 {
-			return err
+		if inodes = left; len(page) > 0 {
+			from = append(blockKey(page[len(page)-1]), 0)
 		}
-		inodes, from = left, append(blockKey(page[len(page)-1]), 0)
-		if err := fn(page); err != nil || len(inodes) == 0 {
-			return err
-		}
+		return page, err
 	}
 }
 
@@ -58,7 +54,7 @@ func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.
 		binary.BigEndian.PutUint64(prefix[1:], uint64(ino))
 		state := it.SeekGEWithLimit(prefix, limit)
 		for ; state == pebble.IterValid && bytes.HasPrefix(it.Key(), prefix); state = it.NextWithLimit(limit) {
-			if len(page) == holdingsPage {
+			if len(page) == pageSize {
 				return page, inodes[i:]
 			}
 			id, err := block.ParseID(it.Key()[1:])

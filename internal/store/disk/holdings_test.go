@@ -21,7 +21,7 @@ func TestHoldingsAreTheBlocksOfTheInodesInOrder(t *testing.T) {
 	var all []block.ID
 	inodes := []tree.Ino{1, 2, 255, 256, 1 << 40, math.MaxUint64}
 	for i, ino := range inodes {
-		for version := range uint64(1 + i%2*(holdingsPage+1)) {
+		for version := range uint64(1 + i%2*(pageSize+1)) {
 			all = append(all, block.ID{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: version}, Size: 1}})
 		}
 	}
@@ -33,7 +33,7 @@ func TestHoldingsAreTheBlocksOfTheInodesInOrder(t *testing.T) {
 		asked := rapid.SliceOfDistinct(rapid.SampledFrom(append(inodes, 0, 3, 1<<50)), rapid.ID).Draw(t, "inodes")
 		slices.Sort(asked)
 		var got []block.ID
-		require.NoError(t, d.Holdings(asked, func(page []block.ID) error {
+		require.NoError(t, alone(d).Holdings(asked, func(page []block.ID) error {
 			got = append(got, page...)
 			return nil
 		}))
@@ -46,7 +46,7 @@ func TestHoldingsMissNoBlockThatIsBeingMoved(t *testing.T) {
 	d := mustOpen(t, vfs.NewMem(), "store", 1<<30)
 	defer d.Close()
 	var ids []block.ID
-	for version := range uint64(holdingsPage - 1) {
+	for version := range uint64(pageSize - 1) {
 		ids = append(ids, block.ID{Stub: tree.Stub{Ino: 1, Version: tree.Version{Number: version}, Size: 1}})
 	}
 	last := len(ids) - 1 // It has a segment of its own, and is listed long after a page has begun.
@@ -65,7 +65,7 @@ func TestHoldingsMissNoBlockThatIsBeingMoved(t *testing.T) {
 	lister.Go(func() {
 		for !over.Load() {
 			count := 0
-			if err := d.Holdings([]tree.Ino{1}, func(page []block.ID) error { count += len(page); return nil }); err != nil || count != len(ids) {
+			if err := alone(d).Holdings([]tree.Ino{1}, func(page []block.ID) error { count += len(page); return nil }); err != nil || count != len(ids) {
 				missed.Store(true)
 			}
 		}

@@ -20,11 +20,18 @@ import (
 const (
 	blockPrefix     = 'b' // ID -> location
 	claimPrefix     = 'c' // ID, claim -> nothing
+	digestPrefix    = 'd' // group -> Digest
+	extentPrefix    = 'e' // salt -> extent
+	memberPrefix    = 'g' // group, ID -> nothing
+	groupedKey      = 'v' // present once the last three are made
 	keptBytesKey    = 't' // -> the size of all labelled frames
 	oldKeptBytesKey = 'k' // present until the totals of an earlier release have been made again
 	labelPrefix     = 'l' // name -> a copy of the label file
 	userBytesPrefix = 'u' // user -> the size of the frames that they have labelled
 	segmentPrefix   = 's' // salt -> segmentState; present once all rows are indexed
+
+	// editRows bounds the blocks in one edit in the background, since urgent writes wait for it.
+	editRows = 128
 
 	indexDir       = "index"
 	indexCacheSize = 128 << 20
@@ -39,6 +46,8 @@ type location struct {
 }
 
 const locationSize = 21
+
+func (l location) exists() bool { return l.length > 0 }
 
 func (l location) samePlace(o location) bool { return l.salt == o.salt && l.offset == o.offset }
 
@@ -89,10 +98,12 @@ type index struct {
 	db      *pebbledb.DB
 	broken  atomic.Pointer[error]
 	changed atomic.Bool // since the last save began
+	digests *digests
+	extents map[uint64]extent // by salt; guarded by Disk.editMu
 }
 
 func openIndex(fs vfs.FS, dir string) (*index, error) {
-	x := &index{}
+	x := &index{digests: new(digests), extents: map[uint64]extent{}}
 	opts := &pebble.Options{
 		FS: fs, CacheSize: indexCacheSize, FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize: memTableSize, MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,

@@ -41,12 +41,20 @@ type claims struct {
 
 	mu            sync.Mutex
 	files         map[Claim][]string
-	sizes         map[string]int   // by name
+	byName        map[string]labelFile
 	userFileBytes map[string]int64 // by userKey
 }
 
+type labelFile struct {
+	name   string
+	size   int
+	serial int64 // orders the labels of all disks by when they were listed
+}
+
+var labelSerial atomic.Int64
+
 func (c *claims) init() {
-	c.files, c.sizes, c.userFileBytes = map[Claim][]string{}, map[string]int{}, map[string]int64{}
+	c.files, c.byName, c.userFileBytes = map[Claim][]string{}, map[string]labelFile{}, map[string]int64{}
 }
 
 // charged is what counts against the share.
@@ -70,7 +78,7 @@ func (c *claims) add(claim Claim, name string, size int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !slices.Contains(c.files[claim], name) {
-		c.files[claim], c.sizes[name] = append(c.files[claim], name), size
+		c.files[claim], c.byName[name] = append(c.files[claim], name), labelFile{name, size, labelSerial.Add(1)}
 		c.countLocked(claim, size)
 		c.added.Add(1)
 	}
@@ -80,8 +88,8 @@ func (c *claims) remove(claim Claim, name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if slices.Contains(c.files[claim], name) {
-		c.countLocked(claim, -c.sizes[name])
-		delete(c.sizes, name)
+		c.countLocked(claim, -c.byName[name].size)
+		delete(c.byName, name)
 	}
 	if c.files[claim] = slices.DeleteFunc(c.files[claim], func(o string) bool { return o == name }); len(c.files[claim]) == 0 {
 		delete(c.files, claim)
@@ -94,6 +102,15 @@ func (c *claims) names(claim Claim) []string {
 	return slices.Clone(c.files[claim])
 }
 
+func (c *claims) list(claim Claim) (files []labelFile) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range c.files[claim] {
+		files = append(files, c.byName[name])
+	}
+	return files
+}
+
 func (d *Disk) keptLimit() int64 { return d.opts.Capacity / 100 * keptPercent }
 
 // evacuationLimit is the share of the room that the file system leaves. Only further copies of what is kept may pass it.
@@ -103,14 +120,50 @@ func (d *Disk) evacuationLimit() int64 { return d.space.usable() / 100 * keptPer
 func (d *Disk) ShareSpent() bool { return d.claims.charged() >= d.evacuationLimit() }
 
 // kept reports whether the block has a label. In doubt it has.
-func (d *Disk) kept(id block.ID) (kept bool) {
+func (d *Disk) kept(id block.ID) bool { return d.whichKept([]block.ID{id})[0] }
+
+func (d *Disk) whichKept(ids []block.ID) []bool {
+	on := make([]labelling, len(ids))
 	err := d.view(func(x *index) error {
 		if d.claims.bytes.Load() > 0 {
-			kept = x.claimsOn([]block.ID{id}, nil)[0].others
+			on = x.claimsOn(ids, nil)
 		}
 		return nil
 	})
-	return kept || err != nil || d.claims.unread.Load() != nil
+	kept := make([]bool, len(ids))
+	for i := range kept {
+		kept[i] = on[i].others || err != nil || d.claims.unread.Load() != nil
+	}
+	return kept
+}
+
+// withLabel returns those of the blocks that the claim has labelled.
+func (d *Disk) withLabel(claim Claim, ids []block.ID) (some []block.ID) {
+	var on []labelling
+	_ = d.view(func(x *index) error { on = x.claimsOn(ids, claim.hash()); return nil })
+	for i, id := range ids {
+		if on[i].this {
+			some = append(some, id)
+		}
+	}
+	return some
+}
+
+// shares returns what is left of the disk's share, and of the part of it that the claim's user may take.
+func (d *Disk) shares(claim Claim, terms Terms) (free, forUser int64, err error) {
+	if terms.PastUserShare {
+		free = d.keptLimit() - d.claims.charged()
+		return free, free, nil
+	}
+	var own int64
+	err = d.view(func(x *index) error { own = x.number(userKey(claim.hash())); return nil })
+	own, free = own+labelFactor*d.claims.fileBytesOf(claim), d.evacuationLimit()-d.claims.charged()
+	return free, (own+free)*userPercent/100 - own, err
+}
+
+func (d *Disk) roomFor(claim Claim, terms Terms) (int64, error) {
+	free, forUser, err := d.shares(claim, terms)
+	return min(free, forUser), err
 }
 
 // Terms say how strict Label is.
@@ -181,17 +234,12 @@ func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 	if len(l.ids) == 0 {
 		return missing, nil
 	}
-	var own int64
-	if err := d.view(func(x *index) error { own = x.number(userKey(hash)); return nil }); err != nil {
+	free, forUser, err := d.shares(claim, terms)
+	if err != nil {
 		return nil, err
 	}
 	name, data := l.encode()
-	own, added = own+labelFactor*d.claims.fileBytesOf(claim), added+labelFactor*int64(len(data))
-	limit := d.evacuationLimit()
-	if terms.PastUserShare {
-		limit = d.keptLimit()
-	}
-	free := limit - d.claims.charged()
+	added += labelFactor * int64(len(data))
 	if !terms.HandOver || terms.PastUserShare {
 		d.saved = 0
 	}
@@ -201,7 +249,7 @@ func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 			d.saved = added
 		}
 		return nil, ErrKeptShare
-	case !terms.PastUserShare && (own+added)*100 > (own+free)*userPercent:
+	case added > forUser:
 		return nil, ErrUserShare
 	}
 	if len(data) > maxLabelSize {
@@ -226,38 +274,6 @@ func (d *Disk) Claims() map[Claim]int {
 		counts[claim] = len(names)
 	}
 	return counts
-}
-
-// Labelled gives fn the blocks of a claim, present or not, until it fails. It skips that
-// many labels, which stay in the order of their making until Stats.Doubts rises or Trim takes some off.
-func (d *Disk) Labelled(claim Claim, skip int, fn func([]block.ID) error) error {
-	return d.Trim(claim, skip, func(ids []block.ID) ([]block.ID, error) { return nil, fn(ids) })
-}
-
-// Trim is Labelled, and takes the claim off the blocks that fn returns. Their frames stay
-// as hydrated ones, which other pins may be reading.
-func (d *Disk) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.ID, _ error)) error {
-	names := d.claims.names(claim)
-	for _, name := range names[min(skip, len(names)):] {
-		var l *label
-		var surplus []block.ID
-		err := d.view(func(x *index) error { l = x.label(name); return nil })
-		if err == nil && l != nil {
-			surplus, err = fn(slices.Clone(l.ids))
-		}
-		if err == nil && len(surplus) > 0 {
-			err = d.unlabel(l, surplus)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Release ends a claim.
-func (d *Disk) Release(claim Claim) error {
-	return d.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { return ids, nil })
 }
 
 // unlabel replaces a label with one that lacks some of its blocks, or with none.

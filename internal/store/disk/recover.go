@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"farsnap/internal/base/durable"
@@ -20,6 +19,10 @@ import (
 )
 
 const firstRehousing, longestRehousing = 5 * time.Second, time.Hour
+
+// Opening or replacing an index stops to add this many blocks, which is more than a crash forgets, and to
+// scan segments that are being written up to this size. It adds the others while the disk serves.
+const promptRows, promptScan = 1 << 18, 16 << 20
 
 // recover finds the segments, and brings the index up to date with the files.
 func (d *Disk) recover() error {
@@ -54,8 +57,7 @@ func (d *Disk) recover() error {
 	return nil
 }
 
-// replaceIndex rebuilds a broken index, unless another caller already has. All
-// use of the Disk waits meanwhile.
+// replaceIndex rebuilds a broken index, unless another caller already has.
 func (d *Disk) replaceIndex(broken *index) {
 	d.indexMu.Lock()
 	defer d.indexMu.Unlock()
@@ -78,8 +80,11 @@ func (d *Disk) rebuildIndex(cause error) *index {
 // freshIndex starts from nothing. If the disk won't take an index, the new
 // one is in memory, so that what the disk holds can still be read.
 func (d *Disk) freshIndex() *index {
-	defer d.doubts.Add(1) // It lacks the frames and labels whose files have been damaged meanwhile.
-	err := d.opts.FS.RemoveAll(d.path(indexDir))
+	defer d.doubts.Add(1)                        // It lacks the frames and labels whose files have been damaged meanwhile.
+	_, err := d.opts.FS.Stat(d.path(formatFile)) // After an unmount, Pebble would make the directory on the file system below.
+	if err == nil {
+		err = d.opts.FS.RemoveAll(d.path(indexDir))
+	}
 	var x *index
 	if err = cmp.Or(err, pebbledb.CheckRoomForNew(d.opts.FS, d.dir)); err == nil {
 		x, err = d.loadIndex(d.opts.FS)
@@ -96,7 +101,7 @@ func (d *Disk) freshIndex() *index {
 }
 
 // rehouseIndex puts an index that is in memory back on the disk, once that takes
-// writes. All use of the Disk waits for a try, so those that fail get rarer.
+// writes. A try costs a rebuild, so those that fail get rarer.
 func (d *Disk) rehouseIndex() {
 	for rest := firstRehousing; monitor.Sleep(d.ctx, rest); {
 		if d.homeless.Load() == nil {
@@ -117,19 +122,30 @@ func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
 	if err != nil {
 		return nil, err
 	}
+	x.loadGroups()
+	added, putOff := 0, false
 	for _, seg := range d.space.all() {
+		pool, size := d.space.describe(seg)
 		if state, ok := x.segmentState(seg.salt); ok {
-			if _, size := d.space.describe(seg); size < state.records {
+			if size < state.records {
 				d.noteDamage(seg.name(), io.ErrUnexpectedEOF)
 			}
 			d.space.restore(seg, state, nil)
+		} else if added >= cmp.Or(d.opts.promptRows, promptRows) || size > promptScan && d.space.writerOf(seg) != nil {
+			d.space.restore(seg, segmentState{pool: pool}, ErrIndexing)
+			putOff = true
 		} else if x.err() == nil {
-			d.indexSegment(x, seg)
+			added += d.indexSegment(x, seg)
 		}
 	}
 	d.loadLabels(x)
 	if err := x.err(); err != nil {
 		return nil, errors.Join(err, x.close())
+	}
+	d.indexing.Store(putOff)
+	d.digests.Store(x.digests)
+	if d.hasDangling(x) {
+		d.dangling.Add(1)
 	}
 	return x, nil
 }
@@ -143,7 +159,8 @@ func persist[T any](read func() (T, error)) (T, error) {
 	}
 }
 
-func (d *Disk) indexSegment(x *index, seg *segment) {
+// indexSegment returns how many blocks it has added or moved.
+func (d *Disk) indexSegment(x *index, seg *segment) (added int) {
 	sealed := d.space.writerOf(seg) == nil
 	// After kill -9 the file may hold a batch that only the page cache has.
 	if f, err := d.opts.FS.Open(d.path(seg.name())); err == nil {
@@ -156,12 +173,16 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 	}
 	state := segmentState{}
 	state.pool, _ = d.space.describe(seg)
-	x.write(func(b *pebble.Batch) {
-		for _, r := range rows {
+	for some := range slices.Chunk(rows, maxBatchRows) {
+		var seen []sighting
+		var moves []relocation
+		for _, r := range some {
 			state.records += saltSize + int64(r.length)
-			old, _ := x.location(r.id)
-			at := seg.locationOf(r, old.use)
-			if d.space.segment(old.salt) != nil && !old.samePlace(at) {
+			old := x.sight(r.id)
+			at := seg.locationOf(r, old.at.use)
+			if at == old.at {
+				continue
+			} else if d.space.segment(old.at.salt) != nil {
 				// One of two copies may be the damaged one that the other replaced.
 				if _, failed := persist(func() (block.Frame, error) { return d.read(nil, seg, r.id, at) }); failed != nil {
 					if !d.proves(failed) {
@@ -170,13 +191,21 @@ func (d *Disk) indexSegment(x *index, seg *segment) {
 					state.dead += saltSize + int64(r.length)
 					continue
 				}
-				d.space.addDead(old)
 			}
-			_ = b.Set(blockKey(r.id), at.encode(), nil)
+			seen, moves = append(seen, old), append(moves, relocation{id: r.id, to: at})
 		}
-		if sealed && err == nil {
-			_ = b.Set(segmentKey(seg.salt), state.encode(), nil)
+		d.editMu.Lock()
+		for i := range moves {
+			moves[i].from = x.current(seen[i])
 		}
-	})
+		x.relocate(moves)
+		d.editMu.Unlock()
+		d.noteReplaced(moves)
+		added += len(moves)
+	}
+	if sealed && err == nil {
+		x.set(segmentKey(seg.salt), state.encode())
+	}
 	d.space.restore(seg, state, err)
+	return added
 }

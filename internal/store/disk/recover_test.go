@@ -71,7 +71,7 @@ func TestLabelsStayListedInOrderWhileTheIndexMovesToTheDisk(t *testing.T) {
 	roomy.Store(true)
 	require.Eventually(t, func() bool { return d.Stats().Failure == nil }, time.Minute, time.Millisecond)
 	var listed []block.ID
-	require.NoError(t, d.Labelled("pin", 0, func(some []block.ID) error { listed = append(listed, some...); return nil }))
+	require.NoError(t, alone(d).Labelled("pin", 0, func(some []block.ID) error { listed = append(listed, some...); return nil }))
 	assert.Equal(t, ids, listed)
 	assert.Equal(t, before.Kept, d.Stats().Kept)
 	assert.Greater(t, d.Stats().Doubts, before.Doubts)

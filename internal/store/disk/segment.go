@@ -31,7 +31,8 @@ const (
 	// maxRows bounds a table, which is in memory while its segment is open.
 	maxRows = 1 << 16
 
-	segmentName = "%016x-%016x.seg"
+	segmentSuffix = ".seg"
+	segmentName   = "%016x-%016x" + segmentSuffix
 )
 
 // pool says when a segment is evicted.

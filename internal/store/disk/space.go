@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -245,11 +246,19 @@ func (s *space) unread() (segments []*segment, why error) {
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
 		if seg.unread != nil {
-			segments, why = append(segments, seg), seg.unread
+			if segments = append(segments, seg); why == nil || !errors.Is(seg.unread, ErrIndexing) {
+				why = seg.unread
+			}
 		}
 	}
 	s.someUnread.Store(why != nil)
 	return segments, why
+}
+
+func (s *space) whyUnread(seg *segment) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return seg.unread
 }
 
 // takeDirty returns, by salt, the sealed segments that have changed.

@@ -26,7 +26,7 @@ func (d *Disk) Thin(bytes int64, busy func() bool, spare func([]block.ID) []bloc
 		var ids []block.ID
 		lengths := map[block.ID]int64{}
 		for _, r := range rows {
-			if at, _, ok := d.locate(r.id); ok && at.samePlace(seg.locationOf(r, Use{})) {
+			if d.isAt(seg, r) {
 				ids, lengths[r.id] = append(ids, r.id), int64(r.length)
 			}
 		}
@@ -49,6 +49,9 @@ func (s *space) hasSpare(n int64) bool {
 	defer s.mu.Unlock()
 	return s.usedLocked()+n <= s.fullLocked()
 }
+
+// roomy reports whether the disk has more room than eviction ever leaves.
+func (s *space) roomy() bool { return s.hasSpare(2 * s.segmentSize) }
 
 func (s *space) nextToThin() *segment {
 	s.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -56,7 +57,14 @@ func (d *Disk) LabelsUnread() error {
 }
 
 func (d *Disk) retryReads() {
-	for rest := surveyInterval; monitor.Sleep(d.ctx, rest); {
+	var due time.Time
+	for rest := surveyInterval; monitor.Sleep(d.ctx, surveyInterval); {
+		if d.dangling.Load() > 0 {
+			d.dropDangling()
+		}
+		if time.Now().Before(due) && !d.indexing.Load() {
+			continue
+		}
 		if u := d.unreadable.Load(); u != nil {
 			_, _, sound := d.Get(u.id)
 			if _, listed := d.Has(u.id); sound || !listed {
@@ -69,17 +77,38 @@ func (d *Disk) retryReads() {
 		}
 		d.indexUnread()
 		rest = min(2*rest, longestRetry)
+		due = time.Now().Add(rest)
 	}
 }
 
+// indexLateLocked adds a segment to the index that is in use. The caller holds keepMu.
+func (d *Disk) indexLateLocked(seg *segment) {
+	if w := d.space.writerOf(seg); w != nil {
+		w.seal(seg)
+	}
+	_ = d.view(func(x *index) error {
+		if d.space.segment(seg.salt) != nil && d.space.whyUnread(seg) != nil {
+			d.indexSegment(x, seg)
+		}
+		return nil
+	})
+}
+
 func (d *Disk) indexUnread() {
+	segments, _ := d.space.unread()
+	for _, seg := range slices.Backward(segments) { // The newest are the likeliest to be read.
+		if d.ctx.Err() != nil {
+			return
+		}
+		d.keepMu.Lock()
+		d.indexLateLocked(seg)
+		d.keepMu.Unlock()
+	}
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
 	_ = d.view(func(x *index) error { // A broken index is rebuilt, which does the same.
-		segments, _ := d.space.unread()
-		for _, seg := range segments {
-			d.indexSegment(x, seg)
-		}
+		left, _ := d.space.unread()
+		d.indexing.Store(slices.ContainsFunc(left, func(seg *segment) bool { return errors.Is(d.space.whyUnread(seg), ErrIndexing) }))
 		if d.claims.unread.Load() != nil {
 			d.indexLabelFiles(x)
 		}
@@ -93,7 +122,7 @@ func (d *Disk) indexUnread() {
 // mayHaveKept reports whether a labelled frame is in the segment, or could be.
 func (d *Disk) mayHaveKept(seg *segment) bool {
 	_, unread := d.space.unread()
-	return d.WalkKept(func(ids []block.ID) error {
+	return d.pages(claimPrefix).each(func(ids []block.ID) error {
 		for _, id := range ids {
 			if at, _, ok := d.locate(id); ok && at.salt == seg.salt || !ok && unread != nil {
 				return errUnreadable

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"farsnap/internal/model/block"
@@ -198,21 +197,31 @@ func (w *writer) append(batch []write) error {
 	}
 	w.d.space.charge(w.seg, batch, w != w.d.carry[w.pool])
 	added := rows[len(w.rows):]
-	// Outside the edit, which urgent writes wait for. Dead bytes are only a hint.
-	for _, r := range added {
-		if old, _, ok := w.d.locate(r.id); ok && !old.samePlace(w.seg.locationOf(r, Use{})) {
-			w.d.space.addDead(old)
+	seen, moves := make([]sighting, len(added)), make([]relocation, len(added))
+	_ = w.d.view(func(x *index) error {
+		for i, r := range added {
+			seen[i] = x.sight(r.id)
 		}
-	}
-	w.d.edit(func(x *index) {
-		x.write(func(b *pebble.Batch) {
-			for i, r := range added {
-				_ = b.Set(blockKey(r.id), w.seg.locationOf(r, batch[i].use).encode(), nil)
-			}
-		})
+		return nil
 	})
+	w.d.edit(func(x *index) {
+		for i, r := range added {
+			moves[i] = relocation{r.id, x.current(seen[i]), w.seg.locationOf(r, batch[i].use)}
+		}
+		x.relocate(moves)
+	})
+	w.d.noteReplaced(moves)
 	w.rows = rows
 	return nil
+}
+
+// noteReplaced counts the frames that the blocks have left as dead.
+func (d *Disk) noteReplaced(moves []relocation) {
+	for _, m := range moves {
+		if m.from.exists() && !m.from.samePlace(m.to) {
+			d.space.addDead(m.from)
+		}
+	}
 }
 
 func (w *writer) allocateLocked() (err error) {

@@ -1,0 +1,117 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"farsnap/internal/base/durable"
+)
+
+const (
+	mountsFile   = "disks.json"
+	mountsFormat = 1
+)
+
+// mounts remembers where the file system of each of the dirs was mounted. A disk that isn't mounted
+// leaves an empty directory, like a new one, and its share would fill the file system below.
+type mounts struct {
+	path  string
+	mu    sync.Mutex
+	byDir map[string]string
+}
+
+// loadMounts changes nothing. A damaged file counts as absent.
+func loadMounts(nodeDir string) (*mounts, error) {
+	m := &mounts{path: filepath.Join(nodeDir, mountsFile), byDir: map[string]string{}}
+	err := durable.Load(m.path, mountsFormat, &m.byDir)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		err = nil
+	}
+	return m, err
+}
+
+func (m *mounts) note(dir string) {
+	now := mountPoint(dir)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.byDir[dir] == now {
+		return
+	}
+	m.byDir[dir] = now
+	if err := durable.Save(m.path, mountsFormat, m.byDir); err != nil {
+		slog.Warn("can't record where a disk is mounted; check node.dir", "error", err)
+	}
+}
+
+// check fails if a store shouldn't be begun in dir.
+func (m *mounts) check(dir string) error {
+	now := mountPoint(dir)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if was, known := m.byDir[dir]; known && was != now && !strings.HasPrefix(now, strings.TrimSuffix(was, "/")+"/") {
+		return fmt.Errorf("nothing is mounted at %s (to use the file system below instead, make the directory %s)", was, filepath.Join(dir, Subdir))
+	}
+	return nil
+}
+
+// mountPoint returns the top of the file system that has dir, or would have it.
+func mountPoint(dir string) string {
+	top, err := filepath.EvalSymlinks(dir)
+	if err != nil && dir != filepath.Dir(dir) {
+		return mountPoint(filepath.Dir(dir))
+	}
+	device := func(path string) uint64 {
+		if info, err := os.Stat(path); err == nil {
+			return fileID(info).device
+		}
+		return 0
+	}
+	for top != filepath.Dir(top) && device(top) == device(filepath.Dir(top)) {
+		top = filepath.Dir(top)
+	}
+	return top
+}
+
+// CheckDir says why a store couldn't use one of its dirs, if that shows without changing anything.
+func CheckDir(nodeDir, dir string) error {
+	m, err := loadMounts(nodeDir)
+	if err != nil {
+		return err
+	}
+	return m.checkDir(vfs.Default, dir)
+}
+
+func (m *mounts) checkDir(files vfs.FS, dir string) error {
+	names, err := files.List(filepath.Join(dir, Subdir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return m.check(dir)
+	} else if err != nil {
+		return err
+	}
+	return readAnySegment(files, filepath.Join(dir, Subdir), names)
+}
+
+// CheckNoneLeftOut fails if node.dir has blocks, which may be evacuated ones, and isn't among the dirs.
+func CheckNoneLeftOut(nodeDir string, dirs []string) error {
+	old := filepath.Join(nodeDir, Subdir)
+	names, _ := vfs.Default.List(old)
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }) || slices.Contains(dirs, nodeDir) {
+		return nil
+	}
+	own, _ := os.Stat(old)
+	for _, dir := range dirs {
+		if other, err := os.Stat(filepath.Join(dir, Subdir)); err == nil && os.SameFile(own, other) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s has blocks, and node.store.dirs leaves it out; add %q to dirs, or move that directory into one of them", old, nodeDir)
+}

@@ -1,0 +1,184 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"farsnap/internal/base/monitor"
+)
+
+// Subdir is the directory that a store makes in node.dir, or in each of node.store.dirs.
+const Subdir = "store"
+
+// Set is a store's disks. Its methods are those of one Disk that has all their blocks.
+//
+// A group's new blocks go to the first disk in its order that takes writes. They are looked for on
+// each disk that has some of the group, so nothing has to move when disks fail, return or are added.
+type Set struct {
+	bays     []*bay
+	changes  atomic.Int64 // see Stats.Changes
+	thinning atomic.Int64 // the bay that Thin is going through
+
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// OpenAlone returns a Set of the one disk that the rest of the node is on. It isn't replaced while it is open.
+func OpenAlone(nodeDir string, opts Options) (*Set, error) {
+	d, err := Open(opts.FS.PathJoin(nodeDir, Subdir), opts)
+	if err != nil {
+		return nil, err
+	}
+	return alone(d), nil
+}
+
+func alone(d *Disk) *Set {
+	b := &bay{}
+	b.state.Store(&standing{disk: d, fit: forWrites})
+	return &Set{bays: []*bay{b}}
+}
+
+// OpenSet divides the capacity equally among the dirs. It goes on without those that fail or
+// hang, and takes each in once it works or has been replaced.
+func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
+	mounts, err := loadMounts(nodeDir)
+	if err := cmp.Or(err, CheckNoneLeftOut(nodeDir, dirs)); err != nil {
+		return nil, err
+	}
+	opts.Capacity /= int64(len(dirs))
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Set{cancel: cancel}
+	for _, dir := range dirs {
+		b := newBay(dir, opts, mounts, &s.changes)
+		s.bays = append(s.bays, b)
+		s.running.Go(func() { b.watch(ctx) })
+		go b.tend(ctx)
+	}
+	var failures error
+	usable, misused := false, false
+	for _, b := range s.bays {
+		for errors.Is(b.state.Load().why, errUnopened) {
+			monitor.Sleep(ctx, pollInterval)
+		}
+		st := b.state.Load()
+		if st.fit == unfit {
+			failures = errors.Join(failures, fmt.Errorf("node.store.dirs: %s: %w", b.dir, st.why))
+		}
+		usable, misused = usable || st.fit != unfit, misused || errors.Is(st.why, errInUse) || errors.Is(st.why, errOtherRelease)
+	}
+	if !usable || misused {
+		return nil, errors.Join(failures, s.Close())
+	}
+	return s, nil
+}
+
+// Close doesn't wait for a disk that hangs.
+func (s *Set) Close() (err error) {
+	if s.cancel == nil {
+		return s.bays[0].state.Load().disk.Close()
+	}
+	s.cancel()
+	s.running.Wait()
+	for _, b := range s.bays {
+		err = errors.Join(err, b.awaitClosed())
+	}
+	return err
+}
+
+// Part describes one disk of a Set.
+type Part struct {
+	Stats
+	Dir      string // as configured; empty for node.dir
+	Capacity int64
+	Out      error // why it isn't in use
+}
+
+// Parts describes each disk.
+func (s *Set) Parts() []Part {
+	parts := make([]Part, len(s.bays))
+	for i, b := range s.bays {
+		st := b.state.Load()
+		p := Part{Dir: b.dir, Capacity: b.opts.Capacity}
+		if st.disk != nil {
+			p.Stats, p.Capacity = st.disk.Stats(), st.disk.opts.Capacity
+		}
+		if p.Failure = cmp.Or(p.Failure, st.why); st.fit == unfit {
+			p.Stats, p.Out = p.counts(), st.why
+		}
+		p.add(st.earlier)
+		parts[i] = p
+	}
+	return parts
+}
+
+// Stats sums those of the Parts.
+func (s *Set) Stats() Stats {
+	changes := s.changes.Load()
+	sum := Stats{Changes: changes, Doubts: changes}
+	for _, p := range s.Parts() {
+		sum.add(p.Stats)
+	}
+	return sum
+}
+
+// Losses rises whenever blocks may have gone that weren't meant to, or there is a new disk to fill.
+func (s Stats) Losses() int64 { return s.Damaged + s.Changes }
+
+// counts returns the figures that only rise.
+func (s Stats) counts() Stats {
+	return Stats{Evicted: s.Evicted, Damaged: s.Damaged, Doubts: s.Doubts, LabelsAdded: s.LabelsAdded}
+}
+
+func (s *Stats) add(o Stats) {
+	s.Used, s.Kept, s.KeptLimit, s.Usable = s.Used+o.Used, s.Kept+o.Kept, s.KeptLimit+o.KeptLimit, s.Usable+o.Usable
+	s.Evicted, s.Damaged, s.Doubts, s.LabelsAdded = s.Evicted+o.Evicted, s.Damaged+o.Damaged, s.Doubts+o.Doubts, s.LabelsAdded+o.LabelsAdded
+	s.Failure, s.ReadFailure, s.Indexing = cmp.Or(s.Failure, o.Failure), cmp.Or(s.ReadFailure, o.ReadFailure), s.Indexing || o.Indexing
+}
+
+// WriteFailure says why no disk can take a frame just now, if none can.
+func (s *Set) WriteFailure() (err error) {
+	for _, b := range s.bays {
+		if err = b.state.Load().writeFailure(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// Hung reports whether no disk answers reads.
+func (s *Set) Hung() bool {
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil && !d.Hung() {
+			return false
+		}
+	}
+	return true
+}
+
+// PauseTidying is Disk.PauseTidying.
+func (s *Set) PauseTidying() (resume func()) {
+	var all []func()
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil {
+			all = append(all, d.PauseTidying())
+		}
+	}
+	return func() {
+		for _, resume := range all {
+			resume()
+		}
+	}
+}
+
+// NoteVerified records that every frame has just been checked.
+func (s *Set) NoteVerified() {
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil {
+			d.verified.Store(d.damaged.Load())
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
+	"farsnap/internal/model/tree"
+)
+
+// mayHave reports whether the bay's disk has any of a group.
+func (b *bay) mayHave(g place.Group) bool {
+	d := b.disk(forReads)
+	return d != nil && d.digests.Load().of(g).Count > 0
+}
+
+// finding is a disk's answer about one block.
+type finding struct {
+	frame   block.Frame
+	use     Use
+	ok, bad bool
+}
+
+// find returns the first finding that is ok.
+func (s *Set) find(id block.ID, look func(*Disk) finding) (last finding) {
+	g := place.GroupOf(id)
+	for _, b := range s.bays {
+		if b.mayHave(g) {
+			f, _ := ask(b, forReads, func(d *Disk) (finding, error) { return look(d), nil })
+			if last.bad = last.bad || f.bad; f.ok {
+				return f
+			}
+		}
+	}
+	return last
+}
+
+// Has is Disk.Has.
+func (s *Set) Has(id block.ID) (Use, bool) {
+	f := s.find(id, func(d *Disk) (f finding) { f.use, f.ok = d.Has(id); return f })
+	return f.use, f.ok
+}
+
+// Lacks is Disk.Lacks. A disk that is out of use may have any block.
+func (s *Set) Lacks(id block.ID) bool {
+	g := place.GroupOf(id)
+	return !slices.ContainsFunc(s.bays, func(b *bay) bool {
+		if d := b.disk(forReads); d != nil && d.unread() == nil && d.digests.Load().of(g).Count == 0 {
+			return false
+		}
+		lacks, _ := ask(b, forReads, func(d *Disk) (bool, error) { return d.Lacks(id), nil })
+		return !lacks
+	})
+}
+
+// Get is Disk.Get.
+func (s *Set) Get(id block.ID) (block.Frame, Use, bool) { return s.getInto(nil, id) }
+
+func (s *Set) getInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
+	f := s.find(id, func(d *Disk) (f finding) { f.frame, f.use, f.ok = d.GetInto(buf, id); return f })
+	return f.frame, f.use, f.ok
+}
+
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// GetInto is Disk.GetInto.
+func (s *Set) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
+	if s.cancel == nil {
+		return s.getInto(buf, id)
+	}
+	// A read that was left behind may fill its buffer at any time, so it can't have the caller's.
+	f := s.find(id, func(d *Disk) (f finding) {
+		f.frame, f.use, f.ok = d.GetInto(*frameBuffers.Get().(*[]byte), id)
+		return f
+	})
+	if !f.ok {
+		return nil, Use{}, false
+	}
+	defer frameBuffers.Put((*[]byte)(&f.frame))
+	return append(buf[:0], f.frame...), f.use, true
+}
+
+// Check is Disk.Check.
+func (s *Set) Check(id block.ID) (_ block.Frame, bad bool) {
+	f := s.find(id, func(d *Disk) finding {
+		frame, bad := d.Check(id)
+		return finding{frame: frame, ok: frame != nil, bad: bad}
+	})
+	return f.frame, f.bad
+}
+
+// Note is Disk.Note.
+func (s *Set) Note(id block.ID, job uint32) Use {
+	return s.find(id, func(d *Disk) finding {
+		use := d.Note(id, job)
+		return finding{use: use, ok: use != Use{}}
+	}).use
+}
+
+// those returns the blocks that the bay's disk may have.
+func (b *bay) those(ids []block.ID) (some []block.ID) {
+	for _, id := range ids {
+		if b.mayHave(place.GroupOf(id)) {
+			some = append(some, id)
+		}
+	}
+	return some
+}
+
+// Remove is Disk.Remove.
+func (s *Set) Remove(ids []block.ID) (removed []block.ID) {
+	for _, b := range s.bays {
+		if share := b.those(ids); len(share) > 0 {
+			some, _ := ask(b, forWrites, func(d *Disk) ([]block.ID, error) { return d.Remove(share), nil })
+			removed = append(removed, some...)
+		}
+	}
+	return removed
+}
+
+// first returns the first disk in a block's order that takes writes and is usable, or nil.
+func (s *Set) first(id block.ID, usable func(*Disk) bool) (best *Disk) {
+	g, bestScore := place.GroupOf(id), uint64(0)
+	for _, b := range s.bays {
+		if d, score := b.disk(forWrites), g.Score(b.seed); d != nil && score >= bestScore && usable(d) {
+			best, bestScore = d, score
+		}
+	}
+	return best
+}
+
+// Put is Disk.Put. It evicts nothing while some disk is far from full, and goes on to the next if a write fails.
+func (s *Set) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
+	s.put(frame, job, p, nil, nil, done)
+}
+
+func (s *Set) put(frame block.Frame, job uint32, p Priority, tried []*Disk, failure error, done func(error)) {
+	id, sound := frame.ID(), func(d *Disk) bool { return d.WriteFailure() == nil && !slices.Contains(tried, d) }
+	d := s.first(id, sound)
+	if d != nil && len(s.bays) > 1 && !d.space.roomy() {
+		d = cmp.Or(s.first(id, func(d *Disk) bool { return sound(d) && d.space.roomy() }), d)
+	} else if d == nil && failure == nil {
+		d = s.first(id, func(*Disk) bool { return true })
+	}
+	if d == nil {
+		done(cmp.Or(failure, s.WriteFailure(), errStalled))
+		return
+	}
+	d.Put(frame, job, p, func(err error) {
+		if err == nil {
+			done(nil)
+		} else {
+			s.put(frame, job, p, append(tried, d), err, done)
+		}
+	})
+}
+
+// PutIfRoom is Disk.PutIfRoom, on the first disk that has room.
+func (s *Set) PutIfRoom(frame block.Frame, job uint32, p Priority, done func(error)) bool {
+	failing := s.WriteFailure() != nil // The caller then gets the write's error, and not word of a full disk.
+	d := s.first(frame.ID(), func(d *Disk) bool {
+		return (failing || d.WriteFailure() == nil) && d.space.hasSpare(saltSize+int64(len(frame)))
+	})
+	return d != nil && d.PutIfRoom(frame, job, p, done)
+}
+
+// Replace stores a frame in place of one that passes its checksum but has the wrong
+// bytes, kept or not. It returns once the new one is synced.
+func (s *Set) Replace(frame block.Frame) (err error) {
+	found := false
+	for _, b := range s.bays {
+		if b.mayHave(place.GroupOf(frame.ID())) {
+			had, failure := ask(b, forWrites, func(d *Disk) (bool, error) {
+				if _, has := d.Has(frame.ID()); !has {
+					return false, nil
+				}
+				return true, d.Replace(frame)
+			})
+			found, err = found || had, errors.Join(err, failure)
+		}
+	}
+	if found || err != nil {
+		return err
+	}
+	written := make(chan error, 1)
+	s.Put(frame, 0, Bulk, func(err error) { written <- err })
+	return <-written
+}
+
+// Thin is Disk.Thin, for one disk after another.
+func (s *Set) Thin(bytes int64, busy func() bool, spare func([]block.ID) []block.ID) (enough bool, err error) {
+	for i, from := 0, int(s.thinning.Load()); i < len(s.bays) && !enough && err == nil; i++ {
+		at := (from + i) % len(s.bays)
+		if s.thinning.Store(int64(at)); s.bays[at].state.Load().writeFailure() == nil || s.WriteFailure() != nil {
+			enough, err = ask(s.bays[at], forWrites, func(d *Disk) (bool, error) { return d.Thin(bytes, busy, spare) })
+		}
+	}
+	return enough, err
+}
+
+// list merges the lists of the disks that are in use, and that have any of the groups if some are given.
+func (s *Set) list(of func(*Disk) pager, groups ...place.Group) pager {
+	var lists []pager
+	for _, b := range s.bays {
+		if listed := b.disk(forReads); listed != nil && (len(groups) == 0 || slices.ContainsFunc(groups, b.mayHave)) {
+			next := of(listed)
+			lists = append(lists, func() ([]block.ID, error) {
+				return ask(b, forReads, func(d *Disk) ([]block.ID, error) {
+					if d != listed {
+						return nil, errReplaced
+					}
+					return next()
+				})
+			})
+		}
+	}
+	return merge(lists)
+}
+
+// Walk gives fn the IDs of all blocks in order, a page at a time, until it
+// fails. Blocks that come or go meanwhile may be left out.
+func (s *Set) Walk(fn func([]block.ID) error) error {
+	return s.list(func(d *Disk) pager { return d.pages(blockPrefix) }).each(fn)
+}
+
+// WalkKept is Walk for the labelled blocks, present or not.
+func (s *Set) WalkKept(fn func([]block.ID) error) error {
+	return s.list(func(d *Disk) pager { return d.pages(claimPrefix) }).each(fn)
+}
+
+// WalkGroup is Walk for one group.
+func (s *Set) WalkGroup(g place.Group, fn func([]block.ID) error) error {
+	return s.list(func(d *Disk) pager { return d.pages(groupKey(memberPrefix, g)...) }, g).each(fn)
+}
+
+// Holdings is Walk for some inodes, which must rise. It leaves out maps.
+func (s *Set) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
+	return s.list(func(d *Disk) pager { return d.holdingsOf(inodes) }).each(fn)
+}
+
+// Digest sums up what WalkGroup would give, unless Stats.Indexing. A block on two disks counts twice.
+func (s *Set) Digest(g place.Group) (sum Digest) {
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil {
+			part := d.digests.Load().of(g)
+			sum = Digest{sum.Count + part.Count, sum.Sum + part.Sum}
+		}
+	}
+	return sum
+}
+
+// Versions is Disk.Versions.
+func (s *Set) Versions(ino tree.Ino) (stubs []tree.Stub) {
+	for _, b := range s.bays {
+		some, _ := ask(b, forReads, func(d *Disk) ([]tree.Stub, error) { return d.Versions(ino), nil })
+		stubs = append(stubs, some...)
+	}
+	slices.SortFunc(stubs, func(a, b tree.Stub) int { return compareIDs(block.ID{Stub: a}, block.ID{Stub: b}) })
+	return slices.Compact(stubs)
+}
