@@ -14,7 +14,6 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // A diff's files records aren't looked up. Each diff here has the digest that a
@@ -71,9 +70,9 @@ func TestFoldNoticesAFileThatTheDriverMissed(t *testing.T) {
 	model := catalogtest.New(7)
 	model.Add(tree.Root, "taken", syscall.S_IFREG)
 	first := model.Fold(t, c, catalog.Full)
-	usurper := driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: 1000}, Mode: syscall.S_IFREG}, Links: []tree.Link{{Parent: tree.Root, Name: "taken"}}}
-	_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Changes, func(emit driver.Emit) error { return emit([]driver.File{usurper}) })
-	require.ErrorIs(t, err, driver.ErrNoDiff)
+	usurper := tree.File{Attr: tree.Attr{FileID: tree.FileID{Ino: 1000}, Mode: syscall.S_IFREG}, Links: []tree.Link{{Parent: tree.Root, Name: "taken"}}}
+	_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Changes, func(emit tree.Emit) error { return emit([]tree.File{usurper}) })
+	require.ErrorIs(t, err, tree.ErrNoDiff)
 	require.Equal(t, first.Snapshot, c.Newest())
 }
 
@@ -151,16 +150,16 @@ func TestHolesStayWithTheirStub(t *testing.T) {
 	c := open(t, vfs.NewMem())
 	defer c.Close()
 	first, second := tree.HolesAt(tree.Range{End: 1 << 20}), tree.HolesAt(tree.Range{End: 2 << 20})
-	top := driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: syscall.S_IFDIR}, Links: []tree.Link{{}}}
+	top := tree.File{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: syscall.S_IFDIR}, Links: []tree.Link{{}}}
 	for i, step := range []struct {
 		same           bool
 		reported, want tree.Holes
 	}{{false, "", ""}, {true, first, ""}, {false, first, first}, {true, second, first}, {true, "", first}, {false, second, second}} {
-		f := driver.File{
+		f := tree.File{
 			Attr:  tree.Attr{FileID: tree.FileID{Ino: 2}, Mode: syscall.S_IFREG, Size: 3 << 20, Holes: step.reported},
 			Links: []tree.Link{{Parent: tree.Root, Name: fmt.Sprint(i / 2)}}, SameContents: step.same,
 		}
-		s, err := c.Fold(ctx, tree.Snapshot{Number: uint64(i + 1)}, catalog.Changes, func(emit driver.Emit) error { return emit([]driver.File{top, f}) })
+		s, err := c.Fold(ctx, tree.Snapshot{Number: uint64(i + 1)}, catalog.Changes, func(emit tree.Emit) error { return emit([]tree.File{top, f}) })
 		require.NoError(t, err)
 		r, err := c.At(s.Version())
 		require.NoError(t, err)

@@ -11,7 +11,6 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 func TestUnknownFormatIsLeftAlone(t *testing.T) {
@@ -28,10 +27,10 @@ func TestFoldRefusesAFaultyDriver(t *testing.T) {
 	c := open(t, vfs.NewMem())
 	defer c.Close()
 	first := catalogtest.New(1).Fold(t, c, catalog.Full)
-	file := func(ino tree.Ino, name string) driver.File {
-		return driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: syscall.S_IFREG}, Links: []tree.Link{{Parent: tree.Root, Name: name}}}
+	file := func(ino tree.Ino, name string) tree.File {
+		return tree.File{Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: syscall.S_IFREG}, Links: []tree.Link{{Parent: tree.Root, Name: name}}}
 	}
-	for want, files := range map[string][]driver.File{
+	for want, files := range map[string][]tree.File{
 		`the name "a/b"`:       {file(100, "a/b")},
 		`the name "a\x00"`:     {file(100, "a\x00")},
 		`the name ""`:          {file(100, "")},
@@ -40,12 +39,12 @@ func TestFoldRefusesAFaultyDriver(t *testing.T) {
 		"in directory 1 twice": {file(100, "x"), file(101, "x")},
 		"for inode 1":          {file(tree.Root, "x")},
 	} {
-		_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Changes, func(emit driver.Emit) error { return emit(files) })
+		_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Changes, func(emit tree.Emit) error { return emit(files) })
 		assert.ErrorContains(t, err, want)
 	}
-	_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Full, func(driver.Emit) error { return nil })
+	_, err := c.Fold(ctx, tree.Snapshot{Number: 9}, catalog.Full, func(tree.Emit) error { return nil })
 	assert.ErrorContains(t, err, "no top directory")
-	_, err = c.Fold(ctx, first.Snapshot, catalog.Changes, func(driver.Emit) error { return nil })
+	_, err = c.Fold(ctx, first.Snapshot, catalog.Changes, func(tree.Emit) error { return nil })
 	assert.ErrorContains(t, err, "can't take another")
 	assert.Equal(t, []tree.Snapshot{first.Snapshot}, c.Snapshots())
 }
@@ -138,13 +137,13 @@ func TestUnlistedDirectoriesAreIndexed(t *testing.T) {
 	defer c.Close()
 	catalogtest.New(1).Fold(t, c, catalog.Full)
 	for i, unlisted := range []bool{true, true, false} {
-		dir := driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: 100}, Mode: syscall.S_IFDIR, Size: int64(i)}, Links: []tree.Link{{Parent: tree.Root, Name: "d"}}}
+		dir := tree.File{Attr: tree.Attr{FileID: tree.FileID{Ino: 100}, Mode: syscall.S_IFDIR, Size: int64(i)}, Links: []tree.Link{{Parent: tree.Root, Name: "d"}}}
 		var want, got []tree.Link
 		if unlisted {
 			dir.Attr.SetUnlisted()
 			want = dir.Links
 		}
-		_, err := c.Fold(ctx, tree.Snapshot{Number: uint64(9 + i)}, catalog.Changes, func(emit driver.Emit) error { return emit([]driver.File{dir}) })
+		_, err := c.Fold(ctx, tree.Snapshot{Number: uint64(9 + i)}, catalog.Changes, func(emit tree.Emit) error { return emit([]tree.File{dir}) })
 		require.NoError(t, err)
 		r, err := c.At(c.Newest().Version())
 		require.NoError(t, err)

@@ -11,7 +11,6 @@ import (
 
 	"farsnap/internal/catalog/extsort"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 const maxSortBuffers = 16
@@ -24,8 +23,8 @@ var sortBufferBytes = [...]int{Changes: 8 << 20, Full: 32 << 20}
 // of a driver's Changes since the one before it, or of its Scan. Numbers may skip. Fold
 // assigns content versions, and returns next with its digest and count. In mode
 // Full all contents are new. After an error, nothing has changed. Changes that
-// can't all be right are driver.ErrNoDiff.
-func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produce func(driver.Emit) error) (tree.Snapshot, error) {
+// can't all be right are tree.ErrNoDiff.
+func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produce func(tree.Emit) error) (tree.Snapshot, error) {
 	b, err := c.Begin(ctx, next.Number, mode)
 	if err != nil {
 		return tree.Snapshot{}, err
@@ -42,7 +41,7 @@ func (c *Catalog) Fold(ctx context.Context, next tree.Snapshot, mode Mode, produ
 	return c.Before(next.Number + 1), nil
 }
 
-func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(driver.Emit) error) error {
+func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(tree.Emit) error) error {
 	records, err := b.catalog.newSorter(b.mode)
 	if err != nil {
 		return err
@@ -51,7 +50,7 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	if b.mode == Changes {
 		err = b.sortChanges(ctx, records, fresh, produce)
 	} else {
-		err = sortFiles(ctx, records, produce, func(into *recorder, f *driver.File) { into.file(f, fresh, nil) })
+		err = sortFiles(ctx, records, produce, func(into *recorder, f *tree.File) { into.file(f, fresh, nil) })
 	}
 	if err != nil {
 		return err
@@ -70,7 +69,7 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(drive
 	case b.sum.entries == 0:
 		return errors.New("the driver reported no top directory")
 	case b.unmatched != tree.Digest{}:
-		return fmt.Errorf("%w: the driver gave a file a name without reporting the file that had it", driver.ErrNoDiff)
+		return fmt.Errorf("%w: the driver gave a file a name without reporting the file that had it", tree.ErrNoDiff)
 	}
 	return nil
 }
@@ -99,14 +98,14 @@ func inParallel(ctx context.Context, workers int, parts []Range, fn func(Range) 
 
 // sortFiles checks the files that produce emits, and sorts the records that
 // `record` makes of each.
-func sortFiles(ctx context.Context, sorter *extsort.Sorter, produce func(driver.Emit) error, record func(*recorder, *driver.File)) error {
-	err := produce(func(files []driver.File) error {
+func sortFiles(ctx context.Context, sorter *extsort.Sorter, produce func(tree.Emit) error, record func(*recorder, *tree.File)) error {
+	err := produce(func(files []tree.File) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		return sorter.Add(func(buffer *extsort.Buffer) error {
 			into := recorder{buffer: buffer}
-			var f driver.File
+			var f tree.File
 			for i := range files {
 				f = files[i]
 				if err := checkFile(&f); err != nil {
@@ -124,7 +123,7 @@ func sortFiles(ctx context.Context, sorter *extsort.Sorter, produce func(driver.
 	return sorter.Finish()
 }
 
-func checkFile(f *driver.File) error {
+func checkFile(f *tree.File) error {
 	a := &f.Attr
 	if a.Ino == 0 || a.Ino >= 1<<63 || a.Size < 0 {
 		return fmt.Errorf("the driver reported inode %d with size %d", a.Ino, a.Size)
@@ -157,7 +156,7 @@ type recorder struct {
 
 // file records f, with that version if it has contents, in place of an inode
 // that had the old names.
-func (r *recorder) file(f *driver.File, contents tree.Version, old map[tree.Link]bool) {
+func (r *recorder) file(f *tree.File, contents tree.Version, old map[tree.Link]bool) {
 	a := f.Attr
 	a.Version = (tree.Version{})
 	if a.IsRegular() {

@@ -20,11 +20,11 @@ import (
 
 // sampleHistory has every kind of attribute, a hard link, a rewrite, a rename and a
 // deletion. It returns three snapshots, and what a driver would emit for each.
-func sampleHistory(format int) (states []*catalogtest.State, changes [][]driver.File) {
+func sampleHistory(format int) (states []*catalogtest.State, changes [][]tree.File) {
 	in := func(parent tree.Ino, name string) tree.Link { return tree.Link{Parent: parent, Name: name} }
-	file := func(ino tree.Ino, a tree.Attr, links ...tree.Link) driver.File {
+	file := func(ino tree.Ino, a tree.Attr, links ...tree.Link) tree.File {
 		a.FileID, a.Nlink = tree.FileID{Ino: ino, Gen: uint64(ino) + 7}, uint32(len(links))
-		return driver.File{Attr: a, Links: links}
+		return tree.File{Attr: a, Links: links}
 	}
 	rich := tree.Attr{
 		Mode: syscall.S_IFREG | 0o4751, UID: 1001, GID: 1 << 31, Size: 1 << 40, Blocks: 8,
@@ -33,7 +33,7 @@ func sampleHistory(format int) (states []*catalogtest.State, changes [][]driver.
 	}
 	renamed := file(3, rich, in(2, "two"), in(2, "uno"))
 	renamed.SameContents = true
-	changes = [][]driver.File{{
+	changes = [][]tree.File{{
 		file(tree.Root, tree.Attr{Mode: syscall.S_IFDIR | 0o755}, in(0, "")),
 		file(2, tree.Attr{Mode: syscall.S_IFDIR | 0o2770, GID: 20}, in(tree.Root, "dir \xff")),
 		file(3, rich, in(tree.Root, "one"), in(2, "two")),
@@ -51,7 +51,7 @@ func sampleHistory(format int) (states []*catalogtest.State, changes [][]driver.
 			Xattrs: []tree.Xattr{{Name: tree.OmittedXattr, Value: "all"}},
 		}, in(2, "sparse")))
 	}
-	files := map[tree.Ino]driver.File{}
+	files := map[tree.Ino]tree.File{}
 	for i, changed := range changes {
 		s := tree.Snapshot{Number: uint64(i + 1), UUID: uuid.UUID{3: 9, 15: byte(i)}, Taken: time.Unix(int64(i+1), 5)}
 		for _, f := range changed {
@@ -77,7 +77,7 @@ func TestFrozen(t *testing.T) {
 			c, err := catalog.Open(dir, options)
 			require.NoError(t, err)
 			for i, mode := range []catalog.Mode{catalog.Full, catalog.Changes, catalog.Changes} {
-				_, err := c.Fold(ctx, states[i].Snapshot, mode, func(emit driver.Emit) error { return emit(changes[i]) })
+				_, err := c.Fold(ctx, states[i].Snapshot, mode, func(emit tree.Emit) error { return emit(changes[i]) })
 				require.NoError(t, err)
 			}
 			require.NoError(t, c.Reclaim(ctx, func(s tree.Snapshot) bool { return s.Number != 2 }))

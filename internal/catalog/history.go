@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // ChangesSize estimates the disk space of the changes that follow a snapshot.
@@ -27,7 +26,7 @@ func (c *Catalog) ChangesSize(since tree.Snapshot) (int64, error) {
 // Rebase turns a driver's changes since an older snapshot into changes since a
 // later base, as Fold wants them. It holds in memory the inode numbers that changed
 // between those two.
-func (c *Catalog) Rebase(ctx context.Context, older, base tree.Snapshot, produce func(driver.Emit) error, emit driver.Emit) error {
+func (c *Catalog) Rebase(ctx context.Context, older, base tree.Snapshot, produce func(tree.Emit) error, emit tree.Emit) error {
 	between := map[tree.Ino]bool{} // less those that the driver has reported
 	var a tree.Attr
 	err := c.eachChange(ctx, older, base, Range{}, func(_ *cursor, ch change) (err error) {
@@ -54,10 +53,10 @@ func (c *Catalog) Rebase(ctx context.Context, older, base tree.Snapshot, produce
 	defer is.Close()
 
 	var mu sync.Mutex // for the map and the readers
-	err = produce(func(files []driver.File) error {
+	err = produce(func(files []tree.File) error {
 		mu.Lock()
 		defer mu.Unlock()
-		rebased := append([]driver.File(nil), files...)
+		rebased := append([]tree.File(nil), files...)
 		for i, f := range files {
 			if !between[f.Attr.Ino] {
 				continue
@@ -78,7 +77,7 @@ func (c *Catalog) Rebase(ctx context.Context, older, base tree.Snapshot, produce
 	for ino := range between {
 		f, err := restore(was, is, ino)
 		if err == nil {
-			err = emit([]driver.File{f})
+			err = emit([]tree.File{f})
 		}
 		if err != nil {
 			return err
@@ -88,10 +87,10 @@ func (c *Catalog) Rebase(ctx context.Context, older, base tree.Snapshot, produce
 }
 
 // restore returns the change that makes an inode what it was.
-func restore(was, is *Reader, ino tree.Ino) (driver.File, error) {
+func restore(was, is *Reader, ino tree.Ino) (tree.File, error) {
 	links, err := was.Links(ino)
 	if len(links) == 0 || err != nil {
-		return driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: ino}}}, err
+		return tree.File{Attr: tree.Attr{FileID: tree.FileID{Ino: ino}}}, err
 	}
 	before, err := was.Lookup(links[0].Parent, links[0].Name)
 	now, missing := is.Stat(ino)
@@ -100,5 +99,5 @@ func restore(was, is *Reader, ino tree.Ino) (driver.File, error) {
 	}
 	same := before.IsRegular() && holds(&now.Attr, before.Stub())
 	before.Version = tree.Version{}
-	return driver.File{Attr: before.Attr, Links: links, SameContents: same}, err
+	return tree.File{Attr: before.Attr, Links: links, SameContents: same}, err
 }

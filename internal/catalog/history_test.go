@@ -11,7 +11,6 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 func TestRebase(t *testing.T) {
@@ -33,7 +32,7 @@ func TestRebase(t *testing.T) {
 		model.Mutate(6)
 		next, _ := model.Take(c.Newest().Number+1, catalog.Changes)
 
-		var changes []driver.File
+		var changes []tree.File
 		for ino := tree.Ino(1); ino < 128; ino++ {
 			was, is := older.Files[ino], next.Files[ino]
 			same := is.Attr.IsRegular() && is.Attr.Stub() == was.Attr.Stub()
@@ -49,8 +48,8 @@ func TestRebase(t *testing.T) {
 			}
 		}
 		var err error
-		next.Snapshot, err = c.Fold(ctx, next.Snapshot, catalog.Changes, func(emit driver.Emit) error {
-			return c.Rebase(ctx, older.Snapshot, newest.Snapshot, func(emit driver.Emit) error { return emit(changes) }, emit)
+		next.Snapshot, err = c.Fold(ctx, next.Snapshot, catalog.Changes, func(emit tree.Emit) error {
+			return c.Rebase(ctx, older.Snapshot, newest.Snapshot, func(emit tree.Emit) error { return emit(changes) }, emit)
 		})
 		require.NoError(t, err)
 		next.Check(t, c)

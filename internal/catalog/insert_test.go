@@ -10,7 +10,6 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 func TestAFailedScanOfAnOlderTreeLeavesNothingBehind(t *testing.T) {
@@ -27,7 +26,7 @@ func TestAFailedScanOfAnOlderTreeLeavesNothingBehind(t *testing.T) {
 	require.NoError(t, err)
 	before := c.StoredKeys()
 
-	_, err = c.Fold(ctx, older.Snapshot, catalog.Full, func(driver.Emit) error { return fs.ErrClosed })
+	_, err = c.Fold(ctx, older.Snapshot, catalog.Full, func(tree.Emit) error { return fs.ErrClosed })
 	require.ErrorIs(t, err, fs.ErrClosed)
 	require.NoError(t, c.Reclaim(ctx, func(tree.Snapshot) bool { return true }))
 	require.Equal(t, before, c.StoredKeys())

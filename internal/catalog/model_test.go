@@ -13,7 +13,6 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 var ctx = context.Background()
@@ -85,7 +84,7 @@ func TestCatalogFollowsTheModel(t *testing.T) {
 				model.Mutate(rapid.IntRange(0, 12).Draw(t, "changes"))
 				state, produce := model.Take(number, mode)
 				if rapid.IntRange(0, 3).Draw(t, "attempt") == 0 {
-					_, err := c.Fold(ctx, state.Snapshot, mode, func(driver.Emit) error { return fs.ErrClosed })
+					_, err := c.Fold(ctx, state.Snapshot, mode, func(tree.Emit) error { return fs.ErrClosed })
 					require.ErrorIs(t, err, fs.ErrClosed)
 					return
 				}

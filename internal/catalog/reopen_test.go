@@ -17,7 +17,6 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // Whatever has happened to one file, a daemon starts, with whole snapshots or none.
@@ -119,7 +118,7 @@ func TestABadSectorThatAFoldMeetsIsDamage(t *testing.T) {
 	defer c.Close()
 	first := catalogtest.New(8).Fold(t, c, catalog.Full).Snapshot
 	rotten.Store(true)
-	_, err := c.Fold(ctx, tree.Snapshot{Number: first.Number + 1}, catalog.Full, func(driver.Emit) error { return nil })
+	_, err := c.Fold(ctx, tree.Snapshot{Number: first.Number + 1}, catalog.Full, func(tree.Emit) error { return nil })
 	require.ErrorIs(t, err, syscall.EIO)
 	require.Eventually(t, func() bool { return c.Damage() != nil }, 3*time.Minute, 10*time.Millisecond)
 }

@@ -8,7 +8,6 @@ import (
 
 	"farsnap/internal/catalog/extsort"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // resolveBytes is about how much of the changed files is recorded at a time.
@@ -16,7 +15,7 @@ const resolveBytes = 32 << 10
 
 // sortChanges turns changed files into records. It sorts them by inode first, so
 // that finding their old names is one pass over the files keyspace.
-func (b *Batch) sortChanges(ctx context.Context, records *extsort.Sorter, fresh tree.Version, produce func(driver.Emit) error) error {
+func (b *Batch) sortChanges(ctx context.Context, records *extsort.Sorter, fresh tree.Version, produce func(tree.Emit) error) error {
 	files, err := b.catalog.newSorter(Changes)
 	if err != nil {
 		return err
@@ -42,7 +41,7 @@ func (b *Batch) sortChanges(ctx context.Context, records *extsort.Sorter, fresh 
 
 // change records f under its inode number: SameContents, the attributes, and
 // each link's parent and name, ended by a NUL.
-func (r *recorder) change(f *driver.File) {
+func (r *recorder) change(f *tree.File) {
 	r.value = append(r.value[:0], 0)
 	if f.SameContents {
 		r.value[0] = 1
@@ -55,7 +54,7 @@ func (r *recorder) change(f *driver.File) {
 	r.buffer.Put(r.key, r.value)
 }
 
-func decodeChange(value []byte, f *driver.File) error {
+func decodeChange(value []byte, f *tree.File) error {
 	rest, err := tree.DecodeAttr(value[1:], &f.Attr, &tree.Usual)
 	f.SameContents = value[0] == 1
 	for len(rest) > 0 {
@@ -78,7 +77,7 @@ type resolver struct {
 }
 
 type changedFile struct {
-	driver.File
+	tree.File
 	oldLinks []tree.Link
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"farsnap/internal/catalog/extsort"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // Verify reads all of a snapshot and recomputes its digest. A mismatch is both
@@ -62,7 +61,7 @@ type Mismatch struct {
 // Compare calls fn, one call at a time and in no order, for each name that differs between a snapshot
 // and the files that scan emits. Content versions don't count, since a driver
 // doesn't know them. It changes nothing.
-func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver.Emit) error, fn func(Mismatch) error) error {
+func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(tree.Emit) error, fn func(Mismatch) error) error {
 	cur, err := c.newCursor()
 	if err != nil {
 		return err
@@ -76,7 +75,7 @@ func (c *Catalog) Compare(ctx context.Context, s tree.Snapshot, scan func(driver
 		return err
 	}
 	defer sorted.Close()
-	if err := sortFiles(ctx, sorted, scan, func(into *recorder, f *driver.File) { into.file(f, tree.Version{}, nil) }); err != nil {
+	if err := sortFiles(ctx, sorted, scan, func(into *recorder, f *tree.File) { into.file(f, tree.Version{}, nil) }); err != nil {
 		return err
 	}
 	var mu sync.Mutex // for fn, and for cur

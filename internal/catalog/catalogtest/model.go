@@ -16,7 +16,6 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // names are few, so that they are reused, and some are prefixes of others.
@@ -33,7 +32,7 @@ type Model struct {
 // New returns a small random tree.
 func New(seed uint64) *Model {
 	m := &Model{random: rand.New(rand.NewPCG(seed, 1)), touched: map[tree.Ino]bool{}}
-	m.Files = map[tree.Ino]driver.File{}
+	m.Files = map[tree.Ino]tree.File{}
 	m.create(tree.Root, tree.Link{}, syscall.S_IFDIR)
 	m.Mutate(20)
 	return m
@@ -104,12 +103,12 @@ func (m *Model) create(ino tree.Ino, l tree.Link, kind uint32) {
 	case syscall.S_IFCHR:
 		a.Rdev, a.Xattrs = m.random.Uint64(), []tree.Xattr{{Name: "user.a", Value: "\x00"}, {Name: "user.b"}}
 	}
-	m.set(driver.File{Attr: a}, l)
+	m.set(tree.File{Attr: a}, l)
 	m.touched[ino] = true
 }
 
 // set stores a file with those names, or removes it if there are none.
-func (m *Model) set(f driver.File, links ...tree.Link) {
+func (m *Model) set(f tree.File, links ...tree.Link) {
 	ino := f.Attr.Ino
 	f.Links, f.Attr.Nlink = links, uint32(len(links))
 	m.Files[ino] = f
@@ -187,7 +186,7 @@ func (m *Model) Fold(t require.TestingT, c *catalog.Catalog, mode catalog.Mode) 
 
 // Take returns a new snapshot, still without its digest, and what a driver would
 // emit for it.
-func (m *Model) Take(number uint64, mode catalog.Mode) (*State, func(driver.Emit) error) {
+func (m *Model) Take(number uint64, mode catalog.Mode) (*State, func(tree.Emit) error) {
 	next := tree.Snapshot{Number: number, Taken: time.Unix(int64(number), 0)}
 	binary.BigEndian.PutUint64(next.UUID[:], m.random.Uint64())
 	if mode == catalog.Full {
@@ -196,7 +195,7 @@ func (m *Model) Take(number uint64, mode catalog.Mode) (*State, func(driver.Emit
 			m.touched[ino] = true
 		}
 	}
-	var files []driver.File
+	var files []tree.File
 	for ino, rewritten := range m.touched {
 		f, exists := m.Files[ino]
 		if exists && rewritten && f.Attr.IsRegular() {
@@ -207,7 +206,7 @@ func (m *Model) Take(number uint64, mode catalog.Mode) (*State, func(driver.Emit
 		files = append(files, f)
 	}
 	clear(m.touched)
-	return &State{Snapshot: next, Files: maps.Clone(m.Files)}, func(emit driver.Emit) error {
+	return &State{Snapshot: next, Files: maps.Clone(m.Files)}, func(emit tree.Emit) error {
 		for batch := range slices.Chunk(files, 3+len(files)/100) {
 			if err := emit(batch); err != nil {
 				return err

@@ -10,13 +10,12 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/source/driver"
 )
 
 // State is one snapshot of a Model, with the content versions that it must get.
 type State struct {
 	Snapshot tree.Snapshot
-	Files    map[tree.Ino]driver.File
+	Files    map[tree.Ino]tree.File
 }
 
 // Entries returns every entry, by directory and name.

@@ -93,9 +93,9 @@ func foldNext(b *testing.B, d driver.Driver, source *node) tree.Snapshot {
 	taken, err := d.Take(ctx)
 	require.NoError(b, err)
 	older := source.Newest()
-	mode, produce := catalog.Changes, func(emit driver.Emit) error { return d.Changes(ctx, older.UUID, taken.UUID, emit) }
+	mode, produce := catalog.Changes, func(emit tree.Emit) error { return d.Changes(ctx, older.UUID, taken.UUID, emit) }
 	if older.Number == 0 {
-		mode, produce = catalog.Full, func(emit driver.Emit) error { return d.Scan(ctx, taken.UUID, emit) }
+		mode, produce = catalog.Full, func(emit tree.Emit) error { return d.Scan(ctx, taken.UUID, emit) }
 	}
 	folded, err := source.Fold(ctx, tree.Snapshot{Number: older.Number + 1, UUID: taken.UUID}, mode, produce)
 	require.NoError(b, err)

@@ -41,7 +41,7 @@ var (
 	ErrUnreadable = errors.New("the file can't be read")
 	// ErrNoDiff reports that Changes can't vouch for the difference between two
 	// snapshots, as after a rollback. It comes before any file is emitted.
-	ErrNoDiff = errors.New("snapshots can't be compared")
+	ErrNoDiff = tree.ErrNoDiff
 )
 
 // Snapshot is a file-system snapshot that a driver holds.
@@ -67,23 +67,12 @@ func IsDamage(err error) bool { return durable.IsReadError(err) }
 // unlisted. Until then a disk's path may be failing over.
 const DamageLasts = 10 * time.Second
 
-// File is the state of one inode in a snapshot.
-type File struct {
-	// Attr leaves Version zero: the source assigns it. The top directory has
-	// inode number tree.Root, and the one link {0, ""}. Xattrs come from ReadXattrs
-	// or a tree.XattrSet, which bound them. Holes are optional: see WithHoles.
-	Attr tree.Attr
-	// Links are all of the file's names. In Changes, none means that the inode
-	// number is no longer in use, and then only Attr.Ino is set.
-	Links []tree.Link
-	// SameContents promises, in Changes, that the older snapshot has this file
-	// id with these very bytes. In doubt it is false.
-	SameContents bool
-}
-
-// Emit takes a batch of files. It is called from several goroutines at once,
-// and doesn't keep the slices. Its error ends the call that it was given to.
-type Emit func([]File) error
+type (
+	// File is what Scan and Changes report. ReadXattrs and WithHoles help to fill it.
+	File = tree.File
+	// Emit takes a batch of them.
+	Emit = tree.Emit
+)
 
 // Ref says which file to open.
 type Ref struct {
