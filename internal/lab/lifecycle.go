@@ -216,10 +216,8 @@ func (c *Cluster) releaseAll(d driver.Driver, err error) error {
 	for _, snapshot := range held {
 		err = errors.Join(err, d.Release(context.Background(), snapshot.UUID))
 	}
-	if shelter, ok := d.(driver.Sheltering); ok {
-		if failed := shelter.Shelter(context.Background(), false, source.EmptyShelter); !errors.Is(failed, driver.ErrNoShelter) {
-			err = errors.Join(err, failed)
-		}
+	if failed := d.Shelter(context.Background(), false, source.EmptyShelter); !errors.Is(failed, driver.ErrNoShelter) {
+		err = errors.Join(err, failed)
 	}
 	return err
 }

@@ -134,6 +134,12 @@ func (f *follower) ReleaseStrays(context.Context) error {
 	return nil
 }
 
+var _ driver.Reholder = (*follower)(nil)
+
+func (f *follower) TakeAgain(ctx context.Context) (driver.Snapshot, error) { return f.Take(ctx) }
+func (*follower) Outdated() bool                                           { return false }
+func (*follower) Audit(context.Context, uuid.UUID) (string, error)         { return "", nil }
+
 // readLater starts a job's reads, and returns what waits for them.
 func readLater(j *job) (wait func()) {
 	var reading sync.WaitGroup

@@ -87,6 +87,11 @@ type witnessing struct {
 	roll atomic.Value
 }
 
+var _ driver.Witness = (*witnessing)(nil)
+
+func (*witnessing) Find([]uuid.UUID, func([]string) error) (bool, error) { return false, nil }
+
+func (*witnessing) TreeID() uuid.UUID           { return uuid.Nil }
 func (*witnessing) NoteOffer(uuid.UUID) error   { return nil }
 func (*witnessing) NeverOffered(uuid.UUID) bool { return false }
 

@@ -30,7 +30,7 @@ func (s *daemon) CompareListing(ctx context.Context, progress func(done, total i
 	}
 	defer s.mu.Update(func() { s.audited = uuid.Nil })
 
-	if auditor, ok := s.driver.(driver.Auditor); ok {
+	if auditor, ok := s.driver.(driver.Reholder); ok {
 		if difference, err := auditor.Audit(ctx, newest.UUID); err != nil {
 			return "", err
 		} else if difference != "" {

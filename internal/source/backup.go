@@ -230,10 +230,10 @@ func (s *daemon) catchUpBackup(ctx context.Context) {
 
 // watchBackup forgets a backup that has been destroyed, so that backupLoop makes it again.
 func (s *daemon) watchBackup(ctx context.Context) {
-	exposed, ok := s.shelter.(driver.Exposed)
-	for ok && s.mu.Await(ctx, func() bool { return len(s.backup.snapshots) > 0 }) && monitor.Sleep(ctx, backupLooks) {
+	_, exposed := s.shelter.LostShelter(ctx)
+	for exposed && s.mu.Await(ctx, func() bool { return len(s.backup.snapshots) > 0 }) && monitor.Sleep(ctx, backupLooks) {
 		s.backup.changing.Lock()
-		if exposed.LostShelter(ctx) {
+		if lost, _ := s.shelter.LostShelter(ctx); lost {
 			s.mu.Update(func() { s.backup.snapshots, s.backup.footprint = nil, 0 })
 		}
 		s.backup.changing.Unlock()

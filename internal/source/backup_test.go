@@ -20,7 +20,7 @@ type exposedDriver struct {
 	lost atomic.Bool
 }
 
-func (d *exposedDriver) LostShelter(context.Context) bool { return d.lost.Load() }
+func (d *exposedDriver) LostShelter(context.Context) (lost, exposed bool) { return d.lost.Load(), true }
 
 func TestABackupThatIsDestroyedIsNoLongerCountedOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -41,11 +41,10 @@ func (h homes) save(dir string) error {
 
 // findElsewhere comes before the first look at the holds, which ends the doubt about those that it finds.
 func (s *daemon) findElsewhere() error {
-	homed, ok := s.driver.(driver.Homed)
-	if !ok {
+	now := homes{s.driver.Home(), map[uuid.UUID]string{}}
+	if now.Current == "" {
 		return nil
 	}
-	now := homes{homed.Home(), map[uuid.UUID]string{}}
 	last, err := loadHomes(s.cfg.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
 		return err

@@ -111,7 +111,10 @@ func TestFrozen(t *testing.T) {
 	}.Test(t)
 }
 
-type shelterIn struct{ dir string }
+type shelterIn struct {
+	driver.Defaults
+	dir string
+}
 
 func (d shelterIn) Shelter(_ context.Context, _ bool, use func(string) error) error {
 	return use(d.dir)

@@ -19,12 +19,8 @@ import (
 
 // withGaps marks the gaps in what produce says of the next snapshot.
 func (s *daemon) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) producer {
-	gapped, ok := s.driver.(driver.Gapped)
-	if !ok {
-		return produce
-	}
 	return func(emit driver.Emit) error {
-		gaps, err := gapped.Gaps(ctx, next.UUID)
+		gaps, err := s.driver.Gaps(ctx, next.UUID)
 		if err != nil {
 			return fmt.Errorf("look for nested subvolumes and mounts: %w", err)
 		}

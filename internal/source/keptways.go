@@ -20,6 +20,7 @@ import (
 
 // A hold that is listed again, after both sites lost their catalogs, must get the ways that it had.
 // The snapshot doesn't show them, so they are kept by the driver, or else in a file beside the holds.
+// That is never in source.catalog_copy, since a change of that must not part a hold from its ways.
 // No snapshot is published while that would leave it more open than it is.
 const (
 	waysFile   = ".farsnap-ways.json"
@@ -68,14 +69,6 @@ func removeWays(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, waysFile)), os.RemoveAll(filepath.Join(dir, staleWaysFile)))
 }
 
-// besideHolds passes over source.catalog_copy, since a change of that must not part a hold from its ways.
-func (s *daemon) besideHolds(ctx context.Context, create bool, use func(dir string) error) error {
-	if own, ok := s.driver.(driver.Sheltering); ok {
-		return own.Shelter(ctx, create, use)
-	}
-	return s.inShelter(ctx, create, use)
-}
-
 // oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
 const oldNamesFile = ".farsnap-names.json"
 
@@ -109,7 +102,7 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 	}
 
 	var record waysRecord
-	failed := unlessUnsheltered(s.besideHolds(ctx, false, func(dir string) (err error) {
+	failed := unlessUnsheltered(s.driver.Shelter(ctx, false, func(dir string) (err error) {
 		record, err = loadWays(dir)
 		return err
 	}))
@@ -130,7 +123,7 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 	if failed == nil {
 		return ways, nil
 	} else if len(ways) > 0 && string(record[uuid.Nil]) != ways.Encode() {
-		if err := s.besideHolds(ctx, true, markWaysStale); err != nil {
+		if err := s.driver.Shelter(ctx, true, markWaysStale); err != nil {
 			return nil, fmt.Errorf("they have changed, and can't be recorded beside the holds: %w", errors.Join(failed, err))
 		}
 	}
@@ -170,9 +163,9 @@ func (r waysRecord) with(held map[uuid.UUID]bool, listed waysRecord, next uuid.U
 // recordWays leaves no file while nothing above the top keeps users out.
 func (s *daemon) recordWays(ctx context.Context, record waysRecord) error {
 	if record.guards() {
-		return s.besideHolds(ctx, true, record.save)
+		return s.driver.Shelter(ctx, true, record.save)
 	}
-	return unlessUnsheltered(s.besideHolds(ctx, false, removeWays))
+	return unlessUnsheltered(s.driver.Shelter(ctx, false, removeWays))
 }
 
 // earlierWays returns the last on record, of the catalog's newest snapshot or of the holds after it.

@@ -13,7 +13,7 @@ import (
 // findMissedHolds comes before a destination's word is judged, since a snapshot that it needs and the source
 // doesn't hold then counts as gone.
 func (s *daemon) findMissedHolds(ctx context.Context, t theirs, needs []*pb.Need) error {
-	finder, ok := s.driver.(driver.Finder)
+	finder, ok := s.driver.(driver.Witness)
 	if !ok {
 		return nil
 	}

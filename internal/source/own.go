@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/google/uuid"
+
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -58,8 +60,8 @@ func joinRoll(roll []string, m marks) []string {
 // tagOf mixes in the tree's id where the roll isn't on the tree itself, or it would vouch for any other.
 func (s *daemon) tagOf(snapshot tree.Snapshot) string {
 	tag := snapshot.Version().Tag
-	if identified, ok := s.driver.(driver.Identified); ok {
-		tag ^= tree.Snapshot{UUID: identified.TreeID()}.Version().Tag
+	if witness, ok := s.driver.(driver.Witness); ok && witness.TreeID() != uuid.Nil {
+		tag ^= tree.Snapshot{UUID: witness.TreeID()}.Version().Tag
 	}
 	return strconv.FormatUint(tag, 16)
 }

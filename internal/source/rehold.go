@@ -131,7 +131,7 @@ func (s *daemon) reholdIfDue(ctx context.Context) error {
 
 // releaseStrays waits until all that any destination needs is known, and held again.
 func (s *daemon) releaseStrays(ctx context.Context) error {
-	sweeper, ok := s.driver.(driver.Sweeper)
+	sweeper, ok := s.driver.(driver.Reholder)
 	if !ok {
 		return nil
 	}

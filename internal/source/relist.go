@@ -38,11 +38,11 @@ func (s *daemon) reusedLocked() bool {
 }
 
 // takeFunc returns the driver's way to the next snapshot. If the shelter was lost too, a site whose witnesses spoke
-// only after the offer starts no job until it has a higher number, and a Follower may have nothing new to give that to.
+// only after the offer starts no job until it has a higher number, and a driver that follows may have nothing new to give that to.
 // An old catalog is not helped so: the snapshots that it has missed may have been deleted.
 // For the same reason, an outdated snapshot is adopted again only if no later number was given.
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
-	repeater, ok := s.driver.(driver.Repeater)
+	repeater, ok := s.driver.(driver.Reholder)
 	outdated := ok && repeater.Outdated()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -143,10 +143,8 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
-	if troubled, ok := s.driver.(driver.Troubled); ok {
-		for _, p := range troubled.Problems() {
-			problems = append(problems, &pb.Problem{What: printable.Line(p.What), Public: p.Public, Remedy: p.Remedy})
-		}
+	for _, p := range s.driver.Problems() {
+		problems = append(problems, &pb.Problem{What: printable.Line(p.What), Public: p.Public, Remedy: p.Remedy})
 	}
 	if s.loop.awaited != nil {
 		problems = append(problems, s.loop.awaited())

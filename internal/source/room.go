@@ -37,15 +37,10 @@ func (s *daemon) backupFloor() int64 {
 	return int64(s.cfg.FreeFloor)
 }
 
-func (s *daemon) cramped() bool {
-	shelter, crampable := s.shelter.(driver.Crampable)
-	return crampable && shelter.Cramped()
-}
-
 // mayGrow returns the bytes by which the copy in dir and its room may grow, without harm to the site.
 func (s *daemon) mayGrow(dir string) (int64, error) {
 	space, err := driver.SpaceOf(dir)
-	if err != nil || s.cramped() {
+	if err != nil || s.shelter.Cramped() {
 		return 0, err
 	}
 	has := backup.Footprint(dir)
@@ -68,7 +63,7 @@ func (s *daemon) roomLoop(ctx context.Context) {
 		changed := func() bool { return s.history.Newest().Number != newest || err == nil && s.backup.footprint == 0 }
 		problem := err
 		// The report has a note instead, since this is how a small file system fills.
-		if s.backup.cramped.Store(err != nil && s.cramped()); s.backup.cramped.Load() {
+		if s.backup.cramped.Store(err != nil && s.shelter.Cramped()); s.backup.cramped.Load() {
 			problem = nil
 		}
 		s.failures.Note("set room aside for a copy of the catalog", backupRemedy, problem)
@@ -90,9 +85,9 @@ func (s *daemon) setAside(ctx context.Context) error {
 	has := s.backup.footprint
 	s.mu.Unlock()
 	fits := func() bool { return has >= wanted && has <= 2*wanted }
-	if exposed, ok := s.shelter.(driver.Exposed); ok && exposed.LostShelter(ctx) {
+	if lost, exposed := s.shelter.LostShelter(ctx); lost {
 		s.mu.Update(func() { s.backup.snapshots = nil })
-	} else if ok && fits() {
+	} else if exposed && fits() {
 		return nil
 	}
 	return s.shelter.Shelter(ctx, true, func(dir string) (err error) {
@@ -140,11 +135,10 @@ func (s *daemon) giveWay(ctx context.Context) bool {
 
 // leaveEarlierShelter frees the space beside the holds, once source.catalog_copy has taken its place.
 func (s *daemon) leaveEarlierShelter(ctx context.Context) error {
-	earlier, ok := s.driver.(driver.Sheltering)
-	if !ok || s.cfg.CatalogCopy == "" || !s.backsUpEvacuations() { // The directory driver's is the chosen one.
+	if s.cfg.CatalogCopy == "" || !s.backsUpEvacuations() { // The directory driver's is the chosen one.
 		return nil
 	}
-	return unlessUnsheltered(earlier.Shelter(ctx, false, removeCopyAndRoom))
+	return unlessUnsheltered(s.driver.Shelter(ctx, false, removeCopyAndRoom))
 }
 
 func removeCopyAndRoom(dir string) error {

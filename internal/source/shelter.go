@@ -69,14 +69,11 @@ func isPartOf(dir, top string) bool {
 
 // chooseShelter comes before any other use of the driver.
 func chooseShelter(cfg *config.Config, d driver.Driver) (driver.Sheltering, error) {
-	shelter, ok := d.(driver.Sheltering)
 	if cfg.Source.CatalogCopy != "" {
 		deployment, err := driver.DeploymentOf(cfg.TLS)
 		return driver.ChosenFolder(cfg.Source, deployment), err
-	} else if !ok {
-		return nil, refuse(driver.ErrNoShelter)
 	}
-	return shelter, nil
+	return d, nil
 }
 
 func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string) error) error {

@@ -33,7 +33,10 @@ func TestWhatASourceKeptWithoutAShelterMovesThere(t *testing.T) {
 }
 
 // answering gives each call the next answer, and the last from then on.
-type answering struct{ answers []error }
+type answering struct {
+	driver.Defaults
+	answers []error
+}
 
 func (a *answering) Shelter(context.Context, bool, func(string) error) error {
 	answer := a.answers[0]
@@ -42,7 +45,7 @@ func (a *answering) Shelter(context.Context, bool, func(string) error) error {
 }
 
 func TestASourceInDoubtOfItsShelterStartsAndGivesNoNumberIfThereIsNone(t *testing.T) {
-	s := withNewDir(t, &answering{[]error{errors.New("unmounted"), driver.ErrNoShelter}})
+	s := withNewDir(t, &answering{answers: []error{errors.New("unmounted"), driver.ErrNoShelter}})
 	ctx, stop := context.WithCancelCause(t.Context())
 	require.NoError(t, s.openShelter(ctx, stop))
 	require.Len(t, s.failures.List(), 1)

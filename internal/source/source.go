@@ -147,12 +147,8 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	defer s.catalog.Close()
-	if user, ok := s.driver.(driver.CatalogUser); ok {
-		user.UseCatalog(s.listing)
-	}
-	if follower, ok := s.driver.(driver.Follower); ok {
-		follower.UseGuard(s.floor)
-	}
+	s.driver.UseCatalog(s.listing)
+	s.driver.UseGuard(s.floor)
 	s.dropSpare() // A crash may have left one.
 	defer s.dropSpare()
 	group, ctx := errgroup.WithContext(ctx)

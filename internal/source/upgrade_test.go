@@ -30,7 +30,7 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			start := func(newest, given uint64, site string) *daemon {
 				ledger, err := loadLedger(dir)
 				require.NoError(t, err)
-				s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelterIn{t.TempDir()}, saved: ledger, original: isOriginal(dir, ledger), givenBefore: given, history: tree.History{{Number: newest}}}
+				s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelterIn{dir: t.TempDir()}, saved: ledger, original: isOriginal(dir, ledger), givenBefore: given, history: tree.History{{Number: newest}}}
 				if s.ledger = (rollEntry{name: "east", site: []byte(site)}).enrol(ledger); witness {
 					s.driver = witnessDriver{}
 				}

@@ -33,16 +33,12 @@ func (s *daemon) topOf(snapshot tree.Snapshot) (tree.Entry, error) {
 
 // guarded adds its ways to what produce says of the next snapshot.
 func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) (producer, error) {
-	nested, ok := s.driver.(driver.Nested)
-	if !ok {
-		return produce, nil
-	}
 	last, err := s.topOf(s.catalog.Before(next.Number))
 	if err != nil {
 		return nil, err
 	}
 	ways, err := s.keptWays(ctx, next, func() (tree.Ways, error) {
-		ways, err := nested.Ways(ctx, next.UUID)
+		ways, err := s.driver.Ways(ctx, next.UUID)
 		if errors.Is(err, driver.ErrNoPath) {
 			earlier, err := s.earlierWays(ctx, last.Ways())
 			if len(earlier) == 0 {

@@ -22,6 +22,7 @@ const readDelay = time.Millisecond
 // Driver implements driver.Driver over a Model. Its live tree moves on only when
 // a snapshot is taken.
 type Driver struct {
+	driver.Defaults
 	model   *Model
 	changes []int64
 	path    string // of the state file

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/uuid"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
@@ -22,24 +20,10 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// ErrNoPath is a Nested driver's answer while it can't see all of the way to the tree. The snapshot
+// ErrNoPath is the answer of Driver.Ways while it can't see all of the way to the tree. The snapshot
 // then keeps the ways of the one before it, with the directories that came with the error added.
 // tree.RootOnly counts only if that one has none.
 var ErrNoPath = errors.New("no path leads to the tree")
-
-// Nested is a Driver whose tree lies below other directories, which guard it at the source.
-type Nested interface {
-	// Ways returns those by which users now reach the tree that a held snapshot is of.
-	Ways(ctx context.Context, id uuid.UUID) (tree.Ways, error)
-}
-
-// WayKeeper is a Nested driver that can record ways on the hold itself.
-type WayKeeper interface {
-	// KeepWays returns once they are on disk. It may record ones that admit fewer users.
-	KeepWays(ctx context.Context, id uuid.UUID, ways tree.Ways) error
-	// KeptWays returns none unless KeepWays was called.
-	KeptWays(ctx context.Context, id uuid.UUID) (tree.Ways, error)
-}
 
 // WaysTo returns the ways to a directory: its path, and any other under which it is mounted.
 // If it is missing, those to its parent lead through that too. Each entry's name is its path.

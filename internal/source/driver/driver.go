@@ -5,7 +5,8 @@
 // any other error. The source acts on ErrGone for good, so that takes proof. In doubt it
 // keeps the hold, has readers wait, tries again and says so in its status.
 //
-// To write one, implement Driver and whatever suits from optional.go. Add a config section
+// To write one, embed Defaults, and implement the rest of Driver and what suits from extras.go.
+// Add a config section
 // and a case in cmd/farsnap/source.go, and pass drivertest.Run. That checks listings, diffs,
 // bytes and holds against a Truth that doesn't ask the driver, such as history.Walk. Given a
 // live tree, it also tries random and known hard histories, and tampers with snapshots.
@@ -28,7 +29,7 @@ var (
 	// already holds the newest.
 	ErrNothingNew = errors.New("no new snapshot")
 	// ErrOlder is Take's answer when all that it could adopt is older than what was
-	// published: see Follower.
+	// published: see Driver.UseGuard.
 	ErrOlder = errors.New("it is older than a snapshot that was published already")
 	// ErrGone reports a snapshot that was released, is no longer there or is no longer as it
 	// was taken, or a file that it lacks. It takes proof: the file system is the same one,
@@ -122,10 +123,24 @@ type SnapshotSpace struct {
 	Last       int64 // what releasing it would free once all older ones have gone
 }
 
+// Opener is all of a Driver that serving reads takes.
+type Opener interface {
+	// Open opens a regular file of a held snapshot.
+	Open(ctx context.Context, id uuid.UUID, file Ref) (Reader, error)
+}
+
 // Driver gives the source its snapshots. All methods may be called at once,
 // except that Take calls don't overlap. A driver never deletes or alters a
 // snapshot or directory that it didn't make.
 type Driver interface {
+	// UseCatalog comes before the first Take, so that Changes can build on the older snapshot's
+	// listing. open answers ErrGone for a snapshot that the catalog lacks.
+	UseCatalog(open func(uuid.UUID) (Listing, error))
+	// UseGuard comes before the first Take, which adopts nothing that is Before what published
+	// returns. That is zero when the operator has said to go back, so the driver needs no
+	// memory of its own, and must try again what it has turned down.
+	UseGuard(published func() Age)
+
 	// Take makes a snapshot, or adopts the site's newest, and holds it. The hold
 	// is durable when Take returns.
 	Take(ctx context.Context) (Snapshot, error)
@@ -137,6 +152,9 @@ type Driver interface {
 	// Release ends a hold, even one in doubt. Nothing else does, unless its snapshot
 	// is gone. Releasing what isn't held does nothing.
 	Release(ctx context.Context, id uuid.UUID) error
+	// Home names the driver and the file system whose holds it lists, and never changes for those.
+	// It is empty if they don't outlast a start with another driver, or on another file system.
+	Home() string
 
 	// Scan emits every file of a snapshot once, in any order.
 	Scan(ctx context.Context, id uuid.UUID, emit Emit) error
@@ -145,32 +163,30 @@ type Driver interface {
 	// the newer. That includes each file under a deleted directory. It may also
 	// emit files that haven't changed. If the older is gone, so is the answer, unless the driver has a record of it.
 	Changes(ctx context.Context, older, newer uuid.UUID, emit Emit) error
-	// Open opens a regular file of a held snapshot.
-	Open(ctx context.Context, id uuid.UUID, file Ref) (Reader, error)
+	// Gaps follows a Take, and goes by the mounts as they are then. It makes no call to a mounted
+	// file system, since that may be a user's, and hang.
+	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)
+	// Ways returns those by which users now reach the tree that a held snapshot is of.
+	Ways(ctx context.Context, id uuid.UUID) (tree.Ways, error)
+
+	Opener
+	// Sheltering is the place beside the holds.
+	Sheltering
 
 	// Space reports what the held snapshots cost.
 	Space(ctx context.Context) (Space, error)
 	// Notes returns what an operator should know about this source, a sentence
 	// each, such as datasets that are left out.
 	Notes() []string
+	// Problems returns those that no call's error would show. It doesn't wait for the file system.
+	Problems() []Problem
 	// Close ends the driver's use. Holds stay.
 	Close() error
 }
 
-// Witness is a Driver that remembers, beside the snapshots themselves, which were
-// offered, and to whom. Restoring the source's state can't make it forget.
-type Witness interface {
-	// NoteOffer comes before the offer, and is durable when it returns. Calls don't overlap.
-	NoteOffer(id uuid.UUID) error
-	// NeverOffered is false in doubt.
-	NeverOffered(id uuid.UUID) bool
-	// NoteDestinations replaces the list that Destinations returns, durably.
-	NoteDestinations(names []string) error
-	Destinations() ([]string, error)
-}
-
-// Identified is a Witness whose list is kept where a source for another tree could find it.
-type Identified interface {
-	// TreeID returns the id that the live tree had when the driver was opened.
-	TreeID() uuid.UUID
+// Problem is something that stops snapshots or fails reads, until it is mended.
+type Problem struct {
+	What, Remedy string
+	// Public is What without the names of files and datasets, for ordinary users.
+	Public string
 }

@@ -16,6 +16,23 @@ import (
 	"farsnap/internal/base/durable"
 )
 
+// ErrNoShelter is an answer of Sheltering.Shelter.
+var ErrNoShelter = errors.New("the source has no second place for its state")
+
+// Sheltering is a place for files that outlast the source's directory, as the holds do.
+type Sheltering interface {
+	// Shelter calls use with a directory that only the source can read, and that is in no snapshot.
+	// The path is good until use returns. The names of the source's files there begin with ".farsnap-".
+	// It answers ErrNoShelter if there is none, and create is false or the driver has no place for one.
+	// Any other error may pass.
+	Shelter(ctx context.Context, create bool, use func(dir string) error) error
+	// Cramped reports whether new files there could make the site's writes fail, though its file system isn't full.
+	Cramped() bool
+	// LostShelter reports whether the site's tools have destroyed it. It looks without using it, which
+	// could hinder those tools. It is false in doubt, and exposed is false if their ordinary work can't do that.
+	LostShelter(ctx context.Context) (lost, exposed bool)
+}
+
 const folderPrefix = ".farsnap-copy-"
 
 // Folder is a Sheltering that is a hidden directory, at this path.
@@ -59,6 +76,12 @@ func (f Folder) Shelter(_ context.Context, create bool, use func(dir string) err
 	}
 	return nil
 }
+
+// Cramped implements Sheltering.
+func (Folder) Cramped() bool { return false }
+
+// LostShelter implements Sheltering.
+func (Folder) LostShelter(context.Context) (lost, exposed bool) { return false, false }
 
 // Check says why the folder can't be written, or be made if it isn't there. It changes nothing.
 func (f Folder) Check() error {

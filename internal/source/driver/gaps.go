@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"path"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/uuid"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
@@ -32,13 +30,6 @@ type Gaps struct {
 	Paths map[tree.Ino]string
 	// MadeUp, if set, is asked about each directory with a higher number, from several goroutines.
 	MadeUp func(tree.Link) (path string, isGap bool)
-}
-
-// Gapped is a Driver whose snapshots can have gaps.
-type Gapped interface {
-	// Gaps follows a Take, and goes by the mounts as they are then. It makes no call to a mounted
-	// file system, since that may be a user's, and hang.
-	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)
 }
 
 // IsExcluded reports whether a gap of the tree at top should show as the snapshot has it, and give no errors.

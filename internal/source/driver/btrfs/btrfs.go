@@ -24,6 +24,7 @@ import (
 
 // Driver implements driver.Driver.
 type Driver struct {
+	driver.Defaults
 	config     config.Btrfs
 	filesystem filesystemInfo
 	subvolume  uuid.UUID

@@ -200,7 +200,7 @@ func TestFollowChooses(t *testing.T) {
 	h.Release(b)
 	h.Restart(fs.Remount)
 	published := b.Age
-	h.Driver.(driver.Follower).UseGuard(func() driver.Age { return published })
+	h.Driver.UseGuard(func() driver.Age { return published })
 	_, err := h.Driver.Take(t.Context())
 	require.ErrorIs(t, err, driver.ErrOlder)
 	h.RequireHeld()

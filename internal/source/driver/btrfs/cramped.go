@@ -16,7 +16,7 @@ type deviceInfo struct {
 	_               [4056]byte
 }
 
-// Cramped implements driver.Crampable. Once all is allocated to chunks, metadata can't grow, and
+// Cramped implements driver.Sheltering. Once all is allocated to chunks, metadata can't grow, and
 // every write may fail however much those have free.
 func (d *Driver) Cramped() bool {
 	filesystem, err := filesystemOf(d.dir())

@@ -225,5 +225,5 @@ func closeDirs(dirs []*os.File) (err error) {
 	return err
 }
 
-// Home implements driver.Homed.
+// Home implements driver.Driver.
 func (d *Driver) Home() string { return "btrfs " + d.filesystem.uuid.String() }

@@ -76,7 +76,7 @@ func TestTheShelterFollowsItsDirectory(t *testing.T) {
 	h := resuming(t, &fs.Subvolume)
 	first := h.Take()
 	inShelter := func(use func(path string) error) {
-		require.NoError(t, h.Driver.(driver.Sheltering).Shelter(t.Context(), true, func(dir string) error { return use(filepath.Join(dir, ".farsnap-note")) }))
+		require.NoError(t, h.Driver.Shelter(t.Context(), true, func(dir string) error { return use(filepath.Join(dir, ".farsnap-note")) }))
 	}
 	shell(t, fs.Mount, "mv .farsnap-data elsewhere")
 	inShelter(func(path string) error { return os.WriteFile(path, []byte("kept"), 0o600) })

@@ -9,13 +9,9 @@ import (
 
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
-
-	"farsnap/internal/source/driver"
 )
 
-var _ driver.Finder = (*Driver)(nil)
-
-// Find implements driver.Finder. A mark that differs from this source's may be an earlier run's, whose
+// Find implements driver.Witness. A mark that differs from this source's may be an earlier run's, whose
 // CA, source.dir or subvolume has been replaced. It may also be a second source's, even if that one's
 // destination calls here by mistake. So a directory is taken only if its source has no lock on it
 // and couldn't take it up again, and it is for this tree.

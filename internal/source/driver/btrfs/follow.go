@@ -11,9 +11,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-var _ driver.Follower = (*Driver)(nil)
-
-// UseGuard implements driver.Follower.
+// UseGuard implements driver.Driver.
 func (d *Driver) UseGuard(published func() driver.Age) { d.published, d.guarded = published, true }
 
 // adopt clones the site's newest snapshot, so that the site may prune its own.

@@ -26,7 +26,7 @@ func newFollower(t *testing.T) *follower {
 	open := s.Open
 	s.Open = func() driver.Driver {
 		d := open()
-		d.(driver.Follower).UseGuard(func() driver.Age { return f.published })
+		d.UseGuard(func() driver.Age { return f.published })
 		return d
 	}
 	f.Harness = drivertest.New(t, s)

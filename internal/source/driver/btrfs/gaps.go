@@ -16,7 +16,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// Gaps implements driver.Gapped. Nested subvolumes are the directories with made-up numbers.
+// Gaps implements driver.Driver. Nested subvolumes are the directories with made-up numbers.
 func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	gaps := driver.Gaps{Top: d.config.Subvolume, Paths: map[tree.Ino]string{}, MadeUp: func(l tree.Link) (string, bool) {
 		s, err := d.find(id)

@@ -25,7 +25,7 @@ const (
 
 var _ driver.Witness = (*Driver)(nil)
 
-// TreeID implements driver.Identified.
+// TreeID implements driver.Witness.
 func (d *Driver) TreeID() uuid.UUID { return d.subvolume }
 
 // offered returns the mark, if there is one from this mount.

@@ -9,7 +9,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// Ways implements driver.Nested. Users reach the live subvolume, wherever its snapshots are.
+// Ways implements driver.Driver. Users reach the live subvolume, wherever its snapshots are.
 func (d *Driver) Ways(context.Context, uuid.UUID) (tree.Ways, error) {
 	return driver.WaysTo(d.config.Subvolume)
 }

@@ -119,7 +119,7 @@ func AwaitWrites(ctx context.Context, dir *os.File) error {
 	return Flush(dir)
 }
 
-// Problems implements driver.Troubled.
+// Problems implements driver.Driver.
 func (d *Driver) Problems() (problems []driver.Problem) {
 	d.writers.waiting.Range(func(object, since any) bool {
 		if time.Since(since.(time.Time)) > slowWrite {

@@ -36,7 +36,7 @@ type round struct {
 // Take implements driver.Driver. It walks the whole snapshot.
 func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) { return d.take(ctx, false) }
 
-// TakeAgain implements driver.Repeater.
+// TakeAgain implements driver.Reholder.
 func (d *Driver) TakeAgain(ctx context.Context) (driver.Snapshot, error) { return d.take(ctx, true) }
 
 func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) {

@@ -143,7 +143,7 @@ func TestMountPointsAreGaps(t *testing.T) {
 	taken, err := h.Driver.Take(t.Context())
 	require.NoError(t, err)
 	require.Len(t, h.Scan(&drivertest.Taken{Snapshot: taken}), 2)
-	gaps, err := h.Driver.(driver.Gapped).Gaps(t.Context(), taken.UUID)
+	gaps, err := h.Driver.Gaps(t.Context(), taken.UUID)
 	require.NoError(t, err)
 	require.Contains(t, fmt.Sprint(gaps.Paths), ":scratch]")
 }

@@ -11,7 +11,7 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// Audit implements driver.Auditor.
+// Audit implements driver.Reholder.
 func (d *Driver) Audit(ctx context.Context, id uuid.UUID) (difference string, err error) {
 	h, t, done, err := d.use(id)
 	if err != nil {

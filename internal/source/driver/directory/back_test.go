@@ -60,7 +60,7 @@ func TestGoingBackToAMatchThatIsStillHeld(t *testing.T) {
 	good := h.Take()
 	h.Take()
 	s.shell("btrfs subvolume delete snaps/2")
-	h.Driver.(driver.Follower).UseGuard(func() driver.Age { return driver.Age{} })
+	h.Driver.UseGuard(func() driver.Age { return driver.Age{} })
 	again, err := h.Driver.Take(t.Context())
 	require.NoError(t, err)
 	require.NotEqual(t, good.UUID, again.UUID)

@@ -24,6 +24,7 @@ import (
 
 // Driver implements driver.Driver.
 type Driver struct {
+	driver.Defaults
 	config    config.Directory
 	pattern   pattern
 	excluded  []string // source.exclude_nested
@@ -50,6 +51,8 @@ type Driver struct {
 	passed  atomic.Pointer[[]string]       // its notes on the matches that it passed over
 	strays  atomic.Pointer[[]string]       // the paths that a lost state may have held
 }
+
+var _ driver.Reholder = (*Driver)(nil)
 
 // Open opens the driver, which keeps its manifests in stateDir.
 func Open(cfg config.Directory, stateDir string) (*Driver, error) {
@@ -83,10 +86,10 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	return d, nil
 }
 
-// UseGuard implements driver.Follower.
+// UseGuard implements driver.Driver.
 func (d *Driver) UseGuard(published func() driver.Age) { d.published = published }
 
-// UseCatalog implements driver.CatalogUser.
+// UseCatalog implements driver.Driver.
 func (d *Driver) UseCatalog(open func(uuid.UUID) (driver.Listing, error)) { d.catalog = open }
 
 // Close implements driver.Driver.
@@ -124,7 +127,7 @@ func quoteSome(paths []string) string {
 	return strings.Join(quoted, ", ")
 }
 
-// Problems implements driver.Troubled.
+// Problems implements driver.Driver.
 func (d *Driver) Problems() []driver.Problem {
 	if p := d.stalled.Load(); p != nil {
 		return append([]driver.Problem{*p}, d.kept.problems()...)

@@ -45,7 +45,7 @@ func (f gapFinder) finds(e entry) bool {
 	return e.foreign || len(f[e.Name]) > 0 && slices.Contains(f[e.Name], e.path())
 }
 
-// Gaps implements driver.Gapped, from what the walk found.
+// Gaps implements driver.Driver, from what the walk found.
 func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	h, err := d.find(id)
 	if err != nil {

@@ -223,5 +223,5 @@ func (d *Driver) runRelease(ctx context.Context, h *hold) error {
 	return run(ctx, d.config.Release, string(h.Path))
 }
 
-// Home implements driver.Homed. This driver tells file systems apart by itself.
+// Home implements driver.Driver. This driver tells file systems apart by itself.
 func (d *Driver) Home() string { return "the directory driver" }

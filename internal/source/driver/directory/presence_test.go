@@ -325,21 +325,21 @@ func TestAfterALossOfStateOnlyStraysAreReleased(t *testing.T) {
 
 	// An adoption that fails mustn't release what the lost state may have held for jobs.
 	h.Restart(func() { s.shell("rm -r " + s.stateDir) })
-	h.Driver.(driver.Follower).UseGuard(func() driver.Age { return driver.Age{Time: head.Taken.AddDate(1, 0, 0)} })
+	h.Driver.UseGuard(func() driver.Age { return driver.Age{Time: head.Taken.AddDate(1, 0, 0)} })
 	requireOlder(t, h)
 	require.NotContains(t, commands(), "release")
 
 	h.Restart(func() { s.shell("rm -r " + s.stateDir) })
 	before := commands()
 	rehold(t, h, head)
-	require.NoError(t, h.Driver.(driver.Sweeper).ReleaseStrays(t.Context()))
+	require.NoError(t, h.Driver.(driver.Reholder).ReleaseStrays(t.Context()))
 	require.Equal(t, before+"hold 2|release 1|release 3|", commands())
 
 	// Without the shelter's copy, it can only name them.
 	h.Restart(func() { s.shell("rm -r " + s.stateDir + " " + string(s.shelter)) })
 	before = commands()
 	rehold(t, h, head)
-	require.NoError(t, h.Driver.(driver.Sweeper).ReleaseStrays(t.Context()))
+	require.NoError(t, h.Driver.(driver.Reholder).ReleaseStrays(t.Context()))
 	require.Equal(t, before+"hold 2|", commands())
 	require.Contains(t, fmt.Sprint(h.Driver.Notes()), "snaps/1")
 }

@@ -188,7 +188,7 @@ func TestCopiesThatWereAdoptedWithoutASealStayHeld(t *testing.T) {
 	requireProblem(t, h, "")
 	h.RequireHeld(a, b)
 	h.ReadAll(a)
-	_, err := h.Driver.(driver.Repeater).TakeAgain(t.Context())
+	_, err := h.Driver.(driver.Reholder).TakeAgain(t.Context())
 	require.NoError(t, err)
 	s.shell("mv snaps/0 snaps/recycled")
 	requireRefused(t, h, "recycled", errUnsealed)

@@ -215,7 +215,7 @@ func (d *Driver) reholdNewest(ctx context.Context) error {
 	return err
 }
 
-// ReleaseStrays implements driver.Sweeper. It releases the holds that only the shelter's copy has. If that
+// ReleaseStrays implements driver.Reholder. It releases the holds that only the shelter's copy has. If that
 // was lost too, it can only name the matches that may be held.
 func (d *Driver) ReleaseStrays(ctx context.Context) error {
 	d.inherited = map[string]bool{}

@@ -31,7 +31,7 @@ func (d *Driver) rules() string {
 	return rules
 }
 
-// Outdated implements driver.Repeater.
+// Outdated implements driver.Reholder.
 func (d *Driver) Outdated() bool {
 	rules := d.rules()
 	if rules == "" || rules == d.rulesTried {

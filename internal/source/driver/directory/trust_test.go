@@ -36,7 +36,7 @@ func requireOlder(t *testing.T, h *drivertest.Harness) {
 // requireProblem requires that one problem or, for "", none.
 func requireProblem(t *testing.T, h *drivertest.Harness, want string) {
 	t.Helper()
-	problems := h.Driver.(driver.Troubled).Problems()
+	problems := h.Driver.Problems()
 	if want == "" {
 		require.Empty(t, problems)
 		return
@@ -143,7 +143,7 @@ func TestSnapshotsAreFollowedByAgeWhateverTheirNames(t *testing.T) {
 
 	h.Restart(func() { s.config.Follow = s.dir + "/earl*" })
 	requireOlder(t, h)
-	h.Driver.(driver.Follower).UseGuard(func() driver.Age { return driver.Age{} }) // The operator's word
+	h.Driver.UseGuard(func() driver.Age { return driver.Age{} }) // The operator's word
 	requireAdopts(t, h, "auto-15min-2027-01-03_0145")
 }
 
@@ -230,7 +230,7 @@ func TestAnAuditLooksAtTheFileSystem(t *testing.T) {
 		s.shell("mkdir data/d; touch data/f data/d/g")
 		a := h.Take()
 		s.shell("cd snaps/1; " + script)
-		difference, err := h.Driver.(driver.Auditor).Audit(t.Context(), a.UUID)
+		difference, err := h.Driver.(driver.Reholder).Audit(t.Context(), a.UUID)
 		require.NoError(t, err)
 		require.Contains(t, difference, want)
 		require.Equal(t, want == "", difference == "")

@@ -44,7 +44,7 @@ func TestADamagedDirectoryFailsOnlyItself(t *testing.T) {
 	s.shell("dd if=sound of=img conv=notrunc,fsync; blockdev --flushbufs $(findmnt -no SOURCE snaps/1)")
 	require.Equal(t, []string{"a", "bad", "below", "f", "good", "inode", "names", "x", "z"}, namesOf(take().Files))
 	requireNothingNew(t, h)
-	difference, err := h.Driver.(driver.Auditor).Audit(t.Context(), damaged.UUID)
+	difference, err := h.Driver.(driver.Reholder).Audit(t.Context(), damaged.UUID)
 	require.NoError(t, err)
 	require.Empty(t, difference)
 

@@ -14,7 +14,7 @@ import (
 	"farsnap/internal/source/driver/btrfs"
 )
 
-// Ways implements driver.Nested.
+// Ways implements driver.Driver.
 func (d *Driver) Ways(_ context.Context, id uuid.UUID) (tree.Ways, error) {
 	h, err := d.find(id)
 	if err != nil {

@@ -80,14 +80,12 @@ func (h *Harness) Restart(between func()) {
 
 func (h *Harness) open() {
 	h.Driver = h.Open()
-	if user, ok := h.Driver.(driver.CatalogUser); ok {
-		user.UseCatalog(func(id uuid.UUID) (driver.Listing, error) {
-			if l, ok := h.listings.Load(id); ok {
-				return l.(*listing), nil
-			}
-			return nil, driver.ErrGone
-		})
-	}
+	h.Driver.UseCatalog(func(id uuid.UUID) (driver.Listing, error) {
+		if l, ok := h.listings.Load(id); ok {
+			return l.(*listing), nil
+		}
+		return nil, driver.ErrGone
+	})
 }
 
 // Take takes a snapshot and checks its listing.

@@ -67,7 +67,7 @@ func (a *arranger) findForeignBelow(base string, inSight []*mountinfo.Info, plac
 	}
 }
 
-// Gaps implements driver.Gapped.
+// Gaps implements driver.Driver.
 func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	d.mu.Lock()
 	foreign, base := d.foreign, d.base

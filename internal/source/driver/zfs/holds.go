@@ -182,5 +182,5 @@ func (d *Driver) place(h *hold) error {
 	return nil
 }
 
-// Home implements driver.Homed.
+// Home implements driver.Driver.
 func (d *Driver) Home() string { return fmt.Sprintf("ZFS pool %d", d.pool.guid) }

@@ -49,10 +49,10 @@ func (d *Driver) Shelter(ctx context.Context, create bool, use func(dir string) 
 	return nil
 }
 
-// LostShelter implements driver.Exposed. `zfs receive -F` destroys children that the sender lacks.
-func (d *Driver) LostShelter(ctx context.Context) bool {
+// LostShelter implements driver.Sheltering. `zfs receive -F` destroys children that the sender lacks.
+func (d *Driver) LostShelter(ctx context.Context) (lost, exposed bool) {
 	_, err := d.findShelter(ctx)
-	return errors.Is(err, driver.ErrNoShelter)
+	return errors.Is(err, driver.ErrNoShelter), true
 }
 
 func (d *Driver) shelterName() string { return ".farsnap-" + d.owner }

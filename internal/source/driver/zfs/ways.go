@@ -25,7 +25,7 @@ const maxValue = 8191
 
 var errUnseen = errors.New("the source can't look into an unmounted dataset above the tree")
 
-// Ways implements driver.Nested.
+// Ways implements driver.Driver.
 func (d *Driver) Ways(ctx context.Context, _ uuid.UUID) (tree.Ways, error) {
 	s, err := d.survey(ctx)
 	if err != nil {

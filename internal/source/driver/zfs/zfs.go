@@ -42,6 +42,7 @@ const (
 
 // Driver implements driver.Driver.
 type Driver struct {
+	driver.Defaults
 	config config.ZFS
 	pool   pool
 	// owner tells this source's holds and snapshots from those of others in the pool.
@@ -82,11 +83,11 @@ type Driver struct {
 var _ interface {
 	driver.Driver
 	driver.Witness
-	driver.CatalogUser
-	driver.Troubled
-	driver.Follower
-	driver.Nested
-	driver.Gapped
+	driver.Driver
+	driver.Driver
+	driver.Driver
+	driver.Driver
+	driver.Driver
 	driver.Rechecker
 	driver.WayKeeper
 	driver.Sheltering
@@ -199,10 +200,22 @@ func (d *Driver) Close() error {
 	return err
 }
 
-// UseGuard implements driver.Follower.
+var _ interface {
+	driver.Witness
+	driver.WayKeeper
+	driver.Rechecker
+} = (*Driver)(nil)
+
+// TreeID implements driver.Witness. The list is on the tree itself.
+func (d *Driver) TreeID() uuid.UUID { return uuid.Nil }
+
+// Find implements driver.Witness. Held misses none of this source's holds.
+func (d *Driver) Find([]uuid.UUID, func([]string) error) (bool, error) { return false, nil }
+
+// UseGuard implements driver.Driver.
 func (d *Driver) UseGuard(published func() driver.Age) { d.published = published }
 
-// UseCatalog implements driver.CatalogUser.
+// UseCatalog implements driver.Driver.
 func (d *Driver) UseCatalog(open func(uuid.UUID) (driver.Listing, error)) { d.catalog = open }
 
 // Notes implements driver.Driver.
@@ -212,7 +225,7 @@ func (d *Driver) Notes() []string {
 	return append([]string(nil), d.notes...)
 }
 
-// Problems implements driver.Troubled.
+// Problems implements driver.Driver.
 func (d *Driver) Problems() []driver.Problem {
 	d.mu.Lock()
 	defer d.mu.Unlock()
