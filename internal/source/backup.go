@@ -80,7 +80,7 @@ func (s *daemon) keptForBackupLocked() (kept []tree.Snapshot) {
 	}
 	for _, e := range s.evacuationsLocked() {
 		keep, saved := e.shown, s.backup.snapshots
-		for _, held := range s.readable.Load().snapshots {
+		for _, held := range s.files.Holds().Snapshots {
 			if saved.Has(e.shown) && saved.Has(held) && held.Number > keep.Number && held.Number <= e.hold.Number {
 				keep = held
 			}
@@ -134,7 +134,7 @@ func (s *daemon) backedUp(ctx context.Context) (saved tree.History, err error) {
 		saved, err = backup.Snapshots(dir)
 		return err
 	})
-	return saved, unlessUnsheltered(err)
+	return saved, driver.UnlessUnsheltered(err)
 }
 
 // claimedLocked reports whether a site has had that name. An empty catalog node then waits for its stores to say which site it is.
@@ -252,7 +252,7 @@ func (s *daemon) backupLoop(ctx context.Context) {
 		var err error
 		if due {
 			err = s.saveBackup(ctx)
-		} else if err = unlessUnsheltered(s.inShelter(ctx, false, func(dir string) error { return backup.Retire(ctx, dir) })); ctx.Err() == nil {
+		} else if err = driver.UnlessUnsheltered(s.inShelter(ctx, false, func(dir string) error { return backup.Retire(ctx, dir) })); ctx.Err() == nil {
 			s.mu.Update(func() { s.backup.failing, s.backup.snapshots = false, nil })
 			s.backup.cramped.Store(false)
 			s.noteBackup(err)
@@ -314,7 +314,7 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	}
 	saved, err := s.backedUp(ctx)
 	s.mu.Lock()
-	held := s.heldSetLocked()
+	held := driver.SetOf(s.held)
 	s.mu.Unlock()
 	reholder, forgetful := s.driver.(driver.Reholder)
 	ours := func(snapshot tree.Snapshot) bool {

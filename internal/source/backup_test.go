@@ -38,7 +38,6 @@ func TestABackupThatIsDestroyedIsNoLongerCountedOn(t *testing.T) {
 func TestABackupSufficesOnlyIfItIsKnownToServeEveryPin(t *testing.T) {
 	s := &daemon{history: treetest.History("1 2 3"), contacts: map[string]*contact{"east": {confirmed: true}}}
 	s.held = []driver.Snapshot{{UUID: s.history.Newest().UUID}}
-	s.readable.Store(&readable{})
 	s.ledger = amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.Needs = []*pb.Need{{Hold: 3, Pins: []*pb.Claim{{Snapshot: 1}}}} })
 	s.backup.snapshots = treetest.History("1 2")
 	require.False(t, s.catalogCopiedLocked())

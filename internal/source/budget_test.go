@@ -18,6 +18,7 @@ import (
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/link"
+	"farsnap/internal/source/publish"
 )
 
 const gb = 1e9
@@ -203,7 +204,7 @@ func (u unaccounted) Space(context.Context) (driver.Space, error) {
 func TestTheFallOfFreeSpaceOutlastsARestart(t *testing.T) {
 	s, d := pinnedSource()
 	s.cfg.Dir, s.id = t.TempDir(), wiretest.NewSite(t).Identity(pki.Source)
-	s.link = link.NewServer(nil, 0, 0)
+	s.link, s.publisher = link.NewServer(nil, 0, 0), &publish.Publisher{}
 	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
 	measure := func(free int64) {
 		s.driver = unaccounted{free: free}

@@ -11,6 +11,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/serve"
 )
 
 func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
@@ -19,12 +20,13 @@ func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
 	s.catalog, err = catalog.Open(t.TempDir(), catalog.Options{CacheSize: 1 << 20})
 	require.NoError(t, err)
 	defer s.catalog.Close()
-	s.readable.Store(&readable{unknownHolds: true})
+	s.files.Index = s.indexOf(s.catalog)
+	s.files.Update(&serve.Holds{Incomplete: true})
 	waits := func(limit time.Duration) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
-		_, err := newComparer(s).open(ctx, tree.Stub{Ino: 7})
-		require.ErrorIs(t, err, errRecovering)
+		_, err := serve.NewComparer(&s.files, nil, s).Open(ctx, tree.Stub{Ino: 7})
+		require.ErrorIs(t, err, serve.ErrUnsure)
 		return ctx.Err() != nil
 	}
 	s.started = time.Now().Add(time.Hour)
@@ -38,6 +40,6 @@ func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
 	require.False(t, waits(time.Minute), "a site that has yet to get its head back")
 	s.history = tree.History{{Number: 1}}
 	s.contacts["away"].head = s.history[0]
-	_, err = newComparer(s).open(t.Context(), tree.Stub{Ino: 7})
+	_, err = serve.NewComparer(&s.files, nil, s).Open(t.Context(), tree.Stub{Ino: 7})
 	require.ErrorIs(t, err, driver.ErrGone, "a site that may have lost pins uses no other hold")
 }

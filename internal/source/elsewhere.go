@@ -58,7 +58,7 @@ func (s *daemon) findElsewhere() error {
 			if home != "" && home != now.Current && !s.brokenLocked(needed.UUID) {
 				now.Others[needed.UUID] = home
 				doubt := fmt.Errorf("it was held by %s, and %w", home, errElsewhere)
-				s.held = withHold(slices.DeleteFunc(s.held, is(needed.UUID)), driver.Snapshot{UUID: needed.UUID, Taken: needed.Taken, Doubt: doubt})
+				s.held = withHold(slices.DeleteFunc(s.held, driver.Is(needed.UUID)), driver.Snapshot{UUID: needed.UUID, Taken: needed.Taken, Doubt: doubt})
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
 )
 
 // A site that can't hold snapshots states how long it keeps them. Pins leave a snapshot after half of that
@@ -29,7 +30,7 @@ func (s *daemon) hasSpent(h driver.Snapshot, part float64) bool {
 // expiresLocked reports whether a hold must be evacuated now, before the site deletes it.
 func (s *daemon) expiresLocked(hold uint64) bool {
 	snapshot, _ := s.history.Numbered(hold)
-	i := slices.IndexFunc(s.held, is(snapshot.UUID))
+	i := slices.IndexFunc(s.held, driver.Is(snapshot.UUID))
 	return i >= 0 && s.hasSpent(s.held[i], evacuateAfter)
 }
 
@@ -64,7 +65,7 @@ func (s *daemon) expiryProblemsLocked() []*pb.Problem {
 		}
 		jobs, remedy := "new jobs", "keep that snapshot until `farsnap holds` no longer lists it; `farsnap status` at the destination says why it is still needed"
 		if len(h.Pins) > 0 {
-			jobs = "jobs " + jobsOf(h.Pins)
+			jobs = "jobs " + joblist.Quote(h.Pins)
 		}
 		if slices.Contains(h.Reasons, reasonNewest) {
 			remedy = "take a newer snapshot, and keep this one until `farsnap holds` no longer lists it"

@@ -9,6 +9,8 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
 )
 
 // A source that has lost its catalog and its shelter may go on without a destination that was ahead, and give its
@@ -38,7 +40,7 @@ func (s *daemon) foreignTreesLocked(t theirs) tree.History {
 // hasPassedLocked reports whether the source's newest snapshot may follow whatever a destination has shown.
 func (s *daemon) hasPassedLocked(t theirs) bool {
 	newest := s.history.Newest()
-	if s.loop.recovering || !slices.ContainsFunc(s.held, is(newest.UUID)) {
+	if s.loop.recovering || !slices.ContainsFunc(s.held, driver.Is(newest.UUID)) {
 		return false
 	}
 	return !slices.ContainsFunc(s.foreignTreesLocked(t), func(x tree.Snapshot) bool {
@@ -81,7 +83,7 @@ func (s *daemon) forkProblemsLocked(name string) []*pb.Problem {
 		return nil
 	}
 	return []*pb.Problem{{
-		What:   fmt.Sprintf("jobs %s of destination %q are on snapshots that the source's catalog has lost, so their cold reads of changed files wait", jobsOf(pins), name),
+		What:   fmt.Sprintf("jobs %s of destination %q are on snapshots that the source's catalog has lost, so their cold reads of changed files wait", joblist.Quote(pins), name),
 		Remedy: "run them on a new pin, or end the other destinations' pins from the time after source.dir was lost",
 	}}
 }

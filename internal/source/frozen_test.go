@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/publish"
 )
 
 func TestFrozen(t *testing.T) {
@@ -46,13 +47,14 @@ func TestFrozen(t *testing.T) {
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: later, history: tree.History{snapshot(7)}, held: []driver.Snapshot{newest}}
+			require.NoError(t, s.guard.Load(dir))
 			s.savePublished()
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
 			saveMostFree(dir, mostFree)
 			require.NoError(t, moved.save(dir))
-			require.NoError(t, waysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.save(dir))
-			require.NoError(t, markWaysStale(dir))
+			require.NoError(t, publish.WaysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.Save(dir))
+			require.NoError(t, publish.MarkWaysStale(dir))
 			s.shelter = shelterIn{dir: dir}
 			s.keepUnserved(t.Context(), func([]string) []string { return []string{"west"} })
 			s.sheltered.number = 7
@@ -64,13 +66,13 @@ func TestFrozen(t *testing.T) {
 				return err
 			}
 			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, ledger
-			require.NoError(t, errors.Join(s.loadPublished(), s.loadRoll()))
-			_, earlier := os.Stat(filepath.Join(dir, staleWaysFile))
+			require.NoError(t, errors.Join(s.guard.Load(dir), s.loadRoll()))
+			_, earlier := os.Stat(filepath.Join(dir, ".farsnap-ways.stale"))
 			fifth := earlier == nil
 			if loaded.Identity != "" {
 				want, loaded.Identity = proto.CloneOf(later), ""
 				want.Destinations["west"].Unserved = fifth
-				require.Equal(t, published{newest.UUID, newest.Age}, s.published)
+				require.Equal(t, newest.Age, s.guard.Floor(snapshot(7), nil))
 			}
 			require.True(t, proto.Equal(want, loaded), "%v", loaded)
 			require.Equal(t, want.Destinations["east"].Site, s.ledger.Destinations["east"].GetSite(), "the roll")
@@ -78,9 +80,9 @@ func TestFrozen(t *testing.T) {
 			for n, reclaimed := range []bool{false, true, false, true, false} {
 				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
 			}
-			kept, err := loadWays(dir)
+			kept, err := publish.LoadWays(dir)
 			require.NoError(t, err)
-			if _, absent := os.Stat(filepath.Join(dir, waysFile)); absent == nil {
+			if _, absent := os.Stat(filepath.Join(dir, ".farsnap-ways.json")); absent == nil {
 				require.Equal(t, ways, tree.DecodeWays(kept[broken]))
 				require.Contains(t, kept, newest.UUID)
 				require.Empty(t, tree.DecodeWays(kept[newest.UUID]))

@@ -18,6 +18,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -38,7 +39,7 @@ const (
 func (s *daemon) reclaim(ctx context.Context) (err error) {
 	s.mu.Lock()
 	destinations := slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)
-	used, held, history := numbersUsed(destinations...), s.heldSetLocked(), s.history
+	used, held, history := numbersUsed(destinations...), driver.SetOf(s.held), s.history
 	if !s.accountedForLocked() { // A pin that is yet to be heard of may show one of the backup's trees.
 		for id := range s.loop.regained {
 			held[id] = true

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/serve"
 )
 
 // A hold is a snapshot that the driver keeps. These always hold:
@@ -54,7 +55,7 @@ const maxStranded = 3
 func (s *daemon) holdsLocked() []*pb.Hold {
 	holds := make([]*pb.Hold, len(s.held))
 	byID := map[uuid.UUID]*pb.Hold{}
-	known := s.readable.Load()
+	known := s.files.Holds()
 	for i, h := range s.held {
 		holds[i] = &pb.Hold{Uuid: h.UUID.String(), TakenUnix: h.Taken.Unix(), Bytes: -1, ExclusiveBytes: -1}
 		if space, measured := s.space.last.Snapshots[h.UUID]; measured {
@@ -62,7 +63,7 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 		}
 		byID[h.UUID] = holds[i]
 	}
-	for _, snapshot := range known.snapshots {
+	for _, snapshot := range known.Snapshots {
 		byID[snapshot.UUID].Number = snapshot.Number
 	}
 	claim := func(id uuid.UUID, reason, destination string, pins ...*pb.Claim) {
@@ -90,7 +91,7 @@ func (s *daemon) holdsLocked() []*pb.Hold {
 		}
 		_, toRescue := s.unheldLocked(d)
 		for _, need := range toRescue {
-			claim(standIn(known.snapshots, need).UUID, reasonPinned, name, need.Pins...)
+			claim(standIn(known.Snapshots, need).UUID, reasonPinned, name, need.Pins...)
 		}
 	}
 	for _, snapshot := range s.keptForBackupLocked() {
@@ -113,14 +114,6 @@ func (s *daemon) holdOfLocked(need *pb.Need) uuid.UUID {
 }
 
 func unwanted(h *pb.Hold) bool { return len(h.Reasons) == 0 }
-
-func (s *daemon) heldSetLocked() map[uuid.UUID]bool {
-	set := make(map[uuid.UUID]bool, len(s.held))
-	for _, h := range s.held {
-		set[h.UUID] = true
-	}
-	return set
-}
 
 // doubtLocked keeps snapshots until every destination has listed its pins again.
 func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
@@ -170,29 +163,32 @@ func (s *daemon) settleDoubtsLocked() {
 
 // hasUnknownHoldsLocked reports whether a snapshot in doubt is unknown to the
 // catalog, as when the catalog is older than the holds.
-func (s *daemon) hasUnknownHoldsLocked() bool { return s.readable.Load().unknownHolds }
+func (s *daemon) hasUnknownHoldsLocked() bool { return s.unknownHolds }
 
 // refreshLocked follows every change to held, doubted, history or the ledger.
 func (s *daemon) refreshLocked() {
 	s.recallNeededLocked()
-	r := &readable{unsure: s.unsureLocked(), doubts: s.noteUnseenLocked(), seen: s.sight.at, spare: s.spare}
-	if _, keepsRecords := s.driver.(driver.Reholder); keepsRecords {
-		r.replacing = s.isGoneLocked(s.history.Newest()) && s.loop.outlived != s.history.Newest().UUID
-	}
-	unknown := s.heldSetLocked()
+	holds := &serve.Holds{Doubts: s.noteUnseenLocked(), Seen: s.sight.at}
+	unknown := driver.SetOf(s.held)
 	if s.spare != nil {
-		r.spared = slices.DeleteFunc(slices.Clone(s.spare.Snapshots()), func(snapshot tree.Snapshot) bool { return !unknown[snapshot.UUID] })
+		holds.Spare = s.indexOf(s.spare)
+		holds.Spared = slices.DeleteFunc(slices.Clone(s.spare.Snapshots()), func(snapshot tree.Snapshot) bool { return !unknown[snapshot.UUID] })
 	}
 	for _, snapshot := range s.history {
 		if unknown[snapshot.UUID] {
-			r.snapshots = append(r.snapshots, snapshot)
+			holds.Snapshots = append(holds.Snapshots, snapshot)
 			delete(unknown, snapshot.UUID)
 		}
 	}
+	s.unknownHolds = false
 	for id := range unknown {
-		r.unknownHolds = r.unknownHolds || s.doubted[id] && !slices.Contains(s.loop.suspects, id)
+		s.unknownHolds = s.unknownHolds || s.doubted[id] && !slices.Contains(s.loop.suspects, id)
 	}
-	s.readable.Store(r)
+	// If the newest is gone, the snapshot that is being taken may have its files.
+	_, keepsRecords := s.driver.(driver.Reholder)
+	replacing := keepsRecords && s.isGoneLocked(s.history.Newest()) && s.loop.outlived != s.history.Newest().UUID
+	holds.Incomplete = s.unknownHolds || s.unsureLocked() || replacing || s.spare != nil
+	s.files.Update(holds)
 	s.mu.NotifyLocked()
 }
 

@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -68,7 +68,7 @@ func (h Hold) jobs() string {
 	for i, pin := range h.Pins {
 		jobs[i] = pin.Job
 	}
-	return quoteFewOf(jobs, len(jobs)+h.UnnamedPins)
+	return printable.FewOf(jobs, len(jobs)+h.UnnamedPins)
 }
 
 // Print writes a table.
@@ -77,7 +77,7 @@ func (list HoldList) Print(w io.Writer) {
 	fmt.Fprintln(table, "SNAPSHOT\tAGE\tSIZE\tFREES\tWHY\tDESTINATION\tPINS")
 	for _, h := range list {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.name(), time.Duration(h.AgeSeconds)*time.Second,
-			config.Size(h.Bytes), config.Size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), quoteFew(h.Destinations), h.jobs())
+			config.Size(h.Bytes), config.Size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), printable.Few(h.Destinations), h.jobs())
 	}
 	_ = table.Flush()
 }
@@ -106,19 +106,4 @@ func (h Hold) name() string {
 		return h.UUID
 	}
 	return strconv.FormatUint(h.Number, 10)
-}
-
-// quoteFew quotes the first few names, and counts the rest.
-func quoteFew(names []string) string { return quoteFewOf(names, len(names)) }
-
-func quoteFewOf(names []string, total int) string {
-	const few = 5
-	var words []string
-	for _, name := range names[:min(len(names), few)] {
-		words = append(words, strconv.Quote(name))
-	}
-	if total > len(words) {
-		words = append(words, fmt.Sprintf("and %d more", total-len(words)))
-	}
-	return cmp.Or(strings.Join(words, " "), "-")
 }

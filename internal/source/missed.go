@@ -22,7 +22,7 @@ func (s *daemon) findMissedHolds(ctx context.Context, t theirs, needs []*pb.Need
 	for _, need := range needs {
 		ids = append(ids, s.holdOfLocked(need))
 	}
-	held := s.heldSetLocked()
+	held := driver.SetOf(s.held)
 	s.mu.Unlock()
 	if ids = slices.DeleteFunc(ids, func(id uuid.UUID) bool { return id == uuid.Nil || held[id] }); len(ids) == 0 {
 		return nil

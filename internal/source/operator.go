@@ -15,6 +15,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
 )
 
 // Take implements pb.SourceServer.
@@ -124,7 +125,7 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 		return reply.Holds, err
 	})
 	for _, h := range broken {
-		slog.Warn("the operator broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins), "by", wire.Asker(ctx))
+		slog.Warn("the operator broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", joblist.Quote(h.Pins), "by", wire.Asker(ctx))
 	}
 	reply.Holds = s.jobs.Name(reply.Holds)
 	return reply, err

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 // The source can't tell an old copy of its directory from a current one. Only a destination
@@ -28,7 +30,7 @@ func (s *daemon) awaitPlace(ctx context.Context) {
 		return !s.hasUnknownHoldsLocked() && !s.unsureLocked() || s.loop.recovering || !s.firstAnswerLocked().IsZero()
 	})
 	s.mu.Lock()
-	hasBase := s.heldSetLocked()[s.history.Newest().UUID]
+	hasBase := driver.SetOf(s.held)[s.history.Newest().UUID]
 	s.mu.Unlock()
 	if !hasBase { // Taking the snapshot may itself be a walk.
 		s.awaitScan(ctx)
@@ -84,7 +86,7 @@ func (s *daemon) scanProblemLocked() *pb.Problem {
 	if names := s.destinationsLocked(); len(names) > 0 {
 		return &pb.Problem{
 			What: fmt.Sprintf("the source has no snapshot to compare the next with, and waits for destination %s, which may spare it a full scan",
-				quoteFew(names)),
+				printable.Few(names)),
 			Remedy: mend + "; if the destination is gone for good, run `farsnap holds retire NAME`",
 		}
 	}

@@ -119,13 +119,13 @@ func fit(a, b theirs, held []driver.Snapshot) bool {
 	newest := a.catalog.With(b.catalog...).Newest()
 	// A head that isn't held may be another source's, and mustn't pass to one that has a tree of its own.
 	needsNot := func(t theirs) bool { return len(t.catalog) == 0 || t.catalog.Has(newest) }
-	return slices.ContainsFunc(held, is(newest.UUID)) || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
+	return slices.ContainsFunc(held, driver.Is(newest.UUID)) || a.recognized[newest.UUID] || b.recognized[newest.UUID] || needsNot(a) && needsNot(b)
 }
 
 // inOrder reports whether two snapshots have different numbers, and the higher is not the older.
 func inOrder(x, y tree.Snapshot, held []driver.Snapshot) bool {
 	order := x.Taken.Compare(y.Taken) // The last resort, since clocks step.
-	if i, j := slices.IndexFunc(held, is(x.UUID)), slices.IndexFunc(held, is(y.UUID)); i >= 0 && j >= 0 && held[i].Age.FileSystem != "" {
+	if i, j := slices.IndexFunc(held, driver.Is(x.UUID)), slices.IndexFunc(held, driver.Is(y.UUID)); i >= 0 && j >= 0 && held[i].Age.FileSystem != "" {
 		order = cmp.Compare(i, j)
 	}
 	return x.Number != y.Number && cmp.Compare(x.Number, y.Number)*order >= 0

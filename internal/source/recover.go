@@ -126,7 +126,7 @@ func lent(lenders []lender) (all tree.History) {
 
 // keepSpare lets the destinations that are in step go on reading, however slow a lender is.
 func (s *daemon) keepSpare() {
-	if known := s.readable.Load(); known.spare != nil || len(known.snapshots) == 0 || s.catalog.Damage() != nil {
+	if known := s.files.Holds(); known.Spare != nil || len(known.Snapshots) == 0 || s.catalog.Damage() != nil {
 		return
 	}
 	spare, err := s.catalog.Clone(filepath.Join(s.cfg.Dir, spareDir))
@@ -244,7 +244,7 @@ func (s *daemon) reholdLent(ctx context.Context, lenders []lender) error {
 	// What the driver adopted after its loss has file ids of its own, and no destination has it. The site
 	// may have one hold for it and for a pinned snapshot, so that one must be held again first.
 	_, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
-		head := slices.IndexFunc(s.held, is(s.history.Newest().UUID))
+		head := slices.IndexFunc(s.held, driver.Is(s.history.Newest().UUID))
 		if head < 0 || slices.ContainsFunc(s.held, forgotten) || len(s.unheardByLocked(lenders)) > 0 {
 			return nil, nil
 		}

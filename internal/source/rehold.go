@@ -41,7 +41,7 @@ func (s *daemon) recallLocked(snapshots tree.History) {
 		return
 	}
 	for _, snapshot := range snapshots {
-		if !s.brokenLocked(snapshot.UUID) && !s.sight.lost[snapshot.UUID] && !slices.ContainsFunc(s.held, is(snapshot.UUID)) {
+		if !s.brokenLocked(snapshot.UUID) && !s.sight.lost[snapshot.UUID] && !slices.ContainsFunc(s.held, driver.Is(snapshot.UUID)) {
 			s.held = withHold(s.held, driver.Snapshot{UUID: snapshot.UUID, Taken: snapshot.Taken, Doubt: driver.ErrForgotten})
 			s.sight.retry = time.Time{}
 		}
@@ -71,7 +71,7 @@ func (s *daemon) rehold(ctx context.Context) error {
 	s.mu.Unlock()
 	var failed error
 	for _, snapshot := range history {
-		if !slices.ContainsFunc(todo, is(snapshot.UUID)) {
+		if !slices.ContainsFunc(todo, driver.Is(snapshot.UUID)) {
 			continue
 		}
 		listing, err := s.catalog.At(snapshot.Version())
@@ -94,7 +94,7 @@ func (s *daemon) rehold(ctx context.Context) error {
 }
 
 func (s *daemon) noteReholdLocked(snapshot tree.Snapshot, err error) {
-	i := slices.IndexFunc(s.held, is(snapshot.UUID))
+	i := slices.IndexFunc(s.held, driver.Is(snapshot.UUID))
 	if i < 0 {
 		return
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/model/tree"
-	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/publish"
 )
 
 // When the source's catalog and a destination's are lost together, there is nothing to recover
@@ -94,7 +94,7 @@ func (s *daemon) gapsLocked() (g gaps) {
 		for _, need := range c.needs {
 			id := s.holdOfLocked(need)
 			listed, tried := s.loop.regained[id]
-			if i := slices.IndexFunc(s.held, is(id)); i >= 0 && (listed || !tried) && isGap(need.Hold, id) {
+			if i := slices.IndexFunc(s.held, driver.Is(id)); i >= 0 && (listed || !tried) && isGap(need.Hold, id) {
 				g.unlisted = g.unlisted.With(tree.Snapshot{Number: need.Hold, UUID: id, Taken: s.held[i].Taken})
 			}
 			for _, pin := range need.Pins {
@@ -144,10 +144,12 @@ func (s *daemon) relist(ctx context.Context) error {
 		slog.Warn("neither site has the tree of a pinned snapshot; listing it again", "snapshot", snapshot.Number)
 		err := s.takeBack(ctx, snapshot.Number)
 		if err == nil {
-			err = s.add(ctx, snapshot, &pb.FoldReport{Snapshot: snapshot.Number})
+			next := publish.Next{Snapshot: snapshot, Relisted: true}
+			s.mu.Update(func() { next.Held = s.held })
+			err = s.add(ctx, next)
 		}
 		s.reloadHistory()
-		if err != nil && !isLoss(err) {
+		if err != nil && !driver.IsGone(err) {
 			return err
 		}
 		s.mu.Update(func() { s.loop.regained[snapshot.UUID] = err == nil })

@@ -15,6 +15,8 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
+	"farsnap/internal/source/serve"
 )
 
 const (
@@ -27,9 +29,6 @@ const (
 )
 
 var (
-	filesScannedTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "farsnap_source_files_scanned_total", Help: "Files read by full scans."})
-	changesReadTotal  = promauto.NewCounter(prometheus.CounterOpts{Name: "farsnap_source_changes_read_total", Help: "Changed files read from diffs."})
-
 	newestNumber  = gauge("newest_snapshot", "Number of the newest snapshot.")
 	newestTaken   = gauge("newest_snapshot_timestamp_seconds", "When the newest snapshot was taken.")
 	heldSnapshots = gauge("held_snapshots", "Snapshots held.")
@@ -87,13 +86,14 @@ func (s *daemon) report() *pb.SourceReport {
 			"The site's tool may hold snapshots that `farsnap holds` doesn't list; restart the source once every destination has called, and it releases those.")
 	}
 	space := s.space.last
+	scans, diffs := &s.publisher.Scans, &s.publisher.Diffs
 	report := &pb.SourceReport{
 		Newest: pb.FromSnapshot(s.history.Newest()), Activity: s.loop.activity,
 		IntervalMillis: time.Duration(s.cfg.Interval).Milliseconds(),
-		FilesScanned:   s.scanned.Load(), ChangesRead: s.changesRead.Load(), LastScan: s.loop.lastScan, LastFold: s.loop.lastFold,
+		FilesScanned:   scans.Files(), ChangesRead: diffs.Files(), LastScan: scans.Last(), LastFold: diffs.Last(),
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
 		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.secondsLeft,
-		Link: link, Notes: append(notes, s.recheckNotesLocked()...), Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
+		Link: link, Notes: append(notes, s.publisher.Notes()...), Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
 		CatalogCopied: s.catalogCopiedLocked(),
 	}
 	for _, name := range s.knownNamesLocked() {
@@ -136,8 +136,9 @@ func (s *daemon) knownNamesLocked() []string {
 
 func (s *daemon) problemsLocked() []*pb.Problem {
 	problems := append(s.failures.List(), s.id.Problems()...)
-	problems = append(problems, s.bad.problems(s.readable.Load().snapshots)...)
-	problems = append(problems, s.hungReadProblems()...)
+	problems = append(problems, s.files.Problems()...)
+	problems = append(problems, s.publisher.Problems()...)
+	problems = append(problems, serve.HungProblems(s.link)...)
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.expiryProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {
@@ -179,11 +180,11 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 		broken, toRescue := s.unheldLocked(s.ledger.Destinations[name])
 		for _, need := range broken {
 			add("restart those jobs on a new pin if they fail",
-				"snapshot %d is no longer held: jobs %s get errors for files that have changed since and weren't hydrated", need.Hold, jobsOf(need.Pins))
+				"snapshot %d is no longer held: jobs %s get errors for files that have changed since and weren't hydrated", need.Hold, joblist.Quote(need.Pins))
 		}
 		for _, need := range toRescue {
 			add("keep the link up; the destination says if any files are lost",
-				"snapshot %d was released earlier, and the destination has yet to check that its stores have the files of jobs %s", need.Hold, jobsOf(need.Pins))
+				"snapshot %d was released earlier, and the destination has yet to check that its stores have the files of jobs %s", need.Hold, joblist.Quote(need.Pins))
 		}
 	}
 	return append(problems, s.spaceProblemsLocked()...)
@@ -237,9 +238,4 @@ func (s *daemon) lastsLocked(h *pb.Hold) bool {
 		return s.contacts[name] == nil || time.Since(s.contacts[name].heard) > 2*pollLimit
 	})
 	return !slices.Contains(h.Reasons, reasonNewest) && (silent || len(h.Pins) > 0 || slices.Contains(h.Reasons, reasonUnconfirmed))
-}
-
-// jobsOf names the first few jobs, for a message.
-func jobsOf(pins []*pb.Claim) string {
-	return listPins(Hold{}, pins).jobs()
 }

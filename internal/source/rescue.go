@@ -138,7 +138,7 @@ func (s *daemon) withRescuesLocked(going map[uuid.UUID]bool) []uuid.UUID {
 	for _, name := range s.destinationsLocked() {
 		_, toRescue := s.unheldLocked(s.ledger.Destinations[name])
 		for _, need := range toRescue {
-			if going[standIn(s.readable.Load().snapshots, need).UUID] {
+			if going[standIn(s.files.Holds().Snapshots, need).UUID] {
 				ids = append(ids, s.holdOfLocked(need))
 			}
 		}
@@ -148,15 +148,14 @@ func (s *daemon) withRescuesLocked(going map[uuid.UUID]bool) []uuid.UUID {
 
 // unheldLocked returns a destination's needs whose snapshots are no longer held.
 func (s *daemon) unheldLocked(d *pb.DestinationLedger) (broken, toRescue []*pb.Need) {
-	known := s.readable.Load()
 	for _, need := range d.GetNeeds() {
 		switch {
-		case slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) || known.unsure:
+		case slices.ContainsFunc(s.held, driver.Is(s.holdOfLocked(need))) || s.unsureLocked():
 		case s.foreignLocked(need) || !s.rescuableLocked(need):
-			if !known.unknownHolds {
+			if !s.unknownHolds {
 				broken = append(broken, need)
 			}
-		case !known.unknownHolds || s.knowsAllSinceLocked(need):
+		case !s.unknownHolds || s.knowsAllSinceLocked(need):
 			toRescue = append(toRescue, need)
 		}
 	}
@@ -173,7 +172,7 @@ func (s *daemon) knowsAllSinceLocked(need *pb.Need) bool {
 func (s *daemon) mayNeedRescueLocked() bool {
 	return slices.ContainsFunc(s.destinationsLocked(), func(name string) bool {
 		return slices.ContainsFunc(s.ledger.Destinations[name].Needs, func(need *pb.Need) bool {
-			return !slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) && s.rescuableLocked(need)
+			return !slices.ContainsFunc(s.held, driver.Is(s.holdOfLocked(need))) && s.rescuableLocked(need)
 		})
 	})
 }
@@ -196,21 +195,21 @@ func standIn(held tree.History, need *pb.Need) tree.Snapshot {
 // verdictsLocked sorts a destination's head and holds into those that were just seen and
 // those that are gone. One in doubt is in neither list.
 func (s *daemon) verdictsLocked(d *pb.DestinationLedger) (intact, broken []uint64) {
-	known, numbers := s.readable.Load(), []uint64{d.GetAcknowledged().GetNumber()}
+	known, numbers := s.files.Holds(), []uint64{d.GetAcknowledged().GetNumber()}
 	lost := map[uint64]bool{} // with the catalog
 	for _, need := range d.GetNeeds() {
 		numbers = append(numbers, need.Hold)
 		_, listed := s.history.Numbered(need.Hold)
 		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
-		held := slices.ContainsFunc(s.held, is(s.holdOfLocked(need))) // If so, it can be listed again.
+		held := slices.ContainsFunc(s.held, driver.Is(s.holdOfLocked(need))) // If so, it can be listed again.
 		lost[need.Hold] = own && !listed && !held && need.Hold < s.history.Newest().Number && s.loop.afresh > 0
 	}
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
-		snapshot, found := known.snapshots.Numbered(number)
+		snapshot, found := known.Snapshots.Numbered(number)
 		whole := func(h driver.Snapshot) bool { return h.UUID == snapshot.UUID && h.Doubt == nil && !h.Partial }
 		listed, _ := s.history.Numbered(number)
-		if found && slices.ContainsFunc(s.held, whole) && time.Since(known.seen) < patience {
+		if found && slices.ContainsFunc(s.held, whole) && time.Since(known.Seen) < patience {
 			intact = append(intact, number)
 		} else if !found && (s.brokenLocked(listed.UUID) || lost[number]) {
 			broken = append(broken, number)

@@ -128,7 +128,7 @@ func (s *daemon) giveWay(ctx context.Context) bool {
 		s.backup.gaveWay, s.backup.failing, s.backup.snapshots, s.backup.footprint = time.Now(), copied, nil, 0
 	})
 	if copied {
-		s.noteBackup(cmp.Or(unlessUnsheltered(err), errors.New("free space is below source.free_floor")))
+		s.noteBackup(cmp.Or(driver.UnlessUnsheltered(err), errors.New("free space is below source.free_floor")))
 	}
 	return true
 }
@@ -138,7 +138,7 @@ func (s *daemon) leaveEarlierShelter(ctx context.Context) error {
 	if s.cfg.CatalogCopy == "" || !s.backsUpEvacuations() { // The directory driver's is the chosen one.
 		return nil
 	}
-	return unlessUnsheltered(s.driver.Shelter(ctx, false, removeCopyAndRoom))
+	return driver.UnlessUnsheltered(s.driver.Shelter(ctx, false, removeCopyAndRoom))
 }
 
 func removeCopyAndRoom(dir string) error {

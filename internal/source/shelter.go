@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/publish"
 )
 
 // The shelter is the source's second place for its state, which outlasts its directory. It is in
@@ -82,14 +83,6 @@ func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string
 		defer s.noteIfSlow("finish with the copy of the catalog", remedy)()
 	}
 	return s.shelter.Shelter(ctx, create, use)
-}
-
-// unlessUnsheltered is for a look at a shelter that may be yet to be made.
-func unlessUnsheltered(err error) error {
-	if errors.Is(err, driver.ErrNoShelter) {
-		return nil
-	}
-	return err
 }
 
 // keepsRoll is false where the driver has the roll and the highest number in the same place already.
@@ -221,4 +214,12 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 		s.dropRollBesideConfig()
 	}
 	return err
+}
+
+// oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
+const oldNamesFile = ".farsnap-names.json"
+
+// EmptyShelter removes what a source that has ended for good kept beside its holds.
+func EmptyShelter(dir string) error {
+	return errors.Join(removeCopyAndRoom(dir), publish.RemoveWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
 }

@@ -42,7 +42,7 @@ func (s *daemon) listHeld(ctx context.Context) error {
 // watchLoop looks at the holds while a long Take or Release keeps listHeld waiting.
 func (s *daemon) watchLoop(ctx context.Context) {
 	for monitor.Sleep(ctx, measureInterval) {
-		if time.Since(s.readable.Load().seen) > measureInterval {
+		if time.Since(s.files.Holds().Seen) > measureInterval {
 			_ = s.look(ctx, false) // The retention loop reports the failure.
 		}
 	}
@@ -51,7 +51,7 @@ func (s *daemon) watchLoop(ctx context.Context) {
 // look takes in new holds only if its caller has s.holding, since they may be a Take's.
 func (s *daemon) look(ctx context.Context, discover bool) error {
 	s.mu.Lock()
-	began, before := time.Now(), s.heldSetLocked()
+	began, before := time.Now(), driver.SetOf(s.held)
 	for _, h := range s.held {
 		if errors.Is(h.Doubt, errElsewhere) { // This run has yet to see it.
 			delete(before, h.UUID)
@@ -74,11 +74,11 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 		if !discover && began.Before(s.sight.at) {
 			return
 		}
-		now := s.heldSetLocked()
+		now := driver.SetOf(s.held)
 		held := slices.DeleteFunc(listed, func(h driver.Snapshot) bool { return !discover && !now[h.UUID] })
 		for _, h := range s.held {
 			switch {
-			case slices.ContainsFunc(held, is(h.UUID)):
+			case slices.ContainsFunc(held, driver.Is(h.UUID)):
 			case !before[h.UUID] || forgotten(h):
 				held = withHold(held, h)
 			default:
@@ -98,11 +98,7 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 
 // isGoneLocked reports whether one of the catalog's snapshots is known not to be held.
 func (s *daemon) isGoneLocked(snapshot tree.Snapshot) bool {
-	return snapshot.Number > 0 && s.history.Has(snapshot) && !s.unsureLocked() && !slices.ContainsFunc(s.held, is(snapshot.UUID))
-}
-
-func is(id uuid.UUID) func(driver.Snapshot) bool {
-	return func(h driver.Snapshot) bool { return h.UUID == id }
+	return snapshot.Number > 0 && s.history.Has(snapshot) && !s.unsureLocked() && !slices.ContainsFunc(s.held, driver.Is(snapshot.UUID))
 }
 
 // withHold returns a new list, in which h has its place by age.
@@ -159,7 +155,7 @@ func (s *daemon) unseenProblemsLocked() []*pb.Problem {
 	if cause == nil {
 		return nil
 	}
-	public := fmt.Sprintf("the source can't see snapshot %s, which it holds, so cold reads there wait", quoteFew(names))
+	public := fmt.Sprintf("the source can't see snapshot %s, which it holds, so cold reads there wait", printable.Few(names))
 	return []*pb.Problem{{
 		What: printable.Line(fmt.Sprintf("%s: %v", public, cause)), Public: public,
 		Remedy: "mount or mend its file system; if it is gone for good, run `farsnap holds break` with its number",

@@ -5,16 +5,15 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/publish"
 )
 
 const retryDelay = 30 * time.Second
@@ -65,9 +64,6 @@ type loopState struct {
 	owed         uint64               // the last that the operator has asked for
 	err          error                // of the last round that ended
 	refusal      *driver.RefusalError // why that round adopted nothing, if the site has something new
-
-	lastScan, lastFold *pb.FoldReport
-	recheck            recheckState
 }
 
 func (s *daemon) snapshotLoop(ctx context.Context) {
@@ -124,7 +120,8 @@ func (s *daemon) round(ctx context.Context) error {
 	s.noteGiven(s.catalog.Newest().Number)
 	s.keepGiven(context.WithoutCancel(ctx), s.catalog.Newest().Number)
 	s.backUpRound(ctx)
-	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.reviewBadFiles(ctx))
+	s.files.Review(ctx)
+	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.publisher.Review())
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
 		s.loop.allowOlder, s.loop.relisting = false, false
@@ -170,36 +167,34 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	if err := s.recallGiven(ctx); err != nil {
 		return err
 	}
-	next := tree.Snapshot{UUID: taken.UUID, Taken: taken.Taken}
+	next := publish.Next{Snapshot: tree.Snapshot{UUID: taken.UUID, Taken: taken.Taken}}
 	var accounts, repeats bool
 	s.mu.Update(func() {
-		accounts = s.space.accounts
+		accounts, next.Held = s.space.accounts, s.held
 		repeats = len(s.history) > 0 && taken.Repeats == s.history.Newest().UUID && !s.loop.mustScan
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 		if len(s.history) == 0 {
 			s.loop.afresh = next.Number
 		}
 	})
-	s.noteOwn(next)
+	s.noteOwn(next.Snapshot)
 	if !accounts { // The hold's cost is then the fall from here, so no pin may come first.
 		_ = s.measure(ctx) // The retention loop reports a failure.
 	}
-	report := &pb.FoldReport{Snapshot: next.Number, TakeSeconds: time.Since(began).Seconds()}
+	next.Took = time.Since(began)
 	if repeats {
 		s.setActivity(folding)
-		return s.fold(ctx, next, catalog.Changes, report, func(driver.Emit) error { return nil })
+		return s.publisher.Repeat(ctx, next)
 	}
-	return s.add(ctx, next, report)
+	return s.add(ctx, next)
 }
 
-func isLoss(err error) bool { return errors.Is(err, driver.ErrGone) }
-
 // add puts a held snapshot in the catalog.
-func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldReport) error {
+func (s *daemon) add(ctx context.Context, next publish.Next) error {
 	s.mu.Lock()
 	base := s.history.Before(next.Number)
 	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
-	bases := s.readable.Load().snapshots
+	bases := s.files.Holds().Snapshots
 	if _, keepsRecords := s.driver.(driver.Reholder); keepsRecords && base.Number > 0 {
 		bases = bases.With(base) // Its record of a snapshot outlasts that.
 	}
@@ -213,19 +208,11 @@ func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldRep
 			continue
 		}
 		s.setActivity(folding)
-		changes, rechecked := s.changesSince(ctx, older, next, recheckFiles)
-		err := s.fold(ctx, next, catalog.Changes, report, func(emit driver.Emit) error {
-			if doubt := s.readable.Load().doubts[older.UUID]; errors.Is(doubt, driver.ErrForgotten) {
-				return doubt // The driver would take it for released.
-			} else if older.Same(base) {
-				return changes(emit)
-			}
-			return s.catalog.Rebase(ctx, older, base, changes, emit)
-		})
-		if err == nil {
-			s.noteRechecked(*rechecked)
+		err := s.files.Holds().Doubts[older.UUID]
+		if !errors.Is(err, driver.ErrForgotten) { // The driver would take that one for released.
+			err = s.publisher.Diff(ctx, older, next)
 		}
-		if mustScan = errors.Is(err, driver.ErrNoDiff); err == nil || !mustScan && !isLoss(err) && !s.longUnseen(older.UUID) {
+		if mustScan = errors.Is(err, driver.ErrNoDiff); err == nil || !mustScan && !driver.IsGone(err) && !s.longUnseen(older.UUID) {
 			return err
 		}
 	}
@@ -236,7 +223,11 @@ func (s *daemon) add(ctx context.Context, next tree.Snapshot, report *pb.FoldRep
 		slog.Warn("every held snapshot is gone, or the last was rolled back or failed verification; scanning in full", "last", base.Number)
 	}
 	s.setActivity(scanning)
-	return s.fold(ctx, next, catalog.Full, report, func(emit driver.Emit) error { return s.driver.Scan(ctx, next.UUID, emit) })
+	err := s.publisher.Scan(ctx, next)
+	if err == nil && next.Number == s.catalog.Newest().Number {
+		s.mu.Update(func() { s.setMustScanLocked(false) })
+	}
+	return err
 }
 
 func (s *daemon) knowsLocked(id uuid.UUID) bool {
@@ -266,7 +257,7 @@ func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 			s.loop.suspects = append(s.loop.suspects, taken.UUID)
 			s.doubtLocked([]driver.Snapshot{taken})
 		}
-		err = checkAge(taken, floor)
+		err = publish.CheckAge(taken, floor)
 	}
 	if err == nil {
 		s.loop.folding = taken.UUID
@@ -274,35 +265,21 @@ func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 	return taken, err
 }
 
-func (s *daemon) fold(ctx context.Context, next tree.Snapshot, mode catalog.Mode, report *pb.FoldReport, produce func(driver.Emit) error) error {
-	total, metric, last := &s.changesRead, changesReadTotal, &s.loop.lastFold
-	if mode == catalog.Full {
-		total, metric, last = &s.scanned, filesScannedTotal, &s.loop.lastScan
-	}
-	produce, err := s.guarded(ctx, next, mode, s.withGaps(ctx, next, mode, produce))
-	if err != nil {
-		return err
-	}
-	var files atomic.Int64
-	began := time.Now()
-	_, err = s.catalog.Fold(ctx, next, mode, func(emit driver.Emit) error {
-		return produce(func(batch []driver.File) error {
-			files.Add(int64(len(batch)))
-			total.Add(int64(len(batch)))
-			metric.Add(float64(len(batch)))
-			return emit(batch)
-		})
-	})
-	if err == nil {
-		report.Files, report.FoldSeconds = files.Load(), time.Since(began).Seconds()
-		rescanned := mode == catalog.Full && next.Number == s.catalog.Newest().Number
-		if rescanned {
-			s.noteRechecked(recheckState{Snapshot: next.Number, Last: tree.LastIno})
-		}
-		s.mu.Update(func() {
-			*last = report
-			s.setMustScanLocked(s.loop.mustScan && !rescanned)
-		})
-	}
-	return err
+func (s *daemon) savePublished() {
+	s.mu.Lock()
+	newest, held := s.history.Newest(), s.held
+	s.mu.Unlock()
+	s.guard.Save(newest, held)
 }
+
+// floor returns the age that no new snapshot may be before.
+func (s *daemon) floor() driver.Age {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.loop.allowOlder {
+		return driver.Age{}
+	}
+	return s.guard.Floor(s.history.Newest(), s.held)
+}
+
+const olderRemedy = "take a newer snapshot; if jobs should go back to that one, run `farsnap snapshot --allow-older`"

@@ -16,7 +16,6 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -36,6 +35,8 @@ import (
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/link"
+	"farsnap/internal/source/publish"
+	"farsnap/internal/source/serve"
 )
 
 const catalogCacheSize = 512 << 20
@@ -45,13 +46,15 @@ type Opener func(stateDir string) (driver.Driver, error)
 
 type daemon struct {
 	pb.UnimplementedSourceServer
-	jobs    joblist.Lists
-	cfg     *config.Source
-	id      *wire.Identity
-	driver  driver.Driver
-	shelter driver.Sheltering
-	catalog *catalog.Catalog
-	link    *link.Server
+	jobs      joblist.Lists
+	cfg       *config.Source
+	id        *wire.Identity
+	driver    driver.Driver
+	shelter   driver.Sheltering
+	catalog   *catalog.Catalog
+	link      *link.Server
+	files     serve.Files
+	publisher *publish.Publisher
 
 	// holding serialises the driver's Take, Held and Release with the updates to
 	// held. It comes before mu.
@@ -61,40 +64,37 @@ type daemon struct {
 	// finding serialises the looks for missed holds, and guards foundUnlisted. It comes before holding.
 	finding       sync.Mutex
 	foundUnlisted bool // the driver has found some that held lacks
-	// readable is what stubs are resolved against, without taking mu.
-	readable atomic.Pointer[readable]
 
-	original             bool      // the ledger that it started with was no copy, so it has the highest number given
-	highestBefore        uint64    // the ledger's highest number at the start
-	givenBefore          uint64    // the highest number on record beside the holds at the start
-	unserved             []string  // the destinations that were offered none of those
-	lastFound            uuid.UUID // the newest hold at the start
-	configPath           string
-	started              time.Time
-	scanned, changesRead atomic.Int64
-	failures             trouble.Log
-	bad                  badFiles
+	original      bool      // the ledger that it started with was no copy, so it has the highest number given
+	highestBefore uint64    // the ledger's highest number at the start
+	givenBefore   uint64    // the highest number on record beside the holds at the start
+	unserved      []string  // the destinations that were offered none of those
+	lastFound     uuid.UUID // the newest hold at the start
+	configPath    string
+	started       time.Time
+	failures      trouble.Log
 
-	mu        monitor.Monitor
-	ledger    *pb.SourceLedger // replaced, never changed
-	saved     *pb.SourceLedger // as on disk: it may lack the last acknowledgement
-	roll      []string         // as on disk
-	marks     marks            // likewise, unless that write failed
-	rollKnown bool             // no destination has been forgotten with the source's directory
-	swept     bool             // the driver has no strays
-	history   tree.History     // the catalog's snapshots
-	spare     *catalog.Catalog // serves reads while a recovery rebuilds the catalog
-	held      []driver.Snapshot
-	sight     sight
-	published published
-	doubted   map[uuid.UUID]bool // held until every destination gives its word
-	audited   uuid.UUID          // held while `farsnap verify` lists it
-	noted     uuid.UUID          // the last offer that the driver was told of
-	contacts  map[string]*contact
-	loop      loopState
-	space     spaceState
-	backup    backupState
-	sheltered shelterState
+	mu           monitor.Monitor
+	ledger       *pb.SourceLedger // replaced, never changed
+	saved        *pb.SourceLedger // as on disk: it may lack the last acknowledgement
+	roll         []string         // as on disk
+	marks        marks            // likewise, unless that write failed
+	rollKnown    bool             // no destination has been forgotten with the source's directory
+	swept        bool             // the driver has no strays
+	history      tree.History     // the catalog's snapshots
+	spare        *catalog.Catalog // serves reads while a recovery rebuilds the catalog
+	held         []driver.Snapshot
+	sight        sight
+	guard        publish.Guard
+	doubted      map[uuid.UUID]bool // held until every destination gives its word
+	unknownHolds bool               // see hasUnknownHoldsLocked
+	audited      uuid.UUID          // held while `farsnap verify` lists it
+	noted        uuid.UUID          // the last offer that the driver was told of
+	contacts     map[string]*contact
+	loop         loopState
+	space        spaceState
+	backup       backupState
+	sheltered    shelterState
 
 	keptUnserved keptUnservedState
 }
@@ -140,14 +140,16 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if s.shelter, err = chooseShelter(cfg, s.driver); err != nil {
 		return err
 	}
-	s.link = link.NewServer(s.openStub, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
-	s.link.IsLost, s.link.PathOf = s.isLost, s.pathOfStub
+	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
+	s.link.IsLost, s.link.PathOf = s.isLost, s.files.PathOf
 	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay, ReadIfFull: true})
 	if err != nil {
 		return err
 	}
 	defer s.catalog.Close()
-	s.driver.UseCatalog(s.listing)
+	s.files.Driver, s.files.Index = s.driver, s.indexOf(s.catalog)
+	s.publisher = publish.New(s.cfg, s.driver, s.catalog)
+	s.driver.UseCatalog(s.publisher.Listing)
 	s.driver.UseGuard(s.floor)
 	s.dropSpare() // A crash may have left one.
 	defer s.dropSpare()
@@ -166,7 +168,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.loadSpace(); err != nil {
 		return err
 	}
-	if err := s.loadPublished(); err != nil {
+	if err := s.guard.Load(s.cfg.Dir); err != nil {
 		return err
 	}
 	if err := s.findElsewhere(); err != nil {
@@ -176,7 +178,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	s.loop.restoring = len(s.history) == 0 && !s.backsUpEvacuations() // See restoreFirst.
-	s.loop.mustScan, s.loop.recheck = s.hasFlag(rescanFile), loadRecheck(s.cfg)
+	s.loop.mustScan = s.hasFlag(rescanFile)
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
 	if err := s.recallUnsheltered(); err != nil {
@@ -196,7 +198,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	s.link.Register(server)
 	transfer.NewSender(s.catalog, s.link.PaceTree).Register(server, pki.Catalog)
 	verify.Register(server, s.catalog, s, pki.Source)
-	server.Register(&pb.Comparer_ServiceDesc, newComparer(s), wire.Access{"Compare": {pki.Store}})
+	server.Register(&pb.Comparer_ServiceDesc, serve.NewComparer(&s.files, s.link, s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
 		"Sync": destination, "NameJobs": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},

@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
 )
 
 const (
@@ -173,7 +174,7 @@ func (s *daemon) defendFloor(ctx context.Context) error {
 		return chooseBreak(holds, &pb.BreakRequest{})
 	})
 	for _, h := range broken {
-		slog.Warn("free space is below source.free_floor; broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", jobsOf(h.Pins))
+		slog.Warn("free space is below source.free_floor; broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", joblist.Quote(h.Pins))
 	}
 	return err
 }

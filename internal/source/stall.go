@@ -48,7 +48,7 @@ func (s *daemon) watchRound(ctx context.Context) {
 		s.mu.Lock()
 		activity := s.loop.activity
 		s.mu.Unlock()
-		err := st.note(time.Now(), activity, s.scanned.Load()+s.changesRead.Load(), walks, time.Duration(s.cfg.Interval))
+		err := st.note(time.Now(), activity, s.publisher.Scans.Files()+s.publisher.Diffs.Files(), walks, time.Duration(s.cfg.Interval))
 		s.failures.Note(task, remedy, err)
 		noted = err != nil
 	}

@@ -199,7 +199,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 }
 
 func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem) {
-	d, t, held := s.ledger.Destinations[name], c.theirs, s.heldSetLocked()
+	d, t, held := s.ledger.Destinations[name], c.theirs, driver.SetOf(s.held)
 	if d.GetRetired() {
 		return diverged, &pb.Problem{
 			What:   fmt.Sprintf("destination %q was retired at the source", name),

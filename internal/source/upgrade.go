@@ -95,7 +95,7 @@ func (s *daemon) writeUnserved(ctx context.Context) {
 		}
 		return cmp.Or(os.RemoveAll(filepath.Join(dir, unservedFile)), durable.SyncDir(dir))
 	})
-	if unlessUnsheltered(err) != nil {
+	if driver.UnlessUnsheltered(err) != nil {
 		slog.Warn("can't record beside the snapshots which destinations have called since the upgrade", "error", err)
 	}
 }

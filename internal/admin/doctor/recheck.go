@@ -3,14 +3,14 @@ package doctor
 import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/node"
-	"farsnap/internal/source"
+	"farsnap/internal/source/publish"
 	"farsnap/internal/store"
 )
 
 // rechecks announces the work that the daemons do once after an upgrade.
 func (r *Report) rechecks(cfg *config.Config) {
 	const check = "upgrade"
-	if cfg.Source != nil && source.RecheckIsDue(cfg.Source) {
+	if cfg.Source != nil && publish.RecheckIsDue(cfg.Source) {
 		r.add(check, Warning, "let the source of this release take snapshots until `farsnap status` no longer says that it is rechecking",
 			"the attributes that an earlier release recorded have yet to be rechecked, which makes the next snapshots slower")
 	}

@@ -60,6 +60,9 @@ type Snapshot struct {
 	Partial bool
 }
 
+// IsGone reports whether an error is proof of a loss.
+func IsGone(err error) bool { return errors.Is(err, ErrGone) }
+
 // IsDamage reports whether an error is one that a damaged disk gives. If it lasts while the
 // snapshot itself is in no doubt, the block's readers get an error.
 func IsDamage(err error) bool { return durable.IsReadError(err) }
@@ -189,4 +192,18 @@ type Problem struct {
 	What, Remedy string
 	// Public is What without the names of files and datasets, for ordinary users.
 	Public string
+}
+
+// Is returns a test for the snapshot with that id.
+func Is(id uuid.UUID) func(Snapshot) bool {
+	return func(h Snapshot) bool { return h.UUID == id }
+}
+
+// SetOf returns the ids of some snapshots.
+func SetOf(snapshots []Snapshot) map[uuid.UUID]bool {
+	set := make(map[uuid.UUID]bool, len(snapshots))
+	for _, h := range snapshots {
+		set[h.UUID] = true
+	}
+	return set
 }

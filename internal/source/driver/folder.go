@@ -131,3 +131,11 @@ func unusable(err error) error {
 	}
 	return err
 }
+
+// UnlessUnsheltered is for a look at a shelter that may be yet to be made.
+func UnlessUnsheltered(err error) error {
+	if errors.Is(err, ErrNoShelter) {
+		return nil
+	}
+	return err
+}

@@ -1,4 +1,4 @@
-package source
+package publish
 
 import (
 	"context"
@@ -19,11 +19,11 @@ import (
 type producer = func(driver.Emit) error
 
 // topOf returns the top directory of a snapshot in the catalog, which is zero for the empty tree.
-func (s *daemon) topOf(snapshot tree.Snapshot) (tree.Entry, error) {
+func (p *Publisher) topOf(snapshot tree.Snapshot) (tree.Entry, error) {
 	if snapshot.Number == 0 {
 		return tree.Entry{}, nil
 	}
-	reader, err := s.catalog.At(snapshot.Version())
+	reader, err := p.catalog.At(snapshot.Version())
 	if err != nil {
 		return tree.Entry{}, err
 	}
@@ -32,15 +32,15 @@ func (s *daemon) topOf(snapshot tree.Snapshot) (tree.Entry, error) {
 }
 
 // guarded adds its ways to what produce says of the next snapshot.
-func (s *daemon) guarded(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) (producer, error) {
-	last, err := s.topOf(s.catalog.Before(next.Number))
+func (p *Publisher) guarded(ctx context.Context, next Next, mode catalog.Mode, produce producer) (producer, error) {
+	last, err := p.topOf(p.catalog.Before(next.Number))
 	if err != nil {
 		return nil, err
 	}
-	ways, err := s.keptWays(ctx, next, func() (tree.Ways, error) {
-		ways, err := s.driver.Ways(ctx, next.UUID)
+	ways, err := p.keptWays(ctx, next, func() (tree.Ways, error) {
+		ways, err := p.driver.Ways(ctx, next.UUID)
 		if errors.Is(err, driver.ErrNoPath) {
-			earlier, err := s.earlierWays(ctx, last.Ways())
+			earlier, err := p.earlierWays(ctx, next.Held, last.Ways())
 			if len(earlier) == 0 {
 				return ways, err
 			}

@@ -1,4 +1,4 @@
-package source
+package publish
 
 import (
 	"context"
@@ -18,9 +18,9 @@ import (
 // directory above, or editing the config changes no inode, so each snapshot judges all of them again.
 
 // withGaps marks the gaps in what produce says of the next snapshot.
-func (s *daemon) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) producer {
+func (p *Publisher) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) producer {
 	return func(emit driver.Emit) error {
-		gaps, err := s.driver.Gaps(ctx, next.UUID)
+		gaps, err := p.driver.Gaps(ctx, next.UUID)
 		if err != nil {
 			return fmt.Errorf("look for nested subvolumes and mounts: %w", err)
 		}
@@ -29,12 +29,12 @@ func (s *daemon) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.
 			if f.Attr.Ino >= tree.FirstMadeUp && gaps.MadeUp != nil {
 				path, found = gaps.MadeUp(f.Links[0])
 			}
-			return found && !driver.IsExcluded(s.cfg.ExcludeNested, gaps.Top, path)
+			return found && !driver.IsExcluded(p.cfg.ExcludeNested, gaps.Top, path)
 		}
 		if mode == catalog.Full {
 			return produce(marking(isGap, emit))
 		}
-		base, err := s.catalog.At(s.catalog.Before(next.Number).Version())
+		base, err := p.catalog.At(p.catalog.Before(next.Number).Version())
 		if err != nil {
 			return err
 		}

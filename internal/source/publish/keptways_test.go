@@ -1,4 +1,4 @@
-package source
+package publish
 
 import (
 	"context"
@@ -52,20 +52,21 @@ func forGroup(gid uint32) tree.Ways { return tree.Ways{{{Attr: tree.Attr{Mode: 0
 
 // catalogless is a source whose catalog stays empty, as if it were lost after each snapshot.
 type catalogless struct {
-	*daemon
-	t *testing.T
+	*Publisher
+	held *[]driver.Snapshot
+	t    *testing.T
 }
 
 func newCatalogless(t *testing.T, d driver.Driver) catalogless {
 	c, err := catalog.Open(t.TempDir(), catalog.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
-	return catalogless{&daemon{driver: d, catalog: c}, t}
+	return catalogless{&Publisher{driver: d, catalog: c}, new([]driver.Snapshot), t}
 }
 
-func (s catalogless) list(id uuid.UUID) (encoded string, _ error) {
+func (s catalogless) list(id uuid.UUID, relisted bool) (encoded string, _ error) {
 	top := driver.File{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}}}
-	produce, err := s.guarded(s.t.Context(), tree.Snapshot{UUID: id}, catalog.Full, func(emit driver.Emit) error { return emit([]driver.File{top}) })
+	produce, err := s.guarded(s.t.Context(), Next{Snapshot: tree.Snapshot{UUID: id}, Held: *s.held, Relisted: relisted}, catalog.Full, func(emit driver.Emit) error { return emit([]driver.File{top}) })
 	if err != nil {
 		return "", err
 	}
@@ -78,9 +79,8 @@ func (s catalogless) list(id uuid.UUID) (encoded string, _ error) {
 
 func (s catalogless) take() (uuid.UUID, error) {
 	id := uuid.New()
-	s.held, s.loop.folding = append(s.held, driver.Snapshot{UUID: id}), id
-	_, err := s.list(id)
-	s.loop.folding = uuid.Nil
+	*s.held = append(*s.held, driver.Snapshot{UUID: id})
+	_, err := s.list(id, false)
 	return id, err
 }
 
@@ -92,7 +92,7 @@ func (s catalogless) mustTake() uuid.UUID {
 
 func (s catalogless) requireWays(want tree.Ways, id uuid.UUID) {
 	s.t.Helper()
-	got, err := s.list(id)
+	got, err := s.list(id, true)
 	require.NoError(s.t, err)
 	require.Equal(s.t, want.Encode(), got)
 }

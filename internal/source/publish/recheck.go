@@ -1,4 +1,4 @@
-package source
+package publish
 
 import (
 	"context"
@@ -45,17 +45,17 @@ func RecheckIsDue(cfg *config.Source) bool {
 
 // changesSince returns the driver's changes, with the next part of the recheck, and the state
 // to record once they are folded.
-func (s *daemon) changesSince(ctx context.Context, older, next tree.Snapshot, files int64) (producer, *recheckState) {
-	rechecker, ok := s.driver.(driver.Rechecker)
-	state := s.loop.recheck
+func (p *Publisher) changesSince(ctx context.Context, older, next tree.Snapshot, files int64) (producer, *recheckState) {
+	rechecker, ok := p.driver.(driver.Rechecker)
+	state := *p.recheck.Load()
 	if older.Number < state.Snapshot { // It brings back what has been mended since.
 		state = recheckState{}
 	}
 	return func(emit driver.Emit) error {
 		if !ok || state.Last == tree.LastIno {
-			return s.driver.Changes(ctx, older.UUID, next.UUID, emit)
+			return p.driver.Changes(ctx, older.UUID, next.UUID, emit)
 		}
-		listing, err := s.listing(older.UUID)
+		listing, err := p.Listing(older.UUID)
 		if err != nil {
 			return err
 		}
@@ -75,20 +75,22 @@ func (s *daemon) changesSince(ctx context.Context, older, next tree.Snapshot, fi
 }
 
 // noteRechecked follows a fold.
-func (s *daemon) noteRechecked(state recheckState) {
-	if _, ok := s.driver.(driver.Rechecker); !ok || state == s.loop.recheck || state.Snapshot != s.catalog.Newest().Number {
+func (p *Publisher) noteRechecked(state recheckState) {
+	if _, ok := p.driver.(driver.Rechecker); !ok || state == *p.recheck.Load() || state.Snapshot != p.catalog.Newest().Number {
 		return
 	}
-	s.mu.Update(func() { s.loop.recheck = state })
-	if err := durable.Save(filepath.Join(s.cfg.Dir, recheckFile), recheckFormat, state); err != nil {
+	p.recheck.Store(&state)
+	if err := durable.Save(filepath.Join(p.cfg.Dir, recheckFile), recheckFormat, state); err != nil {
 		slog.Warn("can't record how far the recheck of attributes has got, so a restart repeats a part; check source.dir", "error", err)
 	}
 }
 
-func (s *daemon) recheckNotesLocked() []string {
-	if _, ok := s.driver.(driver.Rechecker); !ok || len(s.history) == 0 || s.loop.recheck.Last == tree.LastIno {
+// Notes says how far a recheck has got.
+func (p *Publisher) Notes() []string {
+	state, newest := p.recheck.Load(), p.catalog.Newest()
+	if _, ok := p.driver.(driver.Rechecker); !ok || newest.Number == 0 || state.Last == tree.LastIno {
 		return nil
 	}
 	return []string{fmt.Sprintf("The source is rechecking the ACLs and other attributes that an earlier release may have missed, a part with each new snapshot: %d of about %d files so far.",
-		s.loop.recheck.Files, s.history.Newest().Entries)}
+		state.Files, newest.Entries)}
 }

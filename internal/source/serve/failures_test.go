@@ -1,4 +1,4 @@
-package source
+package serve
 
 import (
 	"testing"
@@ -6,31 +6,26 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
 func TestOnlyDamageThatLastsInASnapshotInSightIsAnError(t *testing.T) {
-	c, err := catalog.Open(t.TempDir(), catalog.Options{})
-	require.NoError(t, err)
-	defer c.Close()
 	snapshot, later := tree.Snapshot{Number: 1, UUID: uuid.New()}, time.Now().Add(time.Hour)
 	for name, test := range map[string]struct {
 		err   error
-		known *readable
+		known *Holds
 		final bool
 	}{
-		"lasting":         {unix.EIO, &readable{seen: later}, true},
-		"passing":         {unix.EIO, &readable{seen: time.Now()}, false},
-		"not the disk's":  {unix.EMFILE, &readable{seen: later}, false},
-		"of the snapshot": {unix.EIO, &readable{seen: later, doubts: map[uuid.UUID]error{snapshot.UUID: unix.EIO}}, false},
+		"lasting":         {unix.EIO, &Holds{Seen: later}, true},
+		"passing":         {unix.EIO, &Holds{Seen: time.Now()}, false},
+		"not the disk's":  {unix.EMFILE, &Holds{Seen: later}, false},
+		"of the snapshot": {unix.EIO, &Holds{Seen: later, Doubts: map[uuid.UUID]error{snapshot.UUID: unix.EIO}}, false},
 	} {
-		s := &daemon{catalog: c}
-		s.readable.Store(test.known)
+		s := &Files{Index: everywhere{}}
+		s.Update(test.known)
 		err := s.judge(tree.Stub{Ino: 5}, &readFailure{snapshot: snapshot, link: tree.Link{Name: "file"}, err: test.err})
 		if test.final {
 			assert.ErrorIs(t, err, driver.ErrUnreadable, name)
@@ -50,3 +45,12 @@ func TestOnlyASuccessEndsARunOfErrors(t *testing.T) {
 	again := began.Add(4 * time.Minute)
 	assert.Equal(t, again, d.note(bad, again))
 }
+
+// everywhere is an Index in which each snapshot has each stub.
+type everywhere struct{}
+
+func (everywhere) Find(_ tree.Snapshot, _ tree.Stub, use func(tree.Link, driver.Ref) error) error {
+	return use(tree.Link{Name: "file"}, driver.Ref{})
+}
+func (everywhere) Path(_ tree.Snapshot, link tree.Link) string { return link.Name }
+func (everywhere) Damaged() bool                               { return false }

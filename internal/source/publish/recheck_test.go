@@ -1,4 +1,4 @@
-package source
+package publish
 
 import (
 	"context"
@@ -46,13 +46,13 @@ func TestEachDiffRechecksTheNextFilesAcrossRestarts(t *testing.T) {
 	first := c.Newest()
 	diff := func(older tree.Snapshot, from, to tree.Ino, notes int) {
 		t.Helper()
-		s := &daemon{cfg: cfg, driver: d, catalog: c, history: c.Snapshots(), loop: loopState{recheck: loadRecheck(cfg)}}
+		s := New(cfg, d, c)
 		m.Fold(t, c, catalog.Changes)
 		changes, state := s.changesSince(t.Context(), older, c.Newest(), 2)
 		require.NoError(t, changes(nil))
 		s.noteRechecked(*state)
 		require.Equal(t, [2]tree.Ino{from, to}, d.asked)
-		require.Len(t, s.recheckNotesLocked(), notes)
+		require.Len(t, s.Notes(), notes)
 	}
 	diff(c.Newest(), tree.Root, inos[0], 1)
 	diff(c.Newest(), inos[0]+1, inos[2], 1)

@@ -1,4 +1,4 @@
-package source
+package publish
 
 import (
 	"context"
@@ -29,16 +29,16 @@ const (
 	staleWaysFile = ".farsnap-ways.stale"
 )
 
-// waysRecord has each hold's ways, encoded. Those under uuid.Nil are for the holds that it lacks,
+// WaysRecord has each hold's ways, encoded. Those under uuid.Nil are for the holds that it lacks,
 // so that snapshots can go on while it can't be written.
-type waysRecord map[uuid.UUID][]byte
+type WaysRecord map[uuid.UUID][]byte
 
-// loadWays takes a damaged file for one that admits only root.
-func loadWays(dir string) (waysRecord, error) {
-	record := waysRecord{}
+// LoadWays takes a damaged file for one that admits only root.
+func LoadWays(dir string) (WaysRecord, error) {
+	record := WaysRecord{}
 	err := durable.Load(filepath.Join(dir, waysFile), waysFormat, &record)
 	if errors.Is(err, durable.ErrDamaged) {
-		return waysRecord{uuid.Nil: []byte(tree.RootOnly.Encode())}, nil
+		return WaysRecord{uuid.Nil: []byte(tree.RootOnly.Encode())}, nil
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -50,7 +50,8 @@ func loadWays(dir string) (waysRecord, error) {
 	return record, err
 }
 
-func markWaysStale(dir string) error {
+// MarkWaysStale makes the holds that the record lacks admit only root.
+func MarkWaysStale(dir string) error {
 	mark, err := os.OpenFile(filepath.Join(dir, staleWaysFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -58,39 +59,31 @@ func markWaysStale(dir string) error {
 	return errors.Join(mark.Sync(), mark.Close(), durable.SyncDir(dir))
 }
 
-func (r waysRecord) save(dir string) error {
+// Save replaces the record in a shelter.
+func (r WaysRecord) Save(dir string) error {
 	if err := durable.Save(filepath.Join(dir, waysFile), waysFormat, r); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(dir, staleWaysFile))
 }
 
-func removeWays(dir string) error {
+// RemoveWays deletes the record in a shelter.
+func RemoveWays(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, waysFile)), os.RemoveAll(filepath.Join(dir, staleWaysFile)))
 }
 
-// oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
-const oldNamesFile = ".farsnap-names.json"
-
-// EmptyShelter removes what a source that has ended for good kept beside its holds.
-func EmptyShelter(dir string) error {
-	return errors.Join(removeCopyAndRoom(dir), removeWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
-}
-
 // guards reports whether any hold has ways.
-func (r waysRecord) guards() bool {
+func (r WaysRecord) guards() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r)), func(encoded []byte) bool { return len(encoded) > 0 })
 }
 
 // keptWays returns those on record for a snapshot that was listed before. For any other, it records today's.
-func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() (tree.Ways, error)) (tree.Ways, error) {
-	if !s.backsUpEvacuations() { // The catalog's copy is always there.
+func (p *Publisher) keptWays(ctx context.Context, next Next, today func() (tree.Ways, error)) (tree.Ways, error) {
+	if _, forgetful := p.driver.(driver.Reholder); forgetful { // The catalog's copy is always there.
 		return today()
 	}
-	s.mu.Lock()
-	held, relisted := s.heldSetLocked(), s.loop.folding != next.UUID
-	s.mu.Unlock()
-	if keeper, ok := s.driver.(driver.WayKeeper); ok {
+	held, relisted := driver.SetOf(next.Held), next.Relisted
+	if keeper, ok := p.driver.(driver.WayKeeper); ok {
 		ways, err := keeper.KeptWays(ctx, next.UUID)
 		if err != nil || len(ways) > 0 || relisted {
 			return ways, err
@@ -101,9 +94,9 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 		return ways, err
 	}
 
-	var record waysRecord
-	failed := unlessUnsheltered(s.driver.Shelter(ctx, false, func(dir string) (err error) {
-		record, err = loadWays(dir)
+	var record WaysRecord
+	failed := driver.UnlessUnsheltered(p.driver.Shelter(ctx, false, func(dir string) (err error) {
+		record, err = LoadWays(dir)
 		return err
 	}))
 	encoded, kept := record[next.UUID]
@@ -118,12 +111,12 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 		return ways, err
 	}
 	if failed == nil {
-		failed = s.recordWays(ctx, record.with(held, s.listedWays(held), next.UUID, ways))
+		failed = p.recordWays(ctx, record.with(held, p.listedWays(held), next.UUID, ways))
 	}
 	if failed == nil {
 		return ways, nil
 	} else if len(ways) > 0 && string(record[uuid.Nil]) != ways.Encode() {
-		if err := s.driver.Shelter(ctx, true, markWaysStale); err != nil {
+		if err := p.driver.Shelter(ctx, true, MarkWaysStale); err != nil {
 			return nil, fmt.Errorf("they have changed, and can't be recorded beside the holds: %w", errors.Join(failed, err))
 		}
 	}
@@ -133,12 +126,12 @@ func (s *daemon) keptWays(ctx context.Context, next tree.Snapshot, today func() 
 }
 
 // listedWays returns what the catalog has of the holds' ways.
-func (s *daemon) listedWays(held map[uuid.UUID]bool) waysRecord {
-	listed := waysRecord{}
-	for _, snapshot := range s.catalog.Snapshots() {
+func (p *Publisher) listedWays(held map[uuid.UUID]bool) WaysRecord {
+	listed := WaysRecord{}
+	for _, snapshot := range p.catalog.Snapshots() {
 		if !held[snapshot.UUID] {
 			continue
-		} else if top, err := s.topOf(snapshot); err == nil { // It may just have been reclaimed.
+		} else if top, err := p.topOf(snapshot); err == nil { // It may just have been reclaimed.
 			listed[snapshot.UUID] = []byte(top.Ways().Encode())
 		}
 	}
@@ -146,8 +139,8 @@ func (s *daemon) listedWays(held map[uuid.UUID]bool) waysRecord {
 }
 
 // with returns the record that follows r once the next snapshot has those ways.
-func (r waysRecord) with(held map[uuid.UUID]bool, listed waysRecord, next uuid.UUID, ways tree.Ways) waysRecord {
-	record := waysRecord{}
+func (r WaysRecord) with(held map[uuid.UUID]bool, listed WaysRecord, next uuid.UUID, ways tree.Ways) WaysRecord {
+	record := WaysRecord{}
 	for id := range held {
 		encoded, kept := r[id]
 		if !kept {
@@ -161,23 +154,21 @@ func (r waysRecord) with(held map[uuid.UUID]bool, listed waysRecord, next uuid.U
 }
 
 // recordWays leaves no file while nothing above the top keeps users out.
-func (s *daemon) recordWays(ctx context.Context, record waysRecord) error {
+func (p *Publisher) recordWays(ctx context.Context, record WaysRecord) error {
 	if record.guards() {
-		return s.driver.Shelter(ctx, true, record.save)
+		return p.driver.Shelter(ctx, true, record.Save)
 	}
-	return unlessUnsheltered(s.driver.Shelter(ctx, false, removeWays))
+	return driver.UnlessUnsheltered(p.driver.Shelter(ctx, false, RemoveWays))
 }
 
 // earlierWays returns the last on record, of the catalog's newest snapshot or of the holds after it.
-func (s *daemon) earlierWays(ctx context.Context, last tree.Ways) (tree.Ways, error) {
-	keeper, ok := s.driver.(driver.WayKeeper)
-	s.mu.Lock()
-	held, newest := s.held, s.history.Newest()
-	s.mu.Unlock()
+func (p *Publisher) earlierWays(ctx context.Context, held []driver.Snapshot, last tree.Ways) (tree.Ways, error) {
+	keeper, ok := p.driver.(driver.WayKeeper)
+	newest := p.catalog.Newest()
 	for _, h := range slices.Backward(held) {
 		if !ok || h.UUID == newest.UUID {
 			break
-		} else if ways, err := keeper.KeptWays(ctx, h.UUID); len(ways) > 0 || err != nil && !isLoss(err) {
+		} else if ways, err := keeper.KeptWays(ctx, h.UUID); len(ways) > 0 || err != nil && !driver.IsGone(err) {
 			return ways, err
 		}
 	}

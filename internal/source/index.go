@@ -1,0 +1,50 @@
+package source
+
+import (
+	"errors"
+	"io/fs"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/serve"
+)
+
+// index is a catalog as a serve.Index.
+type index struct {
+	catalog *catalog.Catalog
+	wake    func() // the snapshot loop, which drops a damaged catalog
+}
+
+func (s *daemon) indexOf(c *catalog.Catalog) serve.Index {
+	return index{c, func() { s.mu.Update(func() {}) }}
+}
+
+func (x index) Find(snapshot tree.Snapshot, stub tree.Stub, use func(tree.Link, driver.Ref) error) error {
+	r, err := x.catalog.At(snapshot.Version())
+	if errors.Is(err, catalog.ErrNoSnapshot) {
+		return driver.ErrGone
+	} else if err != nil {
+		return err
+	}
+	defer r.Close()
+	entry, err := r.Stat(stub.Ino)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!entry.IsRegular() || entry.Stub() != stub) {
+		return serve.ErrOtherVersion
+	} else if err != nil {
+		return err
+	}
+	return use(entry.Link, driver.Ref{ID: entry.FileID, Ctime: entry.Ctime, Blocks: entry.Blocks, Path: func() (string, error) { return r.Path(stub.Ino) }})
+}
+
+func (x index) Path(snapshot tree.Snapshot, link tree.Link) string {
+	return x.catalog.Paths(snapshot, []tree.Link{link})[0]
+}
+
+func (x index) Damaged() bool {
+	damaged := x.catalog.Damage() != nil
+	if damaged {
+		x.wake()
+	}
+	return damaged
+}

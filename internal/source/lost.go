@@ -1,0 +1,74 @@
+package source
+
+import (
+	"slices"
+	"time"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// isLost reports whether the source knows what the site that asked for a stub needs, and so that no
+// hold has it. A store gives only its site's name, if that, and a site that is out of step may have the
+// same. The stub must then be in a tree of one that is in step.
+func (s *daemon) isLost(destination string, stub tree.Stub) bool {
+	var trees tree.History
+	known, strangers := false, false
+	s.mu.Lock()
+	for name, c := range s.contacts {
+		d := s.ledger.Destinations[name]
+		switch {
+		case destination != "" && c.calls != destination:
+		case d.GetRetired() || c.inStep && !c.apart:
+			known, trees = true, trees.With(s.treesLocked(d)...)
+		case !c.calling():
+		case c.lends || slices.ContainsFunc(s.foreignTreesLocked(c.theirs), s.mayHoldLocked(c.theirs)):
+			s.mu.Unlock()
+			return false
+		case c.apart:
+			strangers, trees = true, trees.With(s.treesLocked(s.servedLocked(d, c))...)
+		default:
+			strangers = true
+		}
+	}
+	s.mu.Unlock()
+	if !strangers {
+		return known
+	}
+	return slices.ContainsFunc(trees, func(snapshot tree.Snapshot) bool {
+		return s.files.Index.Find(snapshot, stub, func(tree.Link, driver.Ref) error { return nil }) == nil
+	})
+}
+
+// mayHoldLocked returns a test for those of a destination's snapshots that are held, or would be after a recovery.
+func (s *daemon) mayHoldLocked(t theirs) func(tree.Snapshot) bool {
+	_, forgetful := s.driver.(driver.Reholder)
+	return func(snapshot tree.Snapshot) bool {
+		return slices.ContainsFunc(s.held, driver.Is(snapshot.UUID)) || forgetful && t.recognized[snapshot.UUID]
+	}
+}
+
+// comparePatience is time enough for a destination that is up to call, and for a small recovery.
+const comparePatience = 30 * time.Second
+
+// KnowsAllTreesInUse reports whether the catalog has the head and the pins' holds of every destination. Any other
+// hold is kept only for pins that a site may have lost, so no job reads from it.
+func (s *daemon) KnowsAllTreesInUse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.loop.placed && !s.loop.recovering && !s.loop.restoring && s.spare == nil && s.catalog.Damage() == nil &&
+		!slices.ContainsFunc(s.knownNamesLocked(), func(name string) bool {
+			c := s.contacts[name]
+			return !s.ledger.Destinations[name].GetRetired() &&
+				(c == nil || !c.inStep || c.apart || c.head.Number == 0 || !s.history.Has(c.head) || slices.ContainsFunc(c.needs, s.lostLocked))
+		})
+}
+
+// MayLearnHoldsSoon reports whether the source has only just started, or begun a recovery, and waits for more than an
+// absent site. A doubt that outlasts this may last for as long as a pin, a conflict or an outage.
+func (s *daemon) MayLearnHoldsSoon() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	onlyAbsent := s.loop.placed && !s.loop.recovering && !s.loop.restoring && len(s.unheardLocked()) > 0 && s.catalog.Damage() == nil
+	return !onlyAbsent && min(time.Since(s.started), time.Since(s.loop.recoveryBegan)) < comparePatience
+}
