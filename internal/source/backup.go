@@ -317,19 +317,19 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	held := driver.SetOf(s.held)
 	s.mu.Unlock()
 	reholder, forgetful := s.driver.(driver.Reholder)
-	ours := func(snapshot tree.Snapshot) bool {
+	isOwn := func(snapshot tree.Snapshot) bool {
 		return held[snapshot.UUID] || forgetful && reholder.Recognizes(snapshot.UUID)
 	}
 	newest := s.catalog.Newest()
 	outdated := slices.ContainsFunc(saved, func(x tree.Snapshot) bool {
-		return x.Number > newest.Number && ours(x) && (saved.Has(newest) || x.Taken.After(newest.Taken))
+		return x.Number > newest.Number && isOwn(x) && (saved.Has(newest) || x.Taken.After(newest.Taken))
 	})
 	switch {
 	case newest.Number > 0 && !wanted && !outdated:
 		return nil
 	case err != nil && (newest.Number == 0 || !backup.IsDamage(err)):
 		return err
-	case !slices.ContainsFunc(saved, ours):
+	case !slices.ContainsFunc(saved, isOwn):
 		s.mu.Update(func() { s.backup.tried = wanted })
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 )
 
 type exposedDriver struct {
@@ -38,7 +39,7 @@ func TestABackupThatIsDestroyedIsNoLongerCountedOn(t *testing.T) {
 func TestABackupSufficesOnlyIfItIsKnownToServeEveryPin(t *testing.T) {
 	s := &daemon{history: treetest.History("1 2 3"), contacts: map[string]*contact{"east": {confirmed: true}}}
 	s.held = []driver.Snapshot{{UUID: s.history.Newest().UUID}}
-	s.ledger = amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.Needs = []*pb.Need{{Hold: 3, Pins: []*pb.Claim{{Snapshot: 1}}}} })
+	s.ledger = ledger.Amend(&pb.SourceLedger{}, "east", func(d *pb.DestinationLedger) { d.Needs = []*pb.Need{{Hold: 3, Pins: []*pb.Claim{{Snapshot: 1}}}} })
 	s.backup.snapshots = treetest.History("1 2")
 	require.False(t, s.catalogCopiedLocked())
 	s.backup.snapshots = treetest.History("1 3")

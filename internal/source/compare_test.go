@@ -39,7 +39,7 @@ func TestAComparisonWaitsOnlyForWhatComesSoon(t *testing.T) {
 	s.loop.recovering, s.contacts = false, map[string]*contact{"away": {inStep: true, incomplete: true}}
 	require.False(t, waits(time.Minute), "a site that has yet to get its head back")
 	s.history = tree.History{{Number: 1}}
-	s.contacts["away"].head = s.history[0]
+	s.contacts["away"].Head = s.history[0]
 	_, err = serve.NewComparer(&s.files, nil, s).Open(t.Context(), tree.Stub{Ino: 7})
 	require.ErrorIs(t, err, driver.ErrGone, "a site that may have lost pins uses no other hold")
 }

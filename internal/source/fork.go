@@ -11,6 +11,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
+	"farsnap/internal/source/recovery"
 )
 
 // A source that has lost its catalog and its shelter may go on without a destination that was ahead, and give its
@@ -19,13 +20,13 @@ import (
 // those trees, the holds that the catalog doesn't know stay, and nothing is said to it about their numbers.
 
 // forkedFromLocked names a destination whose trees keep a recovery from taking c's.
-func (s *daemon) forkedFromLocked(c *contact, where standing) (name string, forked bool) {
-	if where != behind {
+func (s *daemon) forkedFromLocked(c *contact, where recovery.Standing) (name string, forked bool) {
+	if where != recovery.Behind {
 		return "", false
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.contacts)) {
 		other := s.contacts[name]
-		if other != c && (other.inStep && !other.apart || other.lends && other.calling()) && !fit(c.theirs, other.theirs, s.held) {
+		if other != c && (other.inStep && !other.apart || other.lends && other.calling()) && !recovery.Fit(c.Theirs, other.Theirs, s.held) {
 			return name, true
 		}
 	}
@@ -33,18 +34,18 @@ func (s *daemon) forkedFromLocked(c *contact, where standing) (name string, fork
 }
 
 // foreignTreesLocked returns those of a destination's trees that the catalog lacks.
-func (s *daemon) foreignTreesLocked(t theirs) tree.History {
-	return slices.DeleteFunc(t.catalog.With(t.head), s.history.Has)
+func (s *daemon) foreignTreesLocked(t recovery.Theirs) tree.History {
+	return slices.DeleteFunc(t.Catalog.With(t.Head), s.history.Has)
 }
 
 // hasPassedLocked reports whether the source's newest snapshot may follow whatever a destination has shown.
-func (s *daemon) hasPassedLocked(t theirs) bool {
+func (s *daemon) hasPassedLocked(t recovery.Theirs) bool {
 	newest := s.history.Newest()
 	if s.loop.recovering || !slices.ContainsFunc(s.held, driver.Is(newest.UUID)) {
 		return false
 	}
 	return !slices.ContainsFunc(s.foreignTreesLocked(t), func(x tree.Snapshot) bool {
-		return x.Number >= t.head.Number && (x.Number > newest.Number || !inOrder(x, newest, s.held))
+		return x.Number >= t.Head.Number && (x.Number > newest.Number || !recovery.InOrder(x, newest, s.held))
 	})
 }
 
@@ -54,7 +55,7 @@ func (s *daemon) lostLocked(need *pb.Need) bool {
 }
 
 func (s *daemon) usesLostTreesLocked(c *contact, needs []*pb.Need) bool {
-	return c.apart && (!s.history.Has(c.head) || slices.ContainsFunc(needs, s.lostLocked))
+	return c.apart && (!s.history.Has(c.Head) || slices.ContainsFunc(needs, s.lostLocked))
 }
 
 // servedLocked returns a destination's page without the snapshots for which it is apart.

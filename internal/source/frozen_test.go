@@ -17,14 +17,16 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/publish"
+	"farsnap/internal/source/recovery"
 )
 
 func TestFrozen(t *testing.T) {
 	snapshot := func(n uint64) tree.Snapshot {
 		return tree.Snapshot{Number: n, UUID: uuid.UUID{0: 0xff, 15: byte(n)}, Digest: tree.Digest{Hi: -n, Lo: n}, Taken: time.Unix(int64(n), 1), Entries: 9}
 	}
-	ledger := &pb.SourceLedger{Highest: 7, Destinations: map[string]*pb.DestinationLedger{
+	book := &pb.SourceLedger{Highest: 7, Destinations: map[string]*pb.DestinationLedger{
 		"east": {
 			Adopted: pb.FromSnapshot(snapshot(4)), Acknowledged: pb.FromSnapshot(snapshot(6)), Offer: pb.FromSnapshot(snapshot(7)),
 			Needs: []*pb.Need{{Hold: 5, Pins: []*pb.Claim{{Job: "job", User: "alice", Snapshot: 2}}}},
@@ -33,10 +35,10 @@ func TestFrozen(t *testing.T) {
 	}}
 	mostFree := map[uuid.UUID]int64{snapshot(5).UUID: 1<<53 + 1}
 	// These came with the third sample.
-	later, broken := proto.CloneOf(ledger), snapshot(2).UUID
+	later, broken := proto.CloneOf(book), snapshot(2).UUID
 	later.Broken, later.Destinations["east"].Site = [][]byte{broken[:]}, []byte("the site's id")
 	later.Destinations["east"].Needs[0].Uuid = later.Destinations["east"].Adopted.Uuid
-	later.Spared = []*pb.Need{{Uuid: broken[:], Pins: ledger.Destinations["east"].Needs[0].Pins}}
+	later.Spared = []*pb.Need{{Uuid: broken[:], Pins: book.Destinations["east"].Needs[0].Pins}}
 	later.Destinations["west"].Decided = 1800000000
 	newest := driver.Snapshot{UUID: snapshot(7).UUID, Age: driver.Age{Time: time.Unix(7, 1).UTC(), FileSystem: "tank", Transaction: 1<<53 + 1, Series: "daily", Rank: "07"}}
 	// This came with the fourth.
@@ -50,7 +52,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, s.guard.Load(dir))
 			s.savePublished()
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
-			require.NoError(t, s.noteAncestors(tree.History{snapshot(1), snapshot(3)}))
+			require.NoError(t, recovery.NoteAncestors(s.cfg.Dir, tree.History{snapshot(1), snapshot(3)}))
 			saveMostFree(dir, mostFree)
 			require.NoError(t, moved.save(dir))
 			require.NoError(t, publish.WaysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.Save(dir))
@@ -61,11 +63,11 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, s.shelterPass(t.Context(), dir))
 		},
 		Read: func(t *testing.T, dir string) error {
-			loaded, err := loadLedger(dir)
+			loaded, err := ledger.Load(dir)
 			if err != nil {
 				return err
 			}
-			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, ledger
+			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, book
 			require.NoError(t, errors.Join(s.guard.Load(dir), s.loadRoll()))
 			_, earlier := os.Stat(filepath.Join(dir, ".farsnap-ways.stale"))
 			fifth := earlier == nil
@@ -78,7 +80,7 @@ func TestFrozen(t *testing.T) {
 			require.Equal(t, want.Destinations["east"].Site, s.ledger.Destinations["east"].GetSite(), "the roll")
 			require.Equal(t, want.Destinations["west"].Decided, s.ledger.Destinations["west"].GetDecided(), "the roll")
 			for n, reclaimed := range []bool{false, true, false, true, false} {
-				require.Equal(t, reclaimed, s.isAncestor(snapshot(uint64(n))), n)
+				require.Equal(t, reclaimed, recovery.IsAncestor(s.cfg.Dir, snapshot(uint64(n))), n)
 			}
 			kept, err := publish.LoadWays(dir)
 			require.NoError(t, err)
@@ -90,9 +92,9 @@ func TestFrozen(t *testing.T) {
 			if fifth {
 				require.Equal(t, tree.RootOnly, tree.DecodeWays(kept[uuid.Nil]), "the record is stale")
 				wiped := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: &pb.SourceLedger{}}
-				marker, _, err := findGiven(dir)
+				marker, _, err := ledger.FindGiven(dir)
 				require.NoError(t, errors.Join(err, wiped.shelterPass(t.Context(), dir)))
-				require.Equal(t, rollOf(later), wiped.roll)
+				require.Equal(t, ledger.RollOf(later), wiped.roll)
 				if marker != "" { // It came with the eighth sample.
 					require.EqualValues(t, 7, wiped.givenBefore)
 				}
@@ -109,7 +111,7 @@ func TestFrozen(t *testing.T) {
 			}
 			return err
 		},
-		Supersede: frozen.StateFile(ledgerFile, ledgerFormat),
+		Supersede: frozen.StateFile(ledger.File, ledger.Format),
 	}.Test(t)
 }
 

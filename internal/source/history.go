@@ -1,24 +1,19 @@
 package source
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sort"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/recovery"
 )
 
 const (
@@ -28,18 +23,13 @@ const (
 	historyAge      = 30 * 24 * time.Hour
 	historyPerEntry = 100
 	minHistoryBytes = 1 << 20
-
-	// ancestorsFile has the UUID of each reclaimed snapshot, at 16 times its number.
-	ancestorsFile = "ancestors-1"
-	// maxAncestors bounds the file at 64 MiB, which is forty years of a snapshot every five minutes.
-	maxAncestors = 1 << 22
 )
 
 // reclaim drops the catalog's old snapshots that nothing holds or names.
 func (s *daemon) reclaim(ctx context.Context) (err error) {
 	s.mu.Lock()
 	destinations := slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)
-	used, held, history := numbersUsed(destinations...), driver.SetOf(s.held), s.history
+	used, held, history := ledger.NumbersUsed(destinations...), driver.SetOf(s.held), s.history
 	if !s.accountedForLocked() { // A pin that is yet to be heard of may show one of the backup's trees.
 		for id := range s.loop.regained {
 			held[id] = true
@@ -63,7 +53,7 @@ func (s *daemon) reclaim(ctx context.Context) (err error) {
 		return err
 	}
 	// A full disk may need the reclaiming before it takes the note.
-	err = s.noteAncestors(dropped)
+	err = recovery.NoteAncestors(s.cfg.Dir, dropped)
 	defer s.reloadHistory()
 	return cmp.Or(s.catalog.Reclaim(ctx, func(snapshot tree.Snapshot) bool { return !dropped.Has(snapshot) }), err)
 }
@@ -81,9 +71,9 @@ func (s *daemon) noteDropped() {
 			}
 		}
 		if c := s.contacts[name]; c != nil && c.lends {
-			maps.Copy(used, c.used) // Its page may be old.
+			maps.Copy(used, c.Used) // Its page may be old.
 		} else if !d.Retired {
-			maps.Copy(used, numbersUsed(d))
+			maps.Copy(used, ledger.NumbersUsed(d))
 		}
 	}
 	dropped := slices.DeleteFunc(slices.Clone(s.history), func(old tree.Snapshot) bool { return old.Number > reached || used[old.Number] })
@@ -91,7 +81,7 @@ func (s *daemon) noteDropped() {
 	if len(dropped) == 0 {
 		return
 	}
-	if err := s.noteAncestors(dropped); err != nil {
+	if err := recovery.NoteAncestors(s.cfg.Dir, dropped); err != nil {
 		slog.Warn("can't record the catalog's old snapshots, so a destination that is restored to one will need a takeover; check source.dir", "error", err)
 	}
 }
@@ -101,34 +91,4 @@ func (s *daemon) reloadHistory() {
 		s.history = s.catalog.Snapshots()
 		s.refreshLocked()
 	})
-}
-
-func ancestorOffset(s tree.Snapshot) int64 { return int64(s.Number) * int64(len(s.UUID)) }
-
-func (s *daemon) noteAncestors(snapshots tree.History) error {
-	f, err := os.OpenFile(filepath.Join(s.cfg.Dir, ancestorsFile), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	for _, snapshot := range snapshots {
-		_, failed := f.WriteAt(snapshot.UUID[:], ancestorOffset(snapshot))
-		err = cmp.Or(err, failed)
-	}
-	if oldest := ancestorOffset(snapshots.Newest()) - ancestorOffset(tree.Snapshot{Number: maxAncestors}); oldest > 0 {
-		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, oldest) // Without holes, it only grows.
-	}
-	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(s.cfg.Dir))
-}
-
-// isAncestor reports whether the source has reclaimed that snapshot. If the file
-// is lost or damaged it says no, which leaves the matter to the operator.
-func (s *daemon) isAncestor(snapshot tree.Snapshot) bool {
-	f, err := os.Open(filepath.Join(s.cfg.Dir, ancestorsFile))
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	noted := make([]byte, len(snapshot.UUID))
-	_, err = f.ReadAt(noted, ancestorOffset(snapshot))
-	return err == nil && bytes.Equal(noted, snapshot.UUID[:])
 }

@@ -12,6 +12,8 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/recovery"
 )
 
 // The source has lost its ledger, and has recovered the catalog of one destination.
@@ -22,7 +24,7 @@ func TestADestinationThatIsRefusedStillKeepsItsHolds(t *testing.T) {
 		cfg: &config.Source{Dir: t.TempDir()}, history: tree.History{head},
 		ledger:  &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"first": {Adopted: pb.FromSnapshot(head)}}},
 		held:    []driver.Snapshot{{UUID: theirHead.UUID}, {UUID: head.UUID}},
-		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{"first": {heard: time.Now(), inStep: true, theirs: theirs{head: head}}},
+		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{"first": {heard: time.Now(), inStep: true, Theirs: recovery.Theirs{Head: head}}},
 	}
 	s.mu.Update(func() { s.doubtLocked(s.held) })
 	call := func(name string, head tree.Snapshot) *pb.SyncReply {
@@ -36,7 +38,7 @@ func TestADestinationThatIsRefusedStillKeepsItsHolds(t *testing.T) {
 	require.Nil(t, call("first", head).Conflict)
 	require.Equal(t, []string{reasonUnconfirmed}, s.holdsLocked()[0].Reasons)
 
-	s.ledger = amend(s.ledger, "second", func(d *pb.DestinationLedger) { d.Retired = true })
+	s.ledger = ledger.Amend(s.ledger, "second", func(d *pb.DestinationLedger) { d.Retired = true })
 	call("first", head)
 	require.Empty(t, s.holdsLocked()[0].Reasons)
 }
@@ -52,7 +54,7 @@ func TestABreakOutlastsARestartAndDoesNotPassToTheNextHold(t *testing.T) {
 	s.noteBrokenLocked(s.withRescuesLocked(map[uuid.UUID]bool{s.held[0].UUID: true}))
 	s.held = s.held[1:]
 	var err error
-	s.ledger, err = loadLedger(s.cfg.Dir)
+	s.ledger, err = ledger.Load(s.cfg.Dir)
 	require.NoError(t, err)
 	s.mu.Update(s.refreshLocked)
 	require.Zero(t, rescues())
@@ -68,7 +70,7 @@ func TestABreakDoesNotCountForAPinThatHadLeftTheHold(t *testing.T) {
 	s.noteBrokenLocked([]uuid.UUID{s.held[0].UUID})
 	s.held = s.held[1:]
 	var err error
-	s.ledger, err = loadLedger(s.cfg.Dir)
+	s.ledger, err = ledger.Load(s.cfg.Dir)
 	require.NoError(t, err)
 	s.mu.Update(s.refreshLocked)
 	rescued := func(pins ...*pb.Claim) bool { // They are back on their first hold.
@@ -113,9 +115,9 @@ func TestAPinThatArrivesAfterTheBreakOfItsHoldIsRescued(t *testing.T) {
 	s.held = s.held[1:]
 	rescuedOn := func(hold uint64) bool {
 		req := &pb.SyncRequest{Head: d.Acknowledged, Needs: []*pb.Need{{Hold: hold, Pins: pins}}, Complete: true}
-		s.hearLocked("there", s.contacts["there"], req, theirs{head: req.Head.Tree()})
+		s.hearLocked("there", s.contacts["there"], req, recovery.Theirs{Head: req.Head.Tree()})
 		var err error
-		s.ledger, err = loadLedger(s.cfg.Dir)
+		s.ledger, err = ledger.Load(s.cfg.Dir)
 		require.NoError(t, err)
 		_, toRescue := s.unheldLocked(s.ledger.Destinations["there"])
 		return len(toRescue) > 0
@@ -148,8 +150,8 @@ func TestADestinationThatIsApartSettlesNoDoubtWhileItUsesALostTree(t *testing.T)
 	accounted := func(head tree.Snapshot, needs ...*pb.Need) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		c.apart, c.theirs = true, theirs{head: head}
-		s.hearLocked("there", c, &pb.SyncRequest{Head: pb.FromSnapshot(head), Needs: needs, Complete: true}, c.theirs)
+		c.apart, c.Theirs = true, recovery.Theirs{Head: head}
+		s.hearLocked("there", c, &pb.SyncRequest{Head: pb.FromSnapshot(head), Needs: needs, Complete: true}, c.Theirs)
 		return s.accountedForLocked()
 	}
 	s.ledger.Destinations["there"].Acknowledged = nil
@@ -167,9 +169,9 @@ func TestAJobOnALostTreeKeepsOnlyUnknownHoldsInDoubt(t *testing.T) {
 	defer s.mu.Unlock()
 	s.doubtLocked(s.held)
 	c := s.contacts["there"]
-	c.apart, c.theirs = true, theirs{head: s.history.Newest()}
+	c.apart, c.Theirs = true, recovery.Theirs{Head: s.history.Newest()}
 	list := func(needs ...*pb.Need) {
-		s.hearLocked("there", c, &pb.SyncRequest{Head: d.Acknowledged, Needs: needs, Complete: true}, c.theirs)
+		s.hearLocked("there", c, &pb.SyncRequest{Head: d.Acknowledged, Needs: needs, Complete: true}, c.Theirs)
 	}
 	forked := &pb.Need{Hold: 2, Uuid: lost[:]}
 	list(forked, &pb.Need{Hold: 1, Uuid: released[:], Pins: []*pb.Claim{{Job: "evacuated", Snapshot: 1}}})

@@ -6,6 +6,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/recovery"
 )
 
 // isLost reports whether the source knows what the site that asked for a stub needs, and so that no
@@ -22,7 +23,7 @@ func (s *daemon) isLost(destination string, stub tree.Stub) bool {
 		case d.GetRetired() || c.inStep && !c.apart:
 			known, trees = true, trees.With(s.treesLocked(d)...)
 		case !c.calling():
-		case c.lends || slices.ContainsFunc(s.foreignTreesLocked(c.theirs), s.mayHoldLocked(c.theirs)):
+		case c.lends || slices.ContainsFunc(s.foreignTreesLocked(c.Theirs), s.mayHoldLocked(c.Theirs)):
 			s.mu.Unlock()
 			return false
 		case c.apart:
@@ -41,10 +42,10 @@ func (s *daemon) isLost(destination string, stub tree.Stub) bool {
 }
 
 // mayHoldLocked returns a test for those of a destination's snapshots that are held, or would be after a recovery.
-func (s *daemon) mayHoldLocked(t theirs) func(tree.Snapshot) bool {
+func (s *daemon) mayHoldLocked(t recovery.Theirs) func(tree.Snapshot) bool {
 	_, forgetful := s.driver.(driver.Reholder)
 	return func(snapshot tree.Snapshot) bool {
-		return slices.ContainsFunc(s.held, driver.Is(snapshot.UUID)) || forgetful && t.recognized[snapshot.UUID]
+		return slices.ContainsFunc(s.held, driver.Is(snapshot.UUID)) || forgetful && t.Recognized[snapshot.UUID]
 	}
 }
 
@@ -60,7 +61,7 @@ func (s *daemon) KnowsAllTreesInUse() bool {
 		!slices.ContainsFunc(s.knownNamesLocked(), func(name string) bool {
 			c := s.contacts[name]
 			return !s.ledger.Destinations[name].GetRetired() &&
-				(c == nil || !c.inStep || c.apart || c.head.Number == 0 || !s.history.Has(c.head) || slices.ContainsFunc(c.needs, s.lostLocked))
+				(c == nil || !c.inStep || c.apart || c.Head.Number == 0 || !s.history.Has(c.Head) || slices.ContainsFunc(c.needs, s.lostLocked))
 		})
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/source/ledger"
 )
 
 // Release c593eaaa let a source run without a shelter. It then kept its retirements beside its config, and after
@@ -16,20 +17,20 @@ const rollBesideConfig = ".destinations.json"
 // recallUnsheltered comes before the shelter's first pass.
 func (s *daemon) recallUnsheltered() error {
 	var roll []string
-	var ledger struct {
+	var book struct {
 		MaybeGiven uint64 `json:"maybe_given"`
 	}
 	for _, err := range []error{
 		durable.Load(s.configPath+rollBesideConfig, rollFormat, &roll),
-		durable.Load(filepath.Join(s.cfg.Dir, ledgerFile), ledgerFormat, &ledger),
+		durable.Load(filepath.Join(s.cfg.Dir, ledger.File), ledger.Format, &book),
 	} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
 			return err
 		}
 	}
 	s.mu.Update(func() {
-		s.givenBefore, s.loop.taken = max(s.givenBefore, ledger.MaybeGiven), max(s.loop.taken, ledger.MaybeGiven)
-		s.takeRollLocked(roll, func(rollEntry) bool { return true })
+		s.givenBefore, s.loop.taken = max(s.givenBefore, book.MaybeGiven), max(s.loop.taken, book.MaybeGiven)
+		s.takeRollLocked(roll, func(ledger.Entry) bool { return true })
 	})
 	return nil
 }

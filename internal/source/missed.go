@@ -8,16 +8,18 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/recovery"
 )
 
 // findMissedHolds comes before a destination's word is judged, since a snapshot that it needs and the source
 // doesn't hold then counts as gone.
-func (s *daemon) findMissedHolds(ctx context.Context, t theirs, needs []*pb.Need) error {
+func (s *daemon) findMissedHolds(ctx context.Context, t recovery.Theirs, needs []*pb.Need) error {
 	finder, ok := s.driver.(driver.Witness)
 	if !ok {
 		return nil
 	}
-	ids := []uuid.UUID{t.head.UUID, t.catalog.Newest().UUID}
+	ids := []uuid.UUID{t.Head.UUID, t.Catalog.Newest().UUID}
 	s.mu.Lock()
 	for _, need := range needs {
 		ids = append(ids, s.holdOfLocked(need))
@@ -39,18 +41,18 @@ func (s *daemon) findMissedHolds(ctx context.Context, t theirs, needs []*pb.Need
 
 // enrolEarlier adds an earlier run's roll to this one's, durably, so that its holds stay until all of its destinations have called.
 func (s *daemon) enrolEarlier(stored []string) error {
-	roll, earlier := splitRoll(stored)
+	roll, earlier := ledger.SplitRoll(stored)
 	var err error
 	s.mu.Update(func() {
-		s.loop.taken, s.givenBefore = max(s.loop.taken, earlier.given), max(s.givenBefore, earlier.given)
-		s.takeRollLocked(roll, func(rollEntry) bool { return true })
+		s.loop.taken, s.givenBefore = max(s.loop.taken, earlier.Given), max(s.givenBefore, earlier.Given)
+		s.takeRollLocked(roll, func(ledger.Entry) bool { return true })
 		err = s.saveRollLocked(s.ledger)
 	})
 	if err != nil {
 		return err
 	}
-	return s.mark(func() marks {
-		own := slices.Concat(s.marks.own, earlier.own)
-		return marks{own[:min(len(own), maxOwn)], max(s.marks.given, earlier.given)}
+	return s.mark(func() ledger.Marks {
+		own := slices.Concat(s.marks.Own, earlier.Own)
+		return ledger.Marks{Own: own[:min(len(own), maxOwn)], Given: max(s.marks.Given, earlier.Given)}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
+	"farsnap/internal/source/ledger"
 )
 
 // Take implements pb.SourceServer.
@@ -191,7 +192,7 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 // a decision that was lost with the ledger, and that a destination may yet bring back.
 func (s *daemon) decideLocked(name string, retired bool) error {
 	return s.recordLocked(name, func(d *pb.DestinationLedger) {
-		setRetired(d, retired, max(d.Decided+1, uint64(max(time.Now().Unix(), 0))))
+		ledger.SetRetired(d, retired, max(d.Decided+1, uint64(max(time.Now().Unix(), 0))))
 	})
 }
 

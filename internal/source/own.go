@@ -4,12 +4,12 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/google/uuid"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 )
 
 // A source with an old directory and no holds looks just like one that was replaced and has come
@@ -19,43 +19,7 @@ import (
 // It also keeps the highest number that was given. Such a source would otherwise give one
 // destination a number that another, which is away, has for another tree.
 
-const (
-	ownPrefix   = " #own="
-	givenPrefix = " #given="
-	maxOwn      = 32
-)
-
-// marks are the roll's entries that name no destination.
-type marks struct {
-	own   []string
-	given uint64
-}
-
-func splitRoll(stored []string) (roll []string, m marks) {
-	for _, text := range stored {
-		if tags, found := strings.CutPrefix(text, ownPrefix); found {
-			m.own = strings.Split(tags, ",")
-		} else if number, found := strings.CutPrefix(text, givenPrefix); found {
-			if given, err := strconv.ParseUint(number, 10, 60); err == nil {
-				m.given = given
-			}
-		} else {
-			roll = append(roll, text)
-		}
-	}
-	return roll, m
-}
-
-func joinRoll(roll []string, m marks) []string {
-	roll = slices.Clone(roll)
-	if len(m.own) > 0 {
-		roll = append(roll, ownPrefix+strings.Join(m.own, ","))
-	}
-	if m.given > 0 {
-		roll = append(roll, givenPrefix+strconv.FormatUint(m.given, 10))
-	}
-	return roll
-}
+const maxOwn = 32
 
 // tagOf mixes in the tree's id where the roll isn't on the tree itself, or it would vouch for any other.
 func (s *daemon) tagOf(snapshot tree.Snapshot) string {
@@ -68,7 +32,7 @@ func (s *daemon) tagOf(snapshot tree.Snapshot) string {
 
 // noteOwn comes before a new snapshot is folded. A failure can only cost a takeover.
 func (s *daemon) noteOwn(next tree.Snapshot) {
-	if err := s.mark(func() marks { return marks{s.ownLocked(next), s.marks.given} }); err != nil {
+	if err := s.mark(func() ledger.Marks { return ledger.Marks{Own: s.ownLocked(next), Given: s.marks.Given} }); err != nil {
 		slog.Warn("can't mark the new snapshot as this source's, so losing both source.dir and the holds would need a takeover", "error", err)
 	}
 }
@@ -76,18 +40,18 @@ func (s *daemon) noteOwn(next tree.Snapshot) {
 // noteGiven comes before a number is offered. A failure stops no offer, since a full file system needs those.
 func (s *daemon) noteGiven(number uint64) {
 	s.mu.Lock()
-	noted := number <= s.marks.given
+	noted := number <= s.marks.Given
 	s.mu.Unlock()
 	if noted {
 		return
 	}
-	if err := s.mark(func() marks { return marks{s.marks.own, max(number, s.marks.given)} }); err != nil {
+	if err := s.mark(func() ledger.Marks { return ledger.Marks{Own: s.marks.Own, Given: max(number, s.marks.Given)} }); err != nil {
 		slog.Warn("can't record the new snapshot's number beside the holds, so it may be given again if source.dir is lost", "error", err)
 	}
 }
 
 // mark calls next under the lock.
-func (s *daemon) mark(next func() marks) error {
+func (s *daemon) mark(next func() ledger.Marks) error {
 	if _, ok := s.driver.(driver.Witness); !ok {
 		return nil
 	}
@@ -112,7 +76,7 @@ func (s *daemon) ownLocked(next tree.Snapshot) (own []string) {
 		}
 	}
 	if !current {
-		own = append(own, s.marks.own...)
+		own = append(own, s.marks.Own...)
 	}
 	seen := map[string]bool{}
 	own = slices.DeleteFunc(own, func(tag string) (again bool) { again, seen[tag] = seen[tag], true; return again })

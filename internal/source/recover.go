@@ -12,43 +12,32 @@ import (
 	"time"
 
 	"github.com/google/uuid"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/tunnel"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/recovery"
 )
 
-// A recovery gives the source's catalog the trees that its destinations lend it.
-// Their stubs then mean the same at all sites, and the next snapshot is an ordinary diff
-// on top of the newest head.
+// This file decides when the catalog is recovered, and from whom. Package recovery does the work.
 
 // spareDir has a clone of the catalog while that is rebuilt.
 const spareDir = "spare"
-
-// lender is a destination as a recovery found it.
-type lender struct {
-	name    string
-	tunnels chan net.Conn
-	theirs
-}
 
 // beginRecoveryLocked has the destinations that are in step lend too, or the catalog would
 // lose their trees. Those that don't fit are left out, which takes a takeover.
 func (s *daemon) beginRecoveryLocked(name string, c *contact) {
 	for _, other := range s.contacts {
-		other.lends = other == c || (other.inStep && !other.apart || other.lends) && fit(c.theirs, other.theirs, s.held)
+		other.lends = other == c || (other.inStep && !other.apart || other.lends) && recovery.Fit(c.Theirs, other.Theirs, s.held)
 	}
 	if s.loop.recovering {
 		return
 	}
 	slog.Warn("the destination is ahead of the source's catalog; recovering the catalog from it",
-		"destination", name, "head", c.head.Number)
+		"destination", name, "head", c.Head.Number)
 	s.loop.recovering, s.loop.recoveryBegan = true, time.Now()
 	s.doubtLocked(s.held)
 	if s.loop.interrupt != nil {
@@ -58,13 +47,13 @@ func (s *daemon) beginRecoveryLocked(name string, c *contact) {
 }
 
 // lendersLocked leaves out those that have gone silent, unless all have.
-func (s *daemon) lendersLocked() []lender {
-	var calling, silent []lender
+func (s *daemon) lendersLocked() []recovery.Lender {
+	var calling, silent []recovery.Lender
 	for _, name := range slices.Sorted(maps.Keys(s.contacts)) {
 		if c := s.contacts[name]; c.lends && c.calling() {
-			calling = append(calling, lender{name, c.tunnels, c.theirs})
+			calling = append(calling, recovery.Lender{Name: name, Tunnels: c.tunnels, Theirs: c.Theirs})
 		} else if c.lends {
-			silent = append(silent, lender{name, c.tunnels, c.theirs})
+			silent = append(silent, recovery.Lender{Name: name, Tunnels: c.tunnels, Theirs: c.Theirs})
 		}
 	}
 	if len(calling) == 0 {
@@ -102,7 +91,7 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 		}
 		for _, l := range lenders {
 			if err == nil {
-				err = s.recordLocked(l.name, func(d *pb.DestinationLedger) { d.Adopted = pb.FromSnapshot(l.head) })
+				err = s.recordLocked(l.Name, func(d *pb.DestinationLedger) { d.Adopted = pb.FromSnapshot(l.Head) })
 			}
 		}
 		s.loop.recovering = err != nil
@@ -115,13 +104,6 @@ func (s *daemon) recoverIfBehind(ctx context.Context) (bool, error) {
 		s.failures.Note("recover the catalog from the destination", "check that the destination is up; the source keeps trying", err)
 	}
 	return true, err
-}
-
-func lent(lenders []lender) (all tree.History) {
-	for _, l := range lenders {
-		all = all.With(l.catalog...)
-	}
-	return all
 }
 
 // keepSpare lets the destinations that are in step go on reading, however slow a lender is.
@@ -152,7 +134,7 @@ func (s *daemon) dropSpare() {
 	}
 }
 
-func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
+func (s *daemon) borrowCatalog(ctx context.Context, lenders []recovery.Lender) error {
 	if err := s.catalog.Mend(); err != nil {
 		return err
 	}
@@ -166,57 +148,24 @@ func (s *daemon) borrowCatalog(ctx context.Context, lenders []lender) error {
 			return err
 		}
 	}
-	all := lent(lenders)
 	s.keepSpare()
-	if err := s.dropCatalog(func() error { return s.rewind(ctx, all) }); err != nil {
+	rewind := func() error {
+		s.mu.Lock()
+		regained, held := maps.Clone(s.loop.regained), s.held
+		s.mu.Unlock()
+		return recovery.Rewind(ctx, s.catalog, recovery.Lent(lenders), regained, held)
+	}
+	if err := s.dropCatalog(rewind); err != nil {
 		return err
 	}
-	receiver := transfer.NewReceiver(s.catalog, filepath.Join(s.cfg.Dir, "incoming"))
-	conns := map[string][]*grpc.ClientConn{}
-	for _, snapshot := range all {
-		if s.catalog.Has(snapshot.Version()) {
-			continue
-		}
-		from, base := chooseLender(lenders, s.catalog.Snapshots(), snapshot)
-		for len(conns[from.name]) < tunnel.Count {
-			conn, err := s.id.Dial(from.name, pki.Catalog, grpc.WithContextDialer(from.dial))
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
-			conns[from.name] = append(conns[from.name], conn)
-		}
-		var err error
-		if base.Number > 0 {
-			err = receiver.PullSince(ctx, conns[from.name], base, snapshot)
-		} else {
-			err = receiver.PullWhole(ctx, conns[from.name], snapshot)
-		}
-		s.reloadHistory()
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// chooseLender returns the one that can send a snapshot as the difference from the newest earlier
-// one that we have, and that snapshot, if there is one.
-func chooseLender(lenders []lender, have tree.History, snapshot tree.Snapshot) (lender, tree.Snapshot) {
-	lenders = slices.DeleteFunc(slices.Clone(lenders), func(l lender) bool { return !l.catalog.Has(snapshot) })
-	for _, base := range slices.Backward(have) {
-		if i := slices.IndexFunc(lenders, func(l lender) bool { return l.catalog.Has(base) }); i >= 0 && base.Number < snapshot.Number {
-			return lenders[i], base
-		}
-	}
-	return lenders[0], tree.Snapshot{}
+	return recovery.Borrow(ctx, s.catalog, filepath.Join(s.cfg.Dir, "incoming"), s.id, lenders, s.reloadHistory)
 }
 
 // recognize finds, among the snapshots that the catalog lacks, those of this file system.
 func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 	reholder, forgetful := s.driver.(driver.Reholder)
 	s.mu.Lock()
-	own := s.marks.own
+	own := s.marks.Own
 	s.mu.Unlock()
 	if !forgetful && len(own) == 0 {
 		return nil
@@ -229,12 +178,12 @@ func (s *daemon) recognize(snapshots tree.History) map[uuid.UUID]bool {
 }
 
 // reholdLent has the driver hold again the recovered snapshots that it has forgotten.
-func (s *daemon) reholdLent(ctx context.Context, lenders []lender) error {
+func (s *daemon) reholdLent(ctx context.Context, lenders []recovery.Lender) error {
 	if _, ok := s.driver.(driver.Reholder); !ok {
 		return nil
 	}
 	s.mu.Update(func() {
-		s.recallLocked(lent(lenders))
+		s.recallLocked(recovery.Lent(lenders))
 		s.doubtLocked(s.held)
 		s.swept, s.loop.recovered = false, true
 	})
@@ -254,34 +203,10 @@ func (s *daemon) reholdLent(ctx context.Context, lenders []lender) error {
 }
 
 // unheardByLocked returns the destinations that a recovery knows nothing of.
-func (s *daemon) unheardByLocked(lenders []lender) []string {
+func (s *daemon) unheardByLocked(lenders []recovery.Lender) []string {
 	return slices.DeleteFunc(s.destinationsLocked(), func(name string) bool {
-		return slices.ContainsFunc(lenders, func(l lender) bool { return l.name == name })
+		return slices.ContainsFunc(lenders, func(l recovery.Lender) bool { return l.Name == name })
 	})
-}
-
-// rewind drops what the source did alone: all after the last tree that is theirs too, or was
-// regained for pins, and any other tree under one of their numbers.
-func (s *daemon) rewind(ctx context.Context, theirs tree.History) error {
-	fits := func(own tree.Snapshot) bool {
-		_, taken := theirs.Numbered(own.Number)
-		return !taken || theirs.Has(own)
-	}
-	var last tree.Snapshot
-	s.mu.Lock()
-	for _, own := range s.catalog.Snapshots() {
-		if theirs.Has(own) || fits(own) && s.loop.regained[own.UUID] && inOrder(own, theirs.Newest(), s.held) {
-			last = own
-		}
-	}
-	s.mu.Unlock()
-	if last.Number == 0 || s.catalog.Damage() != nil {
-		return s.catalog.Wipe()
-	}
-	if err := s.catalog.Rollback(ctx, last); err != nil {
-		return err
-	}
-	return s.catalog.Reclaim(ctx, fits)
 }
 
 // dropCatalog runs drop with every hold in doubt, since the catalog may no longer
@@ -299,15 +224,6 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	})
 	defer s.reloadHistory()
 	return drop()
-}
-
-func (l lender) dial(ctx context.Context, _ string) (net.Conn, error) {
-	select {
-	case conn := <-l.tunnels:
-		return conn, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // Lend implements pb.SourceServer.

@@ -115,7 +115,7 @@ func (s *daemon) noteReholdLocked(snapshot tree.Snapshot, err error) {
 
 // takesOverLocked reports whether the operator has just said that a snapshot is of another source's history.
 func (s *daemon) takesOverLocked(snapshot tree.Snapshot) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool { return c.takeOver && c.catalog.Has(snapshot) })
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.contacts)), func(c *contact) bool { return c.takeOver && c.Catalog.Has(snapshot) })
 }
 
 // reholdIfDue is for the retention loop. A recovery has the catalog meanwhile, and ends with a call of its own.

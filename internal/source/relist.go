@@ -83,7 +83,7 @@ func (s *daemon) gapsLocked() (g gaps) {
 		}
 		isGap := func(number uint64, id uuid.UUID) bool {
 			other, taken := s.history.Numbered(number)
-			has, _ := c.catalog.Numbered(number)
+			has, _ := c.Catalog.Numbered(number)
 			stays := taken && (number <= s.ledger.Highest || s.loop.regained[other.UUID]) // It was offered, or may be pinned.
 			if number == 0 || has.UUID == id || stays || s.knowsLocked(id) {
 				return false

@@ -1,22 +1,19 @@
 package source
 
 import (
-	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/recovery"
 )
 
 // The roll names the destinations for which snapshots are held, and those that were retired. It is
@@ -27,63 +24,6 @@ const (
 	rollFile   = "destinations.json"
 	rollFormat = 1
 )
-
-// rollEntry is the part of a destination's page that the roll has.
-type rollEntry struct {
-	name    string
-	site    []byte
-	retired bool
-	decided uint64 // of two entries, the later counts
-}
-
-var entrySyntax = regexp.MustCompile(`(?s)^(.*?)(?:@((?:[0-9a-f]{2}){8,}))?(?: #(retired|resumed)=(\d{1,18}))?$`)
-
-func parseEntry(text string) rollEntry {
-	parts := entrySyntax.FindStringSubmatch(text) // It matches any text, and checks the numbers.
-	site, _ := hex.DecodeString(parts[2])
-	decided, _ := strconv.ParseUint(parts[4], 10, 64)
-	return rollEntry{name: parts[1], site: site, retired: parts[3] == "retired", decided: decided}
-}
-
-func (e rollEntry) String() string {
-	text := e.name
-	if len(e.site) > 0 {
-		text += fmt.Sprintf("@%x", e.site)
-	}
-	if e.retired {
-		text += fmt.Sprintf(" #retired=%d", e.decided)
-	} else if e.decided > 0 {
-		text += fmt.Sprintf(" #resumed=%d", e.decided)
-	}
-	return text
-}
-
-// enrol returns a ledger that agrees with the entry.
-func (e rollEntry) enrol(ledger *pb.SourceLedger) *pb.SourceLedger {
-	return amend(ledger, e.name, func(d *pb.DestinationLedger) {
-		if setRetired(d, e.retired, e.decided); len(e.site) > 0 {
-			d.Site = e.site
-		}
-	})
-}
-
-func setRetired(d *pb.DestinationLedger, retired bool, decided uint64) {
-	if d.Retired, d.Decided = retired, decided; retired {
-		d.Offer, d.Needs = nil, nil
-	}
-}
-
-// rollOf leaves out the oldest retirements if there is no room for them, since it must fit an xattr.
-func rollOf(ledger *pb.SourceLedger) (roll []string) {
-	pages, names := ledger.GetDestinations(), destinations(ledger)
-	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(pages)), func(name string) bool { return !pages[name].Retired })
-	slices.SortStableFunc(retired, func(a, b string) int { return cmp.Compare(pages[b].Decided, pages[a].Decided) })
-	for _, name := range append(names, retired[:min(len(retired), max(maxDestinations-len(names), 0))]...) {
-		d := pages[name]
-		roll = append(roll, rollEntry{name, d.Site, d.Retired, d.Decided}.String())
-	}
-	return roll
-}
 
 // loadRoll gives the ledger what it has forgotten.
 func (s *daemon) loadRoll() (err error) {
@@ -97,11 +37,11 @@ func (s *daemon) loadRoll() (err error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.roll, s.marks = splitRoll(s.roll)
-	s.loop.taken, s.givenBefore = s.marks.given, s.marks.given
+	s.roll, s.marks = ledger.SplitRoll(s.roll)
+	s.loop.taken, s.givenBefore = s.marks.Given, s.marks.Given
 	for _, text := range s.roll {
-		if e := parseEntry(text); e.decided >= s.ledger.Destinations[e.name].GetDecided() {
-			s.ledger = e.enrol(s.ledger)
+		if e := ledger.ParseEntry(text); e.Decided >= s.ledger.Destinations[e.Name].GetDecided() {
+			s.ledger = e.Enrol(s.ledger)
 		}
 	}
 	s.rollKnown = len(s.ledger.Destinations) > 0
@@ -111,16 +51,16 @@ func (s *daemon) loadRoll() (err error) {
 // rollForLocked returns the roll that a destination is to keep. One that is refused may have moved
 // to another source, which would take this one's decisions for its own.
 func (s *daemon) rollForLocked(name string, c *contact) []string {
-	if c.conflict != nil && !s.history.Has(c.head) && !s.ledger.Destinations[name].GetAcknowledged().Tree().Same(c.head) && !s.isAncestor(c.head) {
+	if c.conflict != nil && !s.history.Has(c.Head) && !s.ledger.Destinations[name].GetAcknowledged().Tree().Same(c.Head) && !recovery.IsAncestor(s.cfg.Dir, c.Head) {
 		return nil
 	}
-	return rollOf(s.ledger)
+	return ledger.RollOf(s.ledger)
 }
 
 // justAdoptedLocked reports whether a destination has yet to leave the head with which it came. The source
 // that it came from still knows that head, so its roll may be that one's.
 func (s *daemon) justAdoptedLocked(name string, c *contact) bool {
-	return c.takeOver || c.head.Number > 0 && s.ledger.Destinations[name].GetAdopted().Tree().Same(c.head)
+	return c.takeOver || c.Head.Number > 0 && s.ledger.Destinations[name].GetAdopted().Tree().Same(c.Head)
 }
 
 // hearRollLocked takes the roll back from a destination, where it may have been lost with the source's
@@ -131,24 +71,24 @@ func (s *daemon) hearRollLocked(name string, c *contact, roll []string, inConfli
 		return false
 	}
 	s.rollKnown = s.rollKnown || !c.answered && !inConflict // Later calls only repeat this run's own.
-	return s.takeRollLocked(roll, func(e rollEntry) bool {
-		return !inConflict || e.name == name && s.ledger.Destinations[name].GetRetired()
+	return s.takeRollLocked(roll, func(e ledger.Entry) bool {
+		return !inConflict || e.Name == name && s.ledger.Destinations[name].GetRetired()
 	})
 }
 
 // takeRollLocked gives the ledger those entries of a copy that are news, and that it trusts.
-func (s *daemon) takeRollLocked(roll []string, trusts func(rollEntry) bool) (changed bool) {
+func (s *daemon) takeRollLocked(roll []string, trusts func(ledger.Entry) bool) (changed bool) {
 	for _, text := range roll {
-		e := parseEntry(text)
-		d := s.ledger.Destinations[e.name]
-		isNew := d == nil && len(s.ledger.Destinations) < maxDestinations
-		isLater := d != nil && e.decided > d.Decided
+		e := ledger.ParseEntry(text)
+		d := s.ledger.Destinations[e.Name]
+		isNew := d == nil && len(s.ledger.Destinations) < ledger.MaxDestinations
+		isLater := d != nil && e.Decided > d.Decided
 		if !trusts(e) || !isNew && !isLater {
 			continue
 		}
-		s.useLocked(e.enrol(s.ledger))
-		if changed = true; e.retired {
-			s.dismissLocked(e.name)
+		s.useLocked(e.Enrol(s.ledger))
+		if changed = true; e.Retired {
+			s.dismissLocked(e.Name)
 		}
 	}
 	if changed {
@@ -161,8 +101,8 @@ func (s *daemon) takeRollLocked(roll []string, trusts func(rollEntry) bool) (cha
 func (s *daemon) rollLostLocked() bool { return s.loop.recovered && !s.rollKnown }
 
 // saveRollLocked comes before the ledger is saved.
-func (s *daemon) saveRollLocked(ledger *pb.SourceLedger) error {
-	roll := rollOf(ledger)
+func (s *daemon) saveRollLocked(book *pb.SourceLedger) error {
+	roll := ledger.RollOf(book)
 	if slices.Equal(roll, s.roll) {
 		return nil
 	}
@@ -181,7 +121,7 @@ func (s *daemon) saveRollLocked(ledger *pb.SourceLedger) error {
 // writeRoll needs s.rolling.
 func (s *daemon) writeRoll(roll []string) error {
 	if witness, ok := s.driver.(driver.Witness); ok {
-		return witness.NoteDestinations(joinRoll(roll, s.marks))
+		return witness.NoteDestinations(ledger.JoinRoll(roll, s.marks))
 	}
 	dir := filepath.Join(s.cfg.Dir, driverDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -197,11 +137,11 @@ func SharesHolds(dir string, witness driver.Witness) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	roll, _ = splitRoll(roll)
-	roll = slices.DeleteFunc(roll, func(text string) bool { return parseEntry(text).retired })
-	ledger, err := loadLedger(dir)
+	roll, _ = ledger.SplitRoll(roll)
+	roll = slices.DeleteFunc(roll, func(text string) bool { return ledger.ParseEntry(text).Retired })
+	book, err := ledger.Load(dir)
 	return slices.ContainsFunc(roll, func(text string) bool {
-		d := ledger.GetDestinations()[parseEntry(text).name]
-		return len(roll) > 1 && d.GetAcknowledged().GetNumber() == 0 && d.GetOffer().GetNumber() == 0 || d == nil && ledger.GetHighest() > 0
+		d := book.GetDestinations()[ledger.ParseEntry(text).Name]
+		return len(roll) > 1 && d.GetAcknowledged().GetNumber() == 0 && d.GetOffer().GetNumber() == 0 || d == nil && book.GetHighest() > 0
 	}), err
 }

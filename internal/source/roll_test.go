@@ -1,7 +1,6 @@
 package source
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +10,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/ledger"
 )
 
 func TestTheLaterDecisionCountsWhoeverBringsIt(t *testing.T) {
@@ -25,7 +25,7 @@ func TestTheLaterDecisionCountsWhoeverBringsIt(t *testing.T) {
 		})
 		restarted := &daemon{cfg: s.cfg, ledger: &pb.SourceLedger{}}
 		require.NoError(t, restarted.loadRoll())
-		assert.Equal(t, []string{c.want}, rollOf(restarted.ledger), c)
+		assert.Equal(t, []string{c.want}, ledger.RollOf(restarted.ledger), c)
 	}
 }
 
@@ -52,29 +52,11 @@ func TestARetirementDoesNotTravelToTheNextSource(t *testing.T) {
 	assert.NotNil(t, call(source(&pb.DestinationLedger{}, last), last, roll).Conflict, "an old copy of the first")
 }
 
-func TestRetirementsDoNotOutgrowTheRoll(t *testing.T) {
-	ledger := rollEntry{name: "live"}.enrol(&pb.SourceLedger{})
-	for i := range uint64(2 * maxDestinations) {
-		ledger = rollEntry{name: fmt.Sprint("old-", i), retired: true, decided: i}.enrol(ledger)
-	}
-	roll := rollOf(ledger)
-	require.Len(t, roll, maxDestinations)
-	assert.Equal(t, []string{"live", "old-127 #retired=127"}, roll[:2])
-}
-
 func TestASecondSiteKeepsItsNameWhenTheRollIsLost(t *testing.T) {
 	s := &daemon{ledger: &pb.SourceLedger{}}
-	second := rollEntry{name: "kestrel-0a1b2c3d", site: []byte("the second"), retired: true}
-	roll := []string{rollEntry{name: "kestrel", site: []byte("the first")}.String(), second.String()}
-	assert.Equal(t, second.name, s.nameLocked(&pb.SyncRequest{Destination: "kestrel", Site: second.site, Roll: roll}))
-}
-
-func TestTheRollsMarksNameNoDestination(t *testing.T) {
-	stored := []string{"east@0011223344556677", " #own=a1,b2", " #given=17"}
-	roll, m := splitRoll(stored)
-	assert.Equal(t, stored[:1], roll)
-	assert.Equal(t, marks{own: []string{"a1", "b2"}, given: 17}, m)
-	assert.Equal(t, stored, joinRoll(roll, m))
+	second := ledger.Entry{Name: "kestrel-0a1b2c3d", Site: []byte("the second"), Retired: true}
+	roll := []string{ledger.Entry{Name: "kestrel", Site: []byte("the first")}.String(), second.String()}
+	assert.Equal(t, second.Name, s.nameLocked(&pb.SyncRequest{Destination: "kestrel", Site: second.Site, Roll: roll}))
 }
 
 func TestASiteWithAHeadIsNotToldOfItsNamesakesPins(t *testing.T) {

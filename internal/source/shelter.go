@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/publish"
 )
 
@@ -192,7 +193,7 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 		if err = ctx.Err(); err != nil { // source.dir may be another run's by now.
 			return
 		}
-		s.takeRollLocked(kept, func(rollEntry) bool { return true })
+		s.takeRollLocked(kept, func(ledger.Entry) bool { return true })
 		if given > s.sheltered.number {
 			s.givenBefore, s.loop.taken = max(s.givenBefore, given), max(s.loop.taken, given)
 		}
@@ -206,7 +207,7 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 		}
 		return os.MkdirAll(filepath.Join(dir, backup.RoomName), 0o700) // ZFS keeps no empty shelter.
 	}
-	err = backup.WithRoom(dir, func() error { return raiseGiven(dir, number) })
+	err = backup.WithRoom(dir, func() error { return ledger.RaiseGiven(dir, number) })
 	if len(roll) > 0 && !slices.Equal(roll, kept) {
 		err = cmp.Or(err, backup.WithRoom(dir, func() error { return durable.Save(filepath.Join(dir, keptRollFile), rollFormat, roll) }))
 	}
@@ -222,4 +223,14 @@ const oldNamesFile = ".farsnap-names.json"
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error {
 	return errors.Join(removeCopyAndRoom(dir), publish.RemoveWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
+}
+
+// loadGiven goes by the catalog's copy until there is such a file.
+func loadGiven(dir string) (uint64, error) {
+	name, given, err := ledger.FindGiven(dir)
+	if name != "" || err != nil {
+		return given, err
+	}
+	saved, err := backup.Snapshots(dir)
+	return saved.Newest().Number, err
 }

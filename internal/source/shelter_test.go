@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 )
 
 func withNewDir(t *testing.T, shelter driver.Sheltering) *daemon {
@@ -22,7 +23,7 @@ func TestWhatASourceKeptWithoutAShelterMovesThere(t *testing.T) {
 	shelter := t.TempDir()
 	s := withNewDir(t, nil)
 	require.NoError(t, durable.Save(s.configPath+".destinations.json", 1, []string{"west #retired=7"}))
-	require.NoError(t, durable.Save(filepath.Join(s.cfg.Dir, ledgerFile), 1, map[string]int{"maybe_given": 1003}))
+	require.NoError(t, durable.Save(filepath.Join(s.cfg.Dir, ledger.File), 1, map[string]int{"maybe_given": 1003}))
 	require.NoError(t, errors.Join(s.recallUnsheltered(), s.shelterPass(t.Context(), shelter)))
 	require.NoFileExists(t, s.configPath+".destinations.json")
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/ledger"
 )
 
 // A destination is a name and a site's id. A site whose name another had first gets a suffix,
@@ -43,9 +44,9 @@ func (s *daemon) nameLocked(req *pb.SyncRequest) string {
 		return name
 	}
 	for _, text := range req.Roll { // After a loss of the roll, a second site may be the first to call.
-		e := parseEntry(text)
-		if len(e.site) > 0 && bytes.Equal(e.site, req.Site) && goesBy(e.name, req.Destination) && len(s.siteLocked(e.name)) == 0 {
-			return e.name
+		e := ledger.ParseEntry(text)
+		if len(e.Site) > 0 && bytes.Equal(e.Site, req.Site) && goesBy(e.Name, req.Destination) && len(s.siteLocked(e.Name)) == 0 {
+			return e.Name
 		}
 	}
 	if len(req.Site) == 0 || len(s.siteLocked(req.Destination)) == 0 {
@@ -102,7 +103,7 @@ func (s *daemon) greetLocked(req *pb.SyncRequest) *pb.SyncReply {
 // unless it has no snapshot yet and may be another that had its name. A page may lack a head that the site has.
 func (s *daemon) predecessorLocked(name string, c *contact) string {
 	d := s.ledger.Destinations[name]
-	if c.head.Number > 0 || d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[c.calls].GetRetired() || s.contacts[c.calls].outlasts(c.term) {
+	if c.Head.Number > 0 || d.GetAcknowledged().GetNumber() > 0 || s.ledger.Destinations[c.calls].GetRetired() || s.contacts[c.calls].outlasts(c.term) {
 		return name
 	}
 	return c.calls

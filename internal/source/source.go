@@ -34,6 +34,7 @@ import (
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
+	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/link"
 	"farsnap/internal/source/publish"
 	"farsnap/internal/source/serve"
@@ -78,7 +79,7 @@ type daemon struct {
 	ledger       *pb.SourceLedger // replaced, never changed
 	saved        *pb.SourceLedger // as on disk: it may lack the last acknowledgement
 	roll         []string         // as on disk
-	marks        marks            // likewise, unless that write failed
+	marks        ledger.Marks     // likewise, unless that write failed
 	rollKnown    bool             // no destination has been forgotten with the source's directory
 	swept        bool             // the driver has no strays
 	history      tree.History     // the catalog's snapshots
@@ -126,10 +127,10 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
 		loop: loopState{regained: map[uuid.UUID]bool{}}, configPath: cfg.Path,
 	}
-	if s.ledger, err = loadLedger(s.cfg.Dir); err != nil {
+	if s.ledger, err = ledger.Load(s.cfg.Dir); err != nil {
 		return err
 	}
-	s.original, s.highestBefore = isOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
+	s.original, s.highestBefore = ledger.IsOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
 	if err := CheckCatalogCopy(s.cfg); err != nil {
 		return refuse(err)
 	}

@@ -17,44 +17,43 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/recovery"
 )
 
-const (
-	pollLimit       = 5 * time.Second
-	maxDestinations = 64
-)
+const pollLimit = 5 * time.Second
 
 var errRestoring = status.Error(codes.Unavailable, "the source is getting back the trees of pins that both sites had lost")
 
 // contact is what the source has learnt of a destination since it started.
 type contact struct {
-	theirs             // as last reported
-	calls       string // itself
-	site        []byte
-	answered    bool
-	needs       []*pb.Need    // by its last word, if it was in step and not apart then
-	unvouched   bool          // see pb.SyncRequest
-	unwitnessed bool          // likewise
-	tunnels     chan net.Conn // from Lend to the recovery that dials
-	lends       bool          // it is part of the recovery, or was and hasn't called since
-	met, heard  time.Time     // its first call since the daemon started, and its last
-	open        int           // its calls that are under way
-	left        time.Time     // when the last one ended
-	rival       uint64        // the term of the last caller without an id that has its name
-	rivalSince  time.Time
-	inStep      bool
-	apart       bool      // in step, but for trees that the catalog can't take
-	since       time.Time // when its standing last changed
-	confirmed   bool      // it has given a complete word since the last doubt
-	forked      bool      // by that word, it uses trees that the catalog lacks
-	incomplete  bool      // its last word was not complete
-	term        uint64    // of its last word
-	terms       terms
-	lag         lag
-	catalogSet  *pb.CatalogSet // of its last call
-	conflict    *pb.Problem
-	stuck       *pb.Problem // see pb.SyncRequest
-	takeOver    bool        // the operator has said to continue its history
+	recovery.Theirs        // as last reported
+	calls           string // itself
+	site            []byte
+	answered        bool
+	needs           []*pb.Need    // by its last word, if it was in step and not apart then
+	unvouched       bool          // see pb.SyncRequest
+	unwitnessed     bool          // likewise
+	tunnels         chan net.Conn // from Lend to the recovery that dials
+	lends           bool          // it is part of the recovery, or was and hasn't called since
+	met, heard      time.Time     // its first call since the daemon started, and its last
+	open            int           // its calls that are under way
+	left            time.Time     // when the last one ended
+	rival           uint64        // the term of the last caller without an id that has its name
+	rivalSince      time.Time
+	inStep          bool
+	apart           bool      // in step, but for trees that the catalog can't take
+	since           time.Time // when its standing last changed
+	confirmed       bool      // it has given a complete word since the last doubt
+	forked          bool      // by that word, it uses trees that the catalog lacks
+	incomplete      bool      // its last word was not complete
+	term            uint64    // of its last word
+	terms           terms
+	lag             lag
+	catalogSet      *pb.CatalogSet // of its last call
+	conflict        *pb.Problem
+	stuck           *pb.Problem // see pb.SyncRequest
+	takeOver        bool        // the operator has said to continue its history
 }
 
 func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout }
@@ -74,7 +73,7 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 	began := time.Now()
 	s.mu.Update(func() {
 		name = s.nameLocked(req)
-		if c = s.contacts[name]; c == nil && len(s.contacts) < maxDestinations {
+		if c = s.contacts[name]; c == nil && len(s.contacts) < ledger.MaxDestinations {
 			c = &contact{met: time.Now(), tunnels: make(chan net.Conn)}
 			s.contacts[name] = c
 		}
@@ -89,15 +88,15 @@ func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncR
 		}
 	})
 	if c == nil {
-		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d destinations; check destination.name", maxDestinations)
+		return nil, status.Errorf(codes.ResourceExhausted, "the source serves at most %d destinations; check destination.name", ledger.MaxDestinations)
 	}
 	defer s.mu.Update(func() { c.open, c.left = c.open-1, time.Now() })
-	t := theirs{head: req.Head.Tree(), catalog: pb.History(req.Catalog), used: numbersUsed(&pb.DestinationLedger{Needs: req.Needs}), seen: req.Seen}
+	t := recovery.Theirs{Head: req.Head.Tree(), Catalog: pb.History(req.Catalog), Used: ledger.NumbersUsed(&pb.DestinationLedger{Needs: req.Needs}), Seen: req.Seen}
 	if err := s.findMissedHolds(ctx, t, req.Needs); err != nil {
 		return nil, status.Errorf(codes.Unavailable, "the source can't take back its earlier holds: %v", err)
 	}
 	s.noteServed(ctx, name)
-	t.recognized = s.recognize(t.catalog)
+	t.Recognized = s.recognize(t.Catalog)
 	s.mu.AwaitFor(ctx, pollLimit, func() bool {
 		if reply != nil && c.heard.After(began) {
 			return true // a later word has replaced this one
@@ -132,36 +131,36 @@ func (s *daemon) NameJobs(_ context.Context, change *pb.JobNames) (*pb.Empty, er
 }
 
 // answerLocked acts on a destination's word. Doing so twice changes nothing.
-func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t theirs) *pb.SyncReply {
-	c.theirs = t
+func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t recovery.Theirs) *pb.SyncReply {
+	c.Theirs = t
 	where, conflict := s.standingLocked(name, c)
-	if !s.justAdoptedLocked(name, c) && s.hearRollLocked(name, c, req.Roll, where == diverged) {
+	if !s.justAdoptedLocked(name, c) && s.hearRollLocked(name, c, req.Roll, where == recovery.Diverged) {
 		where, conflict = s.standingLocked(name, c)
 	}
-	if where == diverged && c.takeOver {
-		where, conflict = behind, nil
+	if where == recovery.Diverged && c.takeOver {
+		where, conflict = recovery.Behind, nil
 	}
-	if c.needs = nil; where == inStep {
+	if c.needs = nil; where == recovery.InStep {
 		c.needs = req.Needs
 	}
-	if c.apart = where == apart; c.apart {
-		where = inStep
+	if c.apart = where == recovery.Apart; c.apart {
+		where = recovery.InStep
 	}
-	if c.inStep != (where == inStep) || c.lends != (where == behind) || !proto.Equal(c.conflict, conflict) {
+	if c.inStep != (where == recovery.InStep) || c.lends != (where == recovery.Behind) || !proto.Equal(c.conflict, conflict) {
 		if conflict != nil {
 			slog.Error("replication has stopped", "why", conflict.What, "remedy", conflict.Remedy)
 		}
-		c.inStep, c.lends, c.conflict, c.since = where == inStep, where == behind, conflict, time.Now()
+		c.inStep, c.lends, c.conflict, c.since = where == recovery.InStep, where == recovery.Behind, conflict, time.Now()
 		s.mu.NotifyLocked()
 	}
-	if where == inStep && !s.loop.placed {
+	if where == recovery.InStep && !s.loop.placed {
 		s.loop.placed = true
 		s.refreshLocked()
 	}
 	switch where {
-	case diverged:
+	case recovery.Diverged:
 		return &pb.SyncReply{Conflict: conflict}
-	case behind:
+	case recovery.Behind:
 		s.beginRecoveryLocked(name, c)
 		return &pb.SyncReply{Lend: true}
 	}
@@ -191,48 +190,49 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t th
 		Expiring:      s.expiringLocked(d),
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),
-		BaseUnknown:   !s.history.Has(t.catalog.Newest()),
+		BaseUnknown:   !s.history.Has(t.Catalog.Newest()),
 		Acknowledged:  s.ledger.Destinations[s.predecessorLocked(name, c)].GetAcknowledged().GetNumber(),
 		Evacuate:      evacuate,
 		EvacuateCount: count,
 	}
 }
 
-func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem) {
-	d, t, held := s.ledger.Destinations[name], c.theirs, driver.SetOf(s.held)
+func (s *daemon) standingLocked(name string, c *contact) (recovery.Standing, *pb.Problem) {
+	d, t, held := s.ledger.Destinations[name], c.Theirs, driver.SetOf(s.held)
 	if d.GetRetired() {
-		return diverged, &pb.Problem{
+		return recovery.Diverged, &pb.Problem{
 			What:   fmt.Sprintf("destination %q was retired at the source", name),
 			Remedy: fmt.Sprintf("shut it down, or run `farsnap takeover %s` at the source to replicate to it again", name),
 		}
 	}
 	if s.loop.recovering && c.lends {
-		return behind, nil
+		return recovery.Behind, nil
 	}
-	where, why := locate(ours{
-		history: s.history, held: held,
-		acknowledged: d.GetAcknowledged().Tree(), offer: d.GetOffer().Tree(), adopted: d.GetAdopted().Tree(),
-		highest: cmp.Or(d.GetHighestAtRestore(), s.highestBefore), given: s.givenBefore,
-		ancestor: s.isAncestor, sameSite: len(c.site) > 0 && bytes.Equal(c.site, d.GetSite()),
+	where, why := recovery.Locate(recovery.Ours{
+		History: s.history, Held: held,
+		Acknowledged: d.GetAcknowledged().Tree(), Offer: d.GetOffer().Tree(), Adopted: d.GetAdopted().Tree(),
+		Highest: cmp.Or(d.GetHighestAtRestore(), s.highestBefore), Given: s.givenBefore,
+		Ancestor: func(old tree.Snapshot) bool { return recovery.IsAncestor(s.cfg.Dir, old) },
+		SameSite: len(c.site) > 0 && bytes.Equal(c.site, d.GetSite()),
 	}, t)
-	if where == inStep && s.loop.recovering {
-		where = behind // The catalog is about to lose whatever no lender has.
+	if where == recovery.InStep && s.loop.recovering {
+		where = recovery.Behind // The catalog is about to lose whatever no lender has.
 	}
 	if other, forked := s.forkedFromLocked(c, where); forked {
-		s.loop.taken = max(s.loop.taken, t.catalog.With(t.head).Newest().Number)
+		s.loop.taken = max(s.loop.taken, t.Catalog.With(t.Head).Newest().Number)
 		if s.hasPassedLocked(t) {
-			return apart, nil
+			return recovery.Apart, nil
 		}
-		return diverged, &pb.Problem{
+		return recovery.Diverged, &pb.Problem{
 			What: fmt.Sprintf("replication to %q has stopped: its history is not that of destination %q", name, other),
 			Remedy: fmt.Sprintf("it resumes once the source has a snapshot that is newer than both heads; "+
 				"`farsnap takeover %s` at the source stops the other destination instead", name),
 		}
 	}
-	if where != diverged {
+	if where != recovery.Diverged {
 		return where, nil
 	}
-	return diverged, &pb.Problem{
+	return recovery.Diverged, &pb.Problem{
 		What: fmt.Sprintf("replication to %q has stopped: %s", name, why),
 		Remedy: fmt.Sprintf("check destination.source; if this is the right source, run `farsnap takeover %s` there, "+
 			"which continues from that head with a full scan", name),
@@ -241,10 +241,10 @@ func (s *daemon) standingLocked(name string, c *contact) (standing, *pb.Problem)
 
 // hearLocked records an acknowledgement and, if the last offer is finished, the
 // next one. A failure to write stops only that, since evacuation may be what makes room.
-func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t theirs) {
+func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t recovery.Theirs) {
 	// A Sync from below the last acknowledgement comes from a deposed leader or a
 	// restored destination, and releases nothing.
-	current := t.head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
+	current := t.Head.Number >= s.ledger.Destinations[name].GetAcknowledged().GetNumber()
 	contested := c.terms.contested(time.Now()) || superseded(s.ledger.Destinations[name], req.CatalogSet)
 	complete := current && req.Complete && !contested && !s.needsUnknownHoldLocked(req.Needs)
 	undoubted := func(h driver.Snapshot) bool { return !s.doubted[h.UUID] }
@@ -256,7 +256,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t thei
 	c.incomplete, c.term = !complete, req.Term
 	if current {
 		// Releasing doesn't wait for the disk, which may be full until it happens.
-		s.useLocked(amend(s.ledger, name, func(d *pb.DestinationLedger) {
+		s.useLocked(ledger.Amend(s.ledger, name, func(d *pb.DestinationLedger) {
 			d.Acknowledged, d.Needs, d.HighestAtRestore = req.Head, req.Needs, 0
 			if req.Checked {
 				d.NewestPin = req.NewestPin
@@ -297,9 +297,9 @@ func (s *daemon) needsUnknownHoldLocked(needs []*pb.Need) bool {
 
 // chooseOffer never replaces an offer that may yet become the head, be it one that
 // only the destination remembers.
-func chooseOffer(history tree.History, offer, acknowledged tree.Snapshot, t theirs) tree.Snapshot {
-	for _, s := range []tree.Snapshot{offer, t.catalog.Newest(), history.Newest()} {
-		if s.Number > t.head.Number && s.Number >= max(acknowledged.Number, t.seen) && history.Has(s) {
+func chooseOffer(history tree.History, offer, acknowledged tree.Snapshot, t recovery.Theirs) tree.Snapshot {
+	for _, s := range []tree.Snapshot{offer, t.Catalog.Newest(), history.Newest()} {
+		if s.Number > t.Head.Number && s.Number >= max(acknowledged.Number, t.Seen) && history.Has(s) {
 			return s
 		}
 	}
@@ -315,25 +315,10 @@ func (s *daemon) pathLocked(d *pb.DestinationLedger, req *pb.SyncRequest) tree.H
 // treesLocked returns the catalog's snapshots that have the numbers which those destinations use.
 func (s *daemon) treesLocked(destinations ...*pb.DestinationLedger) tree.History {
 	var trees []tree.Snapshot
-	for number := range numbersUsed(destinations...) {
+	for number := range ledger.NumbersUsed(destinations...) {
 		if snapshot, known := s.history.Numbered(number); known {
 			trees = append(trees, snapshot)
 		}
 	}
 	return tree.History(trees).With()
-}
-
-// numbersUsed returns the snapshots whose trees those destinations may ask for.
-func numbersUsed(destinations ...*pb.DestinationLedger) map[uint64]bool {
-	used := map[uint64]bool{}
-	for _, d := range destinations {
-		used[d.GetAcknowledged().GetNumber()], used[d.GetOffer().GetNumber()] = true, true
-		for _, need := range d.GetNeeds() {
-			used[need.Hold] = true
-			for _, pin := range need.Pins {
-				used[pin.Snapshot] = true
-			}
-		}
-	}
-	return used
 }

@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 )
 
 func TestOnlyATermThatReturnsIsAContest(t *testing.T) {
@@ -125,10 +126,10 @@ func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
 	var s *daemon
 	// releases starts the source again, and has only that set call, with no pins.
 	releases := func(set *pb.CatalogSet) bool {
-		ledger, err := loadLedger(dir)
+		book, err := ledger.Load(dir)
 		require.NoError(t, err)
 		s = &daemon{
-			cfg: &config.Source{Dir: dir}, history: history, ledger: ledger,
+			cfg: &config.Source{Dir: dir}, history: history, ledger: book,
 			held:    []driver.Snapshot{{UUID: history[0].UUID}, {UUID: history[1].UUID}},
 			doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
 		}
@@ -166,8 +167,8 @@ func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
 }
 
 func TestASplitEnds(t *testing.T) {
-	ledger := amend(&pb.SourceLedger{}, "site", func(d *pb.DestinationLedger) { d.CatalogSet = laterSet })
-	s, c, now := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: ledger}, &contact{}, time.Now()
+	book := ledger.Amend(&pb.SourceLedger{}, "site", func(d *pb.DestinationLedger) { d.CatalogSet = laterSet })
+	s, c, now := &daemon{cfg: &config.Source{Dir: t.TempDir()}, ledger: book}, &contact{}, time.Now()
 	earlier := &pb.SyncRequest{Term: 1, Epoch: 1, CatalogSet: earlierSet, Complete: true, Needs: []*pb.Need{{Hold: 1}}}
 	later := &pb.SyncRequest{Term: 2, Epoch: 2, CatalogSet: laterSet, Complete: true}
 	aMinuteOf := func(calls ...*pb.SyncRequest) {

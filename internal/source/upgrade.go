@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 )
 
 // A site whose stores have no copy of its state, and whose head is below a number that an earlier run gave,
@@ -104,7 +105,7 @@ func (s *daemon) writeUnserved(ctx context.Context) {
 func (s *daemon) findUnservedLocked(listed []string) {
 	_, witness := s.driver.(driver.Witness)
 	upgraded := s.ledger.Identity == "" && s.givenBefore == 0
-	ledger := s.ledger
+	book := s.ledger
 	for name, d := range s.ledger.Destinations {
 		// A Witness has the id of each site that was served, even if the ledger is an old copy.
 		current := (s.original || witness || slices.Contains(listed, name)) && s.history.Newest().Number >= s.givenBefore
@@ -113,12 +114,12 @@ func (s *daemon) findUnservedLocked(listed []string) {
 			s.unserved = append(s.unserved, name)
 		}
 		if unserved != d.Unserved {
-			ledger = amend(ledger, name, func(d *pb.DestinationLedger) { d.Unserved = unserved })
+			book = ledger.Amend(book, name, func(d *pb.DestinationLedger) { d.Unserved = unserved })
 		}
 	}
-	if ledger != s.ledger {
-		s.useLocked(ledger)
-		_ = s.commitLocked(ledger) // The status shows a failure.
+	if book != s.ledger {
+		s.useLocked(book)
+		_ = s.commitLocked(book) // The status shows a failure.
 	}
 }
 

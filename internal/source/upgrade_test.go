@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
 )
 
 type witnessDriver struct {
@@ -28,10 +29,10 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			var dir string
 			// start returns a run that finds a catalog and a record beside the holds with those numbers.
 			start := func(newest, given uint64, site string) *daemon {
-				ledger, err := loadLedger(dir)
+				book, err := ledger.Load(dir)
 				require.NoError(t, err)
-				s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelterIn{dir: t.TempDir()}, saved: ledger, original: isOriginal(dir, ledger), givenBefore: given, history: tree.History{{Number: newest}}}
-				if s.ledger = (rollEntry{name: "east", site: []byte(site)}).enrol(ledger); witness {
+				s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelterIn{dir: t.TempDir()}, saved: book, original: ledger.IsOriginal(dir, book), givenBefore: given, history: tree.History{{Number: newest}}}
+				if s.ledger = (ledger.Entry{Name: "east", Site: []byte(site)}).Enrol(book); witness {
 					s.driver = witnessDriver{}
 				}
 				s.findUnserved(t.Context())
@@ -39,7 +40,7 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			}
 			fromRelease := func() {
 				dir = t.TempDir()
-				require.NoError(t, durable.Save(filepath.Join(dir, ledgerFile), ledgerFormat, &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"east": {}}}))
+				require.NoError(t, durable.Save(filepath.Join(dir, ledger.File), ledger.Format, &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"east": {}}}))
 			}
 			fromRelease()
 			start(2, 0, "")
@@ -65,11 +66,11 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 
 func TestAShelterTellsARebootInTheUpgradeFromAnOldImage(t *testing.T) {
 	dir, shelter := t.TempDir(), shelterIn{dir: t.TempDir()}
-	require.NoError(t, durable.Save(filepath.Join(dir, ledgerFile), ledgerFormat, &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"east": {}, "west": {}}}))
+	require.NoError(t, durable.Save(filepath.Join(dir, ledger.File), ledger.Format, &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"east": {}, "west": {}}}))
 	boot := func(given uint64) *daemon {
-		ledger, err := loadLedger(dir)
+		book, err := ledger.Load(dir)
 		require.NoError(t, err)
-		s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelter, ledger: ledger, saved: ledger, givenBefore: given, history: tree.History{{Number: 3}}}
+		s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelter, ledger: book, saved: book, givenBefore: given, history: tree.History{{Number: 3}}}
 		s.findUnserved(t.Context())
 		return s
 	}

@@ -1,4 +1,4 @@
-package source
+package ledger
 
 import (
 	"fmt"
@@ -8,14 +8,13 @@ import (
 	"strings"
 
 	"farsnap/internal/base/durable"
-	"farsnap/internal/catalog/backup"
 )
 
 // The shelter has the highest number that was given as the end of an empty file's name. A rename raises it, which a full disk allows.
 const givenFilePrefix = ".farsnap-given-"
 
-// findGiven returns that file's name and number. The name is empty if there is none.
-func findGiven(dir string) (name string, given uint64, err error) {
+// FindGiven returns that file's name and number. The name is empty if there is none.
+func FindGiven(dir string) (name string, given uint64, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
 		text, found := strings.CutPrefix(e.Name(), givenFilePrefix)
@@ -26,18 +25,9 @@ func findGiven(dir string) (name string, given uint64, err error) {
 	return name, given, err
 }
 
-// loadGiven goes by the catalog's copy until there is such a file.
-func loadGiven(dir string) (uint64, error) {
-	name, given, err := findGiven(dir)
-	if name != "" || err != nil {
-		return given, err
-	}
-	saved, err := backup.Snapshots(dir)
-	return saved.Newest().Number, err
-}
-
-func raiseGiven(dir string, number uint64) error {
-	name, given, err := findGiven(dir)
+// RaiseGiven never lowers the number, and returns once it is on disk.
+func RaiseGiven(dir string, number uint64) error {
+	name, given, err := FindGiven(dir)
 	path := filepath.Join(dir, fmt.Sprint(givenFilePrefix, number))
 	switch {
 	case err != nil || name != "" && given >= number:

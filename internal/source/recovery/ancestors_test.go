@@ -1,4 +1,4 @@
-package source
+package recovery
 
 import (
 	"testing"
@@ -6,16 +6,15 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
 )
 
 func TestOnlySoManyAncestorsAreKept(t *testing.T) {
-	s := &daemon{cfg: &config.Source{Dir: t.TempDir()}}
+	dir := t.TempDir()
 	var all tree.History
 	for _, number := range []uint64{1, 1000, maxAncestors + 1000} {
 		all = append(all, tree.Snapshot{Number: number, UUID: uuid.New()})
-		require.NoError(t, s.noteAncestors(all[len(all)-1:]))
+		require.NoError(t, NoteAncestors(dir, all[len(all)-1:]))
 	}
-	require.Equal(t, []bool{false, true, true}, []bool{s.isAncestor(all[0]), s.isAncestor(all[1]), s.isAncestor(all[2])})
+	require.Equal(t, []bool{false, true, true}, []bool{IsAncestor(dir, all[0]), IsAncestor(dir, all[1]), IsAncestor(dir, all[2])})
 }
