@@ -15,6 +15,7 @@ import (
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/retain"
 )
 
 // An evacuated pin's snapshot is gone, so it can't be listed again if both sites lose their catalogs.
@@ -53,62 +54,23 @@ type backupState struct {
 	restored  bool  // so there may be pins that only a destination's witnesses know of
 }
 
-// evacuation is the snapshot that some pins show, and the later one that they hold or are moving to.
-type evacuation struct {
-	shown, hold tree.Snapshot
-}
-
-func (s *daemon) evacuationsLocked() (all []evacuation) {
-	for _, name := range s.destinationsLocked() {
-		for _, need := range s.ledger.Destinations[name].Needs {
-			hold, known := s.history.Numbered(need.Hold)
-			seen := map[uint64]bool{need.Hold: true}
-			for _, pin := range need.Pins {
-				if shown, listed := s.history.Numbered(pin.Snapshot); known && listed && !seen[pin.Snapshot] {
-					all, seen[pin.Snapshot] = append(all, evacuation{shown, hold}), true
-				}
-			}
-		}
-	}
-	return all
-}
-
-// keptForBackupLocked returns the snapshots that must stay until the backup has caught up.
-func (s *daemon) keptForBackupLocked() (kept []tree.Snapshot) {
-	if !s.backsUpEvacuations() || s.backup.failing {
-		return nil
-	}
-	for _, e := range s.evacuationsLocked() {
-		keep, saved := e.shown, s.backup.snapshots
-		for _, held := range s.files.Holds().Snapshots {
-			if saved.Has(e.shown) && saved.Has(held) && held.Number > keep.Number && held.Number <= e.hold.Number {
-				keep = held
-			}
-		}
-		if !keep.Same(e.hold) {
-			kept = append(kept, keep)
-		}
-	}
-	return kept
-}
-
 func (s *daemon) backupDueLocked() bool {
 	saved, current := s.backup.snapshots, tree.History(s.catalog.Snapshots())
 	ahead := !s.backup.weighed && saved.Newest().Number > current.Newest().Number // It may have to be restored.
-	return !ahead && !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(s.evacuationsLocked(), func(e evacuation) bool {
+	return !ahead && !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(s.retentionLocked().Evacuations(), func(e retain.Evacuation) bool {
 		// One from before a recovery may have numbers that have since been given again.
-		return !saved.Has(e.shown) || !saved.Has(e.hold) || !current.Has(saved.Newest())
+		return !saved.Has(e.Shown) || !saved.Has(e.Hold) || !current.Has(saved.Newest())
 	})
 }
 
 func (s *daemon) backupUselessLocked() bool {
-	return s.knowsAllPinsLocked() && len(s.evacuationsLocked()) == 0
+	return s.knowsAllPinsLocked() && len(s.retentionLocked().Evacuations()) == 0
 }
 
 // knowsAllPinsLocked takes every destination's word. A pin that one has lost comes back on its own snapshot, to be rescued.
 func (s *daemon) knowsAllPinsLocked() bool {
 	rescuing := func(name string) bool {
-		_, toRescue := s.unheldLocked(s.ledger.Destinations[name])
+		_, toRescue := s.retentionLocked().Unheld(s.ledger.Destinations[name])
 		return len(toRescue) > 0
 	}
 	return len(s.history) > 0 && len(s.doubted) == 0 && !s.loop.recovering && s.accountedForLocked() &&
@@ -126,7 +88,7 @@ func (s *daemon) backupCurrentLocked() bool {
 	if !s.backsUpEvacuations() {
 		return len(saved) > 0 && saved.Has(s.history.Newest())
 	}
-	return !slices.ContainsFunc(s.evacuationsLocked(), func(e evacuation) bool { return !saved.Has(e.shown) || !saved.Has(e.hold) })
+	return !slices.ContainsFunc(s.retentionLocked().Evacuations(), func(e retain.Evacuation) bool { return !saved.Has(e.Shown) || !saved.Has(e.Hold) })
 }
 
 func (s *daemon) backedUp(ctx context.Context) (saved tree.History, err error) {
@@ -261,7 +223,7 @@ func (s *daemon) backupLoop(ctx context.Context) {
 			return
 		}
 		if removed = !due && err == nil; err != nil {
-			monitor.Sleep(ctx, measureInterval)
+			monitor.Sleep(ctx, retain.MeasureInterval)
 		}
 	}
 }

@@ -50,12 +50,12 @@ func (s *daemon) findElsewhere() error {
 		return err
 	}
 	s.mu.Update(func() {
-		for _, needed := range s.neededLocked() {
+		for _, needed := range s.retentionLocked().Needed() {
 			home, listed := last.Others[needed.UUID]
 			if !listed {
 				home = last.Current
 			}
-			if home != "" && home != now.Current && !s.brokenLocked(needed.UUID) {
+			if home != "" && home != now.Current && !s.retentionLocked().IsBroken(needed.UUID) {
 				now.Others[needed.UUID] = home
 				doubt := fmt.Errorf("it was held by %s, and %w", home, errElsewhere)
 				s.held = withHold(slices.DeleteFunc(s.held, driver.Is(needed.UUID)), driver.Snapshot{UUID: needed.UUID, Taken: needed.Taken, Doubt: doubt})

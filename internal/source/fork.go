@@ -51,7 +51,7 @@ func (s *daemon) hasPassedLocked(t recovery.Theirs) bool {
 
 // lostLocked reports whether a need of a destination that is apart may be for a tree that the catalog lacks.
 func (s *daemon) lostLocked(need *pb.Need) bool {
-	return len(need.Uuid) == 0 || !s.knowsLocked(s.holdOfLocked(need))
+	return len(need.Uuid) == 0 || !s.retentionLocked().Knows(s.retentionLocked().HoldOf(need))
 }
 
 func (s *daemon) usesLostTreesLocked(c *contact, needs []*pb.Need) bool {

@@ -20,6 +20,7 @@ import (
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/publish"
 	"farsnap/internal/source/recovery"
+	"farsnap/internal/source/retain"
 )
 
 func TestFrozen(t *testing.T) {
@@ -53,7 +54,7 @@ func TestFrozen(t *testing.T) {
 			s.savePublished()
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, recovery.NoteAncestors(s.cfg.Dir, tree.History{snapshot(1), snapshot(3)}))
-			saveMostFree(dir, mostFree)
+			retain.SaveMostFree(dir, mostFree)
 			require.NoError(t, moved.save(dir))
 			require.NoError(t, publish.WaysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.Save(dir))
 			require.NoError(t, publish.MarkWaysStale(dir))
@@ -105,9 +106,9 @@ func TestFrozen(t *testing.T) {
 			if last, err := loadHomes(dir); !errors.Is(err, os.ErrNotExist) {
 				require.Equal(t, moved, last)
 			}
-			free, err := loadMostFree(dir)
-			if _, absent := os.Stat(filepath.Join(dir, freeFile)); absent == nil { // The first release had none.
-				require.Equal(t, mostFree, free)
+			meter, err := retain.LoadMeter(dir)
+			if _, absent := os.Stat(filepath.Join(dir, "free.json")); absent == nil { // The first release had none.
+				require.Equal(t, mostFree, meter.MostFree)
 			}
 			return err
 		},

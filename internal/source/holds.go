@@ -7,21 +7,19 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/google/uuid"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/retain"
 	"farsnap/internal/source/serve"
 )
 
-// A hold is a snapshot that the driver keeps. These always hold:
+// Package retain says why each snapshot is held. This file keeps to these:
 //
 //   - A snapshot is held before it is folded, and so before it is offered.
-//   - holdsLocked alone says why each is held. One that has a reason goes only by
-//     `holds break` or source.free_floor.
 //   - A destination's reasons change only by its own Sync, or by `holds retire`. A Sync
 //     from below its last acknowledgement changes none, and nor do time and silence.
 //   - While pins may be unaccounted for, after a restart here or a restore there, what is
@@ -36,84 +34,16 @@ import (
 //	destination: Sync says "head 8, and a pin needs 7"
 //	source:      7 loses the reason "head" and gains "pinned" in one step
 
-// Why a snapshot is held.
-const (
-	reasonNewest      = "newest"
-	reasonOffer       = "offer"
-	reasonHead        = "head"
-	reasonPinned      = "pinned"
-	reasonUnconfirmed = "unconfirmed"
-	reasonBackup      = "backup"
-	reasonVerify      = "verify"
-)
+func (s *daemon) retentionLocked() retain.State {
+	return retain.State{
+		Held: s.held, History: s.history, Listed: s.files.Holds().Snapshots, Ledger: s.ledger,
+		Doubted: s.doubted, Folding: s.loop.folding, Audited: s.audited, Unsure: s.unsure, UnknownHolds: s.unknownHolds, Afresh: s.loop.afresh > 0,
+		Backup: s.backup.snapshots, AwaitsBackup: s.backsUpEvacuations() && !s.backup.failing, Costs: s.space.Last.Snapshots,
+	}
+}
 
 // maxStranded bounds the holds that restarts can add during an outage.
 const maxStranded = 3
-
-// holdsLocked describes each held snapshot, in the order of s.held. One without
-// a reason is due for release.
-func (s *daemon) holdsLocked() []*pb.Hold {
-	holds := make([]*pb.Hold, len(s.held))
-	byID := map[uuid.UUID]*pb.Hold{}
-	known := s.files.Holds()
-	for i, h := range s.held {
-		holds[i] = &pb.Hold{Uuid: h.UUID.String(), TakenUnix: h.Taken.Unix(), Bytes: -1, ExclusiveBytes: -1}
-		if space, measured := s.space.last.Snapshots[h.UUID]; measured {
-			holds[i].Bytes, holds[i].ExclusiveBytes = space.Referenced, space.Exclusive
-		}
-		byID[h.UUID] = holds[i]
-	}
-	for _, snapshot := range known.Snapshots {
-		byID[snapshot.UUID].Number = snapshot.Number
-	}
-	claim := func(id uuid.UUID, reason, destination string, pins ...*pb.Claim) {
-		h := byID[id]
-		if h == nil {
-			return
-		}
-		h.Pins = append(h.Pins, pins...)
-		if !slices.Contains(h.Reasons, reason) {
-			h.Reasons = append(h.Reasons, reason)
-		}
-		if destination != "" && !slices.Contains(h.Destinations, destination) {
-			h.Destinations = append(h.Destinations, destination)
-		}
-	}
-	claim(s.history.Newest().UUID, reasonNewest, "")
-	claim(s.loop.folding, reasonNewest, "")
-	claim(s.audited, reasonVerify, "")
-	for _, name := range s.destinationsLocked() {
-		d := s.ledger.Destinations[name]
-		claim(d.Offer.Tree().UUID, reasonOffer, name)
-		claim(d.Acknowledged.Tree().UUID, reasonHead, name)
-		for _, need := range d.Needs {
-			claim(s.holdOfLocked(need), reasonPinned, name, need.Pins...)
-		}
-		_, toRescue := s.unheldLocked(d)
-		for _, need := range toRescue {
-			claim(standIn(known.Snapshots, need).UUID, reasonPinned, name, need.Pins...)
-		}
-	}
-	for _, snapshot := range s.keptForBackupLocked() {
-		claim(snapshot.UUID, reasonBackup, "")
-	}
-	for id := range s.doubted {
-		claim(id, reasonUnconfirmed, "")
-	}
-	return holds
-}
-
-// holdOfLocked goes by a need's number only if the destination knows no better, since a
-// source that has lost its catalog may have given that number again.
-func (s *daemon) holdOfLocked(need *pb.Need) uuid.UUID {
-	if id, err := uuid.FromBytes(need.Uuid); err == nil && id != uuid.Nil {
-		return id
-	}
-	snapshot, _ := s.history.Numbered(need.Hold)
-	return snapshot.UUID
-}
-
-func unwanted(h *pb.Hold) bool { return len(h.Reasons) == 0 }
 
 // doubtLocked keeps snapshots until every destination has listed its pins again.
 func (s *daemon) doubtLocked(snapshots []driver.Snapshot) {
@@ -142,7 +72,7 @@ func (s *daemon) allListedLocked() bool {
 		return !s.ledger.Destinations[name].GetRetired() && (s.contacts[name] == nil || !s.contacts[name].confirmed)
 	}
 	wanted := func(h driver.Snapshot) bool {
-		return forgotten(h) && slices.ContainsFunc(s.neededLocked(), func(n tree.Snapshot) bool { return n.UUID == h.UUID })
+		return forgotten(h) && slices.ContainsFunc(s.retentionLocked().Needed(), func(n tree.Snapshot) bool { return n.UUID == h.UUID })
 	}
 	return !slices.ContainsFunc(s.knownNamesLocked(), silent) && !slices.ContainsFunc(s.held, wanted)
 }
@@ -153,17 +83,13 @@ func (s *daemon) settleDoubtsLocked() {
 	case before == 0:
 	case s.accountedForLocked():
 		clear(s.doubted)
-	case s.allListedLocked() && !s.mayNeedRescueLocked(): // Only a lost tree's hold can be needed unseen.
-		maps.DeleteFunc(s.doubted, func(id uuid.UUID, _ bool) bool { return s.knowsLocked(id) })
+	case s.allListedLocked() && !s.retentionLocked().MayNeedRescue(): // Only a lost tree's hold can be needed unseen.
+		maps.DeleteFunc(s.doubted, func(id uuid.UUID, _ bool) bool { return s.retentionLocked().Knows(id) })
 	}
 	if len(s.doubted) < before {
 		s.refreshLocked()
 	}
 }
-
-// hasUnknownHoldsLocked reports whether a snapshot in doubt is unknown to the
-// catalog, as when the catalog is older than the holds.
-func (s *daemon) hasUnknownHoldsLocked() bool { return s.unknownHolds }
 
 // refreshLocked follows every change to held, doubted, history or the ledger.
 func (s *daemon) refreshLocked() {
@@ -180,14 +106,14 @@ func (s *daemon) refreshLocked() {
 			delete(unknown, snapshot.UUID)
 		}
 	}
-	s.unknownHolds = false
+	s.unsure, s.unknownHolds = s.unsureLocked(), false
 	for id := range unknown {
 		s.unknownHolds = s.unknownHolds || s.doubted[id] && !slices.Contains(s.loop.suspects, id)
 	}
 	// If the newest is gone, the snapshot that is being taken may have its files.
 	_, keepsRecords := s.driver.(driver.Reholder)
 	replacing := keepsRecords && s.isGoneLocked(s.history.Newest()) && s.loop.outlived != s.history.Newest().UUID
-	holds.Incomplete = s.unknownHolds || s.unsureLocked() || replacing || s.spare != nil
+	holds.Incomplete = s.unknownHolds || s.unsure || replacing || s.spare != nil
 	s.files.Update(holds)
 	s.mu.NotifyLocked()
 }
@@ -209,8 +135,8 @@ func (s *daemon) noteOfferLocked(offer tree.Snapshot) error {
 // crowdedLocked reports whether restarts have left so many holds in doubt that the
 // source should add none until a destination calls.
 func (s *daemon) crowdedLocked() bool {
-	needed := func(h *pb.Hold) bool { return !slices.Equal(h.Reasons, []string{reasonUnconfirmed}) }
-	return len(s.contacts) == 0 && len(slices.DeleteFunc(s.holdsLocked(), needed)) >= maxStranded
+	needed := func(h *pb.Hold) bool { return !slices.Equal(h.Reasons, []string{retain.ReasonUnconfirmed}) }
+	return len(s.contacts) == 0 && len(slices.DeleteFunc(s.retentionLocked().Holds(), needed)) >= maxStranded
 }
 
 // release gives up the holds that choose picks from the current ones, and
@@ -219,7 +145,7 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 	s.holding.Lock()
 	defer s.holding.Unlock()
 	s.mu.Lock()
-	chosen, err := choose(s.holdsLocked())
+	chosen, err := choose(s.retentionLocked().Holds())
 	if err != nil || len(chosen) == 0 {
 		s.mu.Unlock()
 		return nil, err
@@ -229,11 +155,9 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 		going[uuid.MustParse(h.Uuid)] = true
 		bytes += max(h.Bytes, 0)
 	}
-	s.noteBrokenLocked(s.withRescuesLocked(going))
-	s.space.coming += bytes
+	s.noteBrokenLocked(s.retentionLocked().WithRescues(going))
+	s.space.Releasing(bytes)
 	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h driver.Snapshot) bool { return going[h.UUID] })
-	s.space.stale = true
-	s.space.releases++
 	s.refreshLocked()
 	s.mu.Unlock()
 
@@ -250,13 +174,32 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 	if err != nil {
 		return nil, err
 	}
-	s.mu.Update(func() { s.space.released = append(s.space.released, release{time.Now(), bytes}) })
+	s.mu.Update(func() { s.space.Released(bytes) })
 	return chosen, nil
 }
 
 func (s *daemon) releaseUnwanted(ctx context.Context) error {
 	_, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {
-		return slices.DeleteFunc(holds, func(h *pb.Hold) bool { return !unwanted(h) }), nil
+		return slices.DeleteFunc(holds, func(h *pb.Hold) bool { return !retain.Unwanted(h) }), nil
 	})
 	return err
+}
+
+// noteBrokenLocked is given holds that are going, and records those that a destination needs.
+func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
+	if next := s.retentionLocked().Break(going); next != s.ledger {
+		s.ledger = next
+		_ = s.saveLocked(next) // Breaking doesn't wait for the disk, and the status shows the failure.
+	}
+}
+
+// noteTakeOverLocked counts the other source's holds as broken. A rescue could fetch none of their files.
+func (s *daemon) noteTakeOverLocked(d *pb.DestinationLedger) {
+	ids := []uuid.UUID{d.Acknowledged.Tree().UUID}
+	for _, need := range d.Needs {
+		ids = append(ids, s.retentionLocked().HoldOf(need))
+	}
+	s.noteBrokenLocked(slices.DeleteFunc(ids, func(id uuid.UUID) bool {
+		return slices.ContainsFunc(s.held, func(h driver.Snapshot) bool { return h.UUID == id && !forgotten(h) })
+	}))
 }

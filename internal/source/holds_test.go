@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/recovery"
+	"farsnap/internal/source/retain"
 )
 
 // The source has lost its ledger, and has recovered the catalog of one destination.
@@ -36,11 +37,11 @@ func TestADestinationThatIsRefusedStillKeepsItsHolds(t *testing.T) {
 	}
 	require.NotNil(t, call("second", theirHead).Conflict)
 	require.Nil(t, call("first", head).Conflict)
-	require.Equal(t, []string{reasonUnconfirmed}, s.holdsLocked()[0].Reasons)
+	require.Equal(t, []string{retain.ReasonUnconfirmed}, s.retentionLocked().Holds()[0].Reasons)
 
 	s.ledger = ledger.Amend(s.ledger, "second", func(d *pb.DestinationLedger) { d.Retired = true })
 	call("first", head)
-	require.Empty(t, s.holdsLocked()[0].Reasons)
+	require.Empty(t, s.retentionLocked().Holds()[0].Reasons)
 }
 
 func TestABreakOutlastsARestartAndDoesNotPassToTheNextHold(t *testing.T) {
@@ -48,17 +49,20 @@ func TestABreakOutlastsARestartAndDoesNotPassToTheNextHold(t *testing.T) {
 	s.cfg.Dir = t.TempDir()
 	s.held = s.held[1:] // as after an evacuation that the destination has forgotten
 	s.mu.Update(s.refreshLocked)
-	rescues := func() int { _, toRescue := s.unheldLocked(s.ledger.Destinations["there"]); return len(toRescue) }
+	rescues := func() int {
+		_, toRescue := s.retentionLocked().Unheld(s.ledger.Destinations["there"])
+		return len(toRescue)
+	}
 	require.Equal(t, 1, rescues())
 
-	s.noteBrokenLocked(s.withRescuesLocked(map[uuid.UUID]bool{s.held[0].UUID: true}))
+	s.noteBrokenLocked(s.retentionLocked().WithRescues(map[uuid.UUID]bool{s.held[0].UUID: true}))
 	s.held = s.held[1:]
 	var err error
 	s.ledger, err = ledger.Load(s.cfg.Dir)
 	require.NoError(t, err)
 	s.mu.Update(s.refreshLocked)
 	require.Zero(t, rescues())
-	_, broken := s.verdictsLocked(s.ledger.Destinations["there"])
+	_, broken := s.retentionLocked().Verdicts(s.ledger.Destinations["there"], true)
 	require.Equal(t, []uint64{1, 2}, broken)
 }
 
@@ -74,7 +78,7 @@ func TestABreakDoesNotCountForAPinThatHadLeftTheHold(t *testing.T) {
 	require.NoError(t, err)
 	s.mu.Update(s.refreshLocked)
 	rescued := func(pins ...*pb.Claim) bool { // They are back on their first hold.
-		_, toRescue := s.unheldLocked(&pb.DestinationLedger{Needs: []*pb.Need{{Hold: 1, Pins: pins}}})
+		_, toRescue := s.retentionLocked().Unheld(&pb.DestinationLedger{Needs: []*pb.Need{{Hold: 1, Pins: pins}}})
 		return len(toRescue) > 0
 	}
 	require.False(t, rescued(victim, moving))
@@ -88,7 +92,7 @@ func TestAPinThatIsOnlyCountedMayHaveLeftABrokenHold(t *testing.T) {
 		s.cfg.Dir = t.TempDir()
 		d.Needs[0].Pins, d.Needs[1].Pins = []*pb.Claim{counted}, left
 		s.noteBrokenLocked([]uuid.UUID{s.held[0].UUID})
-		return s.rescuableLocked(&pb.Need{Hold: 1, Pins: []*pb.Claim{back}})
+		return s.retentionLocked().Rescuable(&pb.Need{Hold: 1, Pins: []*pb.Claim{back}})
 	}
 	require.True(t, rescued(named, counted))
 	require.True(t, rescued(counted, named))
@@ -100,9 +104,9 @@ func TestAPinThatHasLostSomeFilesIsRescued(t *testing.T) {
 	s.held = s.held[1:]
 	d.Needs[0].Pins[0].LostFiles = true
 	s.mu.Update(s.refreshLocked)
-	_, toRescue := s.unheldLocked(d)
+	_, toRescue := s.retentionLocked().Unheld(d)
 	require.Len(t, toRescue, 1)
-	require.Contains(t, s.holdsLocked()[0].Pins, d.Needs[0].Pins[0], "the next hold must stand in")
+	require.Contains(t, s.retentionLocked().Holds()[0].Pins, d.Needs[0].Pins[0], "the next hold must stand in")
 }
 
 func TestAPinThatArrivesAfterTheBreakOfItsHoldIsRescued(t *testing.T) {
@@ -119,7 +123,7 @@ func TestAPinThatArrivesAfterTheBreakOfItsHoldIsRescued(t *testing.T) {
 		var err error
 		s.ledger, err = ledger.Load(s.cfg.Dir)
 		require.NoError(t, err)
-		_, toRescue := s.unheldLocked(s.ledger.Destinations["there"])
+		_, toRescue := s.retentionLocked().Unheld(s.ledger.Destinations["there"])
 		return len(toRescue) > 0
 	}
 	require.False(t, rescuedOn(1))

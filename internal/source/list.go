@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/retain"
 )
 
 // Hold is one held snapshot, as `farsnap holds` reports it.
@@ -92,7 +93,7 @@ func (list HoldList) PrintHurt(w io.Writer) {
 		if h.UnnamedPins > 0 {
 			hurt = append(hurt, fmt.Sprintf("%d more jobs on hold %s, which `farsnap pins` lists at the destination", h.UnnamedPins, h.name()))
 		}
-		if slices.Contains(h.Reasons, reasonHead) || slices.Contains(h.Reasons, reasonOffer) || slices.Contains(h.Reasons, reasonUnconfirmed) {
+		if slices.Contains(h.Reasons, retain.ReasonHead) || slices.Contains(h.Reasons, retain.ReasonOffer) || slices.Contains(h.Reasons, retain.ReasonUnconfirmed) {
 			hurt = append(hurt, "any job on snapshot "+h.name()+" that the source hasn't heard of, or that starts on it")
 		}
 	}

@@ -22,7 +22,7 @@ func (s *daemon) findMissedHolds(ctx context.Context, t recovery.Theirs, needs [
 	ids := []uuid.UUID{t.Head.UUID, t.Catalog.Newest().UUID}
 	s.mu.Lock()
 	for _, need := range needs {
-		ids = append(ids, s.holdOfLocked(need))
+		ids = append(ids, s.retentionLocked().HoldOf(need))
 	}
 	held := driver.SetOf(s.held)
 	s.mu.Unlock()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,6 +16,7 @@ import (
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/retain"
 )
 
 // Take implements pb.SourceServer.
@@ -109,7 +109,7 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error) {
 	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	s.mu.Lock()
-	holds := s.holdsLocked()
+	holds := s.retentionLocked().Holds()
 	s.mu.Unlock()
 	return &pb.HoldsReply{Holds: s.jobs.Name(holds)}, nil
 }
@@ -119,7 +119,7 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	reply := &pb.HoldsReply{}
 	broken, err := s.release(ctx, func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
-		reply.Holds, err = chooseBreak(holds, req)
+		reply.Holds, err = retain.ChooseBreak(holds, req)
 		if req.DryRun {
 			return nil, err
 		}
@@ -130,36 +130,6 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 	}
 	reply.Holds = s.jobs.Name(reply.Holds)
 	return reply, err
-}
-
-// chooseBreak spares the newest snapshot, without which the next would take a
-// full scan and make every file look changed.
-func chooseBreak(holds []*pb.Hold, req *pb.BreakRequest) ([]*pb.Hold, error) {
-	spared := map[*pb.Hold]bool{}
-	for i, h := range holds {
-		// Until a lost catalog is recovered, it can't say which the next snapshot will be
-		// compared with: the head or, if the ledger is lost too, most likely the last.
-		spared[h] = slices.Contains(h.Reasons, reasonNewest) || h.Number == 0 && (i == len(holds)-1 || slices.Contains(h.Reasons, reasonHead))
-	}
-	isNewest := func(h *pb.Hold) bool { return spared[h] }
-	names := func(h *pb.Hold, name string) bool {
-		return name == h.Uuid || h.Number > 0 && name == strconv.FormatUint(h.Number, 10)
-	}
-	for _, name := range req.Snapshots {
-		switch i := slices.IndexFunc(holds, func(h *pb.Hold) bool { return names(h, name) }); {
-		case i < 0:
-			return nil, status.Errorf(codes.NotFound, "snapshot %q isn't held; `farsnap holds` lists those that are", name)
-		case isNewest(holds[i]):
-			return nil, status.Errorf(codes.FailedPrecondition, "snapshot %s is the newest, which the next is compared with; run `farsnap snapshot` first", name)
-		}
-	}
-	chosen := slices.DeleteFunc(holds, func(h *pb.Hold) bool {
-		return isNewest(h) || len(req.Snapshots) > 0 && !slices.ContainsFunc(req.Snapshots, func(name string) bool { return names(h, name) })
-	})
-	if len(req.Snapshots) == 0 && !req.All {
-		chosen = chosen[:min(1, len(chosen))]
-	}
-	return chosen, nil
 }
 
 // Forget implements pb.SourceServer.
@@ -174,8 +144,8 @@ func (s *daemon) Forget(ctx context.Context, req *pb.DestinationRequest) (*pb.Ho
 		s.dismissLocked(req.Name)
 		s.settleDoubtsLocked()
 		var freed []*pb.Hold
-		for i, h := range s.holdsLocked() {
-			if unwanted(h) {
+		for i, h := range s.retentionLocked().Holds() {
+			if retain.Unwanted(h) {
 				freed = append(freed, before[i])
 			}
 		}

@@ -27,7 +27,7 @@ const (
 func (s *daemon) awaitPlace(ctx context.Context) {
 	s.setActivity(waiting)
 	s.mu.AwaitFor(ctx, callTimeout, func() bool {
-		return !s.hasUnknownHoldsLocked() && !s.unsureLocked() || s.loop.recovering || !s.firstAnswerLocked().IsZero()
+		return !s.unknownHolds && !s.unsureLocked() || s.loop.recovering || !s.firstAnswerLocked().IsZero()
 	})
 	s.mu.Lock()
 	hasBase := driver.SetOf(s.held)[s.history.Newest().UUID]
@@ -65,7 +65,7 @@ func (s *daemon) aloneLocked() bool {
 		return true
 	}
 	mayBeLost := s.unsureLocked() && len(s.ledger.Destinations) == 0 && s.loop.owed <= s.loop.ended
-	return len(s.destinationsLocked()) == 0 && !s.hasUnknownHoldsLocked() && !mayBeLost
+	return len(s.destinationsLocked()) == 0 && !s.unknownHolds && !mayBeLost
 }
 
 func (s *daemon) scanProblemLocked() *pb.Problem {
@@ -90,7 +90,7 @@ func (s *daemon) scanProblemLocked() *pb.Problem {
 			Remedy: mend + "; if the destination is gone for good, run `farsnap holds retire NAME`",
 		}
 	}
-	if !s.hasUnknownHoldsLocked() {
+	if !s.unknownHolds {
 		return &pb.Problem{
 			What:   "source.dir is new or was lost, and the source waits for a destination, which may spare it a full scan",
 			Remedy: "start the destination or mend the link; to scan now, run `farsnap snapshot`",
@@ -150,8 +150,8 @@ func (s *daemon) placedLocked() bool {
 	case s.loop.recovering:
 		return false
 	case !s.loop.placed:
-		return !s.hasUnknownHoldsLocked() && (s.original || !s.unsureLocked())
+		return !s.unknownHolds && (s.original || !s.unsureLocked())
 	}
 	// One has called. Another can be ahead of it only by a later hold.
-	return len(s.unheardLocked()) == 0 || !s.doubted[s.lastFound] || s.knowsLocked(s.lastFound)
+	return len(s.unheardLocked()) == 0 || !s.doubted[s.lastFound] || s.retentionLocked().Knows(s.lastFound)
 }

@@ -21,27 +21,13 @@ import (
 
 func forgotten(h driver.Snapshot) bool { return errors.Is(h.Doubt, driver.ErrForgotten) }
 
-// neededLocked returns those of the catalog's snapshots that must be held.
-func (s *daemon) neededLocked() tree.History {
-	needed := []tree.Snapshot{s.history.Newest()}
-	for _, name := range s.destinationsLocked() {
-		d := s.ledger.Destinations[name]
-		needed = append(needed, d.Acknowledged.Tree(), d.Offer.Tree())
-		for _, need := range d.Needs {
-			snapshot, _ := s.history.Numbered(need.Hold)
-			needed = append(needed, snapshot)
-		}
-	}
-	return tree.History(slices.DeleteFunc(needed, func(n tree.Snapshot) bool { return !s.history.Has(n) })).With()
-}
-
 // recallLocked adds to the holds those snapshots that the driver may have forgotten.
 func (s *daemon) recallLocked(snapshots tree.History) {
 	if _, ok := s.driver.(driver.Reholder); !ok {
 		return
 	}
 	for _, snapshot := range snapshots {
-		if !s.brokenLocked(snapshot.UUID) && !s.sight.lost[snapshot.UUID] && !slices.ContainsFunc(s.held, driver.Is(snapshot.UUID)) {
+		if !s.retentionLocked().IsBroken(snapshot.UUID) && !s.sight.lost[snapshot.UUID] && !slices.ContainsFunc(s.held, driver.Is(snapshot.UUID)) {
 			s.held = withHold(s.held, driver.Snapshot{UUID: snapshot.UUID, Taken: snapshot.Taken, Doubt: driver.ErrForgotten})
 			s.sight.retry = time.Time{}
 		}
@@ -50,7 +36,7 @@ func (s *daemon) recallLocked(snapshots tree.History) {
 
 // recallNeededLocked also drops the record of losses that no longer matter.
 func (s *daemon) recallNeededLocked() {
-	needed := s.neededLocked()
+	needed := s.retentionLocked().Needed()
 	maps.DeleteFunc(s.sight.lost, func(id uuid.UUID, _ bool) bool {
 		return !slices.ContainsFunc(needed, func(n tree.Snapshot) bool { return n.UUID == id })
 	})

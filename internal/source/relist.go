@@ -57,14 +57,14 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.
 func (s *daemon) mayOfferLocked(c *contact) bool {
 	unproven := (s.loop.afresh > 0 || s.backup.restored) && s.ledger.Highest == 0
-	awaits := (unproven || s.backup.restored || s.hasUnknownHoldsLocked()) && s.awaitsWitnessesLocked(c)
+	awaits := (unproven || s.backup.restored || s.unknownHolds) && s.awaitsWitnessesLocked(c)
 	return !s.loop.relisting && !s.reusedLocked() && !awaits && s.gapsLocked().first == 0
 }
 
 // awaitsWitnessesLocked waits only briefly unless the holds show that there was an earlier
 // catalog, since a new site has no witnesses until its stores have started.
 func (s *daemon) awaitsWitnessesLocked(c *contact) bool {
-	return c.unvouched && (s.backup.restored || s.hasUnknownHoldsLocked() || time.Since(c.since) < stragglerTimeout)
+	return c.unvouched && (s.backup.restored || s.unknownHolds || time.Since(c.since) < stragglerTimeout)
 }
 
 // gaps are the pinned trees that a destination and the catalog both lack, and that the source can get back.
@@ -85,14 +85,14 @@ func (s *daemon) gapsLocked() (g gaps) {
 			other, taken := s.history.Numbered(number)
 			has, _ := c.Catalog.Numbered(number)
 			stays := taken && (number <= s.ledger.Highest || s.loop.regained[other.UUID]) // It was offered, or may be pinned.
-			if number == 0 || has.UUID == id || stays || s.knowsLocked(id) {
+			if number == 0 || has.UUID == id || stays || s.retentionLocked().Knows(id) {
 				return false
 			}
 			g.first = min(cmp.Or(g.first, number), number)
 			return true
 		}
 		for _, need := range c.needs {
-			id := s.holdOfLocked(need)
+			id := s.retentionLocked().HoldOf(need)
 			listed, tried := s.loop.regained[id]
 			if i := slices.IndexFunc(s.held, driver.Is(id)); i >= 0 && (listed || !tried) && isGap(need.Hold, id) {
 				g.unlisted = g.unlisted.With(tree.Snapshot{Number: need.Hold, UUID: id, Taken: s.held[i].Taken})

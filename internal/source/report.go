@@ -19,14 +19,8 @@ import (
 	"farsnap/internal/source/serve"
 )
 
-const (
-	// silenceLimit is many times the length of a long poll.
-	silenceLimit = time.Minute
-	// The source warns when it will be full within warnAhead, or has less than
-	// 1/warnFraction of its space free.
-	warnAhead    = 24 * time.Hour
-	warnFraction = 20
-)
+// silenceLimit is many times the length of a long poll.
+const silenceLimit = time.Minute
 
 var (
 	newestNumber  = gauge("newest_snapshot", "Number of the newest snapshot.")
@@ -52,13 +46,13 @@ func (s *daemon) exportLocked() {
 		newestTaken.Set(float64(newest.Taken.Unix()))
 	}
 	heldSnapshots.Set(float64(len(s.held)))
-	heldBytes.Set(float64(s.space.last.Held))
+	heldBytes.Set(float64(s.space.Last.Held))
 	budgetBytes.Set(float64(s.cfg.HoldBudget))
-	overBudget.Set(float64(min(len(s.budgetProblemsLocked()), 1)))
-	freeBytes.Set(float64(s.space.last.Free))
-	totalBytes.Set(float64(s.space.last.Total))
+	overBudget.Set(float64(min(len(s.budgetLocked().Excesses()), 1)))
+	freeBytes.Set(float64(s.space.Last.Free))
+	totalBytes.Set(float64(s.space.Last.Total))
 	interval.Set(time.Duration(s.cfg.Interval).Seconds())
-	untilFull.Set(float64(s.space.secondsLeft))
+	untilFull.Set(float64(s.space.SecondsLeft))
 	problemCount.Set(float64(len(s.problemsLocked())))
 }
 
@@ -85,15 +79,15 @@ func (s *daemon) report() *pb.SourceReport {
 		notes = append(notes, "The source has lost its directory, and can't tell whether it has other destinations. "+
 			"The site's tool may hold snapshots that `farsnap holds` doesn't list; restart the source once every destination has called, and it releases those.")
 	}
-	space := s.space.last
+	space := s.space.Last
 	scans, diffs := &s.publisher.Scans, &s.publisher.Diffs
 	report := &pb.SourceReport{
 		Newest: pb.FromSnapshot(s.history.Newest()), Activity: s.loop.activity,
 		IntervalMillis: time.Duration(s.cfg.Interval).Milliseconds(),
 		FilesScanned:   scans.Files(), ChangesRead: diffs.Files(), LastScan: scans.Last(), LastFold: diffs.Last(),
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
-		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.secondsLeft,
-		Link: link, Notes: append(notes, s.publisher.Notes()...), Problems: s.problemsLocked(), Holds: s.holdsLocked(), TreePath: []byte(TreePath(s.cfg)),
+		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.SecondsLeft,
+		Link: link, Notes: append(notes, s.publisher.Notes()...), Problems: s.problemsLocked(), Holds: s.retentionLocked().Holds(), TreePath: []byte(TreePath(s.cfg)),
 		CatalogCopied: s.catalogCopiedLocked(),
 	}
 	for _, name := range s.knownNamesLocked() {
@@ -140,7 +134,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, s.publisher.Problems()...)
 	problems = append(problems, serve.HungProblems(s.link)...)
 	problems = append(problems, s.unseenProblemsLocked()...)
-	problems = append(problems, s.expiryProblemsLocked()...)
+	problems = append(problems, s.budgetLocked().ExpiryProblems()...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -177,7 +171,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 			add("the next snapshot ends that; if the source follows the site's snapshots, take one",
 				"snapshot %d, the head of destination %q, is no longer held: new jobs there get errors for files that aren't hydrated or in another hold", head.Number, name)
 		}
-		broken, toRescue := s.unheldLocked(s.ledger.Destinations[name])
+		broken, toRescue := s.retentionLocked().Unheld(s.ledger.Destinations[name])
 		for _, need := range broken {
 			add("restart those jobs on a new pin if they fail",
 				"snapshot %d is no longer held: jobs %s get errors for files that have changed since and weren't hydrated", need.Hold, joblist.Quote(need.Pins))
@@ -187,55 +181,5 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 				"snapshot %d was released earlier, and the destination has yet to check that its stores have the files of jobs %s", need.Hold, joblist.Quote(need.Pins))
 		}
 	}
-	return append(problems, s.spaceProblemsLocked()...)
-}
-
-func (s *daemon) spaceProblemsLocked() (problems []*pb.Problem) {
-	add := func(remedy, format string, args ...any) {
-		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
-	}
-	space := s.space.last
-	freeSome := "farsnap's holds aren't the cause; delete files or the site's own snapshots, or add space"
-	if s.holdsMatterLocked() {
-		freeSome = "see `farsnap holds`; end old pins, lower source.hold_budget, or run `farsnap holds break`"
-	}
-	if left := s.space.secondsLeft; left >= 0 && left < int64(warnAhead.Seconds()) {
-		add(freeSome, "the source's file system will be full in about %s: %s is free",
-			max(time.Duration(left)*time.Second, time.Minute).Round(time.Minute), config.Size(space.Free))
-	} else if space.Free < space.Total/warnFraction {
-		add(freeSome, "the source's file system is nearly full: %s of %s is free", config.Size(space.Free), config.Size(space.Total))
-	}
-	return append(problems, s.budgetProblemsLocked()...)
-}
-
-func (s *daemon) budgetProblemsLocked() (problems []*pb.Problem) {
-	const evacuating = "the destination evacuates its oldest pins while the link is up, and until then the holds stay; " +
-		"to have the space sooner, end pins or run `farsnap holds break`"
-	add := func(format string, args ...any) {
-		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: evacuating})
-	}
-	space := s.space.last
-	switch held, budget := s.budgetLocked(); {
-	case held <= budget:
-	case s.cfg.HoldBudget > 0 && space.Held >= 0:
-		add("holds take %s, over the budget of %s", config.Size(held), s.cfg.HoldBudget)
-	case s.holdsMatterLocked():
-		add("holds are filling the source's file system: they take up to %s, and %s is free", config.Size(held), config.Size(space.Free))
-	}
-	return append(problems, s.quotaProblemsLocked()...)
-}
-
-// holdsMatterLocked reports whether there are holds that could be given up, and that
-// may cost a good part of the space that the live tree leaves.
-func (s *daemon) holdsMatterLocked() bool {
-	space := s.space.last
-	return (space.Held < 0 || space.Held > space.Free/10) && slices.ContainsFunc(s.holdsLocked(), s.lastsLocked)
-}
-
-// lastsLocked is false for the newest hold, and for a head that the destination is about to leave.
-func (s *daemon) lastsLocked(h *pb.Hold) bool {
-	silent := slices.ContainsFunc(h.Destinations, func(name string) bool {
-		return s.contacts[name] == nil || time.Since(s.contacts[name].heard) > 2*pollLimit
-	})
-	return !slices.Contains(h.Reasons, reasonNewest) && (silent || len(h.Pins) > 0 || slices.Contains(h.Reasons, reasonUnconfirmed))
+	return append(problems, s.budgetLocked().SpaceProblems()...)
 }

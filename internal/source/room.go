@@ -110,7 +110,7 @@ func (s *daemon) setAside(ctx context.Context) error {
 // breaking a hold does. It reports whether that may yet show to be enough.
 func (s *daemon) giveWay(ctx context.Context) bool {
 	s.mu.Lock()
-	short, stale := s.backupFloor()-s.space.last.Free, s.space.stale
+	short, stale := s.backupFloor()-s.space.Last.Free, s.space.Stale
 	if short <= 0 {
 		s.backup.gaveWay = time.Time{}
 	}

@@ -19,6 +19,7 @@ import (
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/publish"
+	"farsnap/internal/source/retain"
 )
 
 // The shelter is the source's second place for its state, which outlasts its directory. It is in
@@ -169,7 +170,7 @@ func (s *daemon) keepShelter(ctx context.Context) (refusal error) {
 		case refusal != nil:
 			return refusal
 		case err != nil:
-			s.mu.AwaitFor(ctx, measureInterval, due)
+			s.mu.AwaitFor(ctx, retain.MeasureInterval, due)
 		default:
 			s.mu.Await(ctx, due)
 		}

@@ -15,6 +15,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/retain"
 )
 
 // A hold that can't be seen stays in s.held, with its Doubt. Its readers wait, no pin moves
@@ -41,8 +42,8 @@ func (s *daemon) listHeld(ctx context.Context) error {
 
 // watchLoop looks at the holds while a long Take or Release keeps listHeld waiting.
 func (s *daemon) watchLoop(ctx context.Context) {
-	for monitor.Sleep(ctx, measureInterval) {
-		if time.Since(s.files.Holds().Seen) > measureInterval {
+	for monitor.Sleep(ctx, retain.MeasureInterval) {
+		if time.Since(s.files.Holds().Seen) > retain.MeasureInterval {
 			_ = s.look(ctx, false) // The retention loop reports the failure.
 		}
 	}
@@ -144,7 +145,7 @@ func (s *daemon) longUnseen(id uuid.UUID) bool {
 func (s *daemon) unseenProblemsLocked() []*pb.Problem {
 	var names []string
 	var cause error
-	for i, h := range s.holdsLocked() {
+	for i, h := range s.retentionLocked().Holds() {
 		if doubt := s.held[i].Doubt; doubt != nil {
 			names = append(names, Hold{Number: h.Number, UUID: h.Uuid}.name())
 			if cause == nil || errors.Is(cause, driver.ErrForgotten) {

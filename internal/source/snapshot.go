@@ -170,7 +170,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 	next := publish.Next{Snapshot: tree.Snapshot{UUID: taken.UUID, Taken: taken.Taken}}
 	var accounts, repeats bool
 	s.mu.Update(func() {
-		accounts, next.Held = s.space.accounts, s.held
+		accounts, next.Held = s.space.Accounts, s.held
 		repeats = len(s.history) > 0 && taken.Repeats == s.history.Newest().UUID && !s.loop.mustScan
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 		if len(s.history) == 0 {
@@ -230,10 +230,6 @@ func (s *daemon) add(ctx context.Context, next publish.Next) error {
 	return err
 }
 
-func (s *daemon) knowsLocked(id uuid.UUID) bool {
-	return slices.ContainsFunc(s.history, func(known tree.Snapshot) bool { return known.UUID == id })
-}
-
 // take holds a new snapshot, and marks it as the one being folded. One that it refuses has
 // no reason to be held, and so is released.
 func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
@@ -248,7 +244,7 @@ func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 		// The site's newest may have been adopted by a run that didn't fold it.
 		taken = s.held[len(s.held)-1]
 		taken.Age.Live = false
-		if !s.knowsLocked(taken.UUID) && taken.Doubt == nil && !taken.Age.Before(floor) {
+		if !s.retentionLocked().Knows(taken.UUID) && taken.Doubt == nil && !taken.Age.Before(floor) {
 			err = nil
 		}
 	} else if err == nil {

@@ -37,6 +37,7 @@ import (
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/link"
 	"farsnap/internal/source/publish"
+	"farsnap/internal/source/retain"
 	"farsnap/internal/source/serve"
 )
 
@@ -88,12 +89,13 @@ type daemon struct {
 	sight        sight
 	guard        publish.Guard
 	doubted      map[uuid.UUID]bool // held until every destination gives its word
-	unknownHolds bool               // see hasUnknownHoldsLocked
+	unknownHolds bool               // as of refreshLocked, a hold in doubt is unknown to the catalog
+	unsure       bool               // unsureLocked, as of then
 	audited      uuid.UUID          // held while `farsnap verify` lists it
 	noted        uuid.UUID          // the last offer that the driver was told of
 	contacts     map[string]*contact
 	loop         loopState
-	space        spaceState
+	space        retain.Meter
 	backup       backupState
 	sheltered    shelterState
 
@@ -166,7 +168,8 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if err := s.loadRoll(); err != nil {
 		return err
 	}
-	if err := s.loadSpace(); err != nil {
+	var err error
+	if s.space, err = retain.LoadMeter(s.cfg.Dir); err != nil {
 		return err
 	}
 	if err := s.guard.Load(s.cfg.Dir); err != nil {
@@ -217,7 +220,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.backupLoop(ctx) })
 	tasks.Go(func() { s.watchBackup(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
-	err := server.Serve(ctx, listener)
+	err = server.Serve(ctx, listener)
 	if refusal := context.Cause(ctx); errors.Is(refusal, driver.ErrNoShelter) {
 		return refusal
 	}

@@ -176,18 +176,18 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t re
 	}
 	c.takeOver = false
 	d = s.servedLocked(d, c)
-	evacuate, count := s.toEvacuateLocked(d)
+	evacuate, count := s.budgetLocked().ToEvacuate(d)
 	var rescue []uint64
-	_, toRescue := s.unheldLocked(d)
+	_, toRescue := s.retentionLocked().Unheld(d)
 	for _, need := range toRescue {
 		rescue = append(rescue, need.Hold)
 	}
-	intact, broken := s.verdictsLocked(d)
+	intact, broken := s.retentionLocked().Verdicts(d, time.Since(s.sight.at) < patience)
 	return &pb.SyncReply{
 		Intact:        intact,
 		Broken:        broken,
 		Rescue:        rescue,
-		Expiring:      s.expiringLocked(d),
+		Expiring:      s.budgetLocked().Expiring(d),
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),
 		BaseUnknown:   !s.history.Has(t.Catalog.Newest()),
@@ -266,7 +266,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t reco
 				d.NewestPin.Confirmed = 0
 			}
 		}))
-		s.noteSparedLocked()
+		s.ledger = s.retentionLocked().Spare()
 	}
 	s.hearGapsLocked()
 	_ = s.recordLocked(name, func(d *pb.DestinationLedger) { // The status shows a failure.
@@ -291,7 +291,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t reco
 func (s *daemon) needsUnknownHoldLocked(needs []*pb.Need) bool {
 	return slices.ContainsFunc(needs, func(need *pb.Need) bool {
 		_, known := s.history.Numbered(need.Hold)
-		return !known && len(need.Uuid) == 0 && s.hasUnknownHoldsLocked()
+		return !known && len(need.Uuid) == 0 && s.unknownHolds
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/retain"
 )
 
 func TestOnlyATermThatReturnsIsAContest(t *testing.T) {
@@ -75,11 +76,11 @@ func TestALeaderThatReturnsReleasesNothing(t *testing.T) {
 			Destination: "site", Term: term, Head: pb.FromSnapshot(head), Catalog: pb.FromHistory(s.history), Needs: needs, Complete: true,
 		})
 		require.NoError(t, err)
-		return s.holdsLocked()[0].Reasons
+		return s.retentionLocked().Holds()[0].Reasons
 	}
 	need := &pb.Need{Hold: pinned.Number, Pins: []*pb.Claim{{Job: "job", Snapshot: pinned.Number}}}
 	call(1, need)
-	require.Equal(t, []string{reasonPinned}, call(2, need))
+	require.Equal(t, []string{retain.ReasonPinned}, call(2, need))
 	assert.NotEmpty(t, call(1))
 
 	// Meanwhile a snapshot is taken, pinned and passed.
@@ -96,9 +97,9 @@ func TestALeaderThatReturnsReleasesNothing(t *testing.T) {
 	later := &pb.Need{Hold: head.Number, Pins: []*pb.Claim{{Job: "later", Snapshot: head.Number}}}
 	advance()
 	call(2, need, later)
-	assert.NotEmpty(t, s.holdsLocked()[2].Reasons, "the later pin's hold")
+	assert.NotEmpty(t, s.retentionLocked().Holds()[2].Reasons, "the later pin's hold")
 	call(1)
-	assert.False(t, slices.ContainsFunc(s.holdsLocked(), unwanted))
+	assert.False(t, slices.ContainsFunc(s.retentionLocked().Holds(), retain.Unwanted))
 }
 
 // Each caller ends the other's long poll, so a deposed leader makes many calls before it notices.
@@ -138,7 +139,7 @@ func TestReplacedNodesReleaseNothingUntilATakeover(t *testing.T) {
 			Destination: "site", Head: pb.FromSnapshot(history[1]), Catalog: pb.FromHistory(history), Complete: true, CatalogSet: set,
 		})
 		require.NoError(t, err)
-		released := unwanted(s.holdsLocked()[0])
+		released := retain.Unwanted(s.retentionLocked().Holds()[0])
 		assert.Equal(t, released, s.contestProblemLocked("site", s.contacts["site"]) == nil)
 		return released
 	}

@@ -18,15 +18,15 @@ import (
 type Standing int
 
 const (
-	// InStep: the destination's head is in the source's history, or once was.
+	// InStep means that the destination's head is in the source's history, or once was.
 	InStep Standing = iota
-	// Behind: the destination has snapshots of this source that the source's
+	// Behind means that the destination has snapshots of this source that the source's
 	// catalog has lost, and the source can take the destination's catalog.
 	Behind
-	// Apart: it is behind, but the catalog can't take its trees beside another destination's.
+	// Apart means that it is behind, but the catalog can't take its trees beside another destination's.
 	// It gets new snapshots all the same.
 	Apart
-	// Diverged: only the operator can say whether the two belong together.
+	// Diverged means that only the operator can say whether the two belong together.
 	Diverged
 )
 

@@ -1,4 +1,4 @@
-package source
+package retain
 
 import (
 	"errors"
@@ -27,8 +27,8 @@ func loadMostFree(dir string) (mostFree map[uuid.UUID]int64, err error) {
 	return mostFree, err
 }
 
-// saveMostFree leaves a failure for the next change to try again. Holds must be released on a full disk too.
-func saveMostFree(dir string, mostFree map[uuid.UUID]int64) {
+// SaveMostFree leaves a failure for the next change to try again. Holds must be released on a full disk too.
+func SaveMostFree(dir string, mostFree map[uuid.UUID]int64) {
 	if err := durable.Save(filepath.Join(dir, freeFile), freeFormat, mostFree); err != nil {
 		slog.Warn("can't save the free space that holds began with, so evacuation may start late after a restart; check source.dir", "error", err)
 	}

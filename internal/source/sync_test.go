@@ -2,14 +2,12 @@ package source
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source/driver"
 	"farsnap/internal/source/recovery"
 )
 
@@ -28,47 +26,6 @@ func TestChooseOffer(t *testing.T) {
 			recovery.Theirs{Head: treetest.Snapshot(c.head), Catalog: treetest.History(c.catalog)})
 		assert.Equal(t, treetest.Snapshot(c.want), got, c.name)
 	}
-}
-
-func TestSecondsUntilFull(t *testing.T) {
-	start := time.Now()
-	trend := func(span time.Duration, from, to int64) (samples []freeSample) {
-		for i := range int64(101) {
-			samples = append(samples, freeSample{start.Add(span / 100 * time.Duration(i)), (from + (to-from)*i/100) << 20})
-		}
-		return samples
-	}
-	assert.InDelta(t, 5400, secondsUntilFull(trend(10*time.Minute, 1000, 900)), 1)
-	assert.EqualValues(t, -1, secondsUntilFull(trend(10*time.Minute, 900, 1000)))
-	assert.EqualValues(t, -1, secondsUntilFull(trend(time.Second, 1000, 900)))
-	assert.EqualValues(t, -1, secondsUntilFull(nil))
-}
-
-func TestTheFloorWaitsForReleasesButNotForEver(t *testing.T) {
-	const floor = 100
-	st := spaceState{last: driver.Space{Free: 40, Held: 500}}
-	released := func(bytes int64) { st.last.Freeing, st.coming = time.Now(), st.coming+bytes }
-	assert.True(t, st.mustBreak(floor))
-	assert.False(t, st.mustBreak(40))
-
-	released(1)
-	assert.False(t, st.mustBreak(floor))
-	assert.False(t, st.mustBreak(floor), "that release may free more than was measured")
-	released(60)
-	assert.False(t, st.mustBreak(floor), "the earlier has shown, and this one may be enough")
-	released(1)
-	assert.True(t, st.mustBreak(floor), "all have shown but one, which can't be enough")
-}
-
-func TestTheFloorWaitsForTheSitesToolButNotForABusySnapshot(t *testing.T) {
-	const floor = 100
-	st := spaceState{last: driver.Space{Free: 40, Held: -1}, broke: freeSample{time.Now(), 40}}
-	assert.False(t, st.mustBreak(floor), "nothing has been pruned since the last break")
-	st.last.Free = 50
-	assert.True(t, st.mustBreak(floor), "that wasn't enough")
-
-	st = spaceState{last: driver.Space{Free: 40, Held: 500, Freeing: time.Now().Add(-2 * longestFreeing)}, lowSince: time.Now()}
-	assert.True(t, st.mustBreak(floor))
 }
 
 func TestAnotherSitesOfferDoesNotDisownASiteThatWasRestoredWithTheSource(t *testing.T) {

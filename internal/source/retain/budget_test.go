@@ -1,7 +1,6 @@
-package source
+package retain
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"testing"
@@ -12,16 +11,40 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/model/tree"
+	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source/driver"
-	"farsnap/internal/source/link"
-	"farsnap/internal/source/publish"
 )
 
 const gb = 1e9
+
+// pinnedSource has a pin on each of snapshots 1 to 3, and the head 4.
+func pinnedSource() (*Budget, *pb.DestinationLedger) {
+	history := treetest.History("1 2 3 4")
+	d := &pb.DestinationLedger{Acknowledged: pb.FromSnapshot(history.Newest())}
+	state := State{History: history, Listed: history, Ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"there": d}}}
+	for _, s := range history {
+		if state.Held = append(state.Held, driver.Snapshot{UUID: s.UUID}); s.Number < 4 {
+			d.Needs = append(d.Needs, &pb.Need{Hold: s.Number, Pins: []*pb.Claim{{Job: fmt.Sprint("job-", s.Number), Snapshot: s.Number}}})
+		}
+	}
+	return &Budget{State: state, Config: &config.Source{}, Heard: map[string]bool{"there": true}, Now: time.Now()}, d
+}
+
+func (s *Budget) probe() float64 {
+	rate := s.RateToProbe()
+	s.Meter.Probing(rate > 0)
+	return rate
+}
+
+func (s *Budget) measureAs(free, each int64) {
+	space := driver.Space{Total: 1000 * gb, Free: free, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
+	for _, h := range s.Held[:len(s.Held)-1] {
+		space.Held += each
+		space.Snapshots[h.UUID] = driver.SnapshotSpace{Referenced: each, Exclusive: each, Last: each}
+	}
+	s.Meter.Note(space, s.Held, time.Now())
+}
 
 func TestOnlyASteadyFallIsExtended(t *testing.T) {
 	step := func(at, length time.Duration) func(time.Duration) float64 {
@@ -45,7 +68,7 @@ func TestOnlyASteadyFallIsExtended(t *testing.T) {
 		}, 0},
 	} {
 		var trend []freeSample
-		for now := time.Duration(0); now <= c.span; now += measureInterval {
+		for now := time.Duration(0); now <= c.span; now += MeasureInterval {
 			trend = append(trend, freeSample{time.Unix(0, 0).Add(now), int64(c.free(now))})
 		}
 		if left := secondsUntilFull(trend); c.want == 0 {
@@ -64,61 +87,34 @@ func TestTheDefaultBudgetLeavesTimeToEvacuate(t *testing.T) {
 	assert.EqualValues(t, 100*gb, defaultBudget(room, 60, lead, rate), "smaller holds aren't the cause")
 }
 
-// pinnedSource has a pin on each of snapshots 1 to 3, and the head 4.
-func pinnedSource() (*daemon, *pb.DestinationLedger) {
-	d := &pb.DestinationLedger{}
-	s := &daemon{
-		cfg: &config.Source{}, ledger: &pb.SourceLedger{Destinations: map[string]*pb.DestinationLedger{"there": d}},
-		contacts: map[string]*contact{"there": {heard: time.Now()}},
-	}
-	for number := uint64(1); number <= 4; number++ {
-		snapshot := tree.Snapshot{Number: number, UUID: uuid.New()}
-		s.history, s.held, d.Acknowledged = append(s.history, snapshot), append(s.held, driver.Snapshot{UUID: snapshot.UUID}), pb.FromSnapshot(snapshot)
-		if number < 4 {
-			d.Needs = append(d.Needs, &pb.Need{Hold: number, Pins: []*pb.Claim{{Job: fmt.Sprint("job-", number), Snapshot: number}}})
-		}
-	}
-	s.mu.Update(s.refreshLocked)
-	return s, d
-}
-
-func (s *daemon) measureAs(free, each int64) {
-	space := driver.Space{Total: 1000 * gb, Free: free, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}
-	for _, h := range s.held[:len(s.held)-1] {
-		space.Held += each
-		space.Snapshots[h.UUID] = driver.SnapshotSpace{Referenced: each, Exclusive: each, Last: each}
-	}
-	s.space.note(space, s.held, time.Now())
-}
-
 func TestByDefaultOnlyHoldsThatFillTheSourceAreEvacuated(t *testing.T) {
 	s, d := pinnedSource()
-	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
+	due := func() uint32 { _, count := s.ToEvacuate(d); return count }
 	s.measureAs(400*gb, 100*gb)
 	assert.Zero(t, due())
-	assert.Empty(t, s.spaceProblemsLocked())
+	assert.Empty(t, s.SpaceProblems())
 
 	s.measureAs(250*gb, 100*gb)
 	assert.EqualValues(t, 1, due())
-	assert.Contains(t, fmt.Sprint(s.spaceProblemsLocked()), "holds are filling")
+	assert.Contains(t, fmt.Sprint(s.SpaceProblems()), "holds are filling")
 
-	s.space.released = []release{{time.Now().Add(time.Hour), 100 * gb}}
+	s.Meter.released = []release{{time.Now().Add(time.Hour), 100 * gb}}
 	s.measureAs(250*gb, 100*gb)
 	assert.Zero(t, due(), "enough is being freed")
 
-	s.space.released = nil
+	s.Meter.released = nil
 	s.measureAs(40*gb, 1*gb)
 	assert.Zero(t, due(), "the live tree is what fills it")
-	require.Len(t, s.spaceProblemsLocked(), 1)
-	assert.NotContains(t, s.spaceProblemsLocked()[0].Remedy, "pins")
+	require.Len(t, s.SpaceProblems(), 1)
+	assert.NotContains(t, s.SpaceProblems()[0].Remedy, "pins")
 }
 
 func TestASlowOrUnmeasuredLinkEvacuatesSooner(t *testing.T) {
 	s, d := pinnedSource()
 	s.measureAs(600*gb, 100*gb)
 	due := func(left time.Duration, least, most float64) bool {
-		s.space.secondsLeft, s.space.leastRate, s.space.mostRate = int64(left.Seconds()), least, most
-		_, count := s.toEvacuateLocked(d)
+		s.Meter.SecondsLeft, s.Meter.LeastRate, s.Meter.MostRate = int64(left.Seconds()), least, most
+		_, count := s.ToEvacuate(d)
 		return count > 0
 	}
 	assert.False(t, due(10*time.Hour, 500e6, 500e6))
@@ -131,101 +127,72 @@ func TestASlowOrUnmeasuredLinkEvacuatesSooner(t *testing.T) {
 func TestAnIdleLinkIsProbedBeforeAnEvacuation(t *testing.T) {
 	s, d := pinnedSource()
 	s.measureAs(600*gb, 100*gb)
-	due := func() bool { _, count := s.toEvacuateLocked(d); return count > 0 }
-	s.space.secondsLeft, s.space.mostRate = 10*3600, math.Inf(1)
-	assert.InEpsilon(t, 300*gb/(10*3600), s.rateToProbeLocked(), 0.01)
+	due := func() bool { _, count := s.ToEvacuate(d); return count > 0 }
+	s.Meter.SecondsLeft, s.Meter.MostRate = 10*3600, math.Inf(1)
+	assert.InEpsilon(t, 300*gb/(10*3600), s.probe(), 0.01)
 	assert.False(t, due())
 
-	s.space.probeBegan = s.space.probeBegan.Add(-time.Hour)
-	assert.NotZero(t, s.rateToProbeLocked())
+	s.Meter.probeBegan = s.Meter.probeBegan.Add(-time.Hour)
+	assert.NotZero(t, s.probe())
 	assert.True(t, due(), "the probe has shown nothing")
 
-	s.space.leastRate = 10e6
-	assert.Zero(t, s.rateToProbeLocked())
+	s.Meter.LeastRate = 10e6
+	assert.Zero(t, s.probe())
 	assert.False(t, due())
-	s.space.leastRate, s.space.secondsLeft = 0, -1
-	assert.Zero(t, s.rateToProbeLocked(), "the source isn't filling")
+	s.Meter.LeastRate, s.Meter.SecondsLeft = 0, -1
+	assert.Zero(t, s.probe(), "the source isn't filling")
 }
 
 func TestHoldsThatFillAQuotaAreEvacuated(t *testing.T) {
 	s, d := pinnedSource()
-	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
+	due := func() uint32 { _, count := s.ToEvacuate(d); return count }
 	// The costs are those of the snapshots, oldest first.
 	measure := func(free int64, costs ...int64) {
 		s.measureAs(900*gb, gb)
 		q := driver.Quota{Name: "tank/lab", Space: driver.Space{Total: 100, Free: free, Snapshots: map[uuid.UUID]driver.SnapshotSpace{}}}
 		for i, cost := range costs {
-			q.Held, q.Snapshots[s.held[i].UUID] = q.Held+cost, driver.SnapshotSpace{Referenced: cost, Exclusive: cost, Last: cost}
+			q.Held, q.Snapshots[s.Held[i].UUID] = q.Held+cost, driver.SnapshotSpace{Referenced: cost, Exclusive: cost, Last: cost}
 		}
-		s.space.last.Quotas = []driver.Quota{q}
+		s.Meter.Last.Quotas = []driver.Quota{q}
 	}
 	measure(45, 15, 15, 15)
 	assert.Zero(t, due())
-	assert.Empty(t, s.spaceProblemsLocked())
+	assert.Empty(t, s.SpaceProblems())
 
 	measure(25, 15, 15, 15)
 	assert.EqualValues(t, 1, due())
-	assert.Contains(t, fmt.Sprint(s.spaceProblemsLocked()), "tank/lab")
+	assert.Contains(t, fmt.Sprint(s.SpaceProblems()), "tank/lab")
 	measure(0, 0, 30, 0, 50)
 	assert.EqualValues(t, 2, due(), "the third would free nothing")
 
-	s.cfg.HoldBudget = 100 * gb
+	s.Config.HoldBudget = 100 * gb
 	assert.Zero(t, due())
-	assert.Len(t, s.spaceProblemsLocked(), 1)
+	assert.Len(t, s.SpaceProblems(), 1)
 
-	s.cfg.HoldBudget = 0
+	s.Config.HoldBudget = 0
 	measure(0, 0, 0, 0, 50)
 	assert.Zero(t, due(), "only the newest has it")
-	assert.Empty(t, s.spaceProblemsLocked())
+	assert.Empty(t, s.SpaceProblems())
 }
 
 func TestWithoutFiguresEvacuationGoesByFreeSpace(t *testing.T) {
 	s, d := pinnedSource()
 	for held, free := range []int64{400 * gb, 300 * gb, 250 * gb} {
-		s.space.note(driver.Space{Total: 1000 * gb, Free: free, Held: -1}, s.held[:held+1], time.Now())
+		s.Meter.Note(driver.Space{Total: 1000 * gb, Free: free, Held: -1}, s.Held[:held+1], time.Now())
 	}
-	_, count := s.toEvacuateLocked(d)
+	_, count := s.ToEvacuate(d)
 	assert.Zero(t, count)
-	s.space.note(driver.Space{Total: 1000 * gb, Free: 150 * gb, Held: -1}, s.held, time.Now())
-	holds, count := s.toEvacuateLocked(d)
+	s.Meter.Note(driver.Space{Total: 1000 * gb, Free: 150 * gb, Held: -1}, s.Held, time.Now())
+	holds, count := s.ToEvacuate(d)
 	assert.Equal(t, []uint64{1}, holds[:count])
-}
-
-// unaccounted is a driver that knows only the free space.
-type unaccounted struct {
-	driver.Driver
-	free int64
-}
-
-func (u unaccounted) Space(context.Context) (driver.Space, error) {
-	return driver.Space{Total: 1000 * gb, Free: u.free, Held: -1}, nil
-}
-
-func TestTheFallOfFreeSpaceOutlastsARestart(t *testing.T) {
-	s, d := pinnedSource()
-	s.cfg.Dir, s.id = t.TempDir(), wiretest.NewSite(t).Identity(pki.Source)
-	s.link, s.publisher = link.NewServer(nil, 0, 0), &publish.Publisher{}
-	due := func() uint32 { _, count := s.toEvacuateLocked(d); return count }
-	measure := func(free int64) {
-		s.driver = unaccounted{free: free}
-		require.NoError(t, s.measure(t.Context()))
-	}
-	measure(400 * gb)
-	measure(210 * gb)
-	assert.Zero(t, due())
-
-	require.NoError(t, s.loadSpace())
-	assert.Zero(t, due(), "nothing has been measured")
-	measure(190 * gb)
-	assert.NotZero(t, due())
 }
 
 func TestAFixedBudgetGoesByFreeSpaceWithoutFigures(t *testing.T) {
 	s, d := pinnedSource()
-	s.cfg.HoldBudget = 10 * gb
+	s.Config.HoldBudget = 10 * gb
 	due := func(free int64) uint32 {
-		s.space.note(driver.Space{Total: 1000 * gb, Free: free, Held: -1}, s.held, time.Now())
-		_, count := s.toEvacuateLocked(d)
+		s.Meter.Note(driver.Space{Total: 1000 * gb, Free: free, Held: -1}, s.Held, time.Now())
+		_, count := s.ToEvacuate(d)
 		return count
 	}
 	assert.Zero(t, due(400*gb))

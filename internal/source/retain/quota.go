@@ -1,4 +1,4 @@
-package source
+package retain
 
 import (
 	"fmt"
@@ -12,28 +12,28 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// crowdedQuotasLocked returns the quotas under which the holds that stay take over half of the room that
+// crowdedQuotas returns the quotas under which the holds that stay take over half of the room that
 // the live files leave, which is the default budget of the whole file system too.
-func (s *daemon) crowdedQuotasLocked() []driver.Quota {
+func (s Budget) crowdedQuotas() []driver.Quota {
 	staying := map[uuid.UUID]bool{}
-	if len(s.space.last.Quotas) > 0 {
-		for i, h := range s.holdsLocked() {
-			staying[s.held[i].UUID] = !unwanted(h)
+	if len(s.Meter.Last.Quotas) > 0 {
+		for i, h := range s.Holds() {
+			staying[s.Held[i].UUID] = !Unwanted(h)
 		}
 	}
-	return slices.DeleteFunc(s.space.last.Only(staying).Quotas, func(q driver.Quota) bool { return q.Held <= q.Free })
+	return slices.DeleteFunc(s.Meter.Last.Only(staying).Quotas, func(q driver.Quota) bool { return q.Held <= q.Free })
 }
 
-// dueForQuotasLocked says how many of some pinned snapshots, oldest first, must be evacuated for
+// dueForQuotas says how many of some pinned snapshots, oldest first, must be evacuated for
 // the quotas' sake. It stops at the last that would free anything there.
-func (s *daemon) dueForQuotasLocked(holds []uint64) (count uint32) {
-	if s.cfg.HoldBudget > 0 {
+func (s Budget) dueForQuotas(holds []uint64) (count uint32) {
+	if s.Config.HoldBudget > 0 {
 		return 0
 	}
-	for _, q := range s.crowdedQuotasLocked() {
+	for _, q := range s.crowdedQuotas() {
 		excess := (q.Held - q.Free) / 2
 		for i := 0; i < len(holds) && excess > 0; i++ {
-			snapshot, _ := s.history.Numbered(holds[i])
+			snapshot, _ := s.History.Numbered(holds[i])
 			if freed := q.Snapshots[snapshot.UUID].Last; freed > 0 {
 				count, excess = max(count, uint32(i+1)), excess-freed
 			}
@@ -42,13 +42,13 @@ func (s *daemon) dueForQuotasLocked(holds []uint64) (count uint32) {
 	return count
 }
 
-// quotaProblemsLocked leaves out a quota that only the newest snapshots fill, since nothing can be done about those.
-func (s *daemon) quotaProblemsLocked() []*pb.Problem {
-	crowded := s.crowdedQuotasLocked()
+// quotaProblems leaves out a quota that only the newest snapshots fill, since nothing can be done about those.
+func (s Budget) quotaProblems() []*pb.Problem {
+	crowded := s.crowdedQuotas()
 	if len(crowded) == 0 {
 		return nil
 	}
-	holds := slices.DeleteFunc(s.holdsLocked(), func(h *pb.Hold) bool { return !s.lastsLocked(h) })
+	holds := slices.DeleteFunc(s.Holds(), func(h *pb.Hold) bool { return !s.lasts(h) })
 	crowded = slices.DeleteFunc(crowded, func(q driver.Quota) bool {
 		return !slices.ContainsFunc(holds, func(h *pb.Hold) bool { return q.Snapshots[uuid.MustParse(h.Uuid)].Referenced > 0 })
 	})
@@ -65,7 +65,7 @@ func (s *daemon) quotaProblemsLocked() []*pb.Problem {
 	if len(crowded) > 1 {
 		problem.What += fmt.Sprintf("; %d other quotas are like it", len(crowded)-1)
 	}
-	if s.cfg.HoldBudget > 0 {
+	if s.Config.HoldBudget > 0 {
 		problem.Remedy = "raise the quota, end pins, lower or remove source.hold_budget, or run `farsnap holds break`"
 	}
 	return []*pb.Problem{problem}

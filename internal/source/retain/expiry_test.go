@@ -1,4 +1,4 @@
-package source
+package retain
 
 import (
 	"fmt"
@@ -14,20 +14,20 @@ func TestPinsLeaveASnapshotWellBeforeTheSiteDeletesIt(t *testing.T) {
 	s, d := pinnedSource()
 	s.measureAs(900*gb, 1*gb)
 	for i, hours := range []time.Duration{7, 6, 4, 1} {
-		s.held[i].Made = time.Now().Add(-hours * time.Hour)
+		s.Held[i].Made = time.Now().Add(-hours * time.Hour)
 	}
 	due := func(hours time.Duration) uint32 {
-		s.cfg.Directory = &config.Directory{KeptFor: config.Duration(hours * time.Hour)}
-		_, count := s.toEvacuateLocked(d)
+		s.Config.Directory = &config.Directory{KeptFor: config.Duration(hours * time.Hour)}
+		_, count := s.ToEvacuate(d)
 		return count
 	}
 	assert.Zero(t, due(0), "the site holds them")
 	assert.Zero(t, due(15))
-	assert.Empty(t, s.expiringLocked(d))
+	assert.Empty(t, s.Expiring(d))
 	assert.EqualValues(t, 2, due(10))
-	assert.Equal(t, []uint64{1, 2}, s.expiringLocked(d))
-	assert.Empty(t, s.expiryProblemsLocked())
+	assert.Equal(t, []uint64{1, 2}, s.Expiring(d))
+	assert.Empty(t, s.ExpiryProblems())
 	assert.EqualValues(t, 2, due(9))
-	assert.Contains(t, fmt.Sprint(s.expiryProblemsLocked()), "job-1")
+	assert.Contains(t, fmt.Sprint(s.ExpiryProblems()), "job-1")
 	assert.EqualValues(t, 3, due(1), "the head has nowhere to go")
 }

@@ -1,0 +1,51 @@
+package retain
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/source/driver"
+)
+
+func TestSecondsUntilFull(t *testing.T) {
+	start := time.Now()
+	trend := func(span time.Duration, from, to int64) (samples []freeSample) {
+		for i := range int64(101) {
+			samples = append(samples, freeSample{start.Add(span / 100 * time.Duration(i)), (from + (to-from)*i/100) << 20})
+		}
+		return samples
+	}
+	assert.InDelta(t, 5400, secondsUntilFull(trend(10*time.Minute, 1000, 900)), 1)
+	assert.EqualValues(t, -1, secondsUntilFull(trend(10*time.Minute, 900, 1000)))
+	assert.EqualValues(t, -1, secondsUntilFull(trend(time.Second, 1000, 900)))
+	assert.EqualValues(t, -1, secondsUntilFull(nil))
+}
+
+func TestTheFloorWaitsForReleasesButNotForEver(t *testing.T) {
+	const floor = 100
+	st := Meter{Last: driver.Space{Free: 40, Held: 500}}
+	released := func(bytes int64) { st.Last.Freeing, st.coming = time.Now(), st.coming+bytes }
+	assert.True(t, st.MustBreak(floor))
+	assert.False(t, st.MustBreak(40))
+
+	released(1)
+	assert.False(t, st.MustBreak(floor))
+	assert.False(t, st.MustBreak(floor), "that release may free more than was measured")
+	released(60)
+	assert.False(t, st.MustBreak(floor), "the earlier has shown, and this one may be enough")
+	released(1)
+	assert.True(t, st.MustBreak(floor), "all have shown but one, which can't be enough")
+}
+
+func TestTheFloorWaitsForTheSitesToolButNotForABusySnapshot(t *testing.T) {
+	const floor = 100
+	st := Meter{Last: driver.Space{Free: 40, Held: -1}, broke: freeSample{time.Now(), 40}}
+	assert.False(t, st.MustBreak(floor), "nothing has been pruned since the last break")
+	st.Last.Free = 50
+	assert.True(t, st.MustBreak(floor), "that wasn't enough")
+
+	st = Meter{Last: driver.Space{Free: 40, Held: 500, Freeing: time.Now().Add(-2 * longestFreeing)}, lowSince: time.Now()}
+	assert.True(t, st.MustBreak(floor))
+}
