@@ -202,6 +202,15 @@ func (w *window) add(s *segment) {
 	w.segments, w.end = append(w.segments, s), max(w.end, s.to)
 }
 
+// admits reports whether a segment is within the window.
+func (w *window) admits(s *segment) bool {
+	if s.from <= w.cursor {
+		return true
+	}
+	current := w.segments[w.segmentAt(w.cursor)]
+	return s.before+s.bytes-current.before <= min(w.limit, list.SegmentBytes+2*w.hitBytes+windowPerHit*w.hits)
+}
+
 // PackOrder is a pack to fetch.
 type PackOrder struct {
 	list.Segment
@@ -225,13 +234,7 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 		return order, false
 	}
 	s := w.segments[w.asked]
-	if s.from > w.cursor {
-		current := w.segments[w.segmentAt(w.cursor)]
-		if s.before+s.bytes-current.before > min(w.limit, list.SegmentBytes+2*w.hitBytes+windowPerHit*w.hits) {
-			return order, false
-		}
-	}
-	if tooDear(s) {
+	if !w.admits(s) || tooDear(s) {
 		return order, false
 	} else if budget != nil {
 		budget.Take(List, s.bytes-s.opened)

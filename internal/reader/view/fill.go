@@ -85,6 +85,7 @@ func (v *View) planFills() {
 		f.Unlock()
 		if chosen {
 			v.background.Go(func() {
+				defer v.runOver(fill.Dir)()
 				brought := b.run(fill)
 				f.Lock()
 				defer f.Unlock()

@@ -95,6 +95,7 @@ func (r *demand) run(ctx context.Context) error {
 func (r *demand) announce(ctx context.Context, ids []block.ID) (listed bool) {
 	v, now := r.view, time.Now()
 	v.budget.Earn(r.part.Len())
+	v.hearRunner(r.file.Ino)
 	if r.first, listed = v.noteRead(ids, tree.Link{Parent: r.dir}, now); r.first {
 		v.fills.noteOpened(r.file.Ino)
 	}

@@ -47,6 +47,8 @@ type PrefetchStats struct {
 	FileFeed  Prefetched `json:"file_feed"`
 	List      Prefetched `json:"list"`
 	Region    Prefetched `json:"region"`
+	// Runner is what a runner has put in the kernel, from any of those.
+	Runner Prefetched `json:"runner"`
 }
 
 // Prefetched counts bytes before compression. Those fetched and not read were wasted.
@@ -73,11 +75,11 @@ func (s *supplied) add(all prometheus.Counter, bytes int64) {
 }
 
 type counters struct {
-	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos, runnerOpened atomic.Int64
 
 	site, disk, pool supplied
 
-	readAhead, fileFeed, list, region memory.Tally
+	readAhead, fileFeed, list, region, runner memory.Tally
 }
 
 func (c *counters) waitedCold(d time.Duration) {
@@ -87,6 +89,7 @@ func (c *counters) waitedCold(d time.Duration) {
 
 // Stats returns the view's counters.
 func (v *View) Stats() Stats {
+	v.hearRunner()
 	v.fills.Lock()
 	asked, unread := v.fills.asked, v.fills.unread
 	v.fills.Unlock()
@@ -96,6 +99,6 @@ func (v *View) Stats() Stats {
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
 		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
 		ListWait: time.Duration(v.stats.listNanos.Load()),
-		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region)},
+		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.runner)},
 	}
 }

@@ -33,6 +33,7 @@ type note struct {
 
 // noteLook records a lookup of the job's, or with an empty name a listing.
 func (v *View) noteLook(dir tree.Ino, name string) {
+	v.hearRunner()
 	t := &v.trail
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -129,6 +129,7 @@ type View struct {
 	fills  filling
 	follow following
 	trail  trail
+	guide  guiding
 	budget prefetch.Budget
 	stats  *counters // apart, since cached blocks point to its tallies and outlast the view
 

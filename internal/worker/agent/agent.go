@@ -20,6 +20,7 @@ import (
 	"sync"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
@@ -78,6 +79,7 @@ type agent struct {
 	cache    *disk.Cache // nil without agent.disk.dirs
 	pool     *pool.Pool  // nil without those, or without agent.peer_listen
 	exit     context.CancelFunc
+	runners  runners
 
 	// creating lets uses that come together share one view. It is held across writes to the disk.
 	creating sync.Mutex
@@ -167,7 +169,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err := keeper.CheckStranded(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err
 	}
-	a.entrance.dir, a.disk.dir = dir, dir
+	a.entrance.dir, a.disk.dir, a.runners.seats = dir, dir, semaphore.NewWeighted(maxRunners)
 	if err := removeEntrance(dir); err != nil {
 		return nil, err
 	}

@@ -45,6 +45,7 @@ type call struct {
 	in          fuse.ReadIn // only the header, but for reads, listings, attributes and seeks
 	entry       tree.Entry  // here to spare an allocation
 	interrupted atomic.Bool
+	ahead       View // set for a runner's request
 
 	mu      sync.Mutex
 	running bool

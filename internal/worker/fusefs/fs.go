@@ -101,6 +101,8 @@ type FS struct {
 	report   func(Failure)
 
 	requests, uses atomic.Int64
+	runner         atomic.Pointer[admitted]
+	reader         atomic.Uint32 // the thread of the latest read, other than a runner's
 
 	live context.Context // ends with the mount
 	end  context.CancelFunc
@@ -227,8 +229,8 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 	return put(out, f.introduce(&c.entry)), nil
 }
 
-func (f *FS) child(ctx context.Context, name tree.Link) (tree.Entry, error) {
-	e, err := f.view.Lookup(ctx, name.Parent, name.Name)
+func (f *FS) child(c *call, name tree.Link) (tree.Entry, error) {
+	e, err := f.viewOf(c).Lookup(c, name.Parent, name.Name)
 	if err != nil {
 		if known, found := f.known.Load(name); found {
 			return known.(tree.Entry), nil

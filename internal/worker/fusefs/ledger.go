@@ -31,9 +31,10 @@ type Ledger struct {
 	file  *os.File
 	jobOf func(thread int) int
 
-	mu    sync.Mutex
-	pages [][]byte
-	free  [][]byte
+	mu     sync.Mutex
+	pages  [][]byte
+	free   [][]byte
+	runner [][]byte // the lines that name its threads
 }
 
 // OpenLedger adds to the file at path, which should be in memory. Aborted returns what jobOf has said of a thread.
@@ -54,9 +55,12 @@ func OpenLedger(path string, jobOf func(thread int) int) (*Ledger, error) {
 func (f *FS) KeepLedger(l *Ledger) { f.ledger = l }
 
 func (l *Ledger) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, page := range l.pages {
 		_ = unix.Munmap(page) // It fails only for what isn't mapped.
 	}
+	l.pages = nil
 	l.file.Close()
 }
 
@@ -154,8 +158,8 @@ func Aborted(path string) (jobs []int, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for ; len(text) >= lineSize; text = text[lineSize:] {
-		if reachesProgram(text) {
+	for runner := runnerThreads(text); len(text) >= lineSize; text = text[lineSize:] {
+		if reachesProgram(text) && !slices.Contains(runner, as[fuse.InHeader](text).Pid) {
 			jobs = append(jobs, int(*as[int64](text[jobAt:])))
 		}
 	}

@@ -141,7 +141,7 @@ func (s *server) answer(c *call, b *buffers, size int) []byte {
 	}
 	room := b.replyFor(in)
 	c.begin(in)
-	n, err := s.fs.dispatch(c, b.request[:size], room[bodyOffset:])
+	n, err := s.fs.dispatchAny(c, b.request[:size], room[bodyOffset:])
 	if err != nil {
 		s.fs.fail(c, b.request[:size], err)
 	}

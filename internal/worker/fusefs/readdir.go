@@ -55,9 +55,9 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 		}
 	}
 	bare, probe := f.beginListing(in)
-	list, files := f.view.ReadDir, 0
+	list, files := f.viewOf(c).ReadDir, 0
 	if bare {
-		list = f.view.ReadNames
+		list = f.viewOf(c).ReadNames
 	}
 	err := list(c, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
 		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino.Shown()})

@@ -1,0 +1,131 @@
+package view
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+)
+
+// A view guides a runner: it says which names and blocks the job will want next, along its list
+// (route.go) or over a front's region (survey.go), and only those that this machine has. The kernel then
+// answers the job without asking the view. So the view hears which files the job reads from the
+// runner, and tells its policies as if it had served those reads itself (given.go).
+
+const (
+	// runnerIdle ends a runner whose files the job has stopped opening.
+	runnerIdle = 30 * time.Second
+	// runnerRest follows a runner's end, so that one that keeps dying costs little.
+	runnerRest = time.Second
+	// spareInterval is how often a view with errands asks for a runner, while no core is spare.
+	spareInterval = 50 * time.Millisecond
+	// newsInterval lets news of the job's reads gather.
+	newsInterval = time.Millisecond
+)
+
+// Runner is what a view needs of a runner.Runner.
+type Runner interface {
+	// Send waits while the runner is busy, or no core is spare. An error means that it has ended.
+	Send(context.Context, []list.Errand) error
+	// News reports the files that programs have read since its last call, in the directories of Read errands.
+	News(read func(tree.Link))
+	// AwaitNews returns once there may be some, and within a fraction of a second.
+	AwaitNews() (alive bool)
+	Close()
+}
+
+// guiding is the view's part in its runners.
+type guiding struct {
+	regions chan region // nil unless the view has runners
+	given   atomic.Pointer[given]
+}
+
+// Guide has the view start a runner whenever it has errands. start returns nil while that isn't
+// worth it. Call Guide before any read.
+func (v *View) Guide(start func() Runner) {
+	v.guide.regions = make(chan region, maxQueuedRegions)
+	hasErrands := func() bool {
+		_, follows := v.follow.Place()
+		return follows || len(v.guide.regions) > 0 && v.follow.Front()
+	}
+	v.background.Go(func() {
+		for read := int64(-1); v.follow.Await(v.ctx, func() bool { return hasErrands() && v.stats.read.Load() != read }); {
+			read = v.stats.read.Load() // A job that has stopped needs no runner.
+			if r := start(); r == nil {
+				monitor.Sleep(v.ctx, spareInterval)
+			} else {
+				v.guideOne(r)
+				read = v.stats.read.Load()
+				monitor.Sleep(v.ctx, runnerRest)
+			}
+		}
+	})
+}
+
+// guideOne returns when the runner has ended.
+func (v *View) guideOne(r Runner) {
+	ctx, end := context.WithCancel(v.ctx)
+	g := &given{view: v, runner: r, byName: map[tree.Link]*givenFile{}, byIno: map[tree.Ino]*givenFile{}}
+	v.guide.given.Store(g)
+	var sending sync.WaitGroup
+	sending.Go(func() { defer end(); g.followLists(ctx) })
+	sending.Go(func() { defer end(); g.surveyRegions(ctx) })
+	for last, opened := time.Now(), int64(0); time.Since(last) < runnerIdle && monitor.Sleep(ctx, newsInterval) && r.AwaitNews(); {
+		v.hearRunner()
+		if now := v.stats.runnerOpened.Load(); now != opened {
+			last, opened = time.Now(), now
+			v.follow.Update(func() {}) // The window has moved.
+		}
+	}
+	end()
+	sending.Wait()
+	v.guide.given.Store(nil)
+	g.close()
+}
+
+// Ahead is a view as its runner sees it. A call fails if it would wait for another machine,
+// since the job may be waiting behind it. No policy takes it for the job's.
+type Ahead struct{ *View }
+
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// Lookup is View.Lookup for a runner.
+func (a Ahead) Lookup(_ context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	return a.child(noWait, dir, name)
+}
+
+// ReadDir is View.ReadDir for a runner.
+func (a Ahead) ReadDir(_ context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	return a.readDir(noWait, dir, offset, tree.WithAttrs, yield)
+}
+
+// ReadNames is View.ReadNames for a runner.
+func (a Ahead) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	return a.ReadDir(ctx, dir, offset, yield)
+}
+
+// ReadAt is View.ReadAt for a runner, which is sent to no file with holes.
+func (a Ahead) ReadAt(_ context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
+	r := demand{view: a.View, part: tree.Range{Start: offset, End: min(offset+int64(len(p)), file.Size)}}
+	g := a.guide.given.Load()
+	if g == nil || file.Holes != "" || r.part.Len() <= 0 {
+		return 0, noWait.Err()
+	}
+	r.into = p[:r.part.Len():len(p)]
+	for _, id := range block.Span(make([]block.ID, 0, maxDemand/block.Size+1), file.Stub(), r.part.Start, r.part.End) {
+		if !r.copyLocal(id) {
+			return 0, noWait.Err()
+		}
+	}
+	g.served(file.Ino, r.part.Len())
+	return len(r.into), nil
+}

@@ -1,0 +1,214 @@
+package view
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// legsAhead is how many segments of a list are looked up before the runner comes to them.
+	legsAhead = 32
+	// batchErrands are sent at once, or fewer before a wait.
+	batchErrands = 128
+	// maxRoutePages is how far into a long directory a name is looked for.
+	maxRoutePages = 8
+	// windowInterval is how often a route looks at a window that the job's own reads move.
+	windowInterval = 10 * time.Millisecond
+)
+
+// stop is a step of a list, as it is in this view. Its names may be another snapshot's, or nonsense.
+type stop struct {
+	at    int64 // on the list
+	looks errands
+	path  string // empty unless that names a file with such a block
+	name  tree.Link
+	id    block.ID
+}
+
+// followLists sends the runner along each list that the view follows, until one of them has ended.
+func (g *given) followLists(ctx context.Context) {
+	f := &g.view.follow
+	var place prefetch.Place
+	for f.Await(ctx, func() (follows bool) { place, follows = f.Place(); return follows }) && g.follow(ctx, place) == nil {
+		f.AwaitFor(ctx, runnerRest, func() bool { return f.Standing(place, 0) == prefetch.Left }) // A list may grow again.
+	}
+}
+
+func (g *given) follow(ctx context.Context, place prefetch.Place) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	legs := make(chan []stop, legsAhead)
+	g.view.background.Go(func() {
+		defer close(legs)
+		g.view.mapRoute(ctx, place, legs)
+	})
+	g.mu.Lock()
+	g.route = nil
+	g.mu.Unlock()
+	for leg := range legs {
+		if left, err := g.sendLeg(ctx, place, leg); left || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendLeg sends the errands of each stop once that is in the view's window, and its block has come or won't.
+func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (left bool, err error) {
+	f, host := &g.view.follow, g.view.host
+	var batch errands
+	for _, s := range leg {
+		var standing prefetch.Standing
+		ready := func() bool {
+			standing = f.Standing(place, s.at)
+			return standing > prefetch.Coming || standing == prefetch.Coming && (s.path == "" || host.hasLocal(s.id))
+		}
+		f.Lock()
+		now := ready()
+		f.Unlock()
+		if !now || len(batch) >= batchErrands {
+			err = g.send(ctx, &batch)
+		}
+		for ; !now && err == nil; err = ctx.Err() {
+			now = f.AwaitFor(ctx, windowInterval, ready)
+		}
+		if err != nil || standing == prefetch.Left {
+			return true, err
+		} else if standing == prefetch.Passed {
+			continue
+		}
+		if batch = append(batch, s.looks...); s.path != "" && host.hasLocal(s.id) {
+			g.give(&batch, s.path, s.name, s.id, true)
+		}
+	}
+	return false, g.send(ctx, &batch)
+}
+
+// mapRoute fetches the names of a list from a place on, and sends the stops of each segment.
+func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- []stop) {
+	m := mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}}
+	for request := (&pb.FollowRequest{List: place.List, Home: place.Home, From: place.Cursor, Names: true}); ; {
+		call, cancel := context.WithTimeout(ctx, listTimeout)
+		reply, err := v.host.site.Lists().Follow(call, request)
+		cancel()
+		if err != nil || len(reply.Names) != len(reply.Lengths) {
+			return
+		}
+		at := reply.From
+		for i, length := range reply.Lengths {
+			steps, err := list.UnpackSteps(reply.Names[i], int(min(max(length, 0), list.SegmentBlocks)))
+			if err != nil {
+				return
+			}
+			var leg []stop
+			for _, step := range steps {
+				if at >= request.From {
+					leg = append(leg, m.stopOf(ctx, at, step))
+				}
+				at++
+			}
+			select {
+			case legs <- leg:
+			case <-ctx.Done():
+				return
+			}
+		}
+		if !reply.More && (!reply.Live || at <= request.From && !monitor.Sleep(ctx, windowInterval)) {
+			return
+		}
+		request.From, request.Reading = max(at, request.From), reply.Reading
+	}
+}
+
+// mapper finds a list's names in a view. That brings the pages which the runner's lookups need.
+type mapper struct {
+	view *View
+	dirs map[string]tree.Ino // by their paths in the view; zero for what is no directory
+}
+
+func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
+	s := stop{at: at}
+	for _, look := range step.Looks {
+		if path, within := m.within(look.Path); !within {
+			continue
+		} else if !look.Listed {
+			if _, known := m.find(ctx, path); known {
+				s.looks = append(s.looks, list.Errand{Task: list.LookUp, Path: path})
+			}
+		} else if p := m.page(ctx, m.dir(ctx, path), ""); p != nil && !p.More {
+			s.looks = append(s.looks, list.Errand{Task: list.List, Path: path})
+		}
+	}
+	if path, within := m.within(step.Path); within && step.Path != "" {
+		if e, _ := m.find(ctx, path); e.IsRegular() && e.Holes == "" && step.Block < block.Count(e.Size) {
+			s.path, s.name, s.id = path, e.Link, block.ID{Stub: e.Stub(), Index: step.Block}
+		}
+	}
+	return s
+}
+
+// within returns the path in the view of one in the tree.
+func (m mapper) within(path string) (string, bool) {
+	switch top := string(m.view.pin.Subtree); top {
+	case path:
+		return ".", true
+	case "":
+		return path, true
+	default:
+		return strings.CutPrefix(path, top+"/")
+	}
+}
+
+// find returns the entry at a path, which is zero if it is known not to exist.
+func (m mapper) find(ctx context.Context, path string) (e tree.Entry, known bool) {
+	above, name := ".", path
+	if slash := strings.LastIndexByte(path, '/'); slash >= 0 {
+		above, name = path[:slash], path[slash+1:]
+	}
+	if name == "" || name == "." || name == ".." {
+		return e, false
+	}
+	p := m.page(ctx, m.dir(ctx, above), name)
+	if p == nil {
+		return e, false
+	}
+	if i, found := p.Find(name); found {
+		e.Link = tree.Link{Parent: p.Dir, Name: name}
+		p.Attr(i, &e.Attr)
+	}
+	return e, true
+}
+
+func (m mapper) dir(ctx context.Context, path string) tree.Ino {
+	dir, known := m.dirs[path]
+	if !known {
+		if e, _ := m.find(ctx, path); e.IsDir() {
+			m.view.walk.saw(&e)
+			dir = e.Ino
+		}
+		m.dirs[path] = dir
+	}
+	return dir
+}
+
+// page returns that of a directory in which a name belongs, or nil.
+func (m mapper) page(ctx context.Context, dir tree.Ino, name string) *tree.Page {
+	for start, pages := (tree.PageStart{Dir: dir}), 0; dir != 0 && pages < maxRoutePages; pages++ {
+		p, err := m.view.page(ctx, start, tree.WithAttrs, false)
+		if err != nil {
+			break
+		} else if !p.More || name <= p.Next().After {
+			return p
+		}
+		start = p.Next()
+	}
+	return nil
+}

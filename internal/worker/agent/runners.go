@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"farsnap/internal/reader/view"
+	"farsnap/internal/worker/runner"
+)
+
+const (
+	// maxRunners bounds those of an agent. Each takes one of root's 128 inotify instances.
+	maxRunners = 16
+	// runnerRetry follows a runner that couldn't start.
+	runnerRetry = time.Minute
+)
+
+var startedRunners = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_runners_started_total", Help: "Processes that the agent has sent ahead of jobs.",
+})
+
+// runners is what those of all views share.
+type runners struct {
+	cores runner.Cores
+	seats *semaphore.Weighted
+}
+
+// seatedRunner gives up its seat and its mount as it ends.
+type seatedRunner struct {
+	*runner.Runner
+	leave func()
+}
+
+func (r seatedRunner) Close() {
+	r.Runner.Close()
+	r.leave()
+}
+
+// guide gives a view runners. Each works as the user who is reading, which on a `mount` needn't be the mounter.
+func (rs *runners) guide(m *mounted) {
+	var failed time.Time
+	m.view.Guide(func() view.Runner {
+		if time.Since(failed) < runnerRetry || !rs.cores.Worth() {
+			return nil
+		}
+		user, known := m.fs.Reader()
+		if !known || !rs.seats.TryAcquire(1) {
+			return nil
+		}
+		spec := runner.Spec{Master: m.master, User: user}
+		spec.Top, spec.Generation = m.fs.TopHandle()
+		r, err := runner.Start(spec, &rs.cores)
+		if err != nil {
+			if failed = time.Now(); m.fs.Live().Err() == nil {
+				slog.Warn("no runner can go ahead of a job, so it starts more slowly", "view", m.id, "error", err)
+			}
+			rs.seats.Release(1)
+			return nil
+		}
+		startedRunners.Inc()
+		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
+		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
+	})
+}

@@ -1,0 +1,95 @@
+package runner
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// A runner saves a job's time, and no CPU. So it gains threads while cores idle, and loses them when none does.
+const (
+	// lookInterval is five of the ticks in which the kernel counts idle time, and glance two.
+	lookInterval = 50 * time.Millisecond
+	glance       = 20 * time.Millisecond
+	// A look that is older than staleLook says nothing of now.
+	staleLook = time.Second
+	// Even full cores idle now and then. So a machine has none to spare below leastIdle cores, or
+	// one in idleShare of them.
+	leastIdle = 0.4
+	idleShare = 10
+)
+
+// Cores measures how many of this process's cores are spare. The zero value is ready for use.
+type Cores struct {
+	mu    sync.Mutex
+	at    time.Time // of the last look
+	idle  float64   // seconds, until then
+	spare float64
+}
+
+// Spare returns the number of spare cores, which is negative if they are full, and when that was measured.
+func (c *Cores) Spare() (float64, time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if age := time.Since(c.at); age > staleLook {
+		c.look()
+		time.Sleep(glance)
+	} else if age < lookInterval {
+		return c.spare, c.at
+	}
+	c.look()
+	return c.spare, c.at
+}
+
+func (c *Cores) look() {
+	idle, cores := idleTime()
+	now := time.Now()
+	c.spare = (idle-c.idle)/now.Sub(c.at).Seconds() - max(leastIdle, cores/idleShare)
+	c.at, c.idle = now, idle
+}
+
+// idleTime returns the seconds for which this process's cores have idled. Without /proc they never do.
+func idleTime() (idle, cores float64) {
+	var allowed unix.CPUSet
+	proc, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, 0
+	}
+	stat, _ := proc.Stat()
+	for core, times := range stat.CPU {
+		if allowed.IsSet(int(core)) {
+			idle, cores = idle+times.Idle+times.Iowait, cores+1
+		}
+	}
+	return idle, cores
+}
+
+// pace is the number of a runner's threads that may work.
+type pace struct {
+	cores   *Cores
+	looked  time.Time
+	threads int
+}
+
+func (p *pace) next() int {
+	if spare, at := p.cores.Spare(); at != p.looked {
+		p.looked, p.threads = at, threadsAfter(p.threads, spare)
+	}
+	return p.threads
+}
+
+// threadsAfter follows one look at the cores. A thread keeps about one busy, with the agent's answers.
+func threadsAfter(threads int, spare float64) int {
+	if spare < 0 {
+		return threads / 2
+	}
+	return min(threads+int(spare+0.5), maxThreads)
+}
+
+// Worth reports whether a new runner would get a thread.
+func (c *Cores) Worth() bool {
+	spare, _ := c.Spare()
+	return threadsAfter(0, spare) > 0
+}

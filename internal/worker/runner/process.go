@@ -1,0 +1,216 @@
+package runner
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"os"
+	"path"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/worker/helper"
+)
+
+// The process's descriptors. Each thread first writes its id to the notes, and later a note for each watch.
+const (
+	errandsFD = 0
+	notesFD   = 1
+	watchesFD = 3
+)
+
+const (
+	// threadErrands is how many a thread takes at once.
+	threadErrands = 4
+	// stallTime ends a runner that the agent has stopped answering. A job that wants the name which
+	// a thread is looking up waits for that thread, and no signal ends such a wait.
+	stallTime = 2 * time.Second
+	// readAhead is the mount's, and so the most that one POSIX_FADV_WILLNEED brings.
+	readAhead = 128 << 10
+)
+
+var process = helper.Define("farsnap-runner", func(args []string) error {
+	var spec Spec
+	if err := json.Unmarshal([]byte(args[0]), &spec); err != nil {
+		return err
+	} else if err := cmp.Or(enter(spec), become(spec.User)); err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(maxThreads + 2) // The threads mostly wait, in system calls.
+	c := &crew{errands: bufio.NewReader(os.Stdin)}
+	c.raised.L = &c.mu
+	for i := range maxThreads {
+		go c.work(i)
+	}
+	c.awaitEnd()
+	return nil
+})
+
+// enter makes the view's top the working directory, by way of the master mount. Any other would be kept busy.
+func enter(spec Spec) error {
+	const fuseHandle = 0x81 // FILEID_INO64_GEN
+	if err := os.Chdir(spec.Master); err != nil {
+		return err
+	}
+	handle, _ := binary.Append(nil, binary.NativeEndian, []uint32{uint32(spec.Top >> 32), uint32(spec.Top), uint32(spec.Generation)})
+	top, err := unix.OpenByHandleAt(unix.AT_FDCWD, unix.NewFileHandle(fuseHandle, handle), unix.O_PATH)
+	if err != nil {
+		return os.NewSyscallError("open_by_handle_at", err)
+	}
+	return os.NewSyscallError("fchdir", unix.Fchdir(top))
+}
+
+// become gives the process the user's rights. The user can't look into it, since it knows names that others have read.
+func become(user access.User) error {
+	var groups []int
+	for _, gid := range user.GIDs {
+		groups = append(groups, int(gid))
+	}
+	return os.NewSyscallError("become the job's user", cmp.Or(syscall.Setgroups(groups), syscall.Setgid(groups[len(groups)-1]),
+		syscall.Setuid(int(user.UID)), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)))
+}
+
+// crew is the threads that run errands.
+type crew struct {
+	mu      sync.Mutex
+	raised  sync.Cond // threads has risen
+	errands *bufio.Reader
+	threads int // that may work
+
+	watches sync.Map                 // of a directory's tree.Ino to func() bool
+	rounds  [maxThreads]atomic.Int64 // odd while that thread is on errands
+}
+
+// awaitEnd returns once the agent has gone, or a thread has stalled.
+func (c *crew) awaitEnd() {
+	var before [maxThreads]int64
+	for looked := time.Now(); ; {
+		if n, _ := unix.Poll([]unix.PollFd{{Fd: errandsFD}}, int(stallTime.Milliseconds())); n > 0 {
+			return
+		} else if time.Since(looked) < stallTime {
+			continue
+		}
+		for i := range before {
+			now := c.rounds[i].Load()
+			if now == before[i] && now%2 == 1 {
+				return
+			}
+			before[i] = now
+		}
+		looked = time.Now()
+	}
+}
+
+func (c *crew) work(thread int) {
+	runtime.LockOSThread()
+	writeNote(uint64(unix.Gettid()), 0)
+	scratch := make([]byte, 32<<10)
+	for batch := c.take(thread, nil); len(batch) > 0; batch = c.take(thread, batch[:0]) {
+		c.rounds[thread].Add(1)
+		for _, errand := range batch {
+			c.run(errand, scratch)
+		}
+		c.rounds[thread].Add(1)
+	}
+}
+
+// take returns no errands once the agent has gone.
+func (c *crew) take(thread int, batch []list.Errand) []list.Errand {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for thread > 0 && thread >= c.threads {
+		c.raised.Wait()
+	}
+	for len(batch) == 0 || len(batch) < threadErrands && c.errands.Buffered() > 0 {
+		errand, threads, err := readErrand(c.errands)
+		if err != nil {
+			return nil
+		} else if threads > c.threads {
+			c.raised.Broadcast()
+		}
+		batch, c.threads = append(batch, errand), threads
+	}
+	return batch
+}
+
+// run ignores all results: the kernel remembers them, and the job makes its own call.
+func (c *crew) run(e list.Errand, scratch []byte) {
+	if e.Task == list.LookUp || e.Task == list.Read && !c.watch(e) {
+		_, _ = unix.Readlink(e.Path, scratch) // It looks up any name, and has the kernel keep a link's target.
+		return
+	}
+	fd, err := unix.Open(e.Path, unix.O_RDONLY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(fd)
+	for n := 1; e.Task == list.List && n > 0; {
+		n, _ = unix.Getdents(fd, scratch)
+	}
+	if e.Part.Len() > readAhead {
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_SEQUENTIAL) // That doubles it, to a block.
+	}
+	if e.Task == list.Read {
+		_ = unix.Fadvise(fd, e.Part.Start, e.Part.Len(), unix.FADV_WILLNEED) // It doesn't wait, and makes no news.
+	}
+}
+
+// watch reports whether the agent will hear of reads in an errand's directory. It won't if the
+// user may not list that.
+func (c *crew) watch(e list.Errand) bool {
+	watched, known := c.watches.Load(e.Dir)
+	if !known {
+		watched, _ = c.watches.LoadOrStore(e.Dir, sync.OnceValue(func() bool {
+			watch, err := unix.InotifyAddWatch(watchesFD, path.Dir(e.Path), unix.IN_ACCESS|unix.IN_ONLYDIR)
+			if err != nil {
+				return false
+			} else if watch > maxWatches { // They are numbered in order.
+				_, _ = unix.InotifyRmWatch(watchesFD, uint32(watch))
+				return false
+			}
+			writeNote(uint64(watch), uint64(e.Dir))
+			return true
+		}))
+	}
+	return watched.(func() bool)()
+}
+
+const noteSize = 16
+
+func writeNote(key, value uint64) {
+	_, _ = unix.Write(notesFD, native.AppendUint64(native.AppendUint64(make([]byte, 0, noteSize), key), value)) // It fails once the agent has gone.
+}
+
+var native = binary.NativeEndian
+
+// An errand is its directory, the start and end of its part, its path's length, its task, the
+// threads that may now work, and its path.
+const errandSize = 8 + 8 + 8 + 2 + 1 + 1
+
+func appendErrand(b []byte, e list.Errand, threads int) []byte {
+	b = native.AppendUint64(native.AppendUint64(native.AppendUint64(b, uint64(e.Dir)), uint64(e.Part.Start)), uint64(e.Part.End))
+	return append(append(native.AppendUint16(b, uint16(len(e.Path))), byte(e.Task), byte(threads)), e.Path...)
+}
+
+func readErrand(r *bufio.Reader) (e list.Errand, threads int, err error) {
+	b, err := r.Peek(errandSize)
+	if err == nil {
+		b, err = r.Peek(errandSize + int(native.Uint16(b[24:])))
+	}
+	if err != nil {
+		return e, 0, err
+	}
+	e.Dir, e.Part = tree.Ino(native.Uint64(b)), tree.Range{Start: int64(native.Uint64(b[8:])), End: int64(native.Uint64(b[16:]))}
+	e.Task, threads, e.Path = list.Task(b[26]), int(b[27]), string(b[errandSize:])
+	_, err = r.Discard(len(b))
+	return e, threads, err
+}
