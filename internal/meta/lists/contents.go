@@ -42,6 +42,7 @@ type contents struct {
 	blocks []block.ID
 	ends   []int    // of the segments
 	names  [][]byte // of each segment, packed as followers get them
+	newest uint64   // as in pb.FollowReply
 }
 
 // add appends reads as new segments.
@@ -49,6 +50,7 @@ func (c *contents) add(reads []read) {
 	start, bytes := 0, 0
 	for i, r := range reads {
 		c.blocks, bytes = append(c.blocks, r.ID), bytes+r.Len()
+		c.newest = max(c.newest, r.Stub.Version.Number)
 		if end := i + 1; bytes >= list.SegmentBytes || end-start == list.SegmentBlocks || end == len(reads) {
 			c.ends, c.names = append(c.ends, len(c.blocks)), append(c.names, packNames(reads[start:end]))
 			start, bytes = end, 0

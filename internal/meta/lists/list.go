@@ -222,7 +222,7 @@ func (l *readingList) segments(r *pb.FollowRequest, now time.Time) *pb.FollowRep
 	if first > 0 {
 		start = l.ends[first-1]
 	}
-	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: l.isCold(now), User: l.user, Reading: l.reading, Crowd: l.crowd}
+	reply := &pb.FollowReply{From: int64(start), Live: l.liveFor(now) > 0, Cold: l.isCold(now), User: l.user, Reading: l.reading, Crowd: l.crowd, Newest: l.newest}
 	at := start
 	for _, end := range l.ends[first:] {
 		if reply.More = at-start >= replyBlocks; reply.More {

@@ -38,6 +38,14 @@ type batcher struct {
 	brought  atomic.Int64 // of those
 }
 
+func (v *View) newBatcher() *batcher {
+	b := &batcher{view: v, account: prefetch.Site, ended: make(chan struct{}, batchesOut)}
+	if v.looksAhead() {
+		b.account = prefetch.Link
+	}
+	return b
+}
+
 type batch struct {
 	ids          []block.ID
 	length, paid int64

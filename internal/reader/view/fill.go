@@ -76,10 +76,7 @@ func (v *View) planFills() {
 				break
 			}
 		}
-		b := &batcher{view: v, account: prefetch.Site, ended: make(chan struct{}, batchesOut)}
-		if v.looksAhead() {
-			b.account = prefetch.Link
-		}
+		b := v.newBatcher()
 		f.Lock()
 		fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.ReadBlocks.Load())
 		f.Unlock()

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 const (
 	// legsAhead is how many segments of a list are looked up before the runner comes to them.
-	legsAhead = 32
+	legsAhead = 256
 	// batchErrands are sent at once, or fewer before a wait.
 	batchErrands = 128
 	// maxRoutePages is how far into a long directory a name is looked for.
@@ -103,6 +104,7 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 			return
 		}
 		at := reply.From
+		var mapped [][]stop
 		for i, length := range reply.Lengths {
 			steps, err := list.UnpackSteps(reply.Names[i], int(min(max(length, 0), list.SegmentBlocks)))
 			if err != nil {
@@ -115,17 +117,38 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 				}
 				at++
 			}
+			mapped = append(mapped, leg)
 			select {
 			case legs <- leg:
 			case <-ctx.Done():
 				return
 			}
 		}
+		v.background.Go(func() { v.bringChanged(mapped, reply.Newest) })
 		if !reply.More && (!reply.Live || at <= request.From && !monitor.Sleep(ctx, windowInterval)) {
 			return
 		}
 		request.From, request.Reading = max(at, request.From), reply.Reading
 	}
+}
+
+// bringChanged fetches the files that have changed since a list was made, whose packs have their old contents.
+func (v *View) bringChanged(legs [][]stop, since uint64) {
+	var ids []block.ID
+	for _, leg := range legs {
+		for _, s := range leg {
+			if s.id.Stub.Version.Number > since && !v.host.hasLocal(s.id) {
+				ids = append(ids, s.id)
+			}
+		}
+	}
+	b := v.newBatcher()
+	for next := range b.batches(slices.Values(ids)) {
+		if !b.bring(next) {
+			break
+		}
+	}
+	b.await(func() bool { return false })
 }
 
 // mapper finds a list's names in a view. That brings the pages which the runner's lookups need.

@@ -440,6 +440,7 @@ type FollowReply struct {
 	Crowd         int32                  `protobuf:"varint,12,opt,name=crowd,proto3" json:"crowd,omitempty"`           // views that have lately come to the list
 	Reading       uint64                 `protobuf:"varint,11,opt,name=reading,proto3" json:"reading,omitempty"`       // as in the report of a front at the end
 	Names         [][]byte               `protobuf:"bytes,13,rep,name=names,proto3" json:"names,omitempty"`            // list.PackSteps of each segment, for a copy or a runner
+	Newest        uint64                 `protobuf:"varint,14,opt,name=newest,proto3" json:"newest,omitempty"`         // the latest snapshot in which contents of the list first appeared
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +564,13 @@ func (x *FollowReply) GetNames() [][]byte {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *FollowReply) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
 }
 
 type SegmentBlocks struct {
@@ -1049,7 +1057,7 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x06proved\x18\x04 \x01(\bR\x06proved\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x18\n" +
 	"\areading\x18\x06 \x01(\x04R\areading\x12\x14\n" +
-	"\x05names\x18\a \x01(\bR\x05names\"\xa9\x02\n" +
+	"\x05names\x18\a \x01(\bR\x05names\"\xc1\x02\n" +
 	"\vFollowReply\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\x05R\alengths\x12\x14\n" +
@@ -1064,7 +1072,8 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	" \x01(\x06R\x04node\x12\x14\n" +
 	"\x05crowd\x18\f \x01(\x05R\x05crowd\x12\x18\n" +
 	"\areading\x18\v \x01(\x04R\areading\x12\x14\n" +
-	"\x05names\x18\r \x03(\fR\x05names\"S\n" +
+	"\x05names\x18\r \x03(\fR\x05names\x12\x16\n" +
+	"\x06newest\x18\x0e \x01(\x04R\x06newest\"S\n" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
