@@ -53,6 +53,7 @@ type Options struct {
 	StoreCache       config.Size
 	CatalogCache     config.Size
 	AgentCache       config.Size
+	Runners          string
 	DiskCache        config.Size // of each agent; default: none
 
 	Interval        config.Duration

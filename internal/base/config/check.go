@@ -6,6 +6,7 @@ import (
 	"net"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -97,6 +98,7 @@ func (c *Config) Check() error {
 	}
 	if a := c.Agent; a != nil {
 		k.set("agent.dir", a.Dir, "a directory for the agent's state")
+		k.that(slices.Contains([]string{"", "spare", "always", "never"}, a.Runners), `agent.runners is %q; give "spare", "always" or "never"`, a.Runners)
 		k.unit("agent.cache_size", a.CacheSize)
 		k.unit("agent.writable_limit", a.WritableLimit)
 		if a.PeerListen != "" {

@@ -17,6 +17,7 @@ const (
 	byStream   = "streams"
 	byList     = "reading lists"
 	byFileFeed = "a popular file's feed"
+	byRunner   = "runners"
 	byWorkers  = "other workers"
 	byDisk     = "workers' own disks"
 	byPool     = "the disks of a pin's other workers"
@@ -47,6 +48,7 @@ func (r *recorder) usedHints(ctx context.Context, cfg *config.Config, v *viewEnt
 	if s != nil {
 		stats := statsOf(ctx, cfg, s).Prefetch
 		r.used(v, byList, stats.List.ReadBytes)
+		r.used(v, byRunner, stats.Runner.ReadBytes)
 		r.used(v, byFileFeed, stats.FileFeed.ReadBytes)
 	}
 }
@@ -68,6 +70,9 @@ func (r *rig) plannedPaths() (paths []string) {
 	}
 	for _, v := range views {
 		paths = append(paths, pathOf(byStream, v), pathOf(byList, v), pathOf(byFileFeed, v))
+		if v.Mount {
+			paths = append(paths, pathOf(byRunner, v))
+		}
 	}
 	return paths
 }

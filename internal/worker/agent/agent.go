@@ -20,7 +20,6 @@ import (
 	"sync"
 
 	"github.com/coreos/go-systemd/v22/daemon"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
@@ -79,7 +78,7 @@ type agent struct {
 	cache    *disk.Cache // nil without agent.disk.dirs
 	pool     *pool.Pool  // nil without those, or without agent.peer_listen
 	exit     context.CancelFunc
-	runners  runners
+	runners  *runners
 
 	// creating lets uses that come together share one view. It is held across writes to the disk.
 	creating sync.Mutex
@@ -169,7 +168,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err := keeper.CheckStranded(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err
 	}
-	a.entrance.dir, a.disk.dir, a.runners.seats = dir, dir, semaphore.NewWeighted(maxRunners)
+	a.entrance.dir, a.disk.dir, a.runners = dir, dir, newRunners(cfg.Agent.Runners)
 	if err := removeEntrance(dir); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,14 @@ type runners struct {
 	seats *semaphore.Weighted
 }
 
+// newRunners takes agent.runners, and returns nil if there are to be none.
+func newRunners(when string) *runners {
+	if when == "never" {
+		return nil
+	}
+	return &runners{cores: runner.Cores{Always: when == "always"}, seats: semaphore.NewWeighted(maxRunners)}
+}
+
 // seatedRunner gives up its seat and its mount as it ends.
 type seatedRunner struct {
 	*runner.Runner
@@ -42,6 +50,9 @@ func (r seatedRunner) Close() {
 
 // guide gives a view runners. Each works as the user who is reading, which on a `mount` needn't be the mounter.
 func (rs *runners) guide(m *mounted) {
+	if rs == nil {
+		return
+	}
 	var failed time.Time
 	m.view.Guide(func() view.Runner {
 		if time.Since(failed) < runnerRetry || !rs.cores.Worth() {

@@ -23,6 +23,9 @@ const (
 
 // Cores measures how many of this process's cores are spare. The zero value is ready for use.
 type Cores struct {
+	// Always has enough count as spare, whatever the machine does.
+	Always bool
+
 	mu    sync.Mutex
 	at    time.Time // of the last look
 	idle  float64   // seconds, until then
@@ -31,6 +34,9 @@ type Cores struct {
 
 // Spare returns the number of spare cores, which is negative if they are full, and when that was measured.
 func (c *Cores) Spare() (float64, time.Time) {
+	if c.Always {
+		return maxThreads, time.Now()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if age := time.Since(c.at); age > staleLook {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"os"
 	"path"
 	"runtime"
@@ -21,9 +22,8 @@ import (
 	"farsnap/internal/worker/helper"
 )
 
-// The process's descriptors. Each thread first writes its id to the notes, and later a note for each watch.
+// The process's descriptors, beside its input of errands. Each thread first writes its id to the notes, and later a note for each watch.
 const (
-	errandsFD = 0
 	notesFD   = 1
 	watchesFD = 3
 )
@@ -38,6 +38,8 @@ const (
 	readAhead = 128 << 10
 )
 
+var errStalled = errors.New("the agent has stopped answering")
+
 var process = helper.Define("farsnap-runner", func(args []string) error {
 	var spec Spec
 	if err := json.Unmarshal([]byte(args[0]), &spec); err != nil {
@@ -51,8 +53,7 @@ var process = helper.Define("farsnap-runner", func(args []string) error {
 	for i := range maxThreads {
 		go c.work(i)
 	}
-	c.awaitEnd()
-	return nil
+	return c.awaitEnd(os.Stdin)
 })
 
 // enter makes the view's top the working directory, by way of the master mount. Any other would be kept busy.
@@ -91,18 +92,18 @@ type crew struct {
 }
 
 // awaitEnd returns once the agent has gone, or a thread has stalled.
-func (c *crew) awaitEnd() {
+func (c *crew) awaitEnd(errands *os.File) error {
 	var before [maxThreads]int64
 	for looked := time.Now(); ; {
-		if n, _ := unix.Poll([]unix.PollFd{{Fd: errandsFD}}, int(stallTime.Milliseconds())); n > 0 {
-			return
+		if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(errands.Fd())}}, int(stallTime.Milliseconds())); n > 0 {
+			return nil
 		} else if time.Since(looked) < stallTime {
 			continue
 		}
 		for i := range before {
 			now := c.rounds[i].Load()
 			if now == before[i] && now%2 == 1 {
-				return
+				return errStalled
 			}
 			before[i] = now
 		}

@@ -1,0 +1,246 @@
+package agent_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/worker/local"
+)
+
+// A module has its path for contents, which makes a line of moduleBytes.
+const modules, moduleBytes = 400, int64(len("env/p00/m000\n"))
+
+// environment returns the order in which a program reads its modules, and what writes those.
+func environment(t *testing.T) (order []string, fill func(top string)) {
+	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(modules) {
+		order = append(order, fmt.Sprintf("env/p%02d/m%03d", i%20, i))
+	}
+	return order, func(top string) {
+		for _, path := range order {
+			mkdir(t, filepath.Dir(filepath.Join(top, path)), 0o755, root)
+			write(t, filepath.Join(top, path), 0o644, root, []byte(path+"\n"))
+		}
+	}
+}
+
+// importer is one process. For each path that it is given, it makes a failed lookup and prints the file.
+const importer = `cd "$0" || exit; while read -r f; do f=${f#$1}; [ -e "$f.so" ] || { read -r line <"$f"; echo "$line"; }; done`
+
+type program struct {
+	*exec.Cmd
+	in  io.WriteCloser
+	out *bufio.Scanner
+}
+
+func startProgram(t *testing.T, cmd *exec.Cmd) *program {
+	in, err := cmd.StdinPipe()
+	require.NoError(t, err)
+	out, err := cmd.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { in.Close(); _ = cmd.Wait() })
+	return &program{cmd, in, bufio.NewScanner(out)}
+}
+
+func (r *rig) runProgram(t *testing.T, uid uint32, strip string, flags ...string) *program {
+	at := emptyDir(t, root)
+	return startProgram(t, r.farsnap(uid, slices.Concat([]string{"run", "--at", at}, flags, []string{"--", "sh", "-c", importer, at, strip})...))
+}
+
+func (p *program) read(t *testing.T, paths ...string) {
+	for _, path := range paths {
+		fmt.Fprintln(p.in, path)
+		require.True(t, p.out.Scan())
+		require.Equal(t, path, p.out.Text())
+	}
+}
+
+func (r *rig) end(t *testing.T, p *program) {
+	p.in.Close()
+	require.NoError(t, p.Wait())
+	r.awaitNothing(t)
+}
+
+// savedSteps returns those of the longest list that has been kept.
+func (r *rig) savedSteps() (longest []list.Step) {
+	files, _ := filepath.Glob(r.Data("catalog-0") + "/lists/*.json")
+	for _, file := range files {
+		var saved struct {
+			User          uint32
+			Created       time.Time
+			Blocks, Names []byte
+		}
+		_ = durable.Load(file, 2, &saved)
+		if steps, _ := list.UnpackSteps(saved.Names, len(saved.Blocks)/block.IDSize); len(steps) > len(longest) {
+			longest = steps
+		}
+	}
+	return longest
+}
+
+// keepList has other jobs follow a program's front, which must live until it has reported, and then ends that.
+func (r *rig) keepList(t *testing.T, front *program, order []string) {
+	for deadline := time.Now().Add(3 * soon); len(r.savedSteps()) < len(order); time.Sleep(20 * tick) {
+		require.False(t, time.Now().After(deadline), "the list has %d steps", len(r.savedSteps()))
+		p := r.runProgram(t, root, "")
+		for _, path := range order[:50] {
+			p.read(t, path)
+			time.Sleep(tick)
+		}
+		p.in.Close()
+		require.NoError(t, p.Wait())
+	}
+	r.end(t, front)
+}
+
+func (r *rig) learn(t *testing.T, order []string) {
+	front := r.runProgram(t, root, "", "--look-ahead")
+	front.read(t, order...)
+	r.keepList(t, front, order)
+}
+
+func (r *rig) stats(t *testing.T) view.Stats { return r.views(t)[0].Stats }
+
+// readUntilAhead has a program read, ever more slowly, until a runner has put the rest of its modules in the kernel.
+func (r *rig) readUntilAhead(t *testing.T, p *program, order []string) (rest []string) {
+	for read := range len(order) / 2 {
+		p.read(t, order[read])
+		time.Sleep(time.Duration(read) * tick / 2)
+		if rest = order[read+1:]; r.unreadModules(t) >= len(rest) {
+			return rest
+		}
+	}
+	require.FailNow(t, "no runner got ahead", "%+v", r.stats(t))
+	return nil
+}
+
+func (r *rig) unreadModules(t *testing.T) int {
+	ran := r.stats(t).Prefetch.Runner
+	return int((ran.FetchedBytes - ran.ReadBytes) / moduleBytes)
+}
+
+func (r *rig) counter(t *testing.T, name string) float64 {
+	var metrics map[string]float64
+	require.Eventually(t, func() bool {
+		var err error
+		metrics, err = r.Metrics(t.Context(), worker)
+		return err == nil
+	}, soon, tick)
+	return metrics[name]
+}
+
+func (r *rig) runners() (pids []int) {
+	return slices.DeleteFunc(local.Descendants(r.PID(worker)), func(pid int) bool { return !isRunner(pid) })
+}
+
+func isRunner(pid int) bool {
+	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.HasPrefix(string(command), "farsnap-runner")
+}
+
+// readBehindRunner has a program start on its list, and then read the rest without asking the agent.
+func (r *rig) readBehindRunner(t *testing.T, p *program, order []string) {
+	rest := r.readUntilAhead(t, p, order)
+	before := r.counter(t, "farsnap_fuse_requests_total")
+	p.read(t, rest...)
+	assert.Less(t, r.counter(t, "farsnap_fuse_requests_total")-before, float64(2*len(rest)), "each file would cost four, and an overlay adds one")
+	if r.counter(t, "farsnap_runners_started_total") == 1 { // On a machine that stalls, one gives up.
+		assert.Equal(t, int64(len(order))*moduleBytes, r.stats(t).ReadBytes)
+	}
+}
+
+func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, fill)
+	r.learn(t, order)
+	for _, flag := range []string{"--look-ahead=false", "--writable", "--read-timeout=1m", "--subtree=env"} {
+		t.Run(flag, func(t *testing.T) {
+			r.restart(t)
+			strip := ""
+			if flag == "--subtree=env" {
+				strip = "env/"
+			}
+			p := r.runProgram(t, alice, strip, flag)
+			r.readBehindRunner(t, p, order)
+			r.end(t, p)
+			assert.Eventually(t, func() bool { return len(r.runners()) == 0 }, soon, tick)
+		})
+	}
+	t.Run("another user's mount, which it doesn't keep busy", func(t *testing.T) {
+		r.restart(t)
+		dir := r.mount(t, root)
+		p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
+		r.readBehindRunner(t, p, order)
+		p.in.Close()
+		require.NoError(t, p.Wait())
+		require.NoError(t, unix.Unmount(dir, 0))
+		r.awaitNothing(t)
+	})
+	t.Run("across a restart, on a kernel that fails an agent's last requests", func(t *testing.T) {
+		feignOldKernel(t)
+		r.restart(t)
+		p := r.runProgram(t, alice, "")
+		rest := r.readUntilAhead(t, p, order)
+		old := r.runners()
+		r.restart(t)
+		assert.Eventually(t, func() bool { return !slices.ContainsFunc(old, isRunner) }, soon, tick)
+		masters, _ := filepath.Glob(r.config(t).Agent.Dir + "/views/*.json")
+		ok(t, exec.Command("find", strings.TrimSuffix(masters[0], ".json")+"/top", "-type", "f", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"))
+		p.read(t, r.readUntilAhead(t, p, rest)...)
+		r.end(t, p)
+	})
+}
+
+func TestAFrontsOrderIsLearnedThoughTheKernelAnswersIt(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, fill)
+	front := r.runProgram(t, alice, "", "--look-ahead")
+	front.read(t, r.readUntilAhead(t, front, order)...)
+	r.keepList(t, front, order)
+	for i, step := range r.savedSteps() {
+		require.Equal(t, order[i], step.Path)
+		require.Contains(t, step.Looks, list.Look{Path: order[i] + ".so"})
+	}
+}
+
+func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, func(top string) {
+		fill(top)
+		mkdir(t, top+"/env/p18", 0o700, root)
+		mkdir(t, top+"/env/p19", 0o711, root)
+	})
+	closed := func(path string) bool { return path >= "env/p18" }
+	order = append(slices.DeleteFunc(slices.Clone(order[:40]), closed), order[40:]...)
+	r.learn(t, order)
+	r.restart(t)
+	p, open := r.runProgram(t, alice, ""), slices.DeleteFunc(order, closed)
+	rest := r.readUntilAhead(t, p, open)
+	p.read(t, rest[:len(rest)-10]...)
+	assert.LessOrEqual(t, r.unreadModules(t), 10)
+	for _, pid := range r.runners() {
+		assert.Contains(t, labtest.Output(t, exec.Command("cat", fmt.Sprintf("/proc/%d/status", pid))), "Uid:\t4001\t4001\t4001\t4001")
+		assert.Error(t, as(alice, exec.Command("cat", fmt.Sprintf("/proc/%d/maps", pid))).Run())
+		require.NoError(t, as(alice, exec.Command("kill", "-9", fmt.Sprint(pid))).Run())
+	}
+	p.read(t, rest[len(rest)-10:]...)
+	r.end(t, p)
+}
