@@ -229,6 +229,9 @@ func (p *Page) before(i int) slot {
 // Name returns the name of entry i. It shares memory with the page's other names.
 func (p *Page) Name(i int) string { return p.names[p.before(i).nameEnd:p.index[i].nameEnd] }
 
+// Ino returns the inode number of entry i.
+func (p *Page) Ino(i int) Ino { return p.index[i].ino }
+
 // Bare reports whether the page has only the name, inode number and type of entry i.
 func (p *Page) Bare(i int) bool { return p.before(i).rowEnd == p.index[i].rowEnd }
 

@@ -95,19 +95,16 @@ func (v *View) namesOf(packed []byte) []byte {
 // nameOf finds a file among the names that were just looked up, or else in its directory's first page.
 func (v *View) nameOf(ino tree.Ino, n note) string {
 	dir := dirKey{v.version, n.file.Parent}
-	var a tree.Attr
 	for _, l := range slices.Backward(n.looks) {
 		if _, p := v.host.pages.around(dir, l.Name); p != nil {
-			if i, found := p.Find(l.Name); found {
-				if p.Attr(i, &a); a.Ino == ino {
-					return l.Name
-				}
+			if i, found := p.Find(l.Name); found && p.Ino(i) == ino {
+				return l.Name
 			}
 		}
 	}
 	_, p := v.host.pages.around(dir, "")
 	for i := 0; p != nil && i < p.Len(); i++ {
-		if p.Attr(i, &a); a.Ino == ino {
+		if p.Ino(i) == ino {
 			return p.Name(i)
 		}
 	}

@@ -91,7 +91,6 @@ func (r *Runner) spawn(spec Spec) error {
 	defer r.cmd.ExtraFiles[0].Close()
 	theirErrands, errands, errandsErr := os.Pipe()
 	notes, theirNotes, notesErr := os.Pipe()
-	defer notes.Close()
 	r.errands, r.cmd.Stdin, r.cmd.Stdout = errands, theirErrands, theirNotes
 	if err = errors.Join(errandsErr, notesErr); err == nil {
 		_, _ = unix.FcntlInt(theirErrands.Fd(), unix.F_SETPIPE_SZ, queueBytes) // The usual size will do.
@@ -99,6 +98,7 @@ func (r *Runner) spawn(spec Spec) error {
 	}
 	theirErrands.Close()
 	theirNotes.Close()
+	defer notes.Close()
 	if err != nil {
 		return err
 	}
