@@ -290,7 +290,7 @@ func TestFrozen(t *testing.T) {
 		})
 	}
 	ids := slices.Concat(blocksOf(noise, 9000), blocksOf(text, block.Size+20_000), blocksOf(zeros, 9000))
-	proven := block.Seal(nil, ids[0], contentsOf(ids[0]), block.Fast)
+	proven := block.Seal(nil, ids[0], contentsOf(ids[0]), block.Plain)
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			use(t, dir, func(_ *testing.T, c *Cache) {
