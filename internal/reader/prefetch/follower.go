@@ -1,17 +1,20 @@
 package prefetch
 
 import (
+	"strings"
 	"time"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
 )
 
 const (
 	// maxSeen bounds the blocks that are remembered as read. They are forgotten all at once.
 	maxSeen = 1 << 19
 	// A block of a file over smallFile goes on a list only if a small file follows within maxHeld
-	// blocks. Nothing else tells a library from the start of a job's own data.
+	// blocks, or else it is taken for the job's own data. Those of shared libraries don't count: importing
+	// PyTorch touches 500 in a row.
 	smallFile = 1 << 20
 	maxHeld   = 256
 	// A list that led nowhere doubles the strays after which the view looks for another.
@@ -47,6 +50,8 @@ type Follower struct {
 	// heldSince is when the first of those was read. They are dropped if they become too many.
 	heldSince time.Time
 	tooMany   bool
+	heldData  int      // those that are of no library
+	library   tree.Ino // the latest
 	lastSmall time.Time
 	// The job is busy with its files while a read is under way, and for a moment after lastRead.
 	fetching int
@@ -72,6 +77,13 @@ func NewFollower(job string, cacheBytes int64) *Follower {
 	return &Follower{job: job, seen: map[list.Mark]struct{}{}, credit: maxCredit, window: window{limit: limit}}
 }
 
+// Named gives the name of a file that the job is about to read.
+func (f *Follower) Named(file tree.Stub, name func() string) {
+	if file.Size > smallFile && file.Ino != f.library && !f.tooMany && strings.Contains(name()+".", ".so.") {
+		f.library = file.Ino
+	}
+}
+
 // Read notes that the job reads a block. It reports whether that is the first time, and
 // whether the block is next on the list.
 func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
@@ -89,9 +101,12 @@ func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
 		return true, true
 	case id.Stub.Size > smallFile:
 		if f.heldSince.IsZero() {
-			f.heldSince = now
+			f.heldSince, f.heldData = now, 0
 		}
-		if f.tooMany = f.tooMany || len(f.held) == maxHeld; !f.tooMany {
+		if id.Stub.Ino != f.library {
+			f.heldData++
+		}
+		if f.tooMany = f.tooMany || f.heldData > maxHeld || len(f.held) == list.MaxPath; !f.tooMany {
 			f.held = append(f.held, id)
 		}
 	default:

@@ -402,3 +402,18 @@ func TestAFollowerLeavesASlowFrontsLargeFileUnlessACrowdWaitsForTheSource(t *tes
 	s.crowd = smallCrowd
 	assert.Zero(t, s.WaitLimit(large(5, 0), start))
 }
+
+func TestAFrontReportsALongRunOfALibrary(t *testing.T) {
+	for name, reported := range map[string]int{"libtorch.so": 2*maxHeld + 1, "libmkl.so.3": 2*maxHeld + 1, "train.sorted": 1} {
+		s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+		leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
+		s.Read(small(0), start)
+		s.report(leading)
+		for i := range int64(2 * maxHeld) {
+			s.Named(large(6, i).Stub, func() string { return name })
+			s.Read(large(6, i), start)
+		}
+		s.Read(small(1), start)
+		assert.Len(t, s.report(leading), reported, name)
+	}
+}

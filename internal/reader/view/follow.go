@@ -29,6 +29,7 @@ func (v *View) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, l
 	f := &v.follow
 	f.Lock()
 	defer f.Unlock()
+	f.Named(ids[0].Stub, func() string { return v.nameOf(ids[0].Stub.Ino, note{file: file}) })
 	changed := false
 	for i, id := range ids {
 		var fresh bool

@@ -92,7 +92,7 @@ func (v *View) namesOf(packed []byte) []byte {
 	return list.PackSteps(steps)
 }
 
-// nameOf finds a file among the names that were just looked up, or else in its directory's first page.
+// nameOf finds a file among the names that were just looked up, or else in its directory's first pages.
 func (v *View) nameOf(ino tree.Ino, n note) string {
 	dir := dirKey{v.version, n.file.Parent}
 	for _, l := range slices.Backward(n.looks) {
@@ -103,10 +103,16 @@ func (v *View) nameOf(ino tree.Ino, n note) string {
 		}
 	}
 	_, p := v.host.pages.around(dir, "")
-	for i := 0; p != nil && i < p.Len(); i++ {
-		if p.Ino(i) == ino {
-			return p.Name(i)
+	for pages := 1; p != nil; pages++ {
+		for i := range p.Len() {
+			if p.Ino(i) == ino {
+				return p.Name(i)
+			}
 		}
+		if !p.More || pages == maxRoutePages {
+			break
+		}
+		_, p = v.host.pages.around(dir, p.Next().After+"\x00")
 	}
 	return ""
 }

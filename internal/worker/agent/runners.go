@@ -53,6 +53,7 @@ func (rs *runners) guide(m *mounted) {
 	if rs == nil {
 		return
 	}
+	go rs.cores.Spare() // The job's first read then finds a recent look.
 	var failed time.Time
 	m.view.Guide(func() view.Runner {
 		if time.Since(failed) < runnerRetry || !rs.cores.Worth() {
