@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog/backup"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/retain"
 )
@@ -27,36 +24,17 @@ import (
 // A driver.Reholder can list no snapshot again without the catalog, which has its file ids. Its
 // backup is therefore kept always, and brought up to date in each round.
 
-// backupScratchDir has a checkpoint of the catalog while that is being copied.
-const backupScratchDir = "backup"
-
-const (
-	// backupPatience is how long a round waits for the backup, whose disk may hang.
-	backupPatience = 20 * time.Second
-	// backupLooks is the time between looks for a backup that the site's tools may destroy.
-	backupLooks = 10 * time.Second
-)
-
-const backupRemedy = "make room there and in source.dir, or set source.catalog_copy to another disk; till then pins may end if both sites lose their catalogs"
-
-type backupState struct {
-	cramped   atomic.Bool        // no room is set aside, for the site's sake
-	stop      context.CancelFunc // ends the saving that a round began; nil once that is over
-	changing  sync.Mutex         // held while it or its room changes; it comes before the daemon's lock
-	gaveWay   time.Time          // when it was removed, if free space has been below the floor ever since
-	snapshots tree.History
-	failing   bool
-	behind    bool  // a round has gone without it, since an earlier saving was under way
-	footprint int64 // of it and its room, as last seen
-	probing   bool  // see canSkipHungBackup
-	weighed   bool  // this run has seen whether it should be restored
-	tried     bool  // this run has had its one go at restoring it
-	restored  bool  // so there may be pins that only a destination's witnesses know of
+// restoreState says how far this run has got with restoring the backup.
+type restoreState struct {
+	probing  bool // see canSkipHungBackup
+	weighed  bool // this run has seen whether it should be restored
+	tried    bool // this run has had its one go at restoring it
+	restored bool // so there may be pins that only a destination's witnesses know of
 }
 
 func (s *daemon) backupDueLocked() bool {
-	saved, current := s.backup.snapshots, tree.History(s.catalog.Snapshots())
-	ahead := !s.backup.weighed && saved.Newest().Number > current.Newest().Number // It may have to be restored.
+	saved, current := s.backup.Snapshots, tree.History(s.catalog.Snapshots())
+	ahead := !s.restore.weighed && saved.Newest().Number > current.Newest().Number // It may have to be restored.
 	return !ahead && !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(s.retentionLocked().Evacuations(), func(e retain.Evacuation) bool {
 		// One from before a recovery may have numbers that have since been given again.
 		return !saved.Has(e.Shown) || !saved.Has(e.Hold) || !current.Has(saved.Newest())
@@ -79,29 +57,16 @@ func (s *daemon) knowsAllPinsLocked() bool {
 
 // catalogCopiedLocked reports whether every pin is known to outlast the loss of both sites' catalogs.
 func (s *daemon) catalogCopiedLocked() bool {
-	return !s.backup.failing && s.backupCurrentLocked() && s.knowsAllPinsLocked()
+	return !s.backup.Failing && s.backupCurrentLocked() && s.knowsAllPinsLocked()
 }
 
 // backupCurrentLocked is false of a backup that an earlier run left behind, and that may never be written again.
 func (s *daemon) backupCurrentLocked() bool {
-	saved := s.backup.snapshots
+	saved := s.backup.Snapshots
 	if !s.backsUpEvacuations() {
 		return len(saved) > 0 && saved.Has(s.history.Newest())
 	}
 	return !slices.ContainsFunc(s.retentionLocked().Evacuations(), func(e retain.Evacuation) bool { return !saved.Has(e.Shown) || !saved.Has(e.Hold) })
-}
-
-func (s *daemon) backedUp(ctx context.Context) (saved tree.History, err error) {
-	err = s.inShelter(ctx, false, func(dir string) (err error) {
-		saved, err = backup.Snapshots(dir)
-		return err
-	})
-	return saved, driver.UnlessUnsheltered(err)
-}
-
-// claimedLocked reports whether a site has had that name. An empty catalog node then waits for its stores to say which site it is.
-func (s *daemon) claimedLocked(name string) bool {
-	return len(s.siteLocked(name)) > 0
 }
 
 // backsUpEvacuations is false of a driver that backUpRound serves.
@@ -110,114 +75,31 @@ func (s *daemon) backsUpEvacuations() bool {
 	return !forgetful
 }
 
-func (s *daemon) saveBackup(ctx context.Context) error {
-	s.backup.changing.Lock()
-	defer s.backup.changing.Unlock()
-	var now tree.History
-	err := s.inShelter(ctx, true, func(dir string) error {
-		spare, err := s.mayGrow(dir)
-		if err == nil {
-			now, err = backup.Save(ctx, s.catalog, filepath.Join(s.cfg.Dir, backupScratchDir), dir, spare)
-		}
-		return err
-	})
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	s.mu.Update(func() {
-		if s.backup.failing = err != nil; err == nil {
-			s.backup.snapshots = now
-		}
-	})
-	s.noteBackup(err)
-	return err
-}
-
-func (s *daemon) noteBackup(err error) {
-	s.failures.Note("keep a copy of the catalog", backupRemedy, err)
-}
-
 // backUpRound comes before the round's snapshot is offered, so that no pin is newer than the backup.
-// If it takes long, it goes on alone, and rounds go without it until it has caught up.
 func (s *daemon) backUpRound(ctx context.Context) {
-	if _, forgetful := s.driver.(driver.Reholder); !forgetful || ctx.Err() != nil || s.catalog.Damage() != nil {
+	if s.backsUpEvacuations() || ctx.Err() != nil || s.catalog.Damage() != nil {
 		return
 	}
 	s.mu.Lock()
-	if s.backup.behind = s.backup.stop != nil; s.backup.behind {
-		s.mu.Unlock()
-		return
-	}
 	since := cmp.Or(s.sheltered.began, time.Now()) // The round may have waited for that disk already.
-	alone, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s.backup.stop = stop
 	s.mu.Unlock()
-	go func() {
-		defer stop()
-		for again := true; again; {
-			s.catchUpBackup(alone)
-			s.mu.Update(func() {
-				if again, s.backup.behind = s.backup.behind && alone.Err() == nil, false; !again {
-					s.backup.stop = nil
-				}
-			})
-		}
-	}()
-	if s.mu.AwaitFor(ctx, time.Until(since.Add(backupPatience)), s.backupIdleLocked); ctx.Err() != nil {
-		stop()
-	}
-}
-
-func (s *daemon) backupIdleLocked() bool { return s.backup.stop == nil }
-
-// stopBackup keeps a saving that has outlasted its round from replacing the backup. It doesn't wait.
-func (s *daemon) stopBackup() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.backup.stop != nil {
-		s.backup.stop()
-	}
-}
-
-func (s *daemon) catchUpBackup(ctx context.Context) {
-	saved, _ := s.backedUp(ctx) // Saving reports a failure.
-	if slices.ContainsFunc(s.catalog.Snapshots(), func(snapshot tree.Snapshot) bool { return !saved.Has(snapshot) }) {
-		s.mu.Update(func() { s.backup.tried = s.backup.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
-		_ = s.saveBackup(ctx)                                                        // The next round tries again.
-	} else {
-		s.mu.Update(func() { s.backup.snapshots, s.backup.failing = saved, false })
-		s.noteBackup(nil)
-	}
-}
-
-// watchBackup forgets a backup that has been destroyed, so that backupLoop makes it again.
-func (s *daemon) watchBackup(ctx context.Context) {
-	_, exposed := s.shelter.LostShelter(ctx)
-	for exposed && s.mu.Await(ctx, func() bool { return len(s.backup.snapshots) > 0 }) && monitor.Sleep(ctx, backupLooks) {
-		s.backup.changing.Lock()
-		if lost, _ := s.shelter.LostShelter(ctx); lost {
-			s.mu.Update(func() { s.backup.snapshots, s.backup.footprint = nil, 0 })
-		}
-		s.backup.changing.Unlock()
-	}
+	s.backup.CatchUp(ctx, since, func() {
+		s.mu.Update(func() { s.restore.tried = s.restore.tried || s.loop.afresh > 0 }) // Its numbers may turn out to be taken.
+	})
 }
 
 func (s *daemon) backupLoop(ctx context.Context) {
 	if !s.backsUpEvacuations() {
 		return
 	}
-	_ = os.RemoveAll(filepath.Join(s.cfg.Dir, backupScratchDir)) // A crash may have left it. Saving reports a failure.
-	saved, _ := s.backedUp(ctx)                                  // Likewise.
-	s.mu.Update(func() { s.backup.snapshots = saved })
+	s.backup.Load(ctx)
 	var due bool
 	for removed := false; s.mu.Await(ctx, func() bool { due = s.backupDueLocked(); return due || !removed && s.backupUselessLocked() }); {
 		var err error
 		if due {
-			err = s.saveBackup(ctx)
-		} else if err = driver.UnlessUnsheltered(s.inShelter(ctx, false, func(dir string) error { return backup.Retire(ctx, dir) })); ctx.Err() == nil {
-			s.mu.Update(func() { s.backup.failing, s.backup.snapshots = false, nil })
-			s.backup.cramped.Store(false)
-			s.noteBackup(err)
+			err = s.backup.Save(ctx)
+		} else {
+			err = s.backup.Retire(ctx)
 		}
 		if ctx.Err() != nil {
 			return
@@ -235,14 +117,14 @@ func (s *daemon) canSkipHungBackup(ctx context.Context) (skip bool) {
 		return false
 	}
 	var hung bool
-	s.mu.Update(func() { hung, s.backup.probing = s.backup.probing, true })
-	answered := func() bool { return !s.backup.probing && s.backupIdleLocked() }
+	s.mu.Update(func() { hung, s.restore.probing = s.restore.probing, true })
+	answered := func() bool { return !s.restore.probing && s.backup.IdleLocked() }
 	if !hung {
 		go func() {
-			_, _ = s.backedUp(ctx) // Saving reports a failure.
-			s.mu.Update(func() { s.backup.probing = false })
+			_, _ = s.backup.Saved(ctx) // Saving reports a failure.
+			s.mu.Update(func() { s.restore.probing = false })
 		}()
-		s.mu.AwaitFor(ctx, backupPatience, answered)
+		s.mu.AwaitFor(ctx, catalogcopy.Patience, answered)
 	}
 	s.mu.Await(ctx, func() bool {
 		skip = !answered() && !s.unsureLocked() && s.accountedForLocked()
@@ -264,17 +146,17 @@ func (s *daemon) restoreFirst(ctx context.Context) {
 // restoreBackup fills a catalog that is empty, is older than the backup, or lacks a tree that is wanted. A hold that
 // the backup knows proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
 func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
-	defer s.mu.Update(func() { s.backup.weighed = s.backup.weighed || err == nil })
+	defer s.mu.Update(func() { s.restore.weighed = s.restore.weighed || err == nil })
 	s.mu.Lock()
-	tried, last := s.backup.tried, s.backup.snapshots.Newest().Number
+	tried, last := s.restore.tried, s.backup.Snapshots.Newest().Number
 	s.mu.Unlock()
 	if number := s.catalog.Newest().Number; tried || !wanted && number > 0 && (s.original || last > 0 && last <= number || s.canSkipHungBackup(ctx)) {
 		return nil
 	}
-	if !s.mu.Await(ctx, s.backupIdleLocked) {
+	if !s.mu.Await(ctx, s.backup.IdleLocked) {
 		return ctx.Err()
 	}
-	saved, err := s.backedUp(ctx)
+	saved, err := s.backup.Saved(ctx)
 	s.mu.Lock()
 	held := driver.SetOf(s.held)
 	s.mu.Unlock()
@@ -292,12 +174,12 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	case err != nil && (newest.Number == 0 || !backup.IsDamage(err)):
 		return err
 	case !slices.ContainsFunc(saved, isOwn):
-		s.mu.Update(func() { s.backup.tried = wanted })
+		s.mu.Update(func() { s.restore.tried = wanted })
 		return nil
 	}
 	slog.Warn("the catalog is lost or old; restoring its copy", "newest", saved.Newest().Number)
 	s.mu.Update(func() {
-		s.loop.relisting, s.backup.restored = true, true // Its newest may be older than pins that are yet to be listed.
+		s.loop.relisting, s.restore.restored = true, true // Its newest may be older than pins that are yet to be listed.
 		s.loop.restoring = s.loop.restoring || newest.Number > 0
 		for _, snapshot := range saved {
 			s.loop.regained[snapshot.UUID] = true
@@ -305,11 +187,11 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	})
 	defer s.mu.Update(func() { s.loop.restoring = false })
 	err = s.dropCatalog(func() error {
-		return s.inShelter(ctx, false, func(dir string) error { return backup.Restore(ctx, s.catalog, dir) })
+		return s.backup.In(ctx, false, func(dir string) error { return backup.Restore(ctx, s.catalog, dir) })
 	})
 	// Pins end without it, so only damage is a reason to go on. Damage may also show later, and empty the catalog again.
-	s.mu.Update(func() { s.backup.tried = err == nil || backup.IsDamage(err) })
-	if err != nil && s.backup.tried {
+	s.mu.Update(func() { s.restore.tried = err == nil || backup.IsDamage(err) })
+	if err != nil && s.restore.tried {
 		slog.Error("the copy of the catalog is damaged; going on without it", "error", err)
 		return nil
 	}
@@ -321,4 +203,25 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 		})
 	}
 	return err
+}
+
+// roomLoop fits the room to the catalog at the start, and after each snapshot.
+func (s *daemon) roomLoop(ctx context.Context) {
+	for moved := false; ctx.Err() == nil; {
+		var newest uint64
+		var copied bool
+		s.mu.Update(func() { newest, copied = s.history.Newest().Number, s.catalogCopiedLocked() })
+		if copied && !moved {
+			moved = s.leaveEarlierShelter(ctx) == nil
+		}
+		s.backup.KeepRoom(ctx, func() bool { return s.history.Newest().Number != newest })
+	}
+}
+
+// leaveEarlierShelter frees the space beside the holds, once source.catalog_copy has taken its place.
+func (s *daemon) leaveEarlierShelter(ctx context.Context) error {
+	if s.cfg.CatalogCopy == "" || !s.backsUpEvacuations() { // The directory driver's is the chosen one.
+		return nil
+	}
+	return driver.UnlessUnsheltered(s.driver.Shelter(ctx, false, catalogcopy.Remove))
 }

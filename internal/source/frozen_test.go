@@ -58,7 +58,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, moved.save(dir))
 			require.NoError(t, publish.WaysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.Save(dir))
 			require.NoError(t, publish.MarkWaysStale(dir))
-			s.shelter = shelterIn{dir: dir}
+			s.backup.Shelter = shelterIn{dir: dir}
 			s.keepUnserved(t.Context(), func([]string) []string { return []string{"west"} })
 			s.sheltered.number = 7
 			require.NoError(t, s.shelterPass(t.Context(), dir))

@@ -212,7 +212,7 @@ func (s *daemon) unheardByLocked(lenders []recovery.Lender) []string {
 // dropCatalog runs drop with every hold in doubt, since the catalog may no longer
 // say why it is held.
 func (s *daemon) dropCatalog(drop func() error) error {
-	s.stopBackup()
+	s.backup.Stop()
 	s.noteDropped()
 	s.mu.Update(func() {
 		s.history, s.loop.afresh, s.loop.looked = nil, 0, false

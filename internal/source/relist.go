@@ -56,15 +56,15 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.
 func (s *daemon) mayOfferLocked(c *contact) bool {
-	unproven := (s.loop.afresh > 0 || s.backup.restored) && s.ledger.Highest == 0
-	awaits := (unproven || s.backup.restored || s.unknownHolds) && s.awaitsWitnessesLocked(c)
+	unproven := (s.loop.afresh > 0 || s.restore.restored) && s.ledger.Highest == 0
+	awaits := (unproven || s.restore.restored || s.unknownHolds) && s.awaitsWitnessesLocked(c)
 	return !s.loop.relisting && !s.reusedLocked() && !awaits && s.gapsLocked().first == 0
 }
 
 // awaitsWitnessesLocked waits only briefly unless the holds show that there was an earlier
 // catalog, since a new site has no witnesses until its stores have started.
 func (s *daemon) awaitsWitnessesLocked(c *contact) bool {
-	return c.unvouched && (s.backup.restored || s.unknownHolds || time.Since(c.since) < stragglerTimeout)
+	return c.unvouched && (s.restore.restored || s.unknownHolds || time.Since(c.since) < stragglerTimeout)
 }
 
 // gaps are the pinned trees that a destination and the catalog both lack, and that the source can get back.
@@ -98,7 +98,7 @@ func (s *daemon) gapsLocked() (g gaps) {
 				g.unlisted = g.unlisted.With(tree.Snapshot{Number: need.Hold, UUID: id, Taken: s.held[i].Taken})
 			}
 			for _, pin := range need.Pins {
-				if saved, found := s.backup.snapshots.Numbered(pin.Snapshot); found && !s.backup.tried && isGap(saved.Number, saved.UUID) {
+				if saved, found := s.backup.Snapshots.Numbered(pin.Snapshot); found && !s.restore.tried && isGap(saved.Number, saved.UUID) {
 					g.backedUp = true
 				}
 			}

@@ -66,10 +66,7 @@ func (s *daemon) Report(ctx context.Context, _ *pb.Empty) (*pb.SourceReport, err
 }
 
 func (s *daemon) report() *pb.SourceReport {
-	link, notes := s.link.Report(), s.driver.Notes()
-	if s.backup.cramped.Load() {
-		notes = append(notes, crampedNote)
-	}
+	link, notes := s.link.Report(), append(s.driver.Notes(), s.backup.Notes()...)
 	for i, note := range notes {
 		notes[i] = printable.Line(note) // A path in it may not be UTF-8.
 	}

@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/catalog/backup"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/publish"
@@ -25,7 +26,7 @@ import (
 // The shelter is the source's second place for its state, which outlasts its directory. It is in
 // source.catalog_copy, or else beside the holds, and a source that has none doesn't run.
 //
-// This file keeps the roll and the highest number there. backup.go keeps the catalog's copy, and room.go its room.
+// This file keeps the roll and the highest number there. Package catalogcopy keeps the catalog's copy.
 // The shelter's disk may be full, unmounted or hung. That stops nothing else, and shows in the status.
 
 const keptRollFile = ".farsnap-destinations.json"
@@ -79,14 +80,6 @@ func chooseShelter(cfg *config.Config, d driver.Driver) (driver.Sheltering, erro
 	return d, nil
 }
 
-func (s *daemon) inShelter(ctx context.Context, create bool, use func(dir string) error) error {
-	const remedy = "if this lasts, check the disk of source.catalog_copy, or of the snapshots; till then new pins may end if both sites lose their catalogs"
-	if !s.backsUpEvacuations() || s.cfg.CatalogCopy != "" { // It may be on a disk that nothing else uses.
-		defer s.noteIfSlow("finish with the copy of the catalog", remedy)()
-	}
-	return s.shelter.Shelter(ctx, create, use)
-}
-
 // keepsRoll is false where the driver has the roll and the highest number in the same place already.
 func (s *daemon) keepsRoll() bool {
 	_, witness := s.driver.(driver.Witness)
@@ -123,7 +116,7 @@ func (s *daemon) syncShelter(ctx context.Context) (refusal error) {
 		st.asked++
 		pass, since = st.asked, cmp.Or(st.began, time.Now())
 	})
-	s.mu.AwaitFor(ctx, time.Until(since.Add(backupPatience)), func() bool { return st.done >= pass || st.tasks == 0 })
+	s.mu.AwaitFor(ctx, time.Until(since.Add(catalogcopy.Patience)), func() bool { return st.done >= pass || st.tasks == 0 })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return st.refusal
@@ -155,7 +148,7 @@ func (s *daemon) keepShelter(ctx context.Context) (refusal error) {
 		var pass uint64
 		var roll []string
 		s.mu.Update(func() { pass, roll, st.began = st.asked, s.roll, time.Now() })
-		err := s.inShelter(ctx, true, func(dir string) error { return s.shelterPass(ctx, dir) })
+		err := s.backup.In(ctx, true, func(dir string) error { return s.shelterPass(ctx, dir) })
 		s.mu.Update(func() {
 			if st.done, st.began = pass, (time.Time{}); !st.made && errors.Is(err, driver.ErrNoShelter) {
 				refusal = refuse(err)
@@ -204,7 +197,7 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 		return err
 	} else if !s.keepsRoll() {
 		if backup.Footprint(dir) == 0 { // It may have been destroyed, and made again by this pass.
-			s.mu.Update(func() { s.backup.snapshots, s.backup.footprint = nil, 0 })
+			s.mu.Update(s.backup.ForgetLocked)
 		}
 		return os.MkdirAll(filepath.Join(dir, backup.RoomName), 0o700) // ZFS keeps no empty shelter.
 	}
@@ -223,7 +216,7 @@ const oldNamesFile = ".farsnap-names.json"
 
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error {
-	return errors.Join(removeCopyAndRoom(dir), publish.RemoveWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
+	return errors.Join(catalogcopy.Remove(dir), publish.RemoveWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
 }
 
 // loadGiven goes by the catalog's copy until there is such a file.

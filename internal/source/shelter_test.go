@@ -11,12 +11,13 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
 )
 
 func withNewDir(t *testing.T, shelter driver.Sheltering) *daemon {
-	return &daemon{cfg: &config.Source{Dir: t.TempDir()}, configPath: t.TempDir() + "/farsnap.toml", shelter: shelter, ledger: &pb.SourceLedger{}}
+	return &daemon{cfg: &config.Source{Dir: t.TempDir()}, configPath: t.TempDir() + "/farsnap.toml", backup: catalogcopy.Copy{Shelter: shelter}, ledger: &pb.SourceLedger{}}
 }
 
 func TestWhatASourceKeptWithoutAShelterMovesThere(t *testing.T) {

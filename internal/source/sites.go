@@ -126,3 +126,8 @@ func (s *daemon) replacedLocked(name string) bool {
 	}
 	return false
 }
+
+// claimedLocked reports whether a site has had that name. An empty catalog node then waits for its stores to say which site it is.
+func (s *daemon) claimedLocked(name string) bool {
+	return len(s.siteLocked(name)) > 0
+}

@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/publish"
 )
@@ -67,8 +68,8 @@ type loopState struct {
 }
 
 func (s *daemon) snapshotLoop(ctx context.Context) {
-	defer s.mu.AwaitFor(context.WithoutCancel(ctx), backupPatience, s.backupIdleLocked)
-	defer s.stopBackup()
+	defer s.mu.AwaitFor(context.WithoutCancel(ctx), catalogcopy.Patience, s.backup.IdleLocked)
+	defer s.backup.Stop()
 	s.restoreFirst(ctx)
 	_ = s.rehold(ctx) // The first round reports a failure.
 	s.awaitPlace(ctx)

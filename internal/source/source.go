@@ -32,6 +32,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/ledger"
@@ -52,7 +53,6 @@ type daemon struct {
 	cfg       *config.Source
 	id        *wire.Identity
 	driver    driver.Driver
-	shelter   driver.Sheltering
 	catalog   *catalog.Catalog
 	link      *link.Server
 	files     serve.Files
@@ -96,7 +96,8 @@ type daemon struct {
 	contacts     map[string]*contact
 	loop         loopState
 	space        retain.Meter
-	backup       backupState
+	backup       catalogcopy.Copy
+	restore      restoreState
 	sheltered    shelterState
 
 	keptUnserved keptUnservedState
@@ -140,7 +141,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	defer s.driver.Close()
-	if s.shelter, err = chooseShelter(cfg, s.driver); err != nil {
+	if s.backup.Shelter, err = chooseShelter(cfg, s.driver); err != nil {
 		return err
 	}
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
@@ -150,6 +151,8 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	defer s.catalog.Close()
+	s.backup.Config, s.backup.Catalog, s.backup.Mu, s.backup.Failures = s.cfg, s.catalog, &s.mu, &s.failures
+	s.backup.OwnDisk = !s.backsUpEvacuations() || s.cfg.CatalogCopy != ""
 	s.files.Driver, s.files.Index = s.driver, s.indexOf(s.catalog)
 	s.publisher = publish.New(s.cfg, s.driver, s.catalog)
 	s.driver.UseCatalog(s.publisher.Listing)
@@ -218,7 +221,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.retentionLoop(ctx) })
 	tasks.Go(func() { s.watchLoop(ctx) })
 	tasks.Go(func() { s.backupLoop(ctx) })
-	tasks.Go(func() { s.watchBackup(ctx) })
+	tasks.Go(func() { s.backup.Watch(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
 	err = server.Serve(ctx, listener)
 	if refusal := context.Cause(ctx); errors.Is(refusal, driver.ErrNoShelter) {

@@ -75,7 +75,7 @@ func (s *daemon) measure(ctx context.Context) error {
 
 // defendFloor breaks the oldest hold if free space is below the operator's floor.
 func (s *daemon) defendFloor(ctx context.Context) error {
-	if s.giveWay(ctx) {
+	if s.backup.GiveWay(ctx, &s.space) {
 		return nil
 	}
 	broken, err := s.release(ctx, func(holds []*pb.Hold) ([]*pb.Hold, error) {

@@ -9,6 +9,7 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 )
 
@@ -60,23 +61,8 @@ func (s *daemon) watchRound(ctx context.Context) {
 // watchDir tries a write in source.dir while a round lasts.
 func (s *daemon) watchDir(ctx context.Context) {
 	for monitor.Sleep(ctx, stallLooks) {
-		done := s.noteIfSlow("write to source.dir", "check its disk; no snapshot is taken meanwhile")
+		done := s.failures.NoteIfSlow("write to source.dir", "check its disk; no snapshot is taken meanwhile", catalogcopy.Patience)
 		_ = errors.Join(os.Chtimes(s.cfg.Dir, time.Time{}, time.Now()), durable.SyncDir(s.cfg.Dir)) // The round reports a failure.
 		done()
-	}
-}
-
-// noteIfSlow shows a problem from backupPatience on, until done is called.
-func (s *daemon) noteIfSlow(task, remedy string) (done func()) {
-	noted := make(chan struct{})
-	timer := time.AfterFunc(backupPatience, func() {
-		s.failures.Note(task, remedy, fmt.Errorf("its disk has taken over %s", backupPatience))
-		close(noted)
-	})
-	return func() {
-		if !timer.Stop() {
-			<-noted
-			s.failures.Note(task, remedy, nil)
-		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
 )
@@ -50,10 +51,10 @@ func (s *daemon) findUnserved(ctx context.Context) {
 	if inDoubt {
 		go func() {
 			var found []string // A list that can't be read proves nothing.
-			_ = s.inShelter(ctx, false, func(dir string) (err error) { found, err = loadUnserved(dir); return err })
+			_ = s.backup.In(ctx, false, func(dir string) (err error) { found, err = loadUnserved(dir); return err })
 			s.mu.Update(func() { listed, inDoubt = found, false })
 		}()
-		s.mu.AwaitFor(ctx, backupPatience, func() bool { return !inDoubt })
+		s.mu.AwaitFor(ctx, catalogcopy.Patience, func() bool { return !inDoubt })
 	}
 	s.mu.Update(func() { s.findUnservedLocked(listed) })
 	if s.keepsRoll() {
@@ -68,13 +69,13 @@ func (s *daemon) noteServed(ctx context.Context, name string) {
 	})
 }
 
-// keepUnserved waits only for backupPatience, since the shelter's disk may hang.
+// keepUnserved waits only for catalogcopy.Patience, since the shelter's disk may hang.
 func (s *daemon) keepUnserved(ctx context.Context, change func([]string) []string) {
 	kept := &s.keptUnserved
 	var until time.Time
 	s.mu.Update(func() {
 		if names := change(slices.Clone(kept.names)); !slices.Equal(names, kept.names) {
-			kept.names, kept.until = names, time.Now().Add(backupPatience)
+			kept.names, kept.until = names, time.Now().Add(catalogcopy.Patience)
 			kept.writes++
 			go s.writeUnserved(context.WithoutCancel(ctx))
 		}
@@ -90,7 +91,7 @@ func (s *daemon) writeUnserved(ctx context.Context) {
 	defer s.mu.Update(func() { kept.writes-- })
 	var names []string
 	s.mu.Update(func() { names = kept.names })
-	err := s.inShelter(ctx, len(names) > 0, func(dir string) error {
+	err := s.backup.In(ctx, len(names) > 0, func(dir string) error {
 		if len(names) > 0 {
 			return durable.Save(filepath.Join(dir, unservedFile), unservedFormat, names)
 		}

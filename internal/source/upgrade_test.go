@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
 )
@@ -31,7 +32,7 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			start := func(newest, given uint64, site string) *daemon {
 				book, err := ledger.Load(dir)
 				require.NoError(t, err)
-				s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelterIn{dir: t.TempDir()}, saved: book, original: ledger.IsOriginal(dir, book), givenBefore: given, history: tree.History{{Number: newest}}}
+				s := &daemon{cfg: &config.Source{Dir: dir}, backup: catalogcopy.Copy{Shelter: shelterIn{dir: t.TempDir()}}, saved: book, original: ledger.IsOriginal(dir, book), givenBefore: given, history: tree.History{{Number: newest}}}
 				if s.ledger = (ledger.Entry{Name: "east", Site: []byte(site)}).Enrol(book); witness {
 					s.driver = witnessDriver{}
 				}
@@ -70,7 +71,7 @@ func TestAShelterTellsARebootInTheUpgradeFromAnOldImage(t *testing.T) {
 	boot := func(given uint64) *daemon {
 		book, err := ledger.Load(dir)
 		require.NoError(t, err)
-		s := &daemon{cfg: &config.Source{Dir: dir}, shelter: shelter, ledger: book, saved: book, givenBefore: given, history: tree.History{{Number: 3}}}
+		s := &daemon{cfg: &config.Source{Dir: dir}, backup: catalogcopy.Copy{Shelter: shelter}, ledger: book, saved: book, givenBefore: given, history: tree.History{{Number: 3}}}
 		s.findUnserved(t.Context())
 		return s
 	}

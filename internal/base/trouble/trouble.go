@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -52,4 +53,19 @@ func (l *Log) List() []*pb.Problem {
 		problems = append(problems, l.failed[task])
 	}
 	return problems
+}
+
+// NoteIfSlow shows a problem once a task has waited that long for its disk, until done is called.
+func (l *Log) NoteIfSlow(task, remedy string, patience time.Duration) (done func()) {
+	noted := make(chan struct{})
+	timer := time.AfterFunc(patience, func() {
+		l.Note(task, remedy, fmt.Errorf("its disk has taken over %s", patience))
+		close(noted)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-noted
+			l.Note(task, remedy, nil)
+		}
+	}
 }
