@@ -14,7 +14,7 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 // The rows in this file ship and list a synthetic tree.
@@ -110,7 +110,7 @@ func treeSpeed(r *run, files string) {
 }
 
 func (s *site) sourceReport() *pb.SourceReport {
-	daemon := must(source.Dial(must(config.Load(s.cluster.SourceConfig()))))
+	daemon := must(console.Dial(must(config.Load(s.cluster.SourceConfig()))))
 	defer daemon.Close()
 	return must(daemon.Report(s.ctx))
 }

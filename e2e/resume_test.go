@@ -14,7 +14,7 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 var seedFiles = flag.Int64("seed-files", 5_000_000, "the size of BenchmarkKilledSeed's tree")
@@ -60,7 +60,7 @@ func TestAResyncAfter72SnapshotsShipsTheNetChangeAndWalksNothing(t *testing.T) {
 	s.up()
 	cfg, err := config.Load(s.SourceConfig())
 	require.NoError(t, err)
-	daemon, err := source.Dial(cfg)
+	daemon, err := console.Dial(cfg)
 	require.NoError(t, err)
 	defer daemon.Close()
 	report := func() *pb.SourceReport {

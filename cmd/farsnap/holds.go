@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 func init() {
@@ -21,12 +21,12 @@ holds, and FREES is what releasing it alone would free; both need the file syste
 		Args:    cobra.NoArgs,
 	}
 	report := reports(cmd)
-	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, _ []string) error {
+	cmd.RunE = atSource(func(ctx context.Context, client *console.Client, _ []string) error {
 		reply, err := client.Holds(ctx, &pb.Empty{})
 		if err != nil {
 			return err
 		}
-		holds := source.ListHolds(reply)
+		holds := console.ListHolds(reply)
 		return report(holds, holds.Print)
 	})
 	cmd.AddCommand(holdsBreak(), holdsRetire())
@@ -46,13 +46,13 @@ The source's newest snapshot always stays.`,
 	cmd.Flags().BoolVar(&req.All, "all", false, "every hold but the newest")
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "only show what would go, and which jobs it would hurt")
 	report := reports(cmd)
-	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, args []string) error {
+	cmd.RunE = atSource(func(ctx context.Context, client *console.Client, args []string) error {
 		req.Snapshots = args
 		reply, err := client.Break(ctx, req)
 		if err != nil {
 			return err
 		}
-		holds := source.ListHolds(reply)
+		holds := console.ListHolds(reply)
 		return report(holds, func(w io.Writer) { printReleased(w, holds, req.DryRun) })
 	})
 	return cmd
@@ -66,12 +66,12 @@ func holdsRetire() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	report := reports(cmd)
-	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, args []string) error {
+	cmd.RunE = atSource(func(ctx context.Context, client *console.Client, args []string) error {
 		reply, err := client.Forget(ctx, &pb.DestinationRequest{Name: args[0]})
 		if err != nil {
 			return err
 		}
-		holds := source.ListHolds(reply)
+		holds := console.ListHolds(reply)
 		return report(holds, func(w io.Writer) {
 			fmt.Fprintf(w, "Destination %q is retired; `farsnap takeover` takes it back.\n", args[0])
 			printReleased(w, holds, false)
@@ -80,7 +80,7 @@ func holdsRetire() *cobra.Command {
 	return cmd
 }
 
-func printReleased(w io.Writer, holds source.HoldList, dryRun bool) {
+func printReleased(w io.Writer, holds console.HoldList, dryRun bool) {
 	switch {
 	case len(holds) == 0:
 		fmt.Fprintln(w, "Nothing to release.")

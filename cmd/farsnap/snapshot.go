@@ -10,7 +10,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 func init() {
@@ -25,7 +25,7 @@ follows the site's own snapshots adopts the newest of those instead.`,
 	wait := cmd.Flags().Bool("wait", false, "return when the destination has applied it")
 	allowOlder := cmd.Flags().Bool("allow-older", false, "adopt the site's newest snapshot even if jobs have seen a newer one")
 	report := reports(cmd)
-	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, _ []string) error {
+	cmd.RunE = atSource(func(ctx context.Context, client *console.Client, _ []string) error {
 		reply, err := client.Take(ctx, &pb.TakeRequest{Wait: *wait, AllowOlder: *allowOlder})
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"farsnap/internal/base/daemon"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/directory"
@@ -83,13 +84,13 @@ func openDriver(cfg *config.Source, files config.TLS, configPath, stateDir strin
 }
 
 // atSource makes a verb's RunE out of a function that talks to the source daemon.
-func atSource(run func(context.Context, *source.Client, []string) error) func(*cobra.Command, []string) error {
+func atSource(run func(context.Context, *console.Client, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		cfg, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		client, err := source.Dial(cfg)
+		client, err := console.Dial(cfg)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 func init() {
@@ -24,7 +24,7 @@ spoken for a destination, it chooses the one that is calling now.`,
 		Example: "  farsnap takeover kestrel",
 		Args:    cobra.ExactArgs(1),
 	}
-	cmd.RunE = atSource(func(ctx context.Context, client *source.Client, args []string) error {
+	cmd.RunE = atSource(func(ctx context.Context, client *console.Client, args []string) error {
 		if _, err := client.TakeOver(ctx, &pb.DestinationRequest{Name: args[0]}); err != nil {
 			return err
 		}

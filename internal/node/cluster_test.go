@@ -29,6 +29,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire/wiretest"
 	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver"
 )
 
@@ -50,7 +51,7 @@ type cluster struct {
 
 	fs       *fileSystem
 	source   *daemon
-	operator *source.Client
+	operator *console.Client
 	link     *wan.Link
 
 	catalogs, stores []*daemon
@@ -102,7 +103,7 @@ func plan(t testing.TB, o options) *cluster {
 		return source.Run(ctx, cfg, func(string) (driver.Driver, error) { return c.fs, nil })
 	})
 	var err error
-	c.operator, err = source.Dial(cfg)
+	c.operator, err = console.Dial(cfg)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.operator.Close() })
 	c.planDestination(destinationName, o)

@@ -22,6 +22,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver"
 )
 
@@ -38,9 +39,9 @@ func TestAPinKeepsItsSnapshotUntilItEnds(t *testing.T) {
 
 	reply, err := c.operator.Holds(c.ctx, &pb.Empty{})
 	require.NoError(t, err)
-	holds := source.ListHolds(reply)
+	holds := console.ListHolds(reply)
 	require.Len(t, holds, 2)
-	assert.Equal(t, []source.Pin{{Job: "old", User: "root", Snapshot: 1}}, holds[0].Pins)
+	assert.Equal(t, []console.Pin{{Job: "old", User: "root", Snapshot: 1}}, holds[0].Pins)
 	assert.Equal(t, []string{destinationName}, holds[0].Destinations)
 	assert.Equal(t, []string{"newest", "head"}, holds[1].Reasons)
 	assert.Positive(t, holds[0].ExclusiveBytes)

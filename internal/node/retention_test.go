@@ -15,7 +15,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 func TestEvacuationLastsAsLongAsThePin(t *testing.T) {
@@ -175,7 +175,7 @@ func TestBreakingAHold(t *testing.T) {
 	reply, err := c.operator.Break(c.ctx, &pb.BreakRequest{All: true, DryRun: true})
 	require.NoError(t, err)
 	var text strings.Builder
-	source.ListHolds(reply).PrintHurt(&text)
+	console.ListHolds(reply).PrintHurt(&text)
 	assert.Contains(t, text.String(), `job "hydrated"`)
 	assert.Contains(t, text.String(), `job "cold"`)
 	_, err = c.operator.Break(c.ctx, &pb.BreakRequest{Snapshots: []string{"1", "5"}})

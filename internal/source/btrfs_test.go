@@ -24,7 +24,7 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver/btrfs"
 	"farsnap/internal/source/driver/btrfs/btrfstest"
 )
@@ -100,7 +100,7 @@ func (a *ashford) pin(name string, dir int) (check func()) {
 	}
 }
 
-func (a *ashford) holds() (holds source.HoldList) {
+func (a *ashford) holds() (holds console.HoldList) {
 	require.NoError(a.t, json.Unmarshal([]byte(a.Run(lab.Source, "holds", "--json")), &holds))
 	return holds
 }
@@ -108,7 +108,7 @@ func (a *ashford) holds() (holds source.HoldList) {
 func (a *ashford) report() *pb.SourceReport {
 	cfg, err := config.Load(a.SourceConfig())
 	require.NoError(a.t, err)
-	operator, err := source.Dial(cfg)
+	operator, err := console.Dial(cfg)
 	require.NoError(a.t, err)
 	defer operator.Close()
 	report, err := operator.Report(a.t.Context())
@@ -203,7 +203,7 @@ func TestACopyFromBeforeAnOfferReleasesNoPin(t *testing.T) {
 	a.overwrite(filesEach)
 	require.NoError(t, a.Start(t.Context(), lab.Source))
 	a.Run(lab.Source, "snapshot")
-	assert.True(t, slices.ContainsFunc(a.holds(), func(h source.Hold) bool { return h.Number == 3 }))
+	assert.True(t, slices.ContainsFunc(a.holds(), func(h console.Hold) bool { return h.Number == 3 }))
 	a.link(lab.LinkHeal)
 	pinned()
 }
@@ -360,7 +360,7 @@ func TestEvacuationOnBtrfsSurvivesKillsAndALostStore(t *testing.T) {
 	for round := range *pinnedSnapshots {
 		change(round)
 	}
-	var holds source.HoldList
+	var holds console.HoldList
 	require.Eventually(t, func() bool {
 		holds = a.holds()
 		held := a.report().HeldBytes

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/base/printable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/retain"
 )
@@ -147,7 +148,7 @@ func (s *daemon) unseenProblemsLocked() []*pb.Problem {
 	var cause error
 	for i, h := range s.retentionLocked().Holds() {
 		if doubt := s.held[i].Doubt; doubt != nil {
-			names = append(names, Hold{Number: h.Number, UUID: h.Uuid}.name())
+			names = append(names, console.Hold{Number: h.Number, UUID: h.Uuid}.Name())
 			if cause == nil || errors.Is(cause, driver.ErrForgotten) {
 				cause = doubt
 			}

@@ -11,7 +11,6 @@ package source
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -33,6 +32,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/catalogcopy"
+	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/ledger"
@@ -107,7 +107,7 @@ type daemon struct {
 // has its port.
 func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	if cfg.Source == nil {
-		return errNoSection(cfg)
+		return console.NoSection(cfg)
 	}
 	id, err := wire.LoadIdentity(cfg.TLS)
 	if err != nil {
@@ -228,8 +228,4 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return refusal
 	}
 	return err
-}
-
-func errNoSection(cfg *config.Config) error {
-	return fmt.Errorf("%s has no [source] section; run this at the source, with its config", cfg.Path)
 }

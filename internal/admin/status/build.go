@@ -8,7 +8,7 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/worker/agent"
 )
 
@@ -18,7 +18,7 @@ const staleAfter = 5 * time.Second
 func newReport() *Report {
 	return &Report{
 		Time: time.Now().UTC(), Problems: []Problem{},
-		Nodes: []Node{}, Jobs: []Job{}, Holds: source.HoldList{}, Views: []agent.View{},
+		Nodes: []Node{}, Jobs: []Job{}, Holds: console.HoldList{}, Views: []agent.View{},
 	}
 }
 
@@ -82,7 +82,7 @@ func (r *Report) addSource(s *pb.SourceReport, age time.Duration) {
 	if newest := r.Source.Newest; r.Head != nil && r.Head.Number > 0 && newest.Number > r.Head.Number {
 		r.LagSeconds = max(newest.Taken.Sub(r.Head.Taken).Seconds(), 0)
 	}
-	r.Holds = source.ListHolds(&pb.HoldsReply{Holds: s.Holds})
+	r.Holds = console.ListHolds(&pb.HoldsReply{Holds: s.Holds})
 	if !r.Source.Stale {
 		r.addLink(s.Link)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/worker/agent"
 )
 
@@ -27,10 +27,10 @@ type Report struct {
 	// OldestWaitSeconds is the age of the oldest read that waits for the source.
 	OldestWaitSeconds float64 `json:"oldest_wait_seconds"`
 
-	Nodes []Node          `json:"nodes"` // empty at the source
-	Jobs  []Job           `json:"jobs"`
-	Holds source.HoldList `json:"holds"`
-	Views []agent.View    `json:"views"` // of this worker
+	Nodes []Node           `json:"nodes"` // empty at the source
+	Jobs  []Job            `json:"jobs"`
+	Holds console.HoldList `json:"holds"`
+	Views []agent.View     `json:"views"` // of this worker
 	// DiskCache is this worker's, or nil if it has none.
 	DiskCache *DiskCache `json:"disk_cache"`
 }

@@ -8,7 +8,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 	"farsnap/internal/worker/agent"
 )
 
@@ -25,8 +25,8 @@ type Reporter struct {
 	Reader uint32
 
 	cfg    *config.Config
-	source *source.Client // at the source
-	site   *site.Site     // on a node
+	source *console.Client // at the source
+	site   *site.Site      // on a node
 }
 
 // Connect takes the config of the source, a node or a worker. It waits for nobody.
@@ -37,7 +37,7 @@ func Connect(cfg *config.Config) (r *Reporter, err error) {
 	case cfg.Destination != nil:
 		r.site, err = site.FromConfig(cfg)
 	case cfg.Source != nil:
-		r.source, err = source.Dial(cfg)
+		r.source, err = console.Dial(cfg)
 	default:
 		err = fmt.Errorf("%s has neither a [source] nor a [destination] section; use the config of a daemon", cfg.Path)
 	}

@@ -22,7 +22,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 // The lab is small and quick, so that a few minutes hold hundreds of snapshots.
@@ -80,7 +80,7 @@ type rig struct {
 	// The checker's own connections, which no partition cuts.
 	worker   *config.Config
 	site     *site.Site
-	source   *source.Client
+	source   *console.Client
 	catalogs map[string]pb.ReplicaClient
 	stores   map[string]pb.StoreClient
 
@@ -309,7 +309,7 @@ func (r *rig) connect() (err error) {
 // dial reaches a daemon with its own certificate, as an operator would.
 func (r *rig) dial(name string, cfg *config.Config) (err error) {
 	if cfg.Source != nil {
-		if r.source, err = source.Dial(cfg); err == nil {
+		if r.source, err = console.Dial(cfg); err == nil {
 			r.undo(r.source.Close)
 		}
 		return err

@@ -24,7 +24,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/source"
+	"farsnap/internal/source/console"
 )
 
 // firstSeconds is a lab whose source has few cores, and no other process on them.
@@ -32,7 +32,7 @@ type firstSeconds struct {
 	*lab.Cluster
 	b      *testing.B
 	site   *site.Site
-	source *source.Client
+	source *console.Client
 	model  *synthetic.Model
 	first  tree.Version
 }
@@ -87,7 +87,7 @@ func newFirstSeconds(b *testing.B) *firstSeconds {
 	f.first = head.Head.Tree().Version()
 	cfg, err = config.Load(f.SourceConfig())
 	require.NoError(b, err)
-	f.source, err = source.Dial(cfg)
+	f.source, err = console.Dial(cfg)
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = f.source.Close() })
 	time.Sleep(3 * time.Second) // The stores connect, and learn of each other.

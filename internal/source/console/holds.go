@@ -1,4 +1,4 @@
-package source
+package console
 
 import (
 	"fmt"
@@ -77,7 +77,7 @@ func (list HoldList) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SNAPSHOT\tAGE\tSIZE\tFREES\tWHY\tDESTINATION\tPINS")
 	for _, h := range list {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.name(), time.Duration(h.AgeSeconds)*time.Second,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.Name(), time.Duration(h.AgeSeconds)*time.Second,
 			config.Size(h.Bytes), config.Size(h.ExclusiveBytes), strings.Join(h.Reasons, ","), printable.Few(h.Destinations), h.jobs())
 	}
 	_ = table.Flush()
@@ -91,10 +91,10 @@ func (list HoldList) PrintHurt(w io.Writer) {
 			hurt = append(hurt, fmt.Sprintf("job %q of user %q, on snapshot %d", pin.Job, pin.User, pin.Snapshot))
 		}
 		if h.UnnamedPins > 0 {
-			hurt = append(hurt, fmt.Sprintf("%d more jobs on hold %s, which `farsnap pins` lists at the destination", h.UnnamedPins, h.name()))
+			hurt = append(hurt, fmt.Sprintf("%d more jobs on hold %s, which `farsnap pins` lists at the destination", h.UnnamedPins, h.Name()))
 		}
 		if slices.Contains(h.Reasons, retain.ReasonHead) || slices.Contains(h.Reasons, retain.ReasonOffer) || slices.Contains(h.Reasons, retain.ReasonUnconfirmed) {
-			hurt = append(hurt, "any job on snapshot "+h.name()+" that the source hasn't heard of, or that starts on it")
+			hurt = append(hurt, "any job on snapshot "+h.Name()+" that the source hasn't heard of, or that starts on it")
 		}
 	}
 	if len(hurt) > 0 {
@@ -102,7 +102,8 @@ func (list HoldList) PrintHurt(w io.Writer) {
 	}
 }
 
-func (h Hold) name() string {
+// Name is how the operator names the hold.
+func (h Hold) Name() string {
 	if h.Number == 0 {
 		return h.UUID
 	}

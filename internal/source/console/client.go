@@ -1,4 +1,5 @@
-package source
+// Package console is the operator's end of the source: a client for the verbs, and the holds as those print them.
+package console
 
 import (
 	"context"
@@ -27,7 +28,7 @@ type Client struct {
 // Dial connects to the daemon that runs with the same config.
 func Dial(cfg *config.Config) (*Client, error) {
 	if cfg.Source == nil {
-		return nil, errNoSection(cfg)
+		return nil, NoSection(cfg)
 	}
 	id, err := wire.LoadIdentity(cfg.TLS)
 	if err != nil {
@@ -71,4 +72,9 @@ func (c *Client) Snapshot(ctx context.Context, wait bool) (tree.Snapshot, error)
 // Report fetches the source's state.
 func (c *Client) Report(ctx context.Context) (*pb.SourceReport, error) {
 	return c.SourceClient.Report(ctx, &pb.Empty{})
+}
+
+// NoSection is the error for a config that is not the source's.
+func NoSection(cfg *config.Config) error {
+	return fmt.Errorf("%s has no [source] section; run this at the source, with its config", cfg.Path)
 }
