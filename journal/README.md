@@ -89,6 +89,7 @@ Each file here records one design decision: the problem, the options with their 
 |---|---|
 | [look-ahead](look-ahead.md) | A view fetches a subtree once it has waited about as long as that would take |
 | [reading-lists](reading-lists.md) | Fronts report their order, and the crowd follows it |
+| [runners](runners.md) | A process goes ahead of the job and fills the kernel's caches; lists have names, and outlive updates |
 | [feeds](feeds.md) | Workers pass on packs that a store has signed |
 | [turns](turns.md) | On full cores, some jobs are served at a lower priority |
 | [trails](trails.md) | A map from each file to the next. *Replaced by reading-lists* |

@@ -43,6 +43,7 @@ type contents struct {
 	ends   []int    // of the segments
 	names  [][]byte // of each segment, packed as followers get them
 	newest uint64   // as in pb.FollowReply
+	named  bool     // some of its blocks are, unlike those of format 1
 }
 
 // add appends reads as new segments.
@@ -50,7 +51,7 @@ func (c *contents) add(reads []read) {
 	start, bytes := 0, 0
 	for i, r := range reads {
 		c.blocks, bytes = append(c.blocks, r.ID), bytes+r.Len()
-		c.newest = max(c.newest, r.Stub.Version.Number)
+		c.newest, c.named = max(c.newest, r.Stub.Version.Number), c.named || r.Path != ""
 		if end := i + 1; bytes >= list.SegmentBytes || end-start == list.SegmentBlocks || end == len(reads) {
 			c.ends, c.names = append(c.ends, len(c.blocks)), append(c.names, packNames(reads[start:end]))
 			start, bytes = end, 0

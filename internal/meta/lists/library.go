@@ -171,7 +171,7 @@ func (r *room) heaviest() (heaviest uint32) {
 }
 
 // search returns the list that shares the most with a path's end, if that is at least half.
-// Of equals it prefers one that is being extended, then one with the same contents, then a kept one, then the newest.
+// Of equals it prefers one that is being extended, then one with the same contents, one with names, a kept one, then the newest.
 func (b *library) search(path []read, avoid []uint64, now time.Time) (best *readingList, cursor int) {
 	path = path[max(len(path)-searchLength, 0):]
 	bestScore := 0
@@ -181,15 +181,11 @@ func (b *library) search(path []read, avoid []uint64, now time.Time) (best *read
 			if 2*t.matched < len(path) || t.strays >= list.Strays || slices.Contains(avoid, p.list.id) {
 				continue
 			}
-			score := 8 * t.matched
-			if p.list.liveFor(now) > 0 {
-				score += 4
-			}
-			if 2*t.current > t.matched {
-				score += 2
-			}
-			if p.list.kept {
-				score++
+			score := t.matched
+			for _, merit := range [...]bool{p.list.liveFor(now) > 0, 2*t.current > t.matched, p.list.named, p.list.kept} {
+				if score *= 2; merit {
+					score++
+				}
 			}
 			if score > bestScore || score == bestScore && p.list.created.After(best.created) {
 				best, cursor, bestScore = p.list, p.at, score

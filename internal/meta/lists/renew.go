@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
@@ -16,6 +17,7 @@ import (
 // An update of an environment puts new files under the old names, which programs read in the old order.
 // So where a report lies on a list by its names, but has newer contents, the list is renewed: a copy
 // gets the blocks that its names have in the view's snapshot. The old list stays, for older pins.
+// A list without names gains them in the same way.
 
 // maxRenewals bounds those under way. One looks up every name of its list.
 const maxRenewals = 4
@@ -23,6 +25,7 @@ const maxRenewals = 4
 // Tree is what a renewal needs of a catalog.Reader.
 type Tree interface {
 	Lookup(dir tree.Ino, name string) (tree.Entry, error)
+	Path(tree.Ino) (string, error)
 	Close()
 }
 
@@ -48,7 +51,9 @@ func (s *Service) startRenewal(snapshot tree.Version, reads []read) <-chan struc
 	defer s.mu.Unlock()
 	old := s.lists.outdatedBy(reads)
 	if old == nil {
-		return nil
+		if old, _ = s.lists.search(reads, nil, time.Now()); old == nil || old.named || !old.kept {
+			return nil
+		}
 	}
 	id := xxh3.HashStringSeed(fmt.Sprint(snapshot), old.id) | 1
 	if s.renewals[id] != nil || s.lists.lists[id] != nil || len(s.renewals) == maxRenewals {
@@ -112,7 +117,7 @@ func (l *readingList) compare(path []read, cursor int) (same, newer int) {
 // resolve gives reads the blocks that their names have in a tree, and leaves out those that have none.
 func resolve(t Tree, reads []read) (found []read) {
 	top, _ := t.Lookup(0, "")
-	known := map[string]tree.Entry{".": top, "/": {}}
+	known := map[string]tree.Entry{".": top, "/": {}, "": {}}
 	var entry func(string) tree.Entry
 	entry = func(name string) tree.Entry {
 		e, cached := known[name]
@@ -127,14 +132,13 @@ func resolve(t Tree, reads []read) (found []read) {
 		return e
 	}
 	for _, r := range reads {
-		if r.Path != "" {
-			file := entry(r.Path)
-			if !file.IsRegular() || r.Block >= block.Count(file.Size) {
-				continue
-			}
-			r.ID = block.ID{Stub: file.Stub(), Index: r.Block}
+		if r.Path == "" {
+			r.Path, _ = t.Path(r.Stub.Ino) // After an error it names no file.
+			r.Block = r.Index
 		}
-		found = append(found, r)
+		if file := entry(r.Path); file.IsRegular() && r.Block < block.Count(file.Size) && len(r.Path) <= list.MaxPathBytes {
+			found = append(found, read{block.ID{Stub: file.Stub(), Index: r.Block}, r.Step})
+		}
 	}
 	return found
 }

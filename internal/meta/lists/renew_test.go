@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,10 @@ func named(ids []block.ID) (reads []read) {
 type environment []read
 
 func (environment) Close() {}
+
+func (env environment) Path(ino tree.Ino) (string, error) {
+	return env[slices.IndexFunc(env, func(r read) bool { return r.Stub.Ino == ino })].Path, nil
+}
 
 func (env environment) Lookup(dir tree.Ino, name string) (e tree.Entry, _ error) {
 	if dir < 2 {
@@ -68,6 +73,21 @@ func TestAFollowerGetsTheNamesOfEachSegmentIfItAsks(t *testing.T) {
 	copied, err := readsOf(follow(t, s, &pb.FollowRequest{List: id, Copy: true}))
 	require.NoError(t, err)
 	assert.Equal(t, reads, copied)
+}
+
+func TestAListOfAnEarlierReleaseGainsNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, reads := New(nil), named(files(100, 300))
+		s.RenewFrom(func(tree.Version) (Tree, error) { return environment(reads), nil })
+		learn(t, s, files(100, 300), 0)
+		time.Sleep(time.Minute)
+		place := newReader(t, s, "second", 0).readNamed(1, reads[:1])
+		renewed, _ := readsOf(follow(t, s, &pb.FollowRequest{List: place.List, Copy: true}))
+		for i := range reads {
+			reads[i].Looks = nil
+		}
+		assert.Equal(t, reads, renewed)
+	})
 }
 
 func TestAListSurvivesAnUpdateOfItsFiles(t *testing.T) {

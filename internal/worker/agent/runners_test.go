@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -242,5 +243,21 @@ func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
 		require.NoError(t, as(alice, exec.Command("kill", "-9", fmt.Sprint(pid))).Run())
 	}
 	p.read(t, rest[len(rest)-10:]...)
+	r.end(t, p)
+}
+
+func TestAListOutlivesAnUpdateOfItsEnvironment(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, fill)
+	r.learn(t, order)
+	next := mkdir(t, filepath.Dir(r.source)+"/next", 0o755, root)
+	fill(next)
+	require.NoError(t, lab.FinishCopy(next))
+	require.NoError(t, os.Rename(next, filepath.Dir(next)+"/snapshot-2"))
+	ok(t, r.Command("source", "snapshot", "--wait"))
+	ok(t, r.farsnap(root, "warm", "env"))
+	p := r.runProgram(t, alice, "")
+	p.read(t, r.readUntilAhead(t, p, order)...)
+	assert.Greater(t, r.stats(t).Prefetch.List.ReadBytes, modules/2*moduleBytes)
 	r.end(t, p)
 }
