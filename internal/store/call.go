@@ -25,6 +25,7 @@ type call struct {
 	job          string
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
 	withFrames   bool
+	part         block.Part // that will do of a hydrated block
 	hydratedOnly bool
 	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
@@ -131,6 +132,8 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 			c.done(id)
 		}
 		return ok, slow
+	} else if slow && c.passes() {
+		return c.answerInPassing(id, expected), slow
 	} else if slow {
 		frame, use, ok := c.s.disk.Get(id)
 		if !ok {
@@ -146,7 +149,7 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		return true, slow
 	}
 	e.hit()
-	c.out.Add(e.buffer, expected)
+	c.add(e.buffer, expected)
 	return true, slow
 }
 

@@ -117,6 +117,7 @@ func (t Tree) setFile(e *Entry, h *home, c *cell, i int) {
 	case bigArea:
 		e.Size, e.text = bigSize, i == 1
 	case sharedArea:
+		e.wide = t.wide
 		e.Size = sharedSizes.at((float64(t.sharedRank(c.number, i)/2) + 0.5) / float64(t.sharedCells))
 	case dataArea:
 		quantile, oddity := fraction(fixed), hash(fixed, -1)

@@ -15,6 +15,9 @@ const (
 	sparseRun, sparsePeriod = 16, 128
 	// corpusSize is several blocks, so that no block of text repeats itself.
 	corpusSize = 1 << 20
+	// wideCorpusSize is for a shared set of full size. A pack of its files then gains as much from being
+	// compressed as one stream as a pack of real files does. With the small corpus it would gain four times over.
+	wideCorpusSize = 32 << 20
 	// markSize is the length of the mark that makes each page of text unique.
 	markSize = 8
 )
@@ -23,6 +26,7 @@ const (
 type contents struct {
 	key          uint64
 	text, sparse bool
+	wide         bool // its text is from the wide corpus
 }
 
 // isHole reports whether an offset lies in a hole. Holes are whole 4 KiB pages.
@@ -76,6 +80,8 @@ func (c contents) run(scratch *[pageSize]byte, offset int64, limit int) []byte {
 	case from < markSize:
 		binary.LittleEndian.PutUint64(scratch[:], hash(c.key, page)&0x3f3f3f3f3f3f3f3f+0x3030303030303030)
 		return scratch[from:min(to, markSize)]
+	case c.wide:
+		return wideCorpus()[(c.key>>1+uint64(page)*pageSize)%wideCorpusSize:][from:to]
 	default:
 		return corpus()[(c.key>>1+uint64(page)*pageSize)%corpusSize:][from:to]
 	}
@@ -117,14 +123,19 @@ func (e *Entry) Has(p []byte, offset int64) bool {
 	return true
 }
 
-// corpus is the text that text files are windows on. Like source code, it mixes
+var (
+	corpus     = sync.OnceValue(func() []byte { return newCorpus(corpusSize) })
+	wideCorpus = sync.OnceValue(func() []byte { return newCorpus(wideCorpusSize) })
+)
+
+// newCorpus makes the text that text files are windows on. Like source code, it mixes
 // words, numbers and repeats of what came shortly before, in proportions at
 // which zstd finds about as much, and works about as hard, as in a Python
 // environment.
-var corpus = sync.OnceValue(func() []byte {
+func newCorpus(size int) []byte {
 	random := rand.NewPCG(1, 2)
-	text := make([]byte, 0, corpusSize+2*pageSize)
-	for len(text) < corpusSize+pageSize {
+	text := make([]byte, 0, size+2*pageSize)
+	for len(text) < size+pageSize {
 		h := random.Uint64()
 		switch kind := h >> 48 % 100; {
 		case kind < 34 && len(text) > 1<<14:
@@ -140,6 +151,6 @@ var corpus = sync.OnceValue(func() []byte {
 		text = append(text, pick(random.Uint64(), separators)...)
 	}
 	return text
-})
+}
 
 var separators = []string{" ", " ", "_", ".", ", ", "(", ")\n", " = ", ":\n    ", "[", "]", "\n"}

@@ -78,7 +78,7 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 			s.Clock = s.Clock.After(d.changes[min(s.Taken, len(d.changes))-1])
 		}
 		s.Taken++
-		h := held{UUID: d.model.newUUID(s.Clock), Taken: time.Now().UTC()}
+		h := held{UUID: Tree{d.model, s.Clock, s.WideText}.newUUID(), Taken: time.Now().UTC()}
 		s.Held, taken = append(s.Held, h), h.snapshot()
 	})
 	return taken, err

@@ -21,8 +21,8 @@
 // reuses inode numbers and moves directories. On a real file system, files are cut to 5 MiB.
 //
 // The model has limits. No file changes twice before all have, and a directory's mtime doesn't
-// follow its entries. Text comes from one 1 MiB corpus, which would flatter a system that
-// compresses across files.
+// follow its entries. Except in an env of full size, text comes from one 1 MiB corpus, which
+// flatters a system that compresses across files.
 package synthetic
 
 import (
@@ -129,6 +129,9 @@ func New(spec Spec) (*Model, error) {
 	m.sharedRanks = newShuffle(hash(m.key, -1), 2*m.sharedCells)
 	m.turns = newShuffle(hash(m.key, -2), m.cells+m.dirs)
 	m.windows = newShuffle(hash(m.key, -3), (m.dirs+cellInodes*m.cells)/inoWindow+1)
+	if m.At(0).wide {
+		wideCorpus() // No timed read should wait for it.
+	}
 	return m, nil
 }
 

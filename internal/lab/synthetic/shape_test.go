@@ -12,6 +12,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 	"pgregory.net/rapid"
 
 	"farsnap/internal/model/tree"
@@ -82,6 +85,28 @@ func compression(t *testing.T, files ...*Entry) float64 {
 	return float64(raw) / float64(packed)
 }
 
+// Packs of a real Python environment are 1.21 to 1.29 times smaller than their frames: journal/joints.md.
+func TestTheSharedSetDoesNotFlatterCompressionAcrossFiles(t *testing.T) {
+	var frames []block.Frame
+	var length, apart, joined int
+	for _, read := range newModel(t, Spec{Files: fullFiles, Seed: 6}).At(0).SharedReads()[:500] {
+		for id := range block.Data(read.File.Stub(), "") {
+			contents := make([]byte, id.Len())
+			_, _ = read.File.ReadAt(contents, id.Offset())
+			frame := block.Seal(nil, id, contents, block.Fast)
+			if frames, length = append(frames, frame), length+id.Len(); length < list.SegmentBytes {
+				continue
+			}
+			apart += len(slices.Concat(frames...))
+			joined += len(block.Join(frames))
+			joined += len(slices.Concat(frames...))
+			frames, length = nil, 0
+		}
+	}
+	t.Log(float64(apart) / float64(joined))
+	assert.InDelta(t, 1.18, float64(apart)/float64(joined), 0.04)
+}
+
 func TestSharedSetShape(t *testing.T) {
 	m := newModel(t, Spec{Files: fullFiles, Seed: 6})
 	reads := m.At(0).SharedReads()
@@ -148,7 +173,7 @@ func TestDiffHasTheSizeAskedFor(t *testing.T) {
 
 func TestBytesDependOnEverythingAndNotOnHowTheyAreRead(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		e := Entry{contents: contents{rapid.Uint64().Draw(t, "key"), rapid.Bool().Draw(t, "text"), rapid.Bool().Draw(t, "sparse")}}
+		e := Entry{contents: contents{rapid.Uint64().Draw(t, "key"), rapid.Bool().Draw(t, "text"), rapid.Bool().Draw(t, "sparse"), rapid.Bool().Draw(t, "wide")}}
 		e.Size = rapid.Int64Range(3*pageSize, 100_000).Draw(t, "size")
 		whole := make([]byte, e.Size)
 		_, err := e.ReadAt(whole, 0)

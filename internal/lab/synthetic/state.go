@@ -31,6 +31,8 @@ type state struct {
 	Held  []held `json:"held"`  // oldest first
 
 	Appends bool `json:"appends,omitempty"`
+	// WideText is decided once, since a file's bytes must not change unless the file does.
+	WideText bool `json:"wide_text,omitempty"`
 }
 
 type held struct {
@@ -43,7 +45,7 @@ func (d *Driver) load(dir string) error {
 	d.path = filepath.Join(dir, stateFile)
 	s := &d.state
 	if err := durable.Load(d.path, stateFormat, s); errors.Is(err, fs.ErrNotExist) {
-		*s = state{Files: spec.Files, Seed: spec.Seed, Appends: spec.Appends}
+		*s = state{Files: spec.Files, Seed: spec.Seed, Appends: spec.Appends, WideText: d.model.At(0).wide}
 		return os.MkdirAll(dir, 0o700)
 	} else if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 type Tree struct {
 	*Model
 	clock Clock
+	wide  bool // as in contents, for the shared set
 }
 
 // Entry is a name in a Tree. Its Version is zero, since the source assigns those.
@@ -27,24 +28,32 @@ type Entry struct {
 }
 
 // At returns the tree at a clock. The first snapshot is at zero.
-func (m *Model) At(clock Clock) Tree { return Tree{m, clock} }
+func (m *Model) At(clock Clock) Tree { return Tree{m, clock, m.sharedCells == fullSharedCells} }
 
 // A snapshot's UUID is 48 bits of clock, 16 that identify the model, and 64
 // random ones.
-func (m *Model) newUUID(clock Clock) uuid.UUID {
+func (t Tree) newUUID() uuid.UUID {
 	id := uuid.New()
-	binary.BigEndian.PutUint64(id[:], uint64(clock)<<16|m.key>>48)
+	binary.BigEndian.PutUint64(id[:], t.head())
 	return id
+}
+
+func (t Tree) head() uint64 {
+	if t.wide {
+		return uint64(t.clock)<<16 | ^t.key>>48
+	}
+	return uint64(t.clock)<<16 | t.key>>48
 }
 
 // Snapshot returns the tree of a snapshot that a Driver took.
 func (m *Model) Snapshot(id uuid.UUID) (Tree, error) {
 	head := binary.BigEndian.Uint64(id[:])
-	if head&0xffff != m.key>>48 {
+	t := Tree{m, Clock(head >> 16), head&0xffff != m.key>>48}
+	if head != t.head() {
 		return Tree{}, fmt.Errorf("snapshot %s isn't of a synthetic source with %d files and seed %d; give the source's own figures",
 			id, m.spec.Files, m.spec.Seed)
 	}
-	return m.At(Clock(head >> 16)), nil
+	return t, nil
 }
 
 // Lookup returns the entry at a path in the form of io/fs, or fs.ErrNotExist. It

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -40,6 +41,10 @@ const (
 	encodingS2 = 0x80
 	// encodingLZ4 is for feeds alone, and is never stored.
 	encodingLZ4 = 0x81
+	// encodingJoined is too. It has no payload.
+	encodingJoined = 0x82
+	// encodingPart is for one read, and is never stored.
+	encodingPart = 0x83
 )
 
 // Effort is how hard Seal tries to compress.
@@ -52,7 +57,7 @@ const (
 	// sealed anew before they are stored.
 	Light
 	Fast
-	// ForMany takes the longest, and its frames unpack in a quarter of the time, for a fifth
+	// ForMany takes as little, and its frames unpack in a quarter of the time, for 30%
 	// more bytes. They are never stored.
 	ForMany
 )
@@ -69,7 +74,7 @@ var zeros [Size]byte
 // Plain, data may already lie where the payload goes.
 func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
 	start := len(dst)
-	dst = append(id.Append(append(dst, zeros[:idAt]...)), zeros[:4]...)
+	dst = begin(dst, id)
 	encoding, payloadAt := encodingRaw, len(dst)
 	if bytes.Equal(data, zeros[:len(data)]) {
 		encoding = encodingHole
@@ -81,7 +86,15 @@ func Seal(dst []byte, id ID, data []byte, effort Effort) Frame {
 	if encoding == encodingRaw {
 		dst = append(dst[:payloadAt], data...)
 	}
-	f := Frame(dst[start:])
+	return finish(dst[start:], encoding)
+}
+
+// begin appends a header, for finish to complete once the payload follows it.
+func begin(dst []byte, id ID) []byte {
+	return append(id.Append(append(dst, zeros[:idAt]...)), zeros[:4]...)
+}
+
+func finish(f Frame, encoding int) Frame {
 	binary.BigEndian.PutUint32(f[encodingAt:], uint32(encoding<<24|(len(f)-HeaderSize)))
 	binary.BigEndian.PutUint64(f, xxh3.Hash(f[idAt:]))
 	return f
@@ -96,7 +109,9 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 		return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], data))], encodingS2
 	}
 	if effort == ForMany {
-		compressor := lz4Compressors.Get().(*lz4.CompressorHC)
+		compressor := lz4Compressors.Get().(interface {
+			CompressBlock(a, b []byte) (int, error)
+		})
 		defer lz4Compressors.Put(compressor)
 		dst = slices.Grow(dst, lz4.CompressBlockBound(len(data)))
 		n, _ := compressor.CompressBlock(data, dst[len(dst):cap(dst)]) // It can't fail with that room.
@@ -183,10 +198,12 @@ var encoders = sync.Pool{New: func() any {
 		zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
 }}
 
-var lz4Compressors = sync.Pool{New: func() any { return &lz4.CompressorHC{Level: lz4Depth} }}
-
-// lz4Depth is how many earlier matches are tried.
-const lz4Depth = 16
+var lz4Compressors = sync.Pool{New: func() any {
+	if os.Getenv("X_PACK") == "hc" {
+		return &lz4.CompressorHC{Level: 16}
+	}
+	return &lz4.Compressor{}
+}}
 
 var decoders = sync.Pool{New: func() any {
 	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(Size)))

@@ -3,7 +3,6 @@ package feed
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/zeebo/blake3"
 
@@ -13,14 +12,14 @@ import (
 
 // A pack is a segment's frames, signed by the store that gathered them:
 //
-//	frames | certificate | signature | their two lengths (2 each)
+//	frames | joint | its length (4) | certificate | signature | their two lengths (2 each)
 //
-// The signature covers the segment's name and the frames. So a pack can pass through any
+// The signature covers the segment's name and all before the certificate. So a pack can pass through any
 // worker, and its reader needs no call to check it. Frames name their own blocks, so even
 // the wrong pack could give no wrong byte.
 const (
-	trailerSize = 4
-	maxPackSize = 2*list.SegmentBytes + list.SegmentBlocks*block.HeaderSize
+	lengthSize, trailerSize = 4, 4
+	maxPackSize             = 2*list.SegmentBytes + list.SegmentBlocks*block.HeaderSize
 )
 
 var errBadPack = errors.New("a damaged pack")
@@ -29,36 +28,46 @@ var errBadPack = errors.New("a damaged pack")
 type Pack struct {
 	// Frames lack the blocks that weren't hydrated. They share one piece of memory, of Size bytes.
 	Frames []block.Frame
-	bytes  []byte
+	// Joint has the contents of those that are joined, in the same memory.
+	Joint block.Joint
+	bytes []byte
 }
 
 // Size returns the pack's length on the wire and in memory.
 func (p *Pack) Size() int64 { return int64(cap(p.bytes)) }
 
 // digest is BLAKE3, which takes a third of the time of SHA-256. Every follower hashes every pack.
-func digest(segment list.Segment, frames []byte) (sum [32]byte) {
-	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 2\x00"))
+func digest(segment list.Segment, signed []byte) (sum [32]byte) {
+	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 3\x00"))
 	for _, n := range []uint64{segment.List, uint64(segment.From), uint64(segment.To)} {
 		name = binary.BigEndian.AppendUint64(name, n)
 	}
 	h := blake3.New()
 	_, _ = h.Write(name) // It never fails.
-	_, _ = h.Write(frames)
+	_, _ = h.Write(signed)
 	h.Sum(sum[:0])
 	return sum
 }
 
 // seal makes a pack.
-func seal(network Network, segment list.Segment, each []block.Frame) (*Pack, error) {
-	frames := slices.Concat(each...)
-	certificate, signature, err := network.Sign(digest(segment, frames))
+func seal(network Network, segment list.Segment, frames []block.Frame, joint block.Joint) (*Pack, error) {
+	const usualSigning = 1 << 10
+	length := len(joint) + lengthSize
+	for _, frame := range frames {
+		length += len(frame)
+	}
+	bytes := make([]byte, 0, length+usualSigning)
+	for _, frame := range frames {
+		bytes = append(bytes, frame...)
+	}
+	bytes = binary.BigEndian.AppendUint32(append(bytes, joint...), uint32(len(joint)))
+	certificate, signature, err := network.Sign(digest(segment, bytes))
 	if err != nil {
 		return nil, err
 	}
-	bytes := make([]byte, 0, len(frames)+len(certificate)+len(signature)+trailerSize)
-	bytes = append(append(append(bytes, frames...), certificate...), signature...)
+	bytes = append(append(bytes, certificate...), signature...)
 	bytes = binary.BigEndian.AppendUint16(bytes, uint16(len(certificate)))
-	return split(binary.BigEndian.AppendUint16(bytes, uint16(len(signature))), len(frames))
+	return split(binary.BigEndian.AppendUint16(bytes, uint16(len(signature))), length)
 }
 
 // open checks a pack that has come from another machine.
@@ -78,9 +87,15 @@ func open(network Network, segment list.Segment, bytes []byte) (*Pack, error) {
 	return split(bytes, certificateAt)
 }
 
+// split takes apart a pack whose signed part has that length.
 func split(bytes []byte, length int) (*Pack, error) {
-	p := &Pack{bytes: bytes}
-	for rest := bytes[:length]; len(rest) > 0; {
+	end := length - lengthSize
+	if end < 0 || int(binary.BigEndian.Uint32(bytes[end:])) > end {
+		return nil, errBadPack
+	}
+	jointAt := end - int(binary.BigEndian.Uint32(bytes[end:]))
+	p := &Pack{bytes: bytes, Joint: bytes[jointAt:end]}
+	for rest := bytes[:jointAt]; len(rest) > 0; {
 		frame, after, err := block.Parse(rest)
 		if err != nil {
 			return nil, err

@@ -16,7 +16,6 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -25,8 +24,6 @@ const (
 	storeChildren = 4
 	// coldWait is how long a pack waits for blocks that are crossing the link.
 	coldWait = time.Second
-	// Sealing a frame anew costs a store what 15 readers then save, and stores are fewer.
-	resealCrowd = 48
 )
 
 // root is a store's part in feeds.
@@ -97,7 +94,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		if err := r.readFile(ctx, segment, job, add); err != nil {
 			return nil, err
 		}
-		return seal(r.network, segment, frames)
+		return seal(r.network, segment, frames, nil)
 	}
 	reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
 	if err != nil {
@@ -117,14 +114,8 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		defer cancel()
 		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
 	}
-	// Every follower waits for every pack, so a store that is behind doesn't add to its queue.
-	if reply.Crowd >= resealCrowd && r.resealing.TryAcquire(1) {
-		for i := range frames {
-			frames[i] = forMany(frames[i])
-		}
-		r.resealing.Release(1)
-	}
-	return seal(r.network, segment, frames)
+	joint := r.recode(ctx, frames, int(reply.Crowd))
+	return seal(r.network, segment, frames, joint)
 }
 
 // readFile reads the blocks of a file's segment, which its readers need next. It waits for the first for as long
@@ -146,19 +137,4 @@ func (r *root) readFile(ctx context.Context, segment list.Segment, job string, a
 		return ctx.Err()
 	}
 	return err
-}
-
-// forMany seals a frame anew, so that a crowd of loading jobs spends less on unpacking it. A
-// large file's readers are short of network, not of cores, so its frames stay as they are.
-func forMany(frame block.Frame) block.Frame {
-	if !frame.Compressed() {
-		return frame
-	}
-	scratch := wire.Buffers().Get(block.ScratchSize)
-	defer wire.Buffers().Put(scratch)
-	contents, err := frame.Contents(*scratch)
-	if err != nil {
-		return frame // Its reader will meet the error.
-	}
-	return block.Seal(nil, frame.ID(), contents, block.ForMany)
 }

@@ -3,12 +3,14 @@
 package memory
 
 import (
-	"container/list"
+	linked "container/list"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	unreadLifetime = 2 * time.Minute
 	// slotCost is what a block costs beside its frame.
 	slotCost = 192
+	// maxPassed is what is kept behind streams, for the kernel's reads that come out of order. Their next
+	// blocks then go into memory that a core's cache still has, and push nothing else out.
+	maxPassed = 16 << 20
 )
 
 // Tally counts the contents that one kind of prefetch has brought into memory, and those that were then read.
@@ -29,18 +34,25 @@ type chunk struct {
 	added   time.Time
 	tally   *Tally // nil unless it was prefetched
 	queue   *queue
-	element *list.Element
+	element *linked.Element
+
+	joint  *joint  // or nil
+	buffer *[]byte // that has its one frame, or nil if the collector owns the memory
+	// users counts the cache, until it drops the chunk, and the readers of its frames. It rises only under
+	// Cache.mu and for a chunk in the index, so never again from zero.
+	users atomic.Int32
 }
 
 type slot struct {
 	frame             block.Frame
 	chunk             *chunk
+	at                int32 // where its contents begin in the joint, if it is joined
 	touched, finished bool
 }
 
 // queue has chunks, oldest first.
 type queue struct {
-	list.List
+	linked.List
 	bytes int64
 }
 
@@ -69,58 +81,24 @@ type Cache struct {
 	mu           sync.Mutex
 	index        map[block.ID]*slot
 	unread, read queue
+	passed       queue               // what streams have read of files that are too large to be read again from here
+	joints       map[position]*chunk // by their start
+	open         []*opening          // the least recently used first
 }
 
 // New returns a cache for so many bytes of frames.
 func New(capacity int64) *Cache {
-	return &Cache{capacity: capacity, unpacker: newUnpacker(capacity), index: map[block.ID]*slot{}}
+	return &Cache{capacity: capacity, unpacker: newUnpacker(capacity), index: map[block.ID]*slot{}, joints: map[position]*chunk{}}
 }
 
 // Capacity returns what New was given.
 func (c *Cache) Capacity() int64 { return c.capacity }
 
-// Copy copies a block's contents from skip on, as far as into has space, if the cache has them. It may use
-// into's spare capacity after a file's last block. streaming says that the next blocks will be read too.
-func (c *Cache) Copy(id block.ID, skip int, into []byte, streaming bool) bool {
-	frame, found := c.get(id, skip+len(into) >= id.Len())
-	return found && c.Unpack(frame, skip, into, streaming) == nil
-}
-
 // Has reports whether the cache has a block.
 func (c *Cache) Has(id block.ID) bool {
-	_, found := c.peek(id)
-	return found
-}
-
-// peek returns a block, and doesn't count that as a read.
-func (c *Cache) peek(id block.ID) (block.Frame, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s := c.index[id]; s != nil {
-		return s.frame, true
-	}
-	return nil, false
-}
-
-// get returns a block. finished says that the caller reads it to its end.
-func (c *Cache) get(id block.ID, finished bool) (block.Frame, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s := c.index[id]
-	if s == nil {
-		return nil, false
-	}
-	if t := s.chunk.tally; t != nil && !s.touched {
-		t.ReadBytes.Add(int64(id.Len()))
-		t.ReadBlocks.Add(1)
-	}
-	s.touched = true
-	if s.chunk.queue == &c.read {
-		c.read.MoveToBack(s.chunk.element)
-	} else if finished {
-		c.finishLocked(s)
-	}
-	return s.frame, true
+	return c.index[id] != nil
 }
 
 func (c *Cache) finishLocked(s *slot) {
@@ -149,30 +127,75 @@ func (c *Cache) expireLocked(now time.Time) {
 	}
 }
 
-// Put caches frames that share so many bytes of memory, and must never change. They were
-// prefetched if there is a tally. finished says that they have been read to their end.
-func (c *Cache) Put(frames []block.Frame, bytes int64, t *Tally, finished bool) {
-	added := &chunk{slots: make([]slot, len(frames)), bytes: bytes + slotCost*int64(len(frames)), unread: len(frames), added: time.Now(), tally: t}
+// Arrival is checked frames that have come together.
+type Arrival struct {
+	Frames []block.Frame
+	// Size is the memory that they take, with the joint. It must never change, unless it is Lent.
+	Size int64
+	// Lent says that there is one frame, which must be copied to be kept.
+	Lent bool
+
+	// Joint has the contents of the frames that are joined. It came as that segment of a feed.
+	Joint   block.Joint
+	Segment list.Segment
+	// Unpacked, if set, is lent a whole frame for each of those, once a reader has come near the joint.
+	Unpacked func(block.Frame)
+}
+
+// Put caches an arrival. It was prefetched if there is a tally. finished says that it has been read to its end.
+func (c *Cache) Put(a Arrival, t *Tally, finished bool) {
+	added := newChunk(a, t)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	added.moveTo(&c.unread)
-	if finished || len(frames) == 0 {
-		added.moveTo(&c.read)
+	c.addLocked(added, finished)
+}
+
+func newChunk(a Arrival, t *Tally) *chunk {
+	c := &chunk{slots: make([]slot, len(a.Frames)), bytes: a.Size + slotCost*int64(len(a.Frames)), unread: len(a.Frames), added: time.Now(), tally: t}
+	c.users.Store(1)
+	var length, joined int
+	for i, frame := range a.Frames {
+		c.slots[i] = slot{frame: frame, chunk: c, at: int32(joined)}
+		if length += frame.ID().Len(); frame.Joined() {
+			joined += frame.ID().Len()
+		}
 	}
-	for i, frame := range frames {
-		id := frame.ID()
-		added.slots[i] = slot{frame: frame, chunk: added}
+	if t != nil {
+		t.FetchedBytes.Add(int64(length))
+	}
+	switch {
+	case joined > 0 && !a.Lent:
+		c.joint = &joint{Joint: a.Joint, length: joined, start: position{a.Segment.Feed, a.Segment.From}, end: position{a.Segment.Feed, a.Segment.To}, unpacked: a.Unpacked}
+	case a.Lent && a.Size > minBuffer:
+		c.buffer = takeBuffer(len(a.Frames[0]))
+		c.slots[0].frame, c.bytes = append((*c.buffer)[:0], a.Frames[0]...), int64(len(*c.buffer))+slotCost
+	case a.Lent:
+		c.slots[0].frame = slices.Clone(a.Frames[0])
+	}
+	return c
+}
+
+func (c *Cache) addLocked(added *chunk, finished bool) {
+	if finished || len(added.slots) == 0 {
+		added.moveTo(&c.read)
+	} else {
+		added.moveTo(&c.unread)
+	}
+	for i := range added.slots {
+		id := added.slots[i].frame.ID()
 		if old := c.index[id]; old != nil {
 			c.finishLocked(old)
 		}
 		c.index[id] = &added.slots[i]
-		if t != nil {
-			t.FetchedBytes.Add(int64(id.Len()))
-		}
+	}
+	if added.joint != nil {
+		c.joints[added.joint.start] = added
 	}
 	c.expireLocked(added.added)
-	for c.unread.bytes+c.read.bytes > c.capacity {
-		if c.unread.Len() > 0 && c.read.bytes <= c.capacity/16 {
+	for c.unread.bytes+c.read.bytes+c.passed.bytes > c.capacity || c.passed.bytes > maxPassed {
+		if c.passed.bytes > min(maxPassed, c.capacity/16) || c.unread.Len()+c.read.Len() == 0 {
+			c.dropLocked(c.passed.oldest())
+		} else if c.unread.Len() > 0 && c.read.bytes <= c.capacity/16 {
 			c.dropLocked(c.unread.oldest())
 		} else {
 			c.dropLocked(c.read.oldest())
@@ -181,10 +204,24 @@ func (c *Cache) Put(frames []block.Frame, bytes int64, t *Tally, finished bool) 
 }
 
 func (c *Cache) dropLocked(old *chunk) {
+	if old.queue == nil {
+		return
+	}
 	old.moveTo(nil)
 	for i := range old.slots {
 		if id := old.slots[i].frame.ID(); c.index[id] == &old.slots[i] {
 			delete(c.index, id)
 		}
+	}
+	if old.joint != nil && c.joints[old.joint.start] == old {
+		delete(c.joints, old.joint.start)
+	}
+	old.release()
+}
+
+// release ends one use of the chunk's frames.
+func (c *chunk) release() {
+	if c.users.Add(-1) == 0 && c.buffer != nil {
+		giveBuffer(c.buffer)
 	}
 }

@@ -16,7 +16,7 @@ func TestTheCacheKeepsPrefetchesThroughAStreamButNotForEver(t *testing.T) {
 		c, next := New(16*block.Size), block.ID{Stub: tree.Stub{Ino: 5, Size: 1 << 40}}
 		put := func(finished bool) block.ID {
 			next.Index++
-			c.Put([]block.Frame{block.Seal(nil, next, nil, block.Plain)}, block.Size, nil, finished)
+			c.Put(Arrival{Frames: []block.Frame{block.Seal(nil, next, nil, block.Plain)}, Size: block.Size}, nil, finished)
 			return next
 		}
 		stream := func() {

@@ -94,20 +94,18 @@ func (c *Cache) unpackAhead(id block.ID) {
 		return
 	}
 	id.Index += int64(lead)
-	frame, found := c.peek(id)
-	if !found || !frame.Compressed() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.index[id]
+	if s == nil || !s.frame.Compressed() || s.frame.Joined() {
 		return
 	}
 	if r := c.unpacker.roomOf(id); r.TryLock() {
+		s.chunk.users.Add(1)
 		go func() {
 			defer r.Unlock()
-			_ = r.hold(frame) // The reader will meet the error.
+			defer s.chunk.release()
+			_ = r.hold(s.frame) // The reader will meet the error.
 		}()
 	}
-}
-
-// Peek copies a whole block, if the cache has it. That doesn't count as a read.
-func (c *Cache) Peek(id block.ID, into []byte) bool {
-	frame, found := c.peek(id)
-	return found && c.Unpack(frame, 0, into, false) == nil
 }

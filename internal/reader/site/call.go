@@ -45,6 +45,7 @@ func (c *call) run() error {
 	}
 	request := &pb.BlockRequest{Ids: block.PackIDs(c.ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.ask.HydratedOnly}
 	request.Signed = c.ask.Signed != nil
+	request.PartSkip, request.PartLength = int32(c.ask.Part.Skip), int32(c.ask.Part.Length)
 	if c.second {
 		request.Job, request.HydratedOnly = "", true
 	} else {
@@ -52,7 +53,7 @@ func (c *call) run() error {
 	}
 	lane, give := c.to.takeLane()
 	defer give()
-	conn, direct := grpc.ClientConnInterface(lane), c.deliver != nil && c.to.streams.take(c.ask.Class, c.ids)
+	conn, direct := grpc.ClientConnInterface(lane), c.deliver != nil && c.to.streams.take(c.ask, c.ids)
 	if direct {
 		defer c.to.streams.give()
 		conn = c.to.streams.direct

@@ -22,6 +22,8 @@ type Ask struct {
 	HydratedOnly bool
 	// Signed, if set, is lent each frame of a Read after deliver, with a store's proof of it.
 	Signed func(frame block.Frame, proof []byte)
+	// Part, unless zero, lets a store send just that of each block, in a partial frame.
+	Part block.Part
 }
 
 // Outcome sums up the stores' replies; pb.BlockReply explains the fields.

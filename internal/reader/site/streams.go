@@ -35,8 +35,9 @@ func (s *streams) init(site *Site, address string, role pki.Role) {
 }
 
 // take reports whether a read of those blocks should be a direct call. If so, give must follow it.
-func (s *streams) take(class pb.Class, ids []block.ID) bool {
-	if class != pb.Class_CLASS_AHEAD {
+// A part counts as its block, since what a call costs beside its bytes is what matters there.
+func (s *streams) take(ask Ask, ids []block.ID) bool {
+	if ask.Class != pb.Class_CLASS_AHEAD && ask.Part.Length == 0 {
 		return false
 	}
 	bytes := 0

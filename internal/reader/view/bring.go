@@ -1,9 +1,9 @@
 package view
 
 import (
-	"bytes"
 	"context"
 	"slices"
+	"weak"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -47,7 +47,7 @@ func (h *Host) claim(ids []block.ID) []block.ID {
 // bring asks for blocks at their homes among the pin's workers, and then at the stores. It ends each claimed flight as its block lands.
 func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome, error) {
 	deliver := func(frame block.Frame) {
-		v.land(w, []block.Frame{bytes.Clone(frame)}, int64(len(frame)))
+		v.land(w, memory.Arrival{Frames: []block.Frame{frame}, Size: int64(len(frame)), Lent: true})
 		if w.took != nil {
 			w.took(frame)
 		}
@@ -81,15 +81,32 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 	if segment.List != 0 {
 		v.notePack(pack.Frames)
 	}
-	v.land(w, pack.Frames, pack.Size())
+	v.land(w, memory.Arrival{Frames: pack.Frames, Size: pack.Size(), Joint: pack.Joint, Segment: segment})
 	return pack.Frames, nil
 }
 
-// land is the one place that keeps checked frames. They share so many bytes of memory.
-func (v *View) land(w want, frames []block.Frame, size int64) {
-	v.noteArrival(w, size)
-	for _, frame := range frames {
-		v.keepOnDisk(w, frame)
+// land is the one place that keeps checked frames.
+func (v *View) land(w want, a memory.Arrival) {
+	v.noteArrival(w, a.Size)
+	if a.Lent && a.Frames[0].Partial() {
+		return
 	}
-	v.host.memory.Put(frames, size, w.tally, w.tally == nil && w.finishes(frames[0].ID()))
+	for _, frame := range a.Frames {
+		if !frame.Joined() {
+			v.keepOnDisk(w, frame)
+		}
+	}
+	if len(a.Joint) > 0 && v.host.disk != nil {
+		a.Unpacked = keepOnDiskLater(weak.Make(v), w)
+	}
+	v.host.memory.Put(a, w.tally, w.tally == nil && w.finishes(a.Frames[0].ID()))
+}
+
+// keepOnDiskLater is for what memory holds, which must not keep a closed view alive.
+func keepOnDiskLater(view weak.Pointer[View], w want) func(block.Frame) {
+	return func(frame block.Frame) {
+		if v := view.Value(); v != nil {
+			v.keepOnDisk(w, frame)
+		}
+	}
 }

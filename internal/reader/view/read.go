@@ -176,13 +176,13 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	v, started := r.view, time.Now()
 	var once sync.Once
 	var damage error
+	ask := site.Ask{Class: r.class, Job: v.job, Part: r.partToAsk(ids)}
 	fill := func(frame block.Frame) {
-		skip, into := r.partOf(frame.ID())
-		if err := v.host.memory.Unpack(frame, skip, into, r.streaming()); err != nil {
+		if err := r.take(frame, ask.Part); err != nil {
 			once.Do(func() { damage = err })
 		}
 	}
-	outcome, err := v.bring(ctx, want{Ask: site.Ask{Class: r.class, Job: v.job}, readTo: r.part.End, took: fill, claimed: true}, ids)
+	outcome, err := v.bring(ctx, want{Ask: ask, readTo: r.part.End, took: fill, claimed: true}, ids)
 	switch {
 	case err != nil:
 		return err

@@ -124,14 +124,15 @@ type View struct {
 
 	relisted relisted
 
-	walk   walkState
-	files  readingAhead
-	fills  filling
-	follow following
-	trail  trail
-	guide  guiding
-	budget prefetch.Budget
-	stats  *counters // apart, since cached blocks point to its tallies and outlast the view
+	walk       walkState
+	files      readingAhead
+	fills      filling
+	follow     following
+	trail      trail
+	guide      guiding
+	scattering scattering
+	budget     prefetch.Budget
+	stats      *counters // apart, since cached blocks point to its tallies and outlast the view
 
 	onDisk
 }

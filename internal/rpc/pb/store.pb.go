@@ -83,15 +83,18 @@ func (x *RecheckRequest) GetLast() []byte {
 }
 
 type BlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
-	Class         Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
-	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
-	HydratedOnly  bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
-	Store         string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
-	Checked       bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
-	Down          []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
-	Signed        bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Ids          []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
+	Class        Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
+	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
+	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
+	Store        string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
+	Checked      bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
+	Down         []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
+	Signed       bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
+	// Read: the block.Part that will do of each block. A store may send the whole frame all the same.
+	PartSkip      int32 `protobuf:"varint,14,opt,name=part_skip,json=partSkip,proto3" json:"part_skip,omitempty"`
+	PartLength    int32 `protobuf:"varint,15,opt,name=part_length,json=partLength,proto3" json:"part_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +183,20 @@ func (x *BlockRequest) GetSigned() bool {
 		return x.Signed
 	}
 	return false
+}
+
+func (x *BlockRequest) GetPartSkip() int32 {
+	if x != nil {
+		return x.PartSkip
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetPartLength() int32 {
+	if x != nil {
+		return x.PartLength
+	}
+	return 0
 }
 
 // BlockReply reports on some of a request's blocks.
@@ -1131,7 +1148,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x0eRecheckRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\fR\x04last\"\xdc\x01\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\"\x9a\x02\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
@@ -1140,7 +1157,10 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
 	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
-	"\x06signed\x18\x14 \x01(\bR\x06signed\"\xd8\x02\n" +
+	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
+	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
+	"\vpart_length\x18\x0f \x01(\x05R\n" +
+	"partLength\"\xd8\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +

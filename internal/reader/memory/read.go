@@ -1,0 +1,71 @@
+package memory
+
+import "farsnap/internal/model/block"
+
+// Copy copies a block's contents from skip on, as far as into has space, if the cache has them. It may use
+// into's spare capacity after a file's last block. streaming says that the next blocks will be read too.
+func (c *Cache) Copy(id block.ID, skip int, into []byte, streaming bool) bool {
+	c.mu.Lock()
+	s := c.index[id]
+	if s != nil {
+		c.noteReadLocked(s, id, skip+len(into) >= id.Len())
+		if streaming && s.chunk.queue == &c.read && s.chunk.buffer != nil && id.Stub.Size > c.capacity/2 {
+			s.chunk.moveTo(&c.passed)
+		}
+	}
+	return c.copyAndUnlock(s, skip, into, streaming)
+}
+
+// Lend is Copy that doesn't count as a read.
+func (c *Cache) Lend(id block.ID, skip int, into []byte) bool {
+	c.mu.Lock()
+	return c.copyAndUnlock(c.index[id], skip, into, false)
+}
+
+// Touch counts a block as read to its end.
+func (c *Cache) Touch(id block.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.index[id]; s != nil {
+		c.noteReadLocked(s, id, true)
+	}
+}
+
+func (c *Cache) noteReadLocked(s *slot, id block.ID, finished bool) {
+	if t := s.chunk.tally; t != nil && !s.touched {
+		t.ReadBytes.Add(int64(id.Len()))
+		t.ReadBlocks.Add(1)
+	}
+	s.touched = true
+	if s.chunk.queue == &c.read {
+		c.read.MoveToBack(s.chunk.element)
+	} else if finished {
+		c.finishLocked(s)
+	}
+}
+
+// copyAndUnlock becomes a user of the slot's memory before it lets go of the lock, and copies after that.
+func (c *Cache) copyAndUnlock(s *slot, skip int, into []byte, streaming bool) bool {
+	switch {
+	case s == nil:
+		c.mu.Unlock()
+		return false
+	case s.chunk.joint != nil && s.frame.Joined():
+		o := c.openLocked(s.chunk)
+		if o.copied == 0 {
+			c.openAheadLocked(s.chunk.joint)
+		}
+		c.mu.Unlock()
+		copied := 0
+		if contents := c.unpack(o); contents != nil {
+			copied = copy(into, contents[s.at:][skip:s.frame.ID().Len()])
+		}
+		c.close(o, copied)
+		return copied > 0
+	default:
+		s.chunk.users.Add(1)
+		c.mu.Unlock()
+		defer s.chunk.release()
+		return c.Unpack(s.frame, skip, into, streaming) == nil
+	}
+}

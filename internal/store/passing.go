@@ -1,0 +1,66 @@
+package store
+
+import (
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/mem"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
+)
+
+// unpacking has half of the cores. Unpacking a block for a part costs a store more than sending all of it.
+var unpacking = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
+
+// passes reports whether the call's blocks are unlikely to be wanted again soon: it is a stream's, or a random read.
+func (c *call) passes() bool { return c.class == pb.Class_CLASS_AHEAD || c.part.Length > 0 }
+
+// answerInPassing answers from the disk through a reused buffer, which saves a fifth of what a byte costs
+// a store. Only a block that several jobs read goes into the hot cache.
+func (c *call) answerInPassing(id block.ID, expected int) (found bool) {
+	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
+	frame, use, found := c.s.disk.GetInto(*buffer, id)
+	if !found {
+		wire.Buffers().Put(buffer)
+		return false
+	}
+	if use, _ = c.note(id, use); use.Shared && c.part.Length == 0 {
+		c.s.hot.add(append(block.Frame{}, frame...), use).hit()
+	}
+	*buffer = append((*buffer)[:0], frame...) // It is there already, unless it was too long.
+	c.add(mem.NewBuffer(buffer, wire.Buffers()), expected)
+	return true
+}
+
+// add puts a checked frame in the reply, or the part of it that the call wants. It takes the buffer.
+func (c *call) add(whole mem.Buffer, expected int) {
+	if part := partOf(whole.ReadOnlyData(), c.part); part != nil {
+		whole.Free()
+		whole = mem.SliceBuffer(part)
+	}
+	c.out.Add(whole, expected)
+}
+
+// partOf returns nil if the whole frame should be sent.
+func partOf(frame block.Frame, part block.Part) block.Frame {
+	if part.Length == 0 || !part.Within(frame.ID()) || len(frame) <= 2*part.Length {
+		return nil
+	}
+	var scratch []byte
+	if frame.Compressed() {
+		if !unpacking.TryAcquire(1) {
+			return nil
+		}
+		defer unpacking.Release(1)
+		buffer := wire.Buffers().Get(block.ScratchSize)
+		defer wire.Buffers().Put(buffer)
+		scratch = *buffer
+	}
+	contents, err := frame.Contents(scratch)
+	if err != nil {
+		return nil // Its reader will meet the error.
+	}
+	return part.Seal(frame.ID(), contents)
+}
