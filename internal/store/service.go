@@ -84,7 +84,9 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 		return stream.SendMsg(r)
 	})
 	c.withFrames, c.hydratedOnly, c.checked = withFrames, request.HydratedOnly, request.Checked && !withFrames
-	c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
+	if !request.Signed { // Workers pass on what is signed, so that must be whole.
+		c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
+	}
 	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	return c.run(stream.Context(), ids)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
@@ -57,7 +56,7 @@ const (
 	// sealed anew before they are stored.
 	Light
 	Fast
-	// ForMany takes as little, and its frames unpack in a quarter of the time, for 30%
+	// ForMany takes the longest, and its frames unpack in a quarter of the time, for a fifth
 	// more bytes. They are never stored.
 	ForMany
 )
@@ -109,9 +108,7 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 		return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], data))], encodingS2
 	}
 	if effort == ForMany {
-		compressor := lz4Compressors.Get().(interface {
-			CompressBlock(a, b []byte) (int, error)
-		})
+		compressor := lz4Compressors.Get().(*lz4.CompressorHC)
 		defer lz4Compressors.Put(compressor)
 		dst = slices.Grow(dst, lz4.CompressBlockBound(len(data)))
 		n, _ := compressor.CompressBlock(data, dst[len(dst):cap(dst)]) // It can't fail with that room.
@@ -198,12 +195,10 @@ var encoders = sync.Pool{New: func() any {
 		zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
 }}
 
-var lz4Compressors = sync.Pool{New: func() any {
-	if os.Getenv("X_PACK") == "hc" {
-		return &lz4.CompressorHC{Level: 16}
-	}
-	return &lz4.Compressor{}
-}}
+var lz4Compressors = sync.Pool{New: func() any { return &lz4.CompressorHC{Level: lz4Depth} }}
+
+// lz4Depth is how many earlier matches are tried.
+const lz4Depth = 16
 
 var decoders = sync.Pool{New: func() any {
 	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(Size)))

@@ -74,7 +74,7 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	defer lent.Release()
 	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
-			pack = packMemory(int(rest.Length))
+			pack = make([]byte, 0, rest.Length)
 		}
 		if len(lent.Bytes) > cap(pack)-len(pack) {
 			return nil, errBadPack
