@@ -24,7 +24,7 @@ const (
 func (r *root) recode(ctx context.Context, frames []block.Frame, crowd int) block.Joint {
 	ctx, cancel := context.WithTimeout(ctx, recodeWait)
 	defer cancel()
-	if crowd < quickCrowd || r.resealing.Acquire(ctx, 1) != nil {
+	if crowd < quickCrowd || !r.resealing.TryAcquire(1) && r.resealing.Acquire(ctx, 1) != nil {
 		return nil
 	}
 	defer r.resealing.Release(1)

@@ -41,16 +41,14 @@ type fault func(ctx context.Context, pack []byte, heard func(bool)) ([]byte, err
 // world is stores and workers whose every call takes one hop.
 type world struct {
 	pb.ListsClient
-	t        *testing.T
-	lists    *lists.Service
-	stores   []string
-	servers  map[string]*Packs
-	workers  []*Worker
-	faults   map[string]fault
-	read     atomic.Int64        // blocks, from their owners
-	contents map[block.ID][]byte // of those that aren't zeros
-	crowd    int32
-	cold     func(block.ID) bool
+	t       *testing.T
+	lists   *lists.Service
+	stores  []string
+	servers map[string]*Packs
+	workers []*Worker
+	faults  map[string]fault
+	read    atomic.Int64 // blocks, from their owners
+	cold    func(block.ID) bool
 
 	mu   sync.Mutex
 	sent map[string]int // packs
@@ -89,11 +87,7 @@ func (w *world) Join(ctx context.Context, r *pb.JoinRequest, _ ...grpc.CallOptio
 }
 
 func (w *world) Blocks(ctx context.Context, s *pb.Segment, _ ...grpc.CallOption) (*pb.SegmentBlocks, error) {
-	reply, err := w.lists.Blocks(ctx, s)
-	if err == nil {
-		reply.Crowd = w.crowd
-	}
-	return reply, err
+	return w.lists.Blocks(ctx, s)
 }
 
 func (w *world) Stores(id block.ID) (order []string) {
@@ -116,7 +110,7 @@ func (w *world) Read(ctx context.Context, ask site.Ask, ids []block.ID, deliver 
 			continue
 		}
 		w.read.Add(1)
-		deliver(block.Seal(nil, id, w.contents[id], block.Fast))
+		deliver(block.Seal(nil, id, nil, block.Plain))
 	}
 	if waits {
 		<-ctx.Done()
