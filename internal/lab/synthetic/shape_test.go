@@ -13,9 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pgregory.net/rapid"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
-	"pgregory.net/rapid"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
