@@ -2,11 +2,9 @@ package disk
 
 import (
 	"encoding/binary"
-	"sync"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/block"
 )
@@ -60,30 +58,7 @@ func copyPayload(into, pages []byte, skip int) {
 }
 
 // alignedPages returns memory that suits direct I/O.
-func alignedPages(count int) []byte { return aligned(count*pageSize, pageSize) }
-
-func aligned(size int, to uintptr) []byte {
-	room := make([]byte, size+int(to))
-	return room[-uintptr(unsafe.Pointer(&room[0]))%to:][:size]
-}
-
-const hugePageSize = 2 << 20
-
-// slabs cuts memory from huge pages. A disk fills that as one piece, where it would have many of 4 KiB.
-type slabs struct {
-	mu   sync.Mutex
-	left []byte
-}
-
-var slab slabs
-
-func (s *slabs) take(size int) (pages []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.left) < size {
-		s.left = aligned(4*hugePageSize, hugePageSize)
-		_ = unix.Madvise(s.left, unix.MADV_HUGEPAGE) // Small pages are only slower.
-	}
-	pages, s.left = s.left[:size:size], s.left[size:]
-	return pages
+func alignedPages(count int) []byte {
+	room := make([]byte, (count+1)*pageSize)
+	return room[-uintptr(unsafe.Pointer(&room[0]))%pageSize:][:count*pageSize]
 }

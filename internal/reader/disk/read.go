@@ -41,7 +41,7 @@ type fetch struct {
 
 type room struct{ pages, scratch []byte }
 
-var rooms = sync.Pool{New: func() any { return &room{pages: slab.take(maxPages * pageSize)} }}
+var rooms = sync.Pool{New: func() any { return &room{pages: alignedPages(maxPages)} }}
 
 // Copy copies a block's checked contents from skip on, as far as into has space, and reports
 // whether it did. Otherwise it leaves into as it was. It waits about a second at most for a disk that hangs.
