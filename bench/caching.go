@@ -35,8 +35,7 @@ func (r *run) newCacheDir() string {
 	return cache
 }
 
-func (r *run) cachingWorker(name, top string) cachingWorker {
-	cache := r.newCacheDir()
+func (r *run) cachingWorker(name, top, cache string) cachingWorker {
 	switch name {
 	case "local":
 		check(os.CopyFS(cache, os.DirFS(top)))

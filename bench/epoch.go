@@ -111,7 +111,8 @@ func readAtRandom(top string, files []dataFile) {
 func laterEpochs(r *run, name string) {
 	top := r.path("source/tree")
 	shards, samples := writeDataFiles(top, "shards", shardCount, shardBytes), writeDataFiles(top, "samples", sampleCount, sampleBytes)
-	w := r.cachingWorker(name, top)
+	cache := r.newCacheDir()
+	w := r.cachingWorker(name, top, cache)
 	var at string
 	measure := func(figure string, units, bytes float64, work func()) {
 		cpu, taken := ownCPU()+w.cpuSeconds(), w.fetchedBytes()
@@ -140,6 +141,7 @@ func laterEpochs(r *run, name string) {
 	measure("random_reads", randomReads, randomReads*pageBytes, func() { readAtRandom(at, shards) })
 	at = w.restart()
 	measure("shuffled_files", sampleCount, inSamples, shuffled)
+	dropPages(cache)
 	dropPages(at + "/samples") // As in a job's later epoch, the kernel still has their names.
 	measure("shuffled_files_again", sampleCount, inSamples, shuffled)
 }
