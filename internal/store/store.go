@@ -169,7 +169,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		return nil, errors.Join(err, s.disk.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.feeds = feed.NewRoot(s.ctx, s.site, feed.NewNetwork(id), s.address, packBytes, func(sent int) { s.counts.add(servedBytes, sent) })
+	s.feeds = feed.NewRoot(s.ctx, s.site, feed.NewNetwork(s.site), s.address, packBytes, func(sent int) { s.counts.add(servedBytes, sent) })
 	return s, nil
 }
 

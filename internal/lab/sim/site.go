@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -234,6 +235,9 @@ func (w *world) pad(pack []byte) []byte {
 	w.arena, w.padded[&pack[0]], w.padded[&padded[0]] = w.arena[len(pack):], padded, padded
 	return padded
 }
+
+// Stretch leaves timeouts as they are: the simulator has no pings.
+func (*node) Stretch(d time.Duration) time.Duration { return d }
 
 func (n *node) HomeLists() pb.ListsClient { return pb.NewListsClient(catalogConn{node: n}) }
 

@@ -80,6 +80,8 @@ func (w *world) joined(worker *Worker) bool {
 	return worker.Popular(list.Feed{File: popular})
 }
 
+func (*world) Stretch(d time.Duration) time.Duration { return d }
+
 func (w *world) HomeLists() pb.ListsClient { return w }
 
 func (w *world) Join(ctx context.Context, r *pb.JoinRequest, _ ...grpc.CallOption) (*pb.JoinReply, error) {
@@ -305,7 +307,7 @@ func TestAParentThatOnlyWaitedComesBeforeOneThatFailed(t *testing.T) {
 			}
 			return nil, ctx.Err()
 		}
-		parents := newParents(w)
+		parents := newParents(w, w.Stretch)
 		_, err := parents.fetch(t.Context(), route{stores: w.stores, last: true}, list.FileSegment(block.ID{Stub: popular}), "job")
 		require.NoError(t, err)
 		assert.Less(t, time.Since(mended), heartbeatInterval)

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -43,32 +45,43 @@ type Network interface {
 	Verify(digest [32]byte, certificate, signature []byte) error
 }
 
-// network gives each call a connection of its own, which costs a quarter less CPU than HTTP/2.
+// network gives each call to a worker a connection of its own, which costs a quarter less CPU than HTTP/2.
+// A store has too many callers for that, unless their calls come fast.
 type network struct {
+	site *site.Site
 	*wire.Identity
 	*wire.Verifier
 	peers *lru.Cache[Peer, *wire.Direct]
 }
 
 // NewNetwork returns the network of a site's machines.
-func NewNetwork(id *wire.Identity) Network {
+func NewNetwork(s *site.Site) Network {
 	peers, _ := lru.New[Peer, *wire.Direct](maxPeers) // It fails only on its size.
-	return &network{id, id.NewVerifier(pki.Store), peers}
+	return &network{s, s.Identity(), s.Identity().NewVerifier(pki.Store), peers}
+}
+
+func (n *network) connect(to Peer) (_ grpc.ClientConnInterface, done func(bytes int)) {
+	if to.Role == pki.Store {
+		return n.site.StorePeer(to.Address).Bulk()
+	}
+	conn, known := n.peers.Get(to)
+	if !known {
+		conn = n.Direct(to.Address, to.Role)
+		n.peers.Add(to, conn)
+	}
+	return conn, func(int) {}
 }
 
 func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error) {
-	conn, known := n.peers.Get(from)
-	if !known {
-		conn = n.Direct(from.Address, from.Role)
-		n.peers.Add(from, conn)
-	}
+	var pack []byte
+	conn, done := n.connect(from)
+	defer func() { done(len(pack)) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := pb.NewFeedClient(conn).Get(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	var pack []byte
 	var rest pb.PackPiece
 	lent := &wire.Lent{Message: &rest, Field: bytesField}
 	defer lent.Release()

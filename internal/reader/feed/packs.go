@@ -18,6 +18,7 @@ import (
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/list"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -45,6 +46,7 @@ type flight struct {
 // It is safe for concurrent use.
 type Packs struct {
 	ctx      context.Context // of the flights, which outlast the call that starts them
+	site     Site
 	capacity int64
 	fetch    func(context.Context, list.Segment, string) (*Pack, error)
 	// maySend, if set, says whether a child may have a pack that has been sent so many times.
@@ -56,9 +58,9 @@ type Packs struct {
 	held    *lru.Sized[list.Segment, *flight]
 }
 
-func newPacks(ctx context.Context, capacity int64, fetch func(context.Context, list.Segment, string) (*Pack, error)) *Packs {
+func newPacks(ctx context.Context, s Site, capacity int64, fetch func(context.Context, list.Segment, string) (*Pack, error)) *Packs {
 	return &Packs{
-		ctx: ctx, capacity: capacity, fetch: fetch, flights: map[list.Segment]*flight{},
+		ctx: ctx, site: s, capacity: capacity, fetch: fetch, flights: map[list.Segment]*flight{},
 		held: lru.NewSized[list.Segment](func(f *flight) int64 { return f.pack.Size() + packOverhead }),
 	}
 }
@@ -99,7 +101,7 @@ func (p *Packs) joinLocked(segment list.Segment, job string) (*flight, error) {
 }
 
 func (p *Packs) fly(segment list.Segment, job string, f *flight) {
-	ctx, cancel := context.WithTimeout(p.ctx, flightTimeout)
+	ctx, cancel := site.WithTimeout(p.ctx, flightTimeout, p.site.Stretch)
 	defer cancel()
 	f.pack, f.err = p.fetch(ctx, segment, job)
 	p.mu.Lock()

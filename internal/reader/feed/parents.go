@@ -68,14 +68,15 @@ type route struct {
 // parents is what a machine knows of those from which it takes packs. It is safe for concurrent use.
 type parents struct {
 	network Network
+	stretch func(time.Duration) time.Duration // as in Site
 
 	mu    sync.Mutex
 	known *lru.Cache[Peer, *parent]
 	took  time.Duration // for a pack, lately
 }
 
-func newParents(network Network) *parents {
-	return &parents{network: network, known: lru.New[Peer, *parent](maxPeers)}
+func newParents(network Network, stretch func(time.Duration) time.Duration) *parents {
+	return &parents{network: network, stretch: stretch, known: lru.New[Peer, *parent](maxPeers)}
 }
 
 // fetch asks one parent after another, each at most twice.
@@ -171,11 +172,11 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if p.signs != signs {
 			silent, signs = 0, p.signs
 		}
-		stall := (minStall + ps.took) * time.Duration(2+min(level, maxLevel)) / 2
+		stall := (ps.stretch(minStall) + ps.took) * time.Duration(2+min(level, maxLevel)) / 2
 		if request.Segment.List == 0 {
-			stall += coldWait // A file's pack waits for the link.
+			stall += ps.stretch(coldWait) // A file's pack waits for the link.
 		}
-		if silent > minSilence+ps.took {
+		if silent > ps.stretch(minSilence)+ps.took {
 			cancel(errSlowParent)
 		} else if waited > stall && !only {
 			cancel(stalled)

@@ -38,7 +38,7 @@ type root struct {
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	p := newPacks(ctx, capacity, (&root{s, network, address, newParents(network), semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}).fetch)
+	p := newPacks(ctx, s, capacity, (&root{s, network, address, newParents(network, s.Stretch), semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}).fetch)
 	p.sent = sent
 	return p
 }
@@ -110,7 +110,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		return nil, err
 	}
 	if reply.Fresh && len(outcome.Missing) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, coldWait)
+		ctx, cancel := site.WithTimeout(ctx, coldWait, r.site.Stretch)
 		defer cancel()
 		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
 	}
@@ -128,7 +128,7 @@ func (r *root) readFile(ctx context.Context, segment list.Segment, job string, a
 	}
 	cold, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hurry := sync.OnceFunc(func() { time.AfterFunc(coldWait, cancel) })
+	hurry := sync.OnceFunc(func() { time.AfterFunc(r.site.Stretch(coldWait), cancel) })
 	if len(outcome.Missing) < len(ids) {
 		hurry()
 	}

@@ -36,6 +36,7 @@ var servedBytes = promauto.NewCounter(prometheus.CounterOpts{
 type Site interface {
 	HomeLists() pb.ListsClient
 	Stores(block.ID) []string
+	Stretch(time.Duration) time.Duration
 	Read(context.Context, site.Ask, []block.ID, func(block.Frame)) (site.Outcome, error)
 }
 
@@ -59,9 +60,9 @@ type Worker struct {
 
 // NewWorker returns a worker that takes feeds until ctx ends, and passes none on.
 func NewWorker(ctx context.Context, s Site, network Network) *Worker {
-	w := &Worker{site: s, parents: newParents(network), members: lru.New[list.Feed, *member](maxJoined)}
+	w := &Worker{site: s, parents: newParents(network, s.Stretch), members: lru.New[list.Feed, *member](maxJoined)}
 	w.address.Store(new(""))
-	w.Packs = newPacks(ctx, 0, w.fetch)
+	w.Packs = newPacks(ctx, s, 0, w.fetch)
 	w.maySend, w.sent = w.mayPassOn, func(bytes int) { servedBytes.Add(float64(bytes)) }
 	return w
 }
@@ -122,7 +123,7 @@ func (w *Worker) join(feed list.Feed, wave int) *member {
 }
 
 func (w *Worker) findPlace(feed list.Feed, wave int) *pb.JoinReply {
-	ctx, cancel := context.WithTimeout(w.ctx, joinTimeout)
+	ctx, cancel := site.WithTimeout(w.ctx, joinTimeout, w.site.Stretch)
 	defer cancel()
 	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Wave: int32(wave), Address: *w.address.Load(), Stores: int32(len(w.site.Stores(block.ID{})))}
 	place, err := w.site.HomeLists().Join(ctx, request)
@@ -141,11 +142,20 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 	if !m.hasParents() || len(order) == 0 {
 		return nil, errBusy
 	}
-	// The next store in the order stands in for its own.
-	at := int(m.place.Store % uint32(len(order)))
-	stores := slices.Compact([]string{order[at], order[(at+1)%len(order)]})
-	level := depth(at) + 1 + int(m.place.Level)
+	stores := storesOf(m.place, order)
+	level := depth(slices.Index(order, stores[0])) + 1 + int(m.place.Level)
 	return w.parents.fetch(ctx, route{rank: m.place.Rank, level: level, workers: m.place.Parents, stores: stores, last: true}, segment, job)
+}
+
+// storesOf returns a worker's store for a segment, and the one that stands in for it. The first workers
+// take a position in each segment's tree, so that few stores handle a small crowd's packs. Once those
+// are used up, a worker keeps to the same store, so that connections don't grow as workers times stores.
+func storesOf(place *pb.JoinReply, order []string) []string {
+	n, step := uint32(len(order)), uint32(1)
+	if place.Store >= n { // Neighbouring addresses may fail together.
+		order, step = slices.Sorted(slices.Values(order)), n/2
+	}
+	return slices.Compact([]string{order[place.Store%n], order[(place.Store%n+step)%n]})
 }
 
 // mayPassOn refuses a child that doesn't rank after this worker. That can follow a restart:

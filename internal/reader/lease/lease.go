@@ -240,7 +240,7 @@ func (m *Manager) awaitRenewal(current *pb.Site) {
 	defer cancel()
 	go func() {
 		defer cancel()
-		monitor.Sleep(ctx, slowInterval)
+		monitor.Sleep(ctx, m.site.Stretch(slowInterval))
 		m.mu.Await(ctx, func() bool { return len(m.slow) > 0 })
 	}()
 	for site := current; site != nil && site.Epoch == current.Epoch; {

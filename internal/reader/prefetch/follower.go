@@ -20,8 +20,8 @@ const (
 	// A list that led nowhere doubles the strays after which the view looks for another.
 	maxBackOff = 8
 
-	// A read that the list may be about to bring waits for it: up to packWait if its pack is on
-	// its way, and up to frontWait if a front has yet to report it. For a large file that no
+	// A read that the list may be about to bring waits for it: up to packWait after the last
+	// pack if its own is on its way, and up to frontWait if a front has yet to report it. For a large file that no
 	// front is known to be reading, which may be the job's own, it waits largeWait.
 	packWait  = 3 * time.Second
 	frontWait = 1500 * time.Millisecond
@@ -64,6 +64,7 @@ type Follower struct {
 	avoid      []uint64 // stale lists
 	waiting    int      // reads that wait for the list, and so are no strays yet
 	credit     time.Duration
+	lastPack   time.Time
 	reports    reports
 	window     window
 }
@@ -161,7 +162,7 @@ func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 	if s := w.segmentOf(list.MarkOf(id)); s != nil && s.landed {
 		return 0
 	} else if s != nil {
-		return packWait
+		return packWait + max(f.lastPack.Sub(began), 0)
 	}
 	var limit time.Duration
 	switch {
@@ -192,6 +193,9 @@ func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 func (f *Follower) Waits() {
 	f.waiting, f.window.wanted, f.reports.parallel = f.waiting+1, true, f.waiting > 0
 }
+
+// Advanced notes that a pack has come. A feed that advances is only busy, and the stores would be no quicker.
+func (f *Follower) Advanced(now time.Time) { f.lastPack = now }
 
 // HadPack notes that the worker's disk had a pack from an earlier job. No more are fetched until a read waits.
 func (f *Follower) HadPack() { f.window.wanted = false }

@@ -96,6 +96,7 @@ func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
 	c.idle.Store(0)
 	c.cold.Store(reply.ColdBytes > 0)
 	latency := time.Since(last)
+	c.to.took(latency)
 	c.to.latency.add(latency, 4)
 	c.site.latency.add(latency, 16)
 	return last.Add(latency)
@@ -103,7 +104,7 @@ func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
 
 func (c *call) onTick() {
 	idle, delay := time.Duration(c.idle.Add(1))*tick, c.site.hedgeDelay()
-	failed := !c.to.up() || idle > stuckSlack+hedgeFactor*delay
+	failed := !c.to.up() || idle > c.site.Stretch(stuckSlack)+hedgeFactor*delay
 	if failed && !c.second {
 		c.failOver()
 		return
@@ -113,7 +114,7 @@ func (c *call) onTick() {
 		c.to.latency.nanos.Store(int64(max(c.to.latency.get(), idle)))
 	}
 	// The budget is for stores that are busy. One that has fallen silent is doing no work to repeat.
-	silent := c.to.silence >= hedgeSilence && idle >= hedgeSlack
+	silent := c.to.silence >= c.site.stretchSilence(hedgeSilence) && idle >= hedgeSlack
 	if c.hedge != nil && (failed || silent || late && c.site.hedges.take()) {
 		hedgesSent.Inc()
 		c.hedge()

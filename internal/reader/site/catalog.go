@@ -104,7 +104,7 @@ func (f firstCatalog) hedged(ctx context.Context, method string, request any, re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied, fromSecond := reply.ProtoReflect().New().Interface(), make(chan struct{})
-	defer time.AfterFunc(hedgeSlack, func() {
+	defer time.AfterFunc(f.Stretch(hedgeSlack), func() {
 		if nodes := f.layout.Load().preferred(0, method); len(nodes) > 1 && nodes[1].conn.Invoke(ctx, method, request, copied, options...) == nil {
 			close(fromSecond)
 			cancel()
@@ -126,7 +126,7 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 		timeouts, strangers, nodes := 0, 0, s.layout.Load().preferred(spread, method)
 		for _, p := range nodes {
 			started, wasUp := time.Now(), p.up()
-			attempt, cancel := context.WithTimeout(ctx, allowed)
+			attempt, cancel := WithTimeout(ctx, allowed, s.Stretch)
 			w := p.watch(func() {
 				// Once a whole round has timed out, the site is crowded, and only the timeout ends an attempt.
 				if wasUp && !p.up() && allowed == catalogTimeout {
@@ -146,6 +146,7 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 				}
 			case code != codes.Unavailable && code != codes.DeadlineExceeded && (code != codes.Canceled || s.ctx.Err() != nil):
 				s.trouble.Store(nil)
+				p.took(time.Since(started))
 				return err
 			case time.Since(started) >= allowed/2:
 				timeouts++

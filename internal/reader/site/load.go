@@ -52,7 +52,7 @@ func (s *Site) hedgeDelay() time.Duration {
 	if usual := s.latency.get(); usual > 0 {
 		return hedgeSlack + hedgeFactor*usual
 	}
-	return silenceTimeout
+	return s.Stretch(silenceTimeout)
 }
 
 // hedgeBudget counts the calls that have yet to pay for earlier hedges.

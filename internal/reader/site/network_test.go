@@ -35,6 +35,8 @@ type host struct {
 	*bufconn.Listener
 	address string
 	running atomic.Pointer[chan struct{}] // closed unless the host is paused
+	lag     atomic.Int64                  // of each read of what it sends
+	dials   atomic.Int64
 }
 
 // simulate runs a test on a network and a clock of its own.
@@ -72,6 +74,7 @@ func (n *network) dial(ctx context.Context, address string) (net.Conn, func() ui
 	n.mu.Unlock()
 	for _, h := range hosts {
 		if h.address == address {
+			h.dials.Add(1)
 			conn, err := h.DialContext(ctx)
 			c := &nearEnd{Conn: conn, host: h, closed: make(chan struct{})}
 			c.close = sync.OnceFunc(func() { close(c.closed) })
@@ -99,6 +102,12 @@ type nearEnd struct {
 
 func (c *nearEnd) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if lag := time.Duration(c.host.lag.Load()); lag > 0 {
+		select {
+		case <-time.After(lag):
+		case <-c.closed:
+		}
+	}
 	select {
 	case <-*c.host.running.Load():
 		c.received.Add(uint64(n))

@@ -22,8 +22,8 @@ import (
 //
 // Bytes are counted at the socket, so a node that is busy, or waits for the link, is up however
 // long a reply takes. Time is counted in ticks, so a stall of this process isn't held against it.
-// The timeout needn't grow on a crowded site, because a request for blocks is never given up for
-// silence: a wrong verdict costs one more request, and the first answer counts.
+// A request for blocks is never given up for silence: a wrong verdict costs one more request, and the
+// first answer counts. So the timeout grows with the site's lag only half as much as others do.
 const (
 	tick = 100 * time.Millisecond
 	// pingAfter spares the pings of calls that have heartbeats.
@@ -48,6 +48,7 @@ type Peer struct {
 	pinging   atomic.Bool
 	suspected atomic.Bool // until it next answers a ping
 
+	lag     lag
 	latency average      // of its replies that didn't wait for the link
 	reading atomic.Int32 // calls for frames under way
 
@@ -74,7 +75,7 @@ func (s *Site) peer(address string, role pki.Role) *Peer {
 		p = &Peer{site: s, address: address}
 		p.streams.init(s, address, role)
 		var err error
-		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial)); err != nil {
+		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial), wire.Patient); err != nil {
 			panic(err) // Dial fails only on its options, which are constants here.
 		}
 		s.peers[key] = p
@@ -95,7 +96,7 @@ type dialer func(ctx context.Context, address string) (conn net.Conn, received f
 
 // DialTCP is the dialer of real sockets. The count is zero once the connection is closed.
 func DialTCP(ctx context.Context, address string) (net.Conn, func() uint64, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := (&net.Dialer{Timeout: wire.ConnectTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -158,11 +159,13 @@ func (p *Peer) ping() {
 		return
 	}
 	go func() {
+		started := time.Now()
 		for wire.Ping(p.site.ctx, p.conn, grpc.WaitForReady(true)) != nil {
 			if !monitor.Sleep(p.site.ctx, retryPause) {
 				return
 			}
 		}
+		p.took(time.Since(started))
 		// In this order, a markDown in between either starts another ping or is undone.
 		p.pinging.Store(false)
 		p.suspected.Store(false)
@@ -179,12 +182,14 @@ func (p *Peer) listen() {
 	if p.doubted += tick; p.silence == 0 || !p.suspected.Load() {
 		p.doubted = 0
 	}
-	if p.silence >= silenceTimeout || p.doubted > suspectTimeout {
+	if p.silence >= p.site.stretchSilence(silenceTimeout) || p.doubted > p.site.Stretch(suspectTimeout) {
 		p.markDown()
-	} else if p.silence >= pingAfter {
+	} else if p.silence >= p.site.stretchSilence(pingAfter) {
 		p.ping()
 	}
 }
+
+func (s *Site) stretchSilence(d time.Duration) time.Duration { return max(d, s.Stretch(d)/2) }
 
 func (p *Peer) bytesReceived() uint64 {
 	if count := p.counter.Load(); count != nil {

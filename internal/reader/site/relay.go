@@ -17,7 +17,8 @@ const (
 
 // relayed asks one store for pages, and then the catalog nodes, whose errors alone count.
 func (s *Site) relayed(ctx context.Context, p *Peer, request, reply any, direct func() error) error {
-	attempt, cancel := context.WithTimeout(ctx, relayTimeout)
+	timeout := s.Stretch(relayTimeout)
+	attempt, cancel := context.WithTimeout(ctx, timeout)
 	attempt, done := p.WhileUp(attempt)
 	started := time.Now()
 	failure := p.conn.Invoke(attempt, pb.Relay_List_FullMethodName, request, reply)
@@ -29,7 +30,7 @@ func (s *Site) relayed(ctx context.Context, p *Peer, request, reply any, direct 
 	failed := time.Now()
 	err := direct()
 	// If the catalog nodes are slow too, or fail, the store isn't to blame, and a crowd mustn't turn to them.
-	if err == nil && (failed.Sub(started) < relayTimeout/2 || time.Since(failed) < relayTimeout/4) {
+	if err == nil && (failed.Sub(started) < timeout/2 || time.Since(failed) < relayTimeout/4) {
 		p.relayFailed.Store(&failed)
 	}
 	return err

@@ -43,6 +43,7 @@ type Site struct {
 
 	detector detector
 	latency  average // as in Peer, of all stores
+	stretch  stretch
 	hedges   hedgeBudget
 
 	mu    sync.Mutex
@@ -242,7 +243,7 @@ func (s *Site) watch() {
 func (s *Site) follow(p *Peer, follower string) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	silence := time.AfterFunc(catalogTimeout, cancel)
+	silence := time.AfterFunc(s.Stretch(catalogTimeout), cancel)
 	defer silence.Stop()
 	stream, err := pb.NewControlClient(p.conn).WatchSite(wire.Introduce(ctx, follower), &pb.Empty{})
 	unconfirmed := false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -55,3 +56,21 @@ func (s *streams) take(ask Ask, ids []block.ID) bool {
 }
 
 func (s *streams) give() { s.calls.Add(-1) }
+
+// Bulk returns the connection for a call that brings many bytes, of which the caller can't tell how many. It
+// is the shared one until such calls have come fast. done must follow, with the bytes that came.
+func (p *Peer) Bulk() (_ grpc.ClientConnInterface, done func(bytes int)) {
+	s := &p.streams
+	if s.shared.Tokens() <= 0 {
+		if s.calls.Add(1) <= maxDirect {
+			return s.direct, func(int) { s.give() }
+		}
+		s.give()
+	}
+	lane, give := p.takeLane()
+	return lane, func(bytes int) {
+		if give(); s.shared.Tokens() > -sharedBurst {
+			s.shared.ReserveN(time.Now(), bytes)
+		}
+	}
+}

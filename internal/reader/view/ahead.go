@@ -167,7 +167,7 @@ func (v *View) feedAheadLocked(ids []block.ID) int {
 			v.goAheadLocked(first.Stub.Ino, func() bool {
 				end := sync.OnceFunc(func() { v.host.flights.endAll(flying) })
 				defer end()
-				defer time.AfterFunc(v.hintWait(flightWait), func() {
+				defer time.AfterFunc(v.hintWait(v.host.site.Stretch(flightWait)), func() {
 					v.files.Lock()
 					defer v.files.Unlock()
 					v.files.lateFile, v.files.lateAt = first.Stub.Ino, time.Now()

@@ -9,6 +9,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
+	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -117,7 +118,7 @@ func (v *View) report() {
 	}
 	report.View, report.Job, report.User, report.LookAhead = v.id, v.job, v.options.User, v.looksAhead()
 	report.Snapshot, report.Names = pb.FromVersion(v.version), v.namesOf(report.Path)
-	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
+	ctx, cancel := site.WithTimeout(v.ctx, listTimeout, v.host.site.Stretch)
 	defer cancel()
 	place, _ := v.host.site.HomeLists().Report(ctx, report)
 	v.updateList(func(now time.Time) {
@@ -131,7 +132,7 @@ func (v *View) askList(q prefetch.Question) {
 	if q.Home {
 		lists = v.host.site.HomeLists()
 	}
-	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
+	ctx, cancel := site.WithTimeout(v.ctx, listTimeout, v.host.site.Stretch)
 	defer cancel()
 	reply, _ := lists.Follow(ctx, q.FollowRequest)
 	v.updateList(func(time.Time) { v.follow.Answered(q, reply) })
@@ -139,7 +140,11 @@ func (v *View) askList(q prefetch.Question) {
 
 func (v *View) fetchPack(order prefetch.PackOrder) {
 	frames, err := v.bringPack(want{tally: &v.stats.list}, order.Segment)
-	v.updateList(func(time.Time) { v.follow.Landed(order, frames, err) })
+	v.updateList(func(now time.Time) {
+		if v.follow.Landed(order, frames, err); err == nil {
+			v.follow.Advanced(now)
+		}
+	})
 }
 
 // awaitList waits while the view's list may be about to bring a block, for a read that first did so at `first`.
@@ -150,7 +155,7 @@ func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 		if v.host.hasLocal(id) || v.ctx.Err() != nil { // A view whose pin has ended asks for no list.
 			return 0
 		}
-		return min(f.WaitLimit(id, began), left)
+		return min(v.host.site.Stretch(f.WaitLimit(id, began)), left)
 	}
 	f.Lock()
 	defer f.Unlock()

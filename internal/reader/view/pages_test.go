@@ -256,7 +256,7 @@ func TestOneNodeServesAWalkUntilItIsPopular(t *testing.T) {
 	walk := func(workers uint64) {
 		for worker := range workers {
 			s := steadySite{b.site, nodes, worker}
-			host := view.NewHostOn(s, feed.NewWorker(t.Context(), s, feed.NewNetwork(s.Identity())), 64<<20)
+			host := view.NewHostOn(s, feed.NewWorker(t.Context(), s, feed.NewNetwork(s.Site)), 64<<20)
 			v, err := host.Open(t.Context(), b.lease, view.Options{})
 			require.NoError(t, err)
 			b.walk(v, "projects", tree.NamesOnly, func(*tree.Entry) {})

@@ -150,7 +150,7 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 	if len(theirs) == 0 {
 		return nil, nil
 	}
-	patient, stop := context.WithTimeout(ctx, r.view.hintWait(flightWait))
+	patient, stop := context.WithTimeout(ctx, r.view.hintWait(r.view.host.site.Stretch(flightWait)))
 	defer stop()
 	for i, id := range theirs {
 		started := time.Now()

@@ -100,7 +100,8 @@ func (r *demand) recheckGone(ctx context.Context, gone error) error {
 func (r *demand) recheckWhile(ctx context.Context, fetch func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	v, first := r.view, r.view.hintWait(firstRecheck)
+	v := r.view
+	first := v.hintWait(v.host.site.Stretch(firstRecheck))
 	if v.relisted.any.Load() {
 		first = 0
 	}
@@ -111,7 +112,7 @@ func (r *demand) recheckWhile(ctx context.Context, fetch func(context.Context) e
 					cancel(errRelisted)
 				}
 			}
-			ok = monitor.Sleep(ctx, pause)
+			ok = monitor.Sleep(ctx, v.host.site.Stretch(pause))
 		}
 	}).Stop()
 	err := fetch(ctx)

@@ -40,6 +40,8 @@ func (s *listedAgain) Stat(context.Context, *pb.StatRequest, ...grpc.CallOption)
 	return pb.FromEntry(&s.file), nil
 }
 
+func (hydrated) Stretch(d time.Duration) time.Duration { return d }
+
 func (s *listedAgain) HomeLists() pb.ListsClient { return noLists{} }
 func (s *listedAgain) Catalog() pb.CatalogClient { return s }
 func (s *listedAgain) Latest() *pb.Site          { return nil }

@@ -83,7 +83,7 @@ type Host struct {
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
 func NewHost(s *site.Site, cacheBytes int64) *Host {
-	return NewHostOn(s, feed.NewWorker(s.Context(), s, feed.NewNetwork(s.Identity())), cacheBytes)
+	return NewHostOn(s, feed.NewWorker(s.Context(), s, feed.NewNetwork(s)), cacheBytes)
 }
 
 // NewHostOn is NewHost on any site.

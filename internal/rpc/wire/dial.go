@@ -25,16 +25,24 @@ const (
 	pingTimeout  = 10 * time.Second
 )
 
+// ConnectTimeout is how long a connection may take to be made.
+const ConnectTimeout = pingTimeout
+
+var retry = backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
+
+// Patient is an option of Dial for servers that a crowd connects to at once. Their handshakes all end late, and
+// each that is given up is begun again. It needs a dialer that gives TCP's own handshake only ConnectTimeout.
+var Patient = grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Minute})
+
 // Dial returns a connection of its own to the server with that role. It
 // connects on first use, and again whenever it has to.
 func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
-	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
 		grpc.WithTransportCredentials(id.newCredentials(context.Background(), id.ClientTLS(server))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: pingTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: ConnectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
 		grpc.WithStaticStreamWindowSize(windowSize),
 		grpc.WithStaticConnWindowSize(windowSize),
