@@ -113,7 +113,6 @@ therefore use the voters for the length of one more transfer. Only voters say wh
   tenth of a cold entry.
 - A node's cost for a cached page is mostly its cache's hashing and pointers. Caching whole runs by subtree would remove it.
 - A worker doesn't share pages between its views of different snapshots.
-- Lookups in a long directory that the job hasn't listed still cost a call each.
 
 ## One huge directory
 

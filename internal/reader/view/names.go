@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
@@ -36,8 +37,8 @@ func (v *View) child(ctx context.Context, dir tree.Ino, name string) (tree.Entry
 
 func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.Entry, err error) {
 	key, p := v.host.pages.around(dirKey{v.version, dir}, name)
-	if p == nil && key.After != "" {
-		return v.lookupRemote(ctx, dir, name) // A long directory may not fit in the cache.
+	if p == nil && key.After != "" && !v.earnsPage(dir) {
+		return v.lookupRemote(ctx, dir, name)
 	}
 	for {
 		if p != nil {
@@ -58,6 +59,16 @@ func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.En
 			return e, err
 		}
 	}
+}
+
+// lookupsPerPage is about how many calls for one name cost as much as a page.
+const lookupsPerPage = 8
+
+// earnsPage counts a lookup past the cached pages of a long directory, and reports whether it
+// should bring the next. It never does once the directory has proved too long for the cache.
+func (v *View) earnsPage(dir tree.Ino) bool {
+	pages := v.host.pages
+	return v.walk.farLookups.Add(1)%lookupsPerPage == 0 && pages.seek(dirKey{v.version, dir}, math.MaxInt64).offset < pages.room()
 }
 
 func (v *View) lookupRemote(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {

@@ -164,6 +164,19 @@ func TestALongDirectoryFromAnyOffsetWithAnyCache(t *testing.T) {
 	}
 }
 
+func TestManyLookupsInALongDirectoryBringItsPagesIfTheyFit(t *testing.T) {
+	r := up(t)
+	for cacheBytes, fits := range map[int64]bool{1 << 20: false, 64 << 20: true} {
+		v := r.open(view.NewHost(r.site, cacheBytes), lease.Request{})
+		dir := r.find(v, "long").Ino
+		for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(longDir)[:200] {
+			_, err := v.Lookup(t.Context(), dir, nameOf(2*i))
+			require.NoError(t, err)
+		}
+		assert.Equal(t, fits, v.ListStats().Entries >= longDir)
+	}
+}
+
 func TestViewsOfOneHostKeepTheirOwnTrees(t *testing.T) {
 	r := up(t)
 	host := view.NewHost(r.site, 64<<20)

@@ -64,6 +64,9 @@ func newPageCache(capacity int64) *pageCache {
 	}
 }
 
+// room returns how many entries surely fit, beside others.
+func (c *pageCache) room() int64 { return c.capacity / 256 }
+
 // get returns nil unless the page is cached with at least that detail.
 func (c *pageCache) get(key pageKey, detail tree.Detail) *tree.Page {
 	c.mu.Lock()

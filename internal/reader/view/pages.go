@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/base/lru"
@@ -43,6 +44,8 @@ const (
 
 // walkState is what a view has learned from the job's browsing.
 type walkState struct {
+	farLookups atomic.Int64 // see earnsPage
+
 	mu          sync.Mutex
 	dirs        *lru.Cache[tree.Ino, *knownDir]
 	popular     tree.Ino // the top of a walk that many others make too
@@ -254,7 +257,7 @@ func (v *View) list(ctx context.Context, call *listCall, m pageMiss) (pages []*t
 	prefetch := len(call.starts) == 0
 	m.detail, m.at = call.detail, time.Now()
 	// What doesn't fit in the cache would be pushed out before its use.
-	plan := v.walk.plan(m, min(int(v.host.pages.capacity/256)+1, maxListBudget))
+	plan := v.walk.plan(m, min(int(v.host.pages.room())+1, maxListBudget))
 	// A store may still have the old stubs of a snapshot that was listed again.
 	plan.relayed = plan.budget > minListBudget && !v.relisted.any.Load()
 	call.widen(m.dir, plan.path, plan.budget/8)
