@@ -57,7 +57,7 @@ func (s *Service) takeCopy(l *readingList, reply *pb.FollowReply) *pb.FollowRequ
 		l.crowd = reply.Crowd
 		l.setReading(reply.Reading)
 		if reply.Cold {
-			l.cold = time.Now()
+			l.coldUntil = time.Now().Add(list.FrontLease)
 		}
 		s.lists.trim()
 		if reply.More || reply.Live {

@@ -23,7 +23,8 @@ const (
 	// challengeInterval is about what a new front needs to take a region.
 	challengeInterval = 2 * time.Second
 	// crowdLifetime is the pause in arrivals after which a crowd is counted afresh.
-	crowdLifetime = 30 * time.Second
+	crowdLifetime    = 30 * time.Second
+	maxFurtherLeases = 15
 	// replyBlocks ends a reply of Follow, after the segment that reaches it.
 	replyBlocks = 4096
 )
@@ -34,13 +35,17 @@ type front struct {
 	user      uint32
 	lookAhead bool
 	manner    manner
-	reported  time.Time
+	expires   time.Time // unless it reports again
 }
 
 // manner is how a view reads. Those of one pin and manner would wait for the same cold files.
 type manner struct {
 	skipping int // the order of magnitude, since parallel readers too seem to skip a little
 	parallel bool
+}
+
+func leaseOf(r *pb.PathReport) time.Duration {
+	return list.FrontLease * time.Duration(1+min(r.FurtherLeases, maxFurtherLeases))
 }
 
 func mannerOf(r *pb.PathReport) manner { return manner{bits.Len32(r.Skipped), r.Parallel} }
@@ -60,7 +65,7 @@ type readingList struct {
 	ragged  bool // reports have cut some segments short
 
 	fronts     map[uint64]front // by view
-	cold       time.Time        // when a front last said that it had waited for the source
+	coldUntil  time.Time        // its fronts count as waiting for the source
 	challenged time.Time        // when a follower last became a front beside live ones
 	grew       time.Time
 	reading    uint64        // as in pb.PathReport
@@ -100,7 +105,7 @@ func (l *readingList) liveFor(now time.Time) (left time.Duration) {
 		return maxWait
 	}
 	for _, f := range l.fronts {
-		left = max(left, list.FrontLease-now.Sub(f.reported))
+		left = max(left, f.expires.Sub(now))
 	}
 	return left
 }
@@ -187,12 +192,12 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 	return true
 }
 
-func (l *readingList) isCold(now time.Time) bool { return now.Sub(l.cold) < list.FrontLease }
+func (l *readingList) isCold(now time.Time) bool { return now.Before(l.coldUntil) }
 
 // lead decides whether a view that has just reported is a front. One that extended the
 // list always is: the one furthest ahead counts.
 func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time.Time) bool {
-	maps.DeleteFunc(l.fronts, func(view uint64, f front) bool { return view == r.View || now.Sub(f.reported) > list.FrontLease })
+	maps.DeleteFunc(l.fronts, func(view uint64, f front) bool { return view == r.View || now.After(f.expires) })
 	var sameJob, sameUser, lookingAhead bool
 	for _, f := range l.fronts {
 		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
@@ -204,9 +209,9 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	if stays := r.Front && r.List == l.id && lag < maxFrontLag; !extended && !stays && (!wanted || !near) {
 		return false
 	}
-	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, manner: mannerOf(r), reported: now}
+	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, manner: mannerOf(r), expires: now.Add(leaseOf(r))}
 	if r.Cold && (r.LookAhead || l.aheadCrowd == 0) { // Followers with look-ahead would wait less than this front.
-		l.cold = now
+		l.coldUntil = now.Add(leaseOf(r))
 	}
 	if lag == 0 && (extended || l.reading == 0 || len(l.fronts) == 1 || r.Reading == 0 && r.View == l.readingBy) {
 		l.setReading(r.Reading)

@@ -147,6 +147,12 @@ func TestFrontsRaceAndTheRestFollow(t *testing.T) {
 		started := time.Now()
 		assert.False(t, follow(t, s, &pb.FollowRequest{List: fronts[0].List, From: 5000}).Live)
 		assert.Equal(t, list.FrontLease, time.Since(started), "silent fronts are waited for only so long")
+
+		for further, leases := range map[uint32]time.Duration{3: 4, 1 << 31: 1 + maxFurtherLeases} {
+			fronts[1].FurtherLeases = further
+			fronts[1].read(nil)
+			assert.Equal(t, leases*list.FrontLease, s.lists.lists[fronts[1].List].liveFor(time.Now()))
+		}
 	})
 }
 

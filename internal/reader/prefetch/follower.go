@@ -64,6 +64,7 @@ type Follower struct {
 	avoid      []uint64 // stale lists
 	waiting    int      // reads that wait for the list, and so are no strays yet
 	credit     time.Duration
+	slowness   time.Duration // see Lags
 	lastPack   time.Time
 	reports    reports
 	window     window
@@ -75,7 +76,7 @@ func NewFollower(job string, cacheBytes int64) *Follower {
 	if list.WaveOf(job) > 0 {
 		limit = min(limit, laterWindow)
 	}
-	return &Follower{job: job, seen: map[list.Mark]struct{}{}, credit: maxCredit, window: window{limit: limit}}
+	return &Follower{job: job, seen: map[list.Mark]struct{}{}, credit: maxCredit, slowness: 1, window: window{limit: limit}}
 }
 
 // Named gives the name of a file that the job is about to read.
@@ -194,6 +195,10 @@ func (f *Follower) Waits() {
 	f.waiting, f.window.wanted, f.reports.parallel = f.waiting+1, true, f.waiting > 0
 }
 
+// Lags says how many times longer than usual the site takes. A front then reports as much less often, so
+// that a slow start has no more segments than a quick one, and its followers are as much more patient.
+func (f *Follower) Lags(times int) { f.slowness = time.Duration(max(times, 1)) }
+
 // Advanced notes that a pack has come. A feed that advances is only busy, and the stores would be no quicker.
 func (f *Follower) Advanced(now time.Time) { f.lastPack = now }
 
@@ -206,7 +211,7 @@ func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 	if s := f.window.segmentOf(list.MarkOf(id)); s != nil && gaveUp {
 		s.landed = true // Its other blocks aren't waited for.
 	} else if f.window.live && f.window.end-f.window.cursor < nearEnd {
-		f.credit = max(f.credit-waited, -maxCredit)
+		f.credit = max(f.credit-waited/f.slowness, -maxCredit)
 	}
 }
 

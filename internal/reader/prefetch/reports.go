@@ -11,7 +11,7 @@ import (
 
 const (
 	// A front reports every minGap, plus gapPerView for each follower, who all hear of each
-	// report, up to maxGap. Without followers it reports after a tenth of the time that it has led.
+	// report; or after a hundredth of the time that it has led; up to maxGap. Without followers that is a tenth.
 	minGap     = 20 * time.Millisecond
 	gapPerView = 100 * time.Microsecond
 	maxGap     = list.FrontLease / 4
@@ -27,17 +27,18 @@ const (
 
 // reports is what a view has told the home node.
 type reports struct {
-	front   bool
-	since   time.Time  // when it became one
-	last    time.Time  // when the last report was answered
-	reading uint64     // as in that report
-	next    time.Time  // the earliest for another report
-	sent    []block.ID // the path of the report that is under way, if one is
-	sentAt  time.Time
-	placed  []block.ID // the latest that a front has reported
-	cold    coldShare
-	failed  bool // the last report got no answer, so no read waits for the next
-	offered bool // it has offered to extend the list with its path
+	front    bool
+	since    time.Time  // when it became one
+	last     time.Time  // when the last report was answered
+	reading  uint64     // as in that report
+	next     time.Time  // the earliest for another report
+	sent     []block.ID // the path of the report that is under way, if one is
+	sentAt   time.Time
+	placed   []block.ID    // the latest that a front has reported
+	slowness time.Duration // as the last report gave it
+	cold     coldShare
+	failed   bool // the last report got no answer, so no read waits for the next
+	offered  bool // it has offered to extend the list with its path
 
 	// These are as in pb.PathReport.
 	skipped  uint32
@@ -86,7 +87,7 @@ func (f *Follower) NextReport(now time.Time) (at time.Time, due bool) {
 	case len(f.path) > 0 && !r.offered || f.crowd > 1 && r.reading != f.reading(now):
 		return r.next, true
 	}
-	return r.last.Add(maxGap), f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger // A heartbeat.
+	return r.last.Add(maxGap * r.slowness), f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger*r.slowness // A heartbeat.
 }
 
 // Report returns the policy's part of a report. Placed must follow.
@@ -100,6 +101,7 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
 	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
 	report.Skipped, report.Parallel = r.skipped, r.parallel
+	r.slowness, report.FurtherLeases = f.slowness, uint32(f.slowness-1)
 	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report
 }
@@ -143,7 +145,7 @@ func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 	}
 	switch {
 	case r.front && f.crowd > 1:
-		r.next = now.Add(min(minGap+time.Duration(f.crowd)*gapPerView, maxGap))
+		r.next = now.Add(min(max(minGap+time.Duration(f.crowd)*gapPerView, now.Sub(r.since)/100), maxGap) * r.slowness)
 	case r.front && len(f.path) < list.MaxPath:
 		r.next = now.Add(min(max(minGap, now.Sub(r.since)/10), maxLoneGap))
 	}

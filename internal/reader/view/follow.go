@@ -99,6 +99,7 @@ func (v *View) actOnListLocked(now time.Time) {
 func (v *View) updateList(change func(now time.Time)) {
 	v.follow.Update(func() {
 		now := time.Now()
+		v.follow.Lags(int(v.host.site.Stretch(1)))
 		change(now)
 		v.actOnListLocked(now)
 	})

@@ -106,10 +106,11 @@ type PathReport struct {
 	Reading uint64 `protobuf:"varint,10,opt,name=reading,proto3" json:"reading,omitempty"`
 	Front   bool   `protobuf:"varint,11,opt,name=front,proto3" json:"front,omitempty"` // as it was last told
 	// Why it may be faster than a cold front on its own pin, as it last found when it followed.
-	Skipped       uint32   `protobuf:"varint,12,opt,name=skipped,proto3" json:"skipped,omitempty"`   // of the 64 blocks before its cursor
-	Parallel      bool     `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"` // several of its reads wait for the list at once
-	Names         []byte   `protobuf:"bytes,14,opt,name=names,proto3" json:"names,omitempty"`        // list.PackSteps of the path
-	Snapshot      *Version `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // the view's
+	Skipped       uint32   `protobuf:"varint,12,opt,name=skipped,proto3" json:"skipped,omitempty"`                                  // of the 64 blocks before its cursor
+	Parallel      bool     `protobuf:"varint,13,opt,name=parallel,proto3" json:"parallel,omitempty"`                                // several of its reads wait for the list at once
+	Names         []byte   `protobuf:"bytes,14,opt,name=names,proto3" json:"names,omitempty"`                                       // list.PackSteps of the path
+	Snapshot      *Version `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                 // the view's
+	FurtherLeases uint32   `protobuf:"varint,16,opt,name=further_leases,json=furtherLeases,proto3" json:"further_leases,omitempty"` // how many more than one list.FrontLease it may be silent, since its site lags
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +248,13 @@ func (x *PathReport) GetSnapshot() *Version {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *PathReport) GetFurtherLeases() uint32 {
+	if x != nil {
+		return x.FurtherLeases
+	}
+	return 0
 }
 
 type ListPlace struct {
@@ -1023,7 +1031,7 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xfc\x02\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xa3\x03\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -1042,7 +1050,8 @@ const file_farsnap_v2_lists_proto_rawDesc = "" +
 	"\askipped\x18\f \x01(\rR\askipped\x12\x1a\n" +
 	"\bparallel\x18\r \x01(\bR\bparallel\x12\x14\n" +
 	"\x05names\x18\x0e \x01(\fR\x05names\x12/\n" +
-	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\"\x93\x01\n" +
+	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v2.VersionR\bsnapshot\x12%\n" +
+	"\x0efurther_leases\x18\x10 \x01(\rR\rfurtherLeases\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
