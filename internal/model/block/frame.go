@@ -139,6 +139,9 @@ func Parse(src []byte) (f Frame, rest []byte, err error) {
 	return Frame(src[:n:n]), src[n:], nil
 }
 
+// Checksum returns what binds the frame's ID, encoding and payload.
+func (f Frame) Checksum() uint64 { return binary.BigEndian.Uint64(f) }
+
 // ID returns the block that f holds.
 func (f Frame) ID() ID { return decodeID(f[idAt:]) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -20,15 +21,59 @@ const (
 	recodeWait = heartbeatInterval
 )
 
-// recode changes frames to suit a crowd, and returns the joint that some may then need.
-func (r *root) recode(ctx context.Context, frames []block.Frame, crowd int) block.Joint {
+// codec is what has been done to a pack's frames.
+type codec int
+
+const (
+	stored codec = iota
+	quick
+	joined
+)
+
+// recipe is what a pack was made of, and how.
+type recipe struct {
+	codec  codec
+	frames uint64 // the sum of their checksums as they are stored
+}
+
+func recipeFor(frames []block.Frame, crowd int) (r recipe) {
+	for _, frame := range frames {
+		r.frames += frame.Checksum()
+	}
+	if crowd >= jointCrowd {
+		r.codec = joined
+	} else if crowd >= quickCrowd {
+		r.codec = quick
+	}
+	return r
+}
+
+// pack makes a list's pack to suit its crowd. It takes the frames.
+func (r *root) pack(ctx context.Context, segment list.Segment, frames []block.Frame, crowd int) (*Pack, error) {
+	made := Pack{Frames: frames}
+	wanted := recipeFor(frames, crowd)
+	if earlier := r.packs.made(segment, wanted); earlier != nil {
+		made = *earlier
+	} else if wanted.codec != stored && r.takeCore(ctx) {
+		made.Joint, made.recipe = recode(frames, wanted.codec), wanted
+		r.resealing.Release(1)
+	}
+	pack, err := seal(r.network, segment, made.Frames, made.Joint)
+	if err == nil {
+		pack.recipe = made.recipe
+	}
+	return pack, err
+}
+
+func (r *root) takeCore(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, recodeWait)
 	defer cancel()
-	if crowd < quickCrowd || !r.resealing.TryAcquire(1) && r.resealing.Acquire(ctx, 1) != nil {
-		return nil
-	}
-	defer r.resealing.Release(1)
-	if crowd >= jointCrowd {
+	return r.resealing.TryAcquire(1) || r.resealing.Acquire(ctx, 1) == nil
+}
+
+// recode changes frames, and returns the joint that some may then need.
+func recode(frames []block.Frame, to codec) block.Joint {
+	if to == joined {
 		return block.Join(frames)
 	}
 	for i := range frames {

@@ -2,21 +2,57 @@ package feed
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/memory"
 )
+
+// packer returns a store whose every segment has the frames that gather returns.
+func packer(t *testing.T, w *world, gather func() ([]block.Frame, int)) *root {
+	r := &root{network: w, resealing: semaphore.NewWeighted(1)}
+	r.packs = newPacks(t.Context(), w, 1<<20, func(ctx context.Context, segment list.Segment, _ string) (*Pack, error) {
+		frames, crowd := gather()
+		return r.pack(ctx, segment, frames, crowd)
+	})
+	return r
+}
+
+func TestAStoreRecodesAPackAgainOnlyIfItsFramesHaveChanged(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		id, text := block.ID{Stub: tree.Stub{Ino: 5, Size: 4000}}, "abcd"
+		r := packer(t, &world{}, func() ([]block.Frame, int) {
+			return []block.Frame{block.Seal(nil, id, bytes.Repeat([]byte(text), 1000), block.Light)}, quickCrowd
+		})
+		recoded := func() bool {
+			time.Sleep(2 * packLifetime)
+			pack, err := r.packs.Get(t.Context(), list.Segment{Feed: list.Feed{List: 1}, To: 1}, "job")
+			require.NoError(t, err)
+			contents, err := pack.Frames[0].Contents(nil)
+			require.NoError(t, err)
+			assert.Equal(t, text, string(contents[:4]))
+			return !pack.Frames[0].Light()
+		}
+		assert.True(t, recoded())
+		require.True(t, r.resealing.TryAcquire(1))
+		assert.True(t, recoded(), "it needs no core")
+		text = "efgh"
+		assert.False(t, recoded())
+	})
+}
 
 func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 	noise, contents := make([]byte, 2000), map[block.ID][]byte{}
@@ -36,9 +72,8 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 		for _, id := range ids {
 			frames = append(frames, block.Seal(nil, id, contents[id], block.Fast))
 		}
-		joint := (&root{resealing: semaphore.NewWeighted(1)}).recode(t.Context(), frames, crowd)
 		w, segment := &world{}, list.Segment{Feed: list.Feed{List: 1}, To: int64(len(ids))}
-		sent, err := seal(w, segment, frames, joint)
+		sent, err := packer(t, w, nil).pack(t.Context(), segment, frames, crowd)
 		require.NoError(t, err)
 		pack, err := open(w, segment, sent.bytes)
 		require.NoError(t, err)

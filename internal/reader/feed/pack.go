@@ -29,8 +29,9 @@ type Pack struct {
 	// Frames lack the blocks that weren't hydrated. They share one piece of memory, of Size bytes.
 	Frames []block.Frame
 	// Joint has the contents of those that are joined, in the same memory.
-	Joint block.Joint
-	bytes []byte
+	Joint  block.Joint
+	bytes  []byte
+	recipe recipe // zero unless this machine has recoded it
 }
 
 // Size returns the pack's length on the wire and in memory.

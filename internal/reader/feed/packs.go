@@ -39,7 +39,10 @@ type flight struct {
 	landed chan struct{}
 	pack   *Pack
 	err    error
-	sends  int // guarded by Packs.mu
+
+	// These are guarded by Packs.mu.
+	sends   int
+	expired bool // it is held only to spare its store making it again
 }
 
 // Packs is a machine's part in feeds: the packs that it holds, and those that it is fetching.
@@ -82,7 +85,7 @@ func (p *Packs) Get(ctx context.Context, segment list.Segment, job string) (*Pac
 }
 
 func (p *Packs) findLocked(segment list.Segment) *flight {
-	if f, found := p.held.Get(segment); found {
+	if f, found := p.held.Get(segment); found && !f.expired {
 		return f
 	}
 	return p.flights[segment]
@@ -118,9 +121,22 @@ func (p *Packs) fly(segment list.Segment, job string, f *flight) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if held, found := p.held.Peek(segment); found && held.landed == landed {
-			p.held.Remove(segment)
+			if held.expired = true; held.pack.recipe == (recipe{}) {
+				p.held.Remove(segment)
+			}
 		}
 	})
+}
+
+// made returns the pack that this store last made of a segment, if that was of the same frames, and for
+// as large a crowd or a larger.
+func (p *Packs) made(segment list.Segment, by recipe) *Pack {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if f, found := p.held.Peek(segment); found && f.pack.recipe.frames == by.frames && f.pack.recipe.codec >= max(by.codec, quick) {
+		return f.pack
+	}
+	return nil
 }
 
 // Answer returns the bytes of the pack that a child asks for. It calls heartbeat while it waits.

@@ -33,14 +33,16 @@ type root struct {
 	address   string
 	parents   *parents
 	resealing *semaphore.Weighted // half of the cores
+	packs     *Packs
 }
 
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	p := newPacks(ctx, s, capacity, (&root{s, network, address, newParents(network, s.Stretch), semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}).fetch)
-	p.sent = sent
-	return p
+	r := &root{site: s, network: network, address: address, parents: newParents(network, s.Stretch), resealing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}
+	r.packs = newPacks(ctx, s, capacity, r.fetch)
+	r.packs.sent = sent
+	return r.packs
 }
 
 // storeOrder returns the stores in the order of a segment's tree.
@@ -114,8 +116,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		defer cancel()
 		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
 	}
-	joint := r.recode(ctx, frames, int(reply.Crowd))
-	return seal(r.network, segment, frames, joint)
+	return r.pack(ctx, segment, frames, int(reply.Crowd))
 }
 
 // readFile reads the blocks of a file's segment, which its readers need next. It waits for the first for as long
