@@ -6,7 +6,8 @@
 shows() {
 	local want got
 	for want; do
-		got=$(on worker-0 run --at "$W/at" -- ls -A "$W/at/${want%=*}" 2>&1 | grep -v '^farsnap: a read of' | head -n 1 | sed 's/.*Input\/output error/EIO/')
+		got=$(on worker-0 run --at "$W/at" -- sh -c 'ls -A "$0" 2>&1' "$W/at/${want%=*}" 2>"$W/told" | head -n 1 | sed 's/.*Input\/output error/EIO/')
+		got=${got:-$(cat "$W/told")}
 		[ "$got" = "${want#*=}" ] || bug "$STEP: ${want%=*} gave '$got', not '${want#*=}'"
 	done
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/view"
@@ -92,7 +93,7 @@ func describe(failure fusefs.Failure) string {
 			why = known
 		}
 	}
-	text := fmt.Sprintf("a read of %s failed: %.300s", failure.File, why.Error())
+	text := fmt.Sprintf("a read of %s failed: %.300s", failure.File, status.Convert(why).Message())
 	if failure.Signal != 0 {
 		text += fmt.Sprintf("; the reader got %s, since Linux couldn't give it the error", unix.SignalName(failure.Signal))
 	}
