@@ -19,4 +19,6 @@ type Errand struct {
 	// A read has the file's directory, and a part of the file.
 	Dir  tree.Ino
 	Part tree.Range
+	// ShortDir has the directory listed before its first read, which spares the lookups of its files.
+	ShortDir bool
 }

@@ -78,10 +78,7 @@ func PackSteps(steps []Step) []byte {
 	var records []byte
 	var last string
 	add := func(kind int64, path string) {
-		same := 0
-		for same < min(len(last), len(path)) && last[same] == path[same] {
-			same++
-		}
+		same := SharedStart(last, path)
 		records = binary.AppendUvarint(binary.AppendUvarint(records, uint64(kind)), uint64(len(last)-same))
 		records, last = append(append(records, path[same:]...), 0), path
 	}
@@ -96,6 +93,14 @@ func PackSteps(steps []Step) []byte {
 		add(firstBlock+s.Block, s.Path)
 	}
 	return compress(records)
+}
+
+// SharedStart returns the length of what two paths begin with.
+func SharedStart(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // UnpackSteps decodes what PackSteps wrote of n steps.

@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"strings"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -13,10 +12,12 @@ const (
 	// maxSeen bounds the blocks that are remembered as read. They are forgotten all at once.
 	maxSeen = 1 << 19
 	// A block of a file over smallFile goes on a list only if a small file follows within maxHeld
-	// blocks, or else it is taken for the job's own data. Those of shared libraries don't count: importing
+	// blocks, or else it is taken for the job's own data. Those of code don't count: importing
 	// PyTorch touches 500 in a row.
 	smallFile = 1 << 20
 	maxHeld   = 256
+	// maxCode bounds the files that are known to be code.
+	maxCode = 4096
 	// A list that led nowhere doubles the strays after which the view looks for another.
 	maxBackOff = 8
 
@@ -50,8 +51,9 @@ type Follower struct {
 	// heldSince is when the first of those was read. They are dropped if they become too many.
 	heldSince time.Time
 	tooMany   bool
-	heldData  int      // those that are of no library
-	library   tree.Ino // the latest
+	heldData  int // those that aren't code
+	code      map[tree.Ino]bool
+	lastCode  tree.Ino // the file of the latest block that was released, if it is code
 	lastSmall time.Time
 	// The job is busy with its files while a read is under way, and for a moment after lastRead.
 	fetching int
@@ -76,14 +78,38 @@ func NewFollower(job string, cacheBytes int64) *Follower {
 	if list.WaveOf(job) > 0 {
 		limit = min(limit, laterWindow)
 	}
-	return &Follower{job: job, seen: map[list.Mark]struct{}{}, credit: maxCredit, slowness: 1, window: window{limit: limit}}
+	return &Follower{job: job, seen: map[list.Mark]struct{}{}, code: map[tree.Ino]bool{}, credit: maxCredit, slowness: 1, window: window{limit: limit}}
 }
 
-// Named gives the name of a file that the job is about to read.
-func (f *Follower) Named(file tree.Stub, name func() string) {
-	if file.Size > smallFile && file.Ino != f.library && !f.tooMany && strings.Contains(name()+".", ".so.") {
-		f.library = file.Ino
+// Code notes that a file is a program or a shared library, and so not the job's own data.
+func (f *Follower) Code(file tree.Ino, now time.Time) {
+	if len(f.code) >= maxCode {
+		clear(f.code)
 	}
+	if f.code[file] = true; len(f.held) > 0 && f.held[len(f.held)-1].Stub.Ino == file {
+		f.releaseCode(file, now)
+	}
+}
+
+// releaseCode has a block of code reported at once. A follower holds it like any other: no two runs
+// touch just the same parts of a library, and that is no reason to leave a list.
+func (f *Follower) releaseCode(file tree.Ino, now time.Time) {
+	if (f.reports.front || f.list == 0) && !f.tooMany {
+		f.release(now)
+		f.lastCode = file
+	}
+}
+
+// release puts the held blocks on the path.
+func (f *Follower) release(now time.Time) {
+	if len(f.path) >= 4*list.MaxPath {
+		f.path = f.path[:0] // The home node is away.
+	}
+	if !f.tooMany {
+		f.path = append(f.path, f.held...)
+	}
+	f.held, f.heldSince, f.tooMany = f.held[:0], time.Time{}, false
+	f.lastSmall, f.lastCode, f.reports.offered = now, 0, false
 }
 
 // Read notes that the job reads a block. It reports whether that is the first time, and
@@ -100,26 +126,24 @@ func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
 	switch {
 	case f.hit(id):
 		f.path, f.held, f.heldSince, f.tooMany = f.path[:0], f.held[:0], time.Time{}, false
+		f.lastCode = 0
 		return true, true
 	case id.Stub.Size > smallFile:
 		if f.heldSince.IsZero() {
 			f.heldSince, f.heldData = now, 0
 		}
-		if id.Stub.Ino != f.library {
+		if !f.code[id.Stub.Ino] {
 			f.heldData++
 		}
 		if f.tooMany = f.tooMany || f.heldData > maxHeld || len(f.held) == list.MaxPath; !f.tooMany {
 			f.held = append(f.held, id)
 		}
+		if f.code[id.Stub.Ino] {
+			f.releaseCode(id.Stub.Ino, now)
+		}
 	default:
-		if len(f.path) >= 4*list.MaxPath {
-			f.path = f.path[:0] // The home node is away.
-		}
-		if !f.tooMany {
-			f.path = append(f.path, f.held...)
-		}
-		f.path, f.held, f.heldSince, f.tooMany = append(f.path, id), f.held[:0], time.Time{}, false
-		f.lastSmall, f.reports.offered = now, false
+		f.release(now)
+		f.path = append(f.path, id)
 	}
 	return true, false
 }
@@ -127,8 +151,10 @@ func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
 // reading returns the inode of the large file that the job is reading, if that may go on a list.
 // A job that has stopped to compute, or has ended, reads none: followers would wait for it in vain.
 func (f *Follower) reading(now time.Time) uint64 {
-	if len(f.held) == 0 || f.tooMany || f.fetching == 0 && now.Sub(f.lastRead) > largeWait {
+	if f.tooMany || f.fetching == 0 && now.Sub(f.lastRead) > largeWait {
 		return 0
+	} else if len(f.held) == 0 {
+		return uint64(f.lastCode)
 	}
 	return uint64(f.held[len(f.held)-1].Stub.Ino)
 }

@@ -403,17 +403,25 @@ func TestAFollowerLeavesASlowFrontsLargeFileUnlessACrowdWaitsForTheSource(t *tes
 	assert.Zero(t, s.WaitLimit(large(5, 0), start))
 }
 
-func TestAFrontReportsALongRunOfALibrary(t *testing.T) {
-	for name, reported := range map[string]int{"libtorch.so": 2*maxHeld + 1, "libmkl.so.3": 2*maxHeld + 1, "train.sorted": 1} {
-		s := &script{T: t, Follower: NewFollower("job", 1<<30)}
-		leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
-		s.Read(small(0), start)
-		s.report(leading)
-		for i := range int64(2 * maxHeld) {
-			s.Named(large(6, i).Stub, func() string { return name })
-			s.Read(large(6, i), start)
-		}
-		s.Read(small(1), start)
-		assert.Len(t, s.report(leading), reported, name)
+func TestAFrontReportsCodeAtOnceHoweverMuchItIs(t *testing.T) {
+	s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+	leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
+	s.Read(large(6, 0), start)
+	assert.False(t, s.reportDue())
+	s.Code(6, start)
+	assert.Len(t, s.report(leading), 1)
+	for i := range int64(2 * maxHeld) {
+		s.Read(large(6, 1+i), start)
 	}
+	assert.EqualValues(t, 6, s.reading(start))
+	assert.Len(t, s.report(leading), 2*maxHeld)
+}
+
+func TestOtherPartsOfALibraryMakeNoFollowerLeaveItsList(t *testing.T) {
+	s := join(t, 10_000, false)
+	s.Code(6, start)
+	for i := range int64(2 * list.Strays) {
+		s.Read(large(6, i), start)
+	}
+	assert.False(t, s.reportDue())
 }

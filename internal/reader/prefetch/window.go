@@ -3,6 +3,7 @@ package prefetch
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -183,7 +184,9 @@ func (f *Follower) Answered(q Question, reply *pb.FollowReply) {
 			f.path, i = slices.Delete(f.path, 0, i+1), -1
 		}
 	}
-	f.held = slices.DeleteFunc(f.held, f.hit)
+	if f.held = slices.DeleteFunc(f.held, f.hit); len(f.held) == 0 {
+		f.heldSince = time.Time{}
+	}
 }
 
 func (w *window) add(s *segment) {

@@ -1,7 +1,9 @@
 package view
 
 import (
+	"bytes"
 	"context"
+	"debug/elf"
 	"math"
 	"time"
 
@@ -30,7 +32,6 @@ func (v *View) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, l
 	f := &v.follow
 	f.Lock()
 	defer f.Unlock()
-	f.Named(ids[0].Stub, func() string { return v.nameOf(ids[0].Stub.Ino, note{file: file}) })
 	changed := false
 	for i, id := range ids {
 		var fresh bool
@@ -43,6 +44,13 @@ func (v *View) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, l
 		v.actOnListLocked(now)
 	}
 	return first, listed
+}
+
+// noteStart tells the policy if bytes that have been read begin a program or a shared library.
+func (v *View) noteStart(file *tree.Entry, read []byte, offset int64) {
+	if offset == 0 && file.Size > block.Size && bytes.HasPrefix(read, []byte(elf.ELFMAG)) {
+		v.updateList(func(now time.Time) { v.follow.Code(file.Ino, now) })
+	}
 }
 
 // noteFetch tells the policy that a read lacks a block, until done is called.

@@ -38,6 +38,7 @@ type givenFile struct {
 	blocks []block.ID
 	served int64 // bytes
 	opened bool
+	habits []habit // that the runner has followed for it
 }
 
 type givenBlock struct {
@@ -53,8 +54,10 @@ func (g *given) send(ctx context.Context, batch *errands) error {
 	return g.runner.Send(ctx, *batch)
 }
 
-// give adds the errand that reads a block. onRoute says that it is the next of the list.
-func (g *given) give(batch *errands, path string, name tree.Link, id block.ID, onRoute bool) {
+// give adds the errand that reads a stop's block, and before a file's first those that habits suggest.
+// onRoute says that it is the next of the list.
+func (g *given) give(batch *errands, s stop, habits []habit, onRoute bool) {
+	id, name := s.id, s.name
 	g.view.follow.Lock()
 	read, opened := g.view.follow.Seen(id), g.view.follow.Seen(block.ID{Stub: id.Stub})
 	g.view.follow.Unlock()
@@ -65,7 +68,7 @@ func (g *given) give(batch *errands, path string, name tree.Link, id block.ID, o
 	}
 	file := g.byIno[id.Stub.Ino]
 	if file == nil {
-		if file = (&givenFile{name: name, opened: opened}); !opened {
+		if file = (&givenFile{name: name, opened: opened, habits: habits}); !opened {
 			g.byIno[id.Stub.Ino], g.byName[name] = file, file
 		}
 	}
@@ -74,7 +77,12 @@ func (g *given) give(batch *errands, path string, name tree.Link, id block.ID, o
 	}
 	if !slices.Contains(file.blocks, id) {
 		file.blocks = append(file.blocks, id)
-		*batch = append(*batch, list.Errand{Task: list.Read, Path: path, Dir: name.Parent, Part: tree.Range{Start: id.Offset(), End: id.Offset() + int64(id.Len())}})
+		*batch = append(*batch, list.Errand{Task: list.Read, Path: s.path, Dir: name.Parent, ShortDir: s.shortDir, Part: tree.Range{Start: id.Offset(), End: id.Offset() + int64(id.Len())}})
+		for _, h := range file.habits {
+			if tried, fits := h.apply(s.path); fits && id.Index == 0 {
+				*batch = append(*batch, list.Errand{Task: list.LookUp, Path: tried})
+			}
+		}
 	}
 }
 
@@ -122,6 +130,12 @@ func (v *View) hearRunner(reading ...tree.Ino) {
 	g.mu.Unlock()
 	now := time.Now()
 	for _, b := range g.reached {
+		for _, h := range b.file.habits { // Nothing shows whether the job has kept to it, and its followers must have the lookup.
+			if tried, fits := h.apply(b.file.name.Name); fits && b.id.Index == 0 {
+				v.trail.look(b.file.name.Parent, tried)
+			}
+		}
+		v.host.memory.Touch(b.id)
 		if first, _ := v.noteRead([]block.ID{b.id}, b.file.name, now); first {
 			v.fills.noteOpened(b.id.Stub.Ino)
 		}

@@ -108,11 +108,6 @@ func (a Ahead) ReadDir(_ context.Context, dir tree.Ino, offset int64, yield func
 	return a.readDir(noWait, dir, offset, tree.WithAttrs, yield)
 }
 
-// ReadNames is View.ReadNames for a runner.
-func (a Ahead) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
-	return a.ReadDir(ctx, dir, offset, yield)
-}
-
 // ReadAt is View.ReadAt for a runner, which is sent to no file with holes.
 func (a Ahead) ReadAt(_ context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	r := demand{view: a.View, part: tree.Range{Start: offset, End: min(offset+int64(len(p)), file.Size)}}
@@ -122,10 +117,11 @@ func (a Ahead) ReadAt(_ context.Context, file *tree.Entry, p []byte, offset int6
 	}
 	r.into = p[:r.part.Len():len(p)]
 	for _, id := range block.Span(make([]block.ID, 0, maxDemand/block.Size+1), file.Stub(), r.part.Start, r.part.End) {
-		if !r.copyLocal(id) {
+		if skip, into := r.partOf(id); !a.host.memory.Lend(id, skip, into) && !a.copyFromDisk(id, skip, into) {
 			return 0, noWait.Err()
 		}
 	}
+	a.noteStart(file, r.into, offset)
 	g.served(file.Ino, r.part.Len())
 	return len(r.into), nil
 }

@@ -38,6 +38,7 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 		}
 		return err
 	})
+	v.noteStart(file, p[:n], offset)
 	return n, err
 }
 

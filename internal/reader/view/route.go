@@ -21,17 +21,25 @@ const (
 	batchErrands = 128
 	// maxRoutePages is how far into a long directory a name is looked for.
 	maxRoutePages = 8
+	// A listed entry costs the kernel about a twentieth of a lookup, and a job reads several files in most of its directories.
+	shortDirEntries = 64
 	// windowInterval is how often a route looks at a window that the job's own reads move.
 	windowInterval = 10 * time.Millisecond
 )
 
 // stop is a step of a list, as it is in this view. Its names may be another snapshot's, or nonsense.
 type stop struct {
-	at    int64 // on the list
-	looks errands
-	path  string // empty unless that names a file with such a block
-	name  tree.Link
-	id    block.ID
+	at       int64 // on the list
+	looks    errands
+	path     string // empty unless that names a file with such a block
+	name     tree.Link
+	id       block.ID
+	shortDir bool
+}
+
+// isShort reports whether a page is all of a directory that a runner should list before it reads there.
+func isShort(p *tree.Page) bool {
+	return p != nil && p.After == "" && !p.More && p.Len() <= shortDirEntries
 }
 
 // followLists sends the runner along each list that the view follows, until one of them has ended.
@@ -87,7 +95,7 @@ func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (
 			continue
 		}
 		if batch = append(batch, s.looks...); s.path != "" && host.hasLocal(s.id) {
-			g.give(&batch, s.path, s.name, s.id, true)
+			g.give(&batch, s, nil, true)
 		}
 	}
 	return false, g.send(ctx, &batch)
@@ -173,6 +181,7 @@ func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
 	if path, within := m.within(step.Path); within && step.Path != "" {
 		if e, _ := m.find(ctx, path); e.IsRegular() && e.Holes == "" && step.Block < block.Count(e.Size) {
 			s.path, s.name, s.id = path, e.Link, block.ID{Stub: e.Stub(), Index: step.Block}
+			s.shortDir = isShort(m.page(ctx, e.Parent, ""))
 		}
 	}
 	return s

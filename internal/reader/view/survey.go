@@ -69,9 +69,9 @@ func (g *given) survey(ctx context.Context, r region) error {
 			last = true
 		case <-time.After(arrivalInterval):
 		}
-		awaited := files[:0]
+		awaited, habits := files[:0], v.trail.habits.usual()
 		for _, file := range files {
-			if !g.giveWhole(&batch, file) {
+			if !g.giveWhole(&batch, file, habits) {
 				awaited = append(awaited, file)
 			} else if len(batch) < batchErrands {
 				continue
@@ -88,7 +88,7 @@ func (g *given) survey(ctx context.Context, r region) error {
 }
 
 // giveWhole adds a file's errands, and reports false if its blocks have yet to come.
-func (g *given) giveWhole(batch *errands, file stop) bool {
+func (g *given) giveWhole(batch *errands, file stop, habits []habit) bool {
 	stub := file.id.Stub
 	if stub.Size > surveyedFile {
 		*batch = append(*batch, list.Errand{Task: list.LookUp, Path: file.path})
@@ -100,8 +100,8 @@ func (g *given) giveWhole(batch *errands, file stop) bool {
 			return false
 		}
 	}
-	for _, id := range ids {
-		g.give(batch, file.path, file.name, id, false)
+	for _, file.id = range ids {
+		g.give(batch, file, habits, false)
 	}
 	return true
 }
@@ -115,8 +115,9 @@ func (v *View) filesOf(ctx context.Context, dir tree.Ino) (files []stop) {
 	// After an error, part of the region is still worth having.
 	_ = v.Walk(ctx, dir, func(name []byte, e *tree.Entry) (bool, error) {
 		if e.IsRegular() && e.Size > 0 && e.Holes == "" && len(files) < maxGiven && len(top)+len(name) < list.MaxPathBytes {
+			_, p := v.host.pages.around(dirKey{v.version, e.Parent}, "")
 			whole := path.Join(top, string(name))
-			files = append(files, stop{path: whole, name: tree.Link{Parent: e.Parent, Name: path.Base(whole)}, id: block.ID{Stub: e.Stub()}})
+			files = append(files, stop{path: whole, name: tree.Link{Parent: e.Parent, Name: path.Base(whole)}, id: block.ID{Stub: e.Stub()}, shortDir: isShort(p)})
 		}
 		return len(files) < maxGiven, nil
 	})

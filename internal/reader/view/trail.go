@@ -16,6 +16,8 @@ const trailNotes = 4 * list.MaxPath
 
 // trail remembers by which names the job came to the blocks that the view may have to report.
 type trail struct {
+	habits habits
+
 	mu           sync.Mutex
 	looks        []look // since the last new block
 	walking      bool   // they were too many
@@ -34,7 +36,10 @@ type note struct {
 // noteLook records a lookup of the job's, or with an empty name a listing.
 func (v *View) noteLook(dir tree.Ino, name string) {
 	v.hearRunner()
-	t := &v.trail
+	v.trail.look(dir, name)
+}
+
+func (t *trail) look(dir tree.Ino, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.walking = t.walking || len(t.looks) == list.MaxLooks; t.walking {
@@ -89,6 +94,7 @@ func (v *View) namesOf(packed []byte) []byte {
 			}
 		}
 	}
+	v.trail.habits.learn(steps)
 	return list.PackSteps(steps)
 }
 

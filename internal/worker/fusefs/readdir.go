@@ -54,10 +54,13 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 			out.AddDirLookupEntry(dot)
 		}
 	}
-	bare, probe := f.beginListing(in)
+	var bare, probe bool
+	if c.ahead == nil { // A runner lists files for the job to open.
+		bare, probe = f.beginListing(in)
+	}
 	list, files := f.viewOf(c).ReadDir, 0
 	if bare {
-		list = f.viewOf(c).ReadNames
+		list = f.view.ReadNames
 	}
 	err := list(c, f.ino(in.NodeId), int64(out.Offset)-int64(len(dots)), func(e *tree.Entry) bool {
 		slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino.Shown()})
@@ -74,7 +77,9 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 		}
 		return true
 	})
-	f.browsing.listed(files, probe)
+	if c.ahead == nil {
+		f.browsing.listed(files, probe)
+	}
 	return len(out.Bytes()), err
 }
 

@@ -1,10 +1,12 @@
 package runner
 
 import (
+	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,10 +17,14 @@ const (
 	glance       = 20 * time.Millisecond
 	// A look that is older than staleLook says nothing of now.
 	staleLook = time.Second
-	// Even full cores idle now and then. So a machine has none to spare below leastIdle cores, or
-	// one in idleShare of them.
+	// Cores that were full are looked at less often, which costs them nothing.
+	fullInterval = 4 * lookInterval
+	// Even full cores idle now and then. So a machine has none to spare below leastIdle cores, or one in idleShare of them.
+	// A wider margin would do harm: with fewer threads, each request costs the waking of two cores.
 	leastIdle = 0.4
-	idleShare = 10
+	idleShare = 32
+	// tick is the unit of /proc/stat.
+	tick = 0.01
 )
 
 // Cores measures how many of this process's cores are spare. The zero value is ready for use.
@@ -30,6 +36,7 @@ type Cores struct {
 	at    time.Time // of the last look
 	idle  float64   // seconds, until then
 	spare float64
+	full  int // looks in a row that have found none
 }
 
 // Spare returns the number of spare cores, which is negative if they are full, and when that was measured.
@@ -42,7 +49,7 @@ func (c *Cores) Spare() (float64, time.Time) {
 	if age := time.Since(c.at); age > staleLook {
 		c.look()
 		time.Sleep(glance)
-	} else if age < lookInterval {
+	} else if age < min(lookInterval*time.Duration(1+c.full/4), fullInterval) {
 		return c.spare, c.at
 	}
 	c.look()
@@ -54,19 +61,26 @@ func (c *Cores) look() {
 	now := time.Now()
 	c.spare = (idle-c.idle)/now.Sub(c.at).Seconds() - max(leastIdle, cores/idleShare)
 	c.at, c.idle = now, idle
+	if c.full++; c.spare >= 0 {
+		c.full = 0
+	}
 }
 
 // idleTime returns the seconds for which this process's cores have idled. Without /proc they never do.
 func idleTime() (idle, cores float64) {
 	var allowed unix.CPUSet
-	proc, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
-	}
-	stat, _ := proc.Stat()
-	for core, times := range stat.CPU {
-		if allowed.IsSet(int(core)) {
-			idle, cores = idle+times.Idle+times.Iowait, cores+1
+	_ = unix.SchedGetaffinity(0, &allowed) // After an error it has none.
+	stat, _ := os.ReadFile("/proc/stat")
+	// Package procfs took a twelfth of a following agent's CPU for this.
+	for line := range strings.Lines(string(stat)) {
+		if !strings.HasPrefix(line, "cpu") {
+			break
+		}
+		fields := strings.Fields(line)
+		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(core) {
+			halted, _ := strconv.Atoi(fields[4])
+			waiting, _ := strconv.Atoi(fields[5]) // for a disk
+			idle, cores = idle+float64(halted+waiting)*tick, cores+1
 		}
 	}
 	return idle, cores

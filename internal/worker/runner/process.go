@@ -145,7 +145,7 @@ func (c *crew) take(thread int, batch []list.Errand) []list.Errand {
 
 // run ignores all results: the kernel remembers them, and the job makes its own call.
 func (c *crew) run(e list.Errand, scratch []byte) {
-	if e.Task == list.LookUp || e.Task == list.Read && !c.watch(e) {
+	if e.Task == list.LookUp || e.Task == list.Read && !c.watch(e, scratch) {
 		_, _ = unix.Readlink(e.Path, scratch) // It looks up any name, and has the kernel keep a link's target.
 		return
 	}
@@ -167,10 +167,13 @@ func (c *crew) run(e list.Errand, scratch []byte) {
 
 // watch reports whether the agent will hear of reads in an errand's directory. It won't if the
 // user may not list that.
-func (c *crew) watch(e list.Errand) bool {
+func (c *crew) watch(e list.Errand, scratch []byte) bool {
 	watched, known := c.watches.Load(e.Dir)
 	if !known {
 		watched, _ = c.watches.LoadOrStore(e.Dir, sync.OnceValue(func() bool {
+			if e.ShortDir {
+				listStart(path.Dir(e.Path), scratch)
+			}
 			watch, err := unix.InotifyAddWatch(watchesFD, path.Dir(e.Path), unix.IN_ACCESS|unix.IN_ONLYDIR)
 			if err != nil {
 				return false
@@ -185,6 +188,14 @@ func (c *crew) watch(e list.Errand) bool {
 	return watched.(func() bool)()
 }
 
+// listStart makes one request for a directory's entries. Finding its end would take another.
+func listStart(dir string, scratch []byte) {
+	if fd, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY, 0); err == nil {
+		_, _ = unix.Getdents(fd, scratch)
+		unix.Close(fd)
+	}
+}
+
 const noteSize = 16
 
 func writeNote(key, value uint64) {
@@ -194,12 +205,16 @@ func writeNote(key, value uint64) {
 var native = binary.NativeEndian
 
 // An errand is its directory, the start and end of its part, its path's length, its task, the
-// threads that may now work, and its path.
-const errandSize = 8 + 8 + 8 + 2 + 1 + 1
+// threads that may now work, whether the directory is short, and its path.
+const errandSize = 8 + 8 + 8 + 2 + 1 + 1 + 1
 
 func appendErrand(b []byte, e list.Errand, threads int) []byte {
 	b = native.AppendUint64(native.AppendUint64(native.AppendUint64(b, uint64(e.Dir)), uint64(e.Part.Start)), uint64(e.Part.End))
-	return append(append(native.AppendUint16(b, uint16(len(e.Path))), byte(e.Task), byte(threads)), e.Path...)
+	var short byte
+	if e.ShortDir {
+		short = 1
+	}
+	return append(append(native.AppendUint16(b, uint16(len(e.Path))), byte(e.Task), byte(threads), short), e.Path...)
 }
 
 func readErrand(r *bufio.Reader) (e list.Errand, threads int, err error) {
@@ -211,7 +226,7 @@ func readErrand(r *bufio.Reader) (e list.Errand, threads int, err error) {
 		return e, 0, err
 	}
 	e.Dir, e.Part = tree.Ino(native.Uint64(b)), tree.Range{Start: int64(native.Uint64(b[8:])), End: int64(native.Uint64(b[16:]))}
-	e.Task, threads, e.Path = list.Task(b[26]), int(b[27]), string(b[errandSize:])
+	e.Task, threads, e.ShortDir, e.Path = list.Task(b[26]), int(b[27]), b[28] == 1, string(b[errandSize:])
 	_, err = r.Discard(len(b))
 	return e, threads, err
 }
