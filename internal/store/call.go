@@ -29,6 +29,7 @@ type call struct {
 	hydratedOnly bool
 	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
+	ungrouped    bool                  // that one doesn't place by groups
 	own          bool                  // the blocks are wanted on this disk
 	send         func(*pb.Reply) error // may not keep the reply itself
 

@@ -152,6 +152,7 @@ type placement struct {
 	gone    []block.ID // they exist nowhere
 	failed  []block.ID // they can't be had just now
 	surplus []block.ID // they have their copies on stores that are better places than placer.self
+	astray  bool       // some aren't on the first two stores that were asked
 	oneRack bool       // some have both copies in one rack, though the site has another
 }
 
@@ -253,6 +254,7 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 			}
 			k.mu.Lock()
 			placed.oneRack = placed.oneRack || k.tooNear(p.took, place.SameRack)
+			placed.astray = placed.astray || len(p.tried) > len(p.took)
 			if self >= 0 && p.untried(self) {
 				placed.surplus = append(placed.surplus, id)
 			}

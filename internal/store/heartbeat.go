@@ -71,6 +71,7 @@ func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
 	if n.offered {
 		heartbeat.OfferedRun = n.yourRun
 	}
+	heartbeat.Groups, heartbeat.Regrouped = true, s.disk.Grouped()
 	_, err := p.client.Heartbeat(ctx, heartbeat)
 	if code := status.Code(err); code == codes.NotFound {
 		p.displaced.CompareAndSwap(nil, new(time.Now()))
@@ -100,6 +101,8 @@ func (v service) Heartbeat(_ context.Context, heartbeat *pb.StoreHeartbeat) (*pb
 	for _, p := range r.others() {
 		if p.name == heartbeat.Name {
 			p.unlinked.Store(heartbeat.Unlinked)
+			p.groups.Store(heartbeat.Groups)
+			p.regrouped.Store(heartbeat.Regrouped)
 			p.run.Store(heartbeat.Run)
 			p.settled.Store(heartbeat.OfferedRun == v.s.run())
 			err = nil

@@ -15,6 +15,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
 )
@@ -106,7 +107,10 @@ func (s *Store) label(claim disk.Claim, ids []block.ID, terms disk.Terms) (missi
 }
 
 // checkedClaim is what the last repair of a claim found.
-type checkedClaim struct{ labels, lost int }
+type checkedClaim struct {
+	labels, lost int
+	seated       *layout // if the blocks of those labels all had their copies where this has them
+}
 
 // repairKept sees that this store's kept blocks have their two copies, after any
 // store has come, gone or restarted, and after damage here. What a claim has gained
@@ -114,39 +118,39 @@ type checkedClaim struct{ labels, lost int }
 // this one was made. A retiring store leaves that to its hand-over, and only ends the reports that no longer hold.
 func (s *Store) repairKept(ctx context.Context) {
 	var earlier map[disk.Claim]int
-	checked, quiet := map[disk.Claim]checkedClaim{}, time.Now()
+	checked, quiet, doubts := map[disk.Claim]checkedClaim{}, time.Now(), int64(0)
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
 		r := s.roster.Load()
 		if !r.known() {
 			continue
 		}
-		state, now := *s.keptChecked.Load(), s.keptState(r)
+		l := r.layout(s.timing.keptLost)
+		state, now := *s.keptChecked.Load(), s.keptState(l)
 		if now == state && time.Since(quiet) < s.timing.keptLost {
 			continue
 		}
 		if now != state && !r.retiring {
-			clear(checked)
+			before := doubts
+			doubts = s.disk.Stats().Doubts
+			maps.DeleteFunc(checked, func(_ disk.Claim, c checkedClaim) bool { return c.seated == nil || doubts != before })
 		}
 		claims := s.disk.Claims()
 		var failure, loss error
 		for claim, labels := range claims {
 			if !r.retiring && (now != state || labels != checked[claim].labels && labels == earlier[claim]) {
 				s.keptDue.Store(true)
-				lost, again, err := s.keepAgain(ctx, r, claim, checked[claim].labels)
-				if lost > 0 || err != nil {
+				found, err := s.keepAgain(ctx, l, claim, checked[claim], now == state)
+				if found.lost > 0 || err != nil {
 					if need := s.livePins(ctx).need(claim); need == unneeded {
-						lost, err = 0, nil // The other stores were only quicker to free its blocks.
+						found.lost, err = 0, nil // The other stores were only quicker to free its blocks.
 					} else if need == unknown {
-						lost, err = 0, cmp.Or(err, errPinsUnknown)
+						found.lost, err = 0, cmp.Or(err, errPinsUnknown)
 					}
 				}
 				if checked[claim].labels > 0 {
-					lost += checked[claim].lost
+					found.lost += checked[claim].lost
 				}
-				if again {
-					labels = 0
-				}
-				checked[claim] = (checkedClaim{labels, lost})
+				checked[claim] = found
 				if err != nil {
 					failure = err
 				}
@@ -177,43 +181,60 @@ func (s *Store) owesKept(r *roster) bool {
 
 // keptUnchecked reports whether the stores have changed since the blocks kept here were last found to have their copies.
 func (s *Store) keptUnchecked(r *roster) bool {
-	return r.known() && !r.retiring && s.keptState(r) != *s.keptChecked.Load()
+	return r.known() && !r.retiring && s.keptState(r.layout(s.timing.keptLost)) != *s.keptChecked.Load()
 }
 
 // keptState changes whenever a kept block may have lost a copy.
-func (s *Store) keptState(r *roster) string {
-	state := fmt.Append(nil, r.placement(s.timing.keptLost), s.disk.Stats().Doubts)
-	for _, p := range r.others() {
-		state = fmt.Append(state, " ", p.run.Load())
-	}
-	return string(state)
+func (s *Store) keptState(l *layout) string {
+	return fmt.Sprint(l.placement(), l.runs, s.disk.Stats().Doubts, s.regrouping(l))
 }
 
-// keepAgain repeats Keep for what is labelled here with a claim, but for the first skip labels,
-// and returns how many of the blocks exist nowhere. Those that two better placed stores
-// have just read lose their label here, so that a third copy takes none of the share. Again asks for
-// another pass over all labels: they have changed, or a store that isn't lost was passed over.
-func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip int) (lost int, again bool, failure error) {
+// keepAgain repeats Keep for what is labelled here with a claim, and counts the blocks that exist nowhere. Of the
+// labels that the last repair checked, it takes only the blocks whose stores have changed, or none if quiet.
+// Blocks that two better placed stores have just read lose their label here, so that a third copy takes
+// none of the share. If labels have changed, or a store that isn't lost was passed over, none counts as checked.
+func (s *Store) keepAgain(ctx context.Context, l *layout, claim disk.Claim, last checkedClaim, quiet bool) (found checkedClaim, failure error) {
+	r, regrouping := l.roster, s.regrouping(l)
 	k := newPlacer(s.site, r.site, claim.Lines())
 	k.repair, k.self, k.holder = true, s.name, s.address
-	for i, m := range k.stores {
-		if slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == m.Name && p.lost(0) }) {
-			k.silence[i] = errors.New("it doesn't answer")
+	var takes []bool // by the placer's numbers
+	mayShed := !r.retiring
+	for i, m := range r.members {
+		if m.retiring {
+			continue
+		} else if m.peer != nil && (m.lost(0) || !l.takes[i]) {
+			k.silence[len(takes)] = errors.New("it doesn't answer")
+		} else if m.peer != nil && !m.groups.Load() {
+			mayShed = false // It has other holders in mind, and may be dropping its own copy on this store's word.
 		}
+		takes = append(takes, l.takes[i])
+	}
+	again, astray := false, regrouping || last.labels > 0 && last.seated == nil
+	if quiet {
+		found.labels = last.labels
 	}
 	if !r.retiring { // A retiring store has no surplus, and its hand-over may run beside a repair.
 		defer s.shedding.Store(nil)
 	}
-	err := s.disk.Trim(claim, skip, func(ids []block.ID) ([]block.ID, error) {
+	unchanged := l.sameAs(last.seated)
+	err := s.disk.Trim(claim, found.labels, func(ids []block.ID) ([]block.ID, error) {
 		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 		defer cancel()
+		if found.labels++; found.labels <= last.labels {
+			ids = slices.DeleteFunc(ids, func(id block.ID) bool { return unchanged(place.GroupOf(id)) })
+		}
+		if regrouping {
+			ids = s.notKeptAsBefore(attempt, l, claim, ids)
+		}
+		s.counts.add(offeredBlocks, len(ids))
 		placed, err := k.keep(attempt, ids, !r.retiring)
+		astray = astray || placed.astray || len(placed.surplus) > 0
 		if len(placed.failed) > 0 {
 			err = cmp.Or(err, errUnheard)
 		}
 		for _, id := range placed.gone {
 			if s.disk.Lacks(id) {
-				lost++
+				found.lost++
 			} else {
 				err = cmp.Or(err, errUnheard)
 			}
@@ -223,15 +244,23 @@ func (s *Store) keepAgain(ctx context.Context, r *roster, claim disk.Claim, skip
 		} else if placed.oneRack {
 			failure = cmp.Or(failure, errOneRack)
 		}
+		if !mayShed {
+			return nil, ctx.Err()
+		}
 		s.shedding.Store(newSurplus(claim, placed.surplus))
 		proven, err := k.keep(attempt, placed.surplus, false)
 		failure, again = cmp.Or(failure, err), again || len(proven.surplus) > 0
 		return proven.surplus, ctx.Err()
 	})
 	for i := range k.silence {
-		again = again || slices.ContainsFunc(r.others(), func(p *peer) bool { return p.name == k.stores[i].Name && !p.lost(s.timing.keptLost) })
+		again = again || takes[i]
 	}
-	return lost, again, cmp.Or(err, failure)
+	if failure = cmp.Or(err, failure); again {
+		found.labels = 0
+	} else if !astray && failure == nil && found.lost == 0 {
+		found.seated = l
+	}
+	return found, failure
 }
 
 // releaseKept ends the claims that no pin needs. Reclaim then drops what no other pin can reach.

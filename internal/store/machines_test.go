@@ -219,7 +219,7 @@ func TestAStoreWithAnOldListOfTheMachinesGivesUpNoCopy(t *testing.T) {
 	r.evacuate(ids, move.Pins...)
 	claim, err := disk.NewClaim(move.lines())
 	require.NoError(t, err)
-	_, _, _ = n.keepAgain(r.ctx, old, claim, 0)
+	_, _ = n.keepAgain(r.ctx, old.layout(hang), claim, checkedClaim{}, false)
 	assert.True(t, keptOn(ids, n))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,45 +12,45 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/disk"
 )
 
-var errPassOver = errors.New("no store is left to offer to")
-
-// repairCopies offers every block to the stores that should have it, once for
+// repairCopies gives the stores that should have this one's blocks those that they lack, once for
 // each change: a store that comes, goes, restarts or has missed a copy. Absence
 // alone starts nothing, so repair can't go on undoing eviction.
 func (s *Store) repairCopies(ctx context.Context) {
+	placed := new(roster).layout(0)
 	for rested := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
 		r := s.roster.Load()
 		if time.Now().Before(rested) && !r.retiring { // The operator waits for a retirement.
 			continue
 		}
-		if now := r.placement(s.timing.copiesLost); now != *s.placed.Load() {
-			for _, p := range r.others() {
-				p.offered.Store(0)
+		l := r.layout(s.timing.copiesLost)
+		if now := l.placement(); now != *s.placed.Load() {
+			for g := range s.disk.Groups() {
+				before := placed.copiesOf(g)
+				for _, p := range l.copiesOf(g) {
+					if !slices.Contains(before, p) {
+						p.offered.Store(0)
+					}
+				}
 			}
+			placed = l
 			s.placed.Store(&now)
 		}
 		started := time.Now()
-		err := s.offerAll(ctx, r)
+		err := s.offerAll(ctx, l)
+		if errors.Is(err, disk.ErrIndexing) {
+			continue
+		}
 		s.setTrouble(ctx, "restore second copies", "check the other stores' disks and logs", err)
 		if err == nil && r.retiring {
 			s.finishRetiring(ctx, r)
 		}
 		rested = time.Now().Add(s.timing.restAfter(time.Since(started)))
 	}
-}
-
-// placement changes whenever some block's holders do.
-func (r *roster) placement(lostAfter time.Duration) string {
-	description, takesCopies := fmt.Append(nil, r.site.GetCopies(), r.retiring), r.takesCopies(lostAfter)
-	for i, m := range pb.Places(r.site.GetStores()) {
-		if takesCopies(i) {
-			description = fmt.Appendf(description, " %q %q %q %q", m.Name, r.site.Stores[i].Address, m.Machine, m.Rack)
-		}
-	}
-	return string(description)
 }
 
 // behind returns the stores that may lack blocks which this one should give them.
@@ -67,21 +68,21 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 
 // repairing reports whether some block that readers may have had lacks a copy that is due.
 func (s *Store) repairing(r *roster) bool {
-	return s.exposed.Load() > 0 || s.owesPass(r) || s.owesKept(r) || s.disk.Stats().Indexing
+	return s.exposed.Load() > 0 || s.owesPass(r) || s.owesKept(r) || s.disk.Stats().Indexing || s.mayRegroup(r) && !s.regroupWaits.Load()
 }
 
 // owesPass reports whether copies are due in a pass that is yet to start or end. Work goes
 // from the fresh copies to this, and from each sign here to the next, so they are read in that order.
 func (s *Store) owesPass(r *roster) bool {
 	lostAfter := s.timing.copiesLost
-	return len(r.others()) > 0 && r.placement(lostAfter) != *s.placed.Load() || len(r.behind(lostAfter)) > 0
+	return len(r.others()) > 0 && r.layout(lostAfter).placement() != *s.placed.Load() || len(r.behind(lostAfter)) > 0
 }
 
-// offerAll makes one pass over the disk, for the stores that are behind and up. One that
+// offerAll compares groups with the stores that are behind and up. One that
 // is full gets no more, since it would evict only copies to take second ones.
-func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
+func (s *Store) offerAll(ctx context.Context, l *layout) (failures error) {
 	runs := map[*peer]uint64{}
-	for _, p := range r.behind(s.timing.copiesLost) {
+	for _, p := range l.behind(s.timing.copiesLost) {
 		if run := p.run.Load(); run != 0 && !p.lost(0) {
 			runs[p] = run
 			p.offered.Store(0)
@@ -91,29 +92,28 @@ func (s *Store) offerAll(ctx context.Context, r *roster) (failures error) {
 	if len(runs) == 0 {
 		return nil
 	}
-	err := s.disk.Walk(func(ids []block.ID) error {
-		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
-			if runs[p] == 0 {
-				continue
-			}
-			if err := s.offer(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} }); status.Code(err) == codes.ResourceExhausted {
-				p.offered.Store(runs[p])
-				delete(runs, p)
-			} else if err != nil {
-				delete(runs, p)
-				failures = fmt.Errorf("store %q: %w", p.name, err)
-			}
+	if s.disk.Stats().Indexing {
+		return disk.ErrIndexing
+	}
+	shares := map[*peer][]place.Group{}
+	for g := range s.disk.Groups() {
+		for _, p := range l.copiesOf(g) {
+			shares[p] = append(shares[p], g)
 		}
-		if len(runs) == 0 {
-			return errPassOver
-		}
-		return ctx.Err()
-	})
-	if err != nil && !errors.Is(err, errPassOver) {
-		return err
 	}
 	for p, run := range runs {
-		p.offered.Store(run)
+		var err error
+		if len(shares[p]) > 0 && p.groups.Load() { // One of an earlier release has its turn once it is upgraded.
+			err = s.differences(ctx, p, shares[p], func(ids []block.ID) error {
+				s.counts.add(offeredBlocks, len(ids))
+				return s.offer(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
+			})
+		}
+		if err == nil || status.Code(err) == codes.ResourceExhausted {
+			p.offered.Store(run)
+		} else if failures == nil || !errors.Is(err, disk.ErrIndexing) {
+			failures = fmt.Errorf("store %q: %w", p.name, err)
+		}
 	}
 	return failures
 }

@@ -31,6 +31,7 @@ const (
 	servedBytes
 	evictedBytes
 	reclaimedBytes
+	offeredBlocks
 	damaged
 	countKinds
 )
@@ -46,6 +47,7 @@ var counters = [countKinds]prometheus.Counter{
 	servedBytes:      counter("served_bytes_total", "Frames sent to readers."),
 	evictedBytes:     counter("evicted_bytes_total", "Frames evicted to make room."),
 	reclaimedBytes:   counter("reclaimed_bytes_total", "Contents dropped because no live snapshot has them."),
+	offeredBlocks:    counter("offered_blocks_total", "Blocks that repair has asked another store about."),
 	damaged:          counter("damaged_total", "Frames, labels and indexes found damaged on the disk."),
 }
 

@@ -67,7 +67,7 @@ func (s *Store) handOverKept(ctx context.Context, r *roster) error {
 		return ErrOneStore
 	}
 	for claim := range claims {
-		if _, _, err := s.keepAgain(ctx, r, claim, 0); err != nil {
+		if _, err := s.keepAgain(ctx, r.layout(s.timing.keptLost), claim, checkedClaim{}, false); err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,8 @@ type peer struct {
 	owed    atomic.Bool   // a second copy has failed to reach it since
 	slow    atomic.Bool   // the last fresh block's copy was late
 
-	unlinked atomic.Bool // it can't reach the source
+	unlinked          atomic.Bool // it can't reach the source
+	groups, regrouped atomic.Bool // see pb.StoreHeartbeat
 	// displaced is since when another store has answered at its address.
 	displaced atomic.Pointer[time.Time]
 
@@ -94,6 +95,7 @@ func (m member) active() bool { return m.peer != nil && !m.retiring && !m.lost(0
 // and the first that haven't finished handing over. The second in the order is among them even if it
 // is too near the first to hold a copy, since it was the owner until that one joined.
 func (r *roster) likely(id block.ID) (peers []*peer) {
+	peers = r.formerHolders(id)
 	regular, earlier, second := 2, earlierOwners, r.ring.Holders(id, r.takesCopies(0))[1]
 	for _, i := range r.ring.Order(id) {
 		m := r.members[i]
@@ -112,7 +114,9 @@ func (r *roster) likely(id block.ID) (peers []*peer) {
 		default:
 			continue
 		}
-		peers = append(peers, m.peer)
+		if !slices.Contains(peers, m.peer) {
+			peers = append(peers, m.peer)
+		}
 	}
 	return peers
 }

@@ -48,14 +48,14 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 			if owner != nil {
 				s.pull(owner, flights, &pb.BlockRequest{Class: class, Job: job}, peerTimeout)
 			}
-			s.pullCopies(undecided(flights), class)
+			s.pullCopies(undecided(flights), class, job)
 			s.landKnownHoles(undecided(flights))
 			s.fetchOrReuse(flights, class)
 		})
 	}
 }
 
-func (s *Store) pullCopies(flights []*flight, class pb.Class) {
+func (s *Store) pullCopies(flights []*flight, class pb.Class, job string) {
 	r, byHolder := s.roster.Load(), map[*peer][]*flight{}
 	for _, f := range flights {
 		for _, p := range r.likely(f.id) {
@@ -65,11 +65,13 @@ func (s *Store) pullCopies(flights []*flight, class pb.Class) {
 	var calls sync.WaitGroup
 	for p, flights := range byHolder {
 		// A store that is still handing over may have the only copies of very many.
-		timeout := peerTimeout
-		if class == pb.Class_CLASS_WAITED && p.settled.Load() {
+		timeout, request := peerTimeout, &pb.BlockRequest{HydratedOnly: true}
+		if !p.regrouped.Load() {
+			request.Job = job // If this store is full they stay there, where eviction must know of their readers.
+		} else if class == pb.Class_CLASS_WAITED && p.settled.Load() {
 			timeout = sourceHedge
 		}
-		calls.Go(func() { s.pull(p, flights, &pb.BlockRequest{HydratedOnly: true}, timeout) })
+		calls.Go(func() { s.pull(p, flights, request, timeout) })
 	}
 	calls.Wait()
 }
@@ -152,7 +154,7 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 	for _, f := range flights {
 		byID[f.id], ids = f, f.id.Append(ids)
 	}
-	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly, Store: p.name})
+	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly, Store: p.name, Groups: true})
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (s *Store) Register(server *wire.Server) {
 	s.feeds.Register(server)
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
-		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores, "Recheck": stores,
+		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores, "Digests": stores, "Recheck": stores,
 	})
 }
 
@@ -88,6 +88,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 		c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
 	}
 	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
+	c.ungrouped = c.forwarded && request.Store != "" && !request.Groups
 	return c.run(stream.Context(), ids)
 }
 
@@ -165,13 +166,17 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 	}
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
+	putIfRoom := v.s.disk.PutIfRoom
+	if request.Moving {
+		putIfRoom = v.s.disk.PutMoved
+	}
 	for _, frame := range frames {
 		switch {
 		case v.s.reads(frame.ID()):
 			done(nil)
 		case !request.IfRoom:
 			v.s.disk.Put(frame, 0, priority, done)
-		case !v.s.disk.PutIfRoom(frame, 0, priority, done):
+		case !putIfRoom(frame, 0, priority, done):
 			err = status.Error(codes.ResourceExhausted, "the store is full")
 			done(nil)
 		}
@@ -214,6 +219,9 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	}
 	if v.s.shedding.Load().has(claim, ids) {
 		return status.Errorf(codes.Unavailable, "store %q is giving up its copies of those blocks", v.s.name)
+	}
+	if request.OnlyLook {
+		return stream.Send(&pb.BlockReply{Missing: block.PackIDs(v.s.disk.Unlabelled(claim, ids))})
 	}
 	terms := disk.Terms{PastUserShare: request.Repair, Trusting: request.Trusting}
 	err = v.s.keep(stream.Context(), claim, terms, request.Holder, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })

@@ -89,12 +89,13 @@ type Store struct {
 	exposed  atomic.Int64    // those that readers have had
 	reading  atomic.Int64    // Read calls under way
 
-	counts   counts
-	troubles trouble.Log
-	released chan struct{} // tells reclaim that some blocks are no longer kept
-	keptDue  atomic.Bool
-	heldUp   atomic.Bool  // the last try to retire failed in handOverKept
-	scrubbed atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
+	counts       counts
+	troubles     trouble.Log
+	released     chan struct{} // tells reclaim that some blocks are no longer kept
+	regroupWaits atomic.Bool   // for room, or for a store
+	keptDue      atomic.Bool
+	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
+	scrubbed     atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]
 	shedding            atomic.Pointer[surplus]
@@ -178,7 +179,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.search,
-		s.repairCopies, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks,
+		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -21,6 +21,9 @@ func (c *call) unfit() error {
 	if err := c.s.disk.WriteFailure(); err != nil {
 		return status.Errorf(codes.Unavailable, "store %q: %v", c.s.name, err)
 	}
+	if c.ungrouped && !c.hydratedOnly { // It ranks the stores in another order, so each could wait for the other's flight.
+		return status.Errorf(codes.Unavailable, "store %q runs a later release", c.s.name)
+	}
 	if !c.own && c.s.unlinked.Load() && slices.ContainsFunc(c.s.roster.Load().others(), (*peer).fetches) {
 		return status.Errorf(codes.Unavailable, "store %q can't reach the source", c.s.name)
 	}

@@ -51,9 +51,10 @@ const (
 
 // Ring ranks a fixed set of stores for each block. It is immutable.
 type Ring struct {
-	seeds  []uint64
-	spots  []spot
-	widest Distance
+	seeds     []uint64
+	spots     []spot
+	widest    Distance
+	ungrouped bool
 }
 
 // spot numbers a machine and a rack, each by one of its stores.
@@ -95,10 +96,25 @@ func (r Ring) Distance(a, b int) Distance {
 // Widest returns the greatest distance between two stores. Every store has another that far away.
 func (r Ring) Widest() Distance { return r.widest }
 
+// Ungrouped returns the ring as release c593eaaa had it, when each stripe ranked the stores by itself.
+func (r Ring) Ungrouped() Ring {
+	r.ungrouped = true
+	return r
+}
+
+func (r Ring) key(id block.ID) uint64 {
+	if r.ungrouped {
+		return stripeKey(id)
+	}
+	return GroupOf(id).key()
+}
+
 // Best returns the first store in the block's order for which usable is true,
 // or -1.
-func (r Ring) Best(id block.ID, usable func(store int) bool) int {
-	key, best, bestScore := stripeKey(id), -1, uint64(0)
+func (r Ring) Best(id block.ID, usable func(store int) bool) int { return r.best(r.key(id), usable) }
+
+func (r Ring) best(key uint64, usable func(store int) bool) int {
+	best, bestScore := -1, uint64(0)
 	for i, seed := range r.seeds {
 		if score := mix(key ^ seed); score >= bestScore && usable(i) {
 			best, bestScore = i, score
@@ -110,8 +126,12 @@ func (r Ring) Best(id block.ID, usable func(store int) bool) int {
 // Second returns the store for a block's other copy, given the store that has one. That is the
 // first in the block's order of the usable stores that are furthest from it, or -1.
 func (r Ring) Second(id block.ID, first int, usable func(store int) bool) int {
+	return r.second(r.key(id), first, usable)
+}
+
+func (r Ring) second(key uint64, first int, usable func(store int) bool) int {
 	for least := r.widest; least >= SameMachine; least-- {
-		if second := r.Best(id, func(i int) bool { return i != first && r.Distance(first, i) >= least && usable(i) }); second >= 0 {
+		if second := r.best(key, func(i int) bool { return i != first && r.Distance(first, i) >= least && usable(i) }); second >= 0 {
 			return second
 		}
 	}
@@ -121,16 +141,25 @@ func (r Ring) Second(id block.ID, first int, usable func(store int) bool) int {
 // Holders returns the block's owner among the usable stores, and the store for its second copy.
 // It returns -1 for each that is lacking.
 func (r Ring) Holders(id block.ID, usable func(store int) bool) [2]int {
-	owner := r.Best(id, usable)
+	return r.holders(r.key(id), usable)
+}
+
+// GroupHolders is Holders for all blocks of a group.
+func (r Ring) GroupHolders(g Group, usable func(store int) bool) [2]int {
+	return r.holders(g.key(), usable)
+}
+
+func (r Ring) holders(key uint64, usable func(store int) bool) [2]int {
+	owner := r.best(key, usable)
 	if owner < 0 {
 		return [2]int{-1, -1}
 	}
-	return [2]int{owner, r.Second(id, owner, usable)}
+	return [2]int{owner, r.second(key, owner, usable)}
 }
 
 // Order returns all stores in the block's order: its owner, and those who stand in for it.
 func (r Ring) Order(id block.ID) []int {
-	key := stripeKey(id)
+	key := r.key(id)
 	order := make([]int, len(r.seeds))
 	for i := range order {
 		order[i] = i

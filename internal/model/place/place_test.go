@@ -13,7 +13,7 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-func nth(i int) block.ID { return block.ID{Stub: tree.Stub{Ino: tree.Ino(i), Size: 1}} }
+func nth(i int) block.ID { return block.ID{Stub: tree.Stub{Ino: tree.Ino(i) * smallRun, Size: 1}} }
 
 func every(int) bool { return true }
 
@@ -88,13 +88,13 @@ func TestAStoreThatComesOrGoesMovesOnlyItsOwnCopies(t *testing.T) {
 	}
 }
 
-// Agents of release c593eaaa compute these orders, and its stores have their data where these say.
-func TestTheOrderIsThatOfTheProtocol(t *testing.T) {
+// Stores of release c593eaaa have their data where these orders say.
+func TestTheUngroupedOrderIsThatOfTheRelease(t *testing.T) {
 	ring := NewRing([]Store{{"a", "x", "1"}, {"b", "x", "1"}, {"c", "y", "1"}, {"d", "z", "2"}, {"e", "z", "2"}})
 	var orders [][]int
 	for _, size := range []int64{2 << 20, 1 << 30} {
 		for _, index := range []int64{0, 3, 5} {
-			orders = append(orders, ring.Order(block.ID{Stub: tree.Stub{Ino: 42, Version: tree.Version{Number: 1, Tag: 7}, Size: size}, Index: index}))
+			orders = append(orders, ring.Ungrouped().Order(block.ID{Stub: tree.Stub{Ino: 42, Version: tree.Version{Number: 1, Tag: 7}, Size: size}, Index: index}))
 		}
 	}
 	assert.Equal(t, "[[2 3 4 1 0] [4 2 3 0 1] [2 0 4 1 3] [2 3 4 1 0] [2 3 4 1 0] [1 3 4 0 2]]", fmt.Sprint(orders))
@@ -116,5 +116,26 @@ func TestAMachineIsItsHostUnlessItIsNamed(t *testing.T) {
 	} {
 		assert.Equal(t, want, Machine("", address))
 		assert.Equal(t, "big", Machine("Big", address))
+	}
+}
+
+// Stores have their blocks indexed by these groups, and all processes must agree on these orders.
+func TestGroupsAndTheirOrdersAreThoseOfTheProtocol(t *testing.T) {
+	ring, got := NewRing([]Store{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}), ""
+	for _, size := range []int64{1, smallSize + 1, 2 << 20} {
+		id := block.ID{Stub: tree.Stub{Ino: 42, Version: tree.Version{Number: 1, Tag: 7}, Size: size}}
+		got += fmt.Sprint(GroupOf(id), ring.Order(id))
+		assert.Equal(t, ring.Holders(id, every), ring.GroupHolders(GroupOf(id), every))
+	}
+	assert.Equal(t, "32789 [1 0 2 3]56348 [1 2 3 0]378 [0 1 2 3]", got)
+}
+
+func TestSmallNeighboursShareAGroupOfBoundedSize(t *testing.T) {
+	for size, groups := range map[int64]int{1: 2, smallSize: 2, block.Size: 16} {
+		seen := map[Group]bool{}
+		for i := range uint64(128) {
+			seen[GroupOf(block.ID{Stub: tree.Stub{Ino: tree.Ino(1024 + i), Version: tree.Version{Number: i, Tag: i}, Size: size}})] = true
+		}
+		assert.Len(t, seen, groups)
 	}
 }

@@ -166,7 +166,7 @@ func (s *script) start(n *network) (ids []block.ID) {
 		s.site.layout.Load().stores[0].latency.add(time.Hour, 1)
 	}
 	for i := range 200 {
-		ids = append(ids, block.ID{Stub: tree.Stub{Ino: tree.Ino(i + 1), Version: tree.Version{Number: 1}, Size: 1}})
+		ids = append(ids, block.ID{Stub: tree.Stub{Ino: tree.Ino(i+1) << 8, Version: tree.Version{Number: 1}, Size: 1}})
 	}
 	return ids
 }

@@ -82,6 +82,120 @@ func (x *RecheckRequest) GetLast() []byte {
 	return nil
 }
 
+// DigestsRequest divides each group into parts, by the remainder of disk.Hash. It has at most 65,536 in all.
+type DigestsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`           // the one that is meant
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // place.Group
+	Parts         []uint32               `protobuf:"varint,3,rep,packed,name=parts,proto3" json:"parts,omitempty"`   // of each
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestsRequest) Reset() {
+	*x = DigestsRequest{}
+	mi := &file_farsnap_v2_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestsRequest) ProtoMessage() {}
+
+func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestsRequest.ProtoReflect.Descriptor instead.
+func (*DigestsRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DigestsRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *DigestsRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *DigestsRequest) GetParts() []uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// DigestsReply has the disk.Digest of each part.
+type DigestsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counts        []uint32               `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Sums          []uint64               `protobuf:"fixed64,2,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestsReply) Reset() {
+	*x = DigestsReply{}
+	mi := &file_farsnap_v2_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestsReply) ProtoMessage() {}
+
+func (x *DigestsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestsReply.ProtoReflect.Descriptor instead.
+func (*DigestsReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DigestsReply) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *DigestsReply) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 type BlockRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ids          []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
@@ -91,6 +205,7 @@ type BlockRequest struct {
 	Store        string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
 	Checked      bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
 	Down         []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
+	Groups       bool                   `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                                // the caller is a store that places blocks by groups
 	Signed       bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
 	// Read: the block.Part that will do of each block. A store may send the whole frame all the same.
 	PartSkip      int32 `protobuf:"varint,14,opt,name=part_skip,json=partSkip,proto3" json:"part_skip,omitempty"`
@@ -101,7 +216,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[1]
+	mi := &file_farsnap_v2_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +228,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[1]
+	mi := &file_farsnap_v2_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +241,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BlockRequest) GetIds() []byte {
@@ -178,6 +293,13 @@ func (x *BlockRequest) GetDown() []string {
 	return nil
 }
 
+func (x *BlockRequest) GetGroups() bool {
+	if x != nil {
+		return x.Groups
+	}
+	return false
+}
+
 func (x *BlockRequest) GetSigned() bool {
 	if x != nil {
 		return x.Signed
@@ -226,7 +348,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[2]
+	mi := &file_farsnap_v2_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +360,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[2]
+	mi := &file_farsnap_v2_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +373,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockReply) GetFrames() []byte {
@@ -347,7 +469,7 @@ type HoldingsRequest struct {
 
 func (x *HoldingsRequest) Reset() {
 	*x = HoldingsRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[3]
+	mi := &file_farsnap_v2_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +481,7 @@ func (x *HoldingsRequest) String() string {
 func (*HoldingsRequest) ProtoMessage() {}
 
 func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[3]
+	mi := &file_farsnap_v2_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +494,7 @@ func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsRequest.ProtoReflect.Descriptor instead.
 func (*HoldingsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HoldingsRequest) GetInodeSteps() []uint64 {
@@ -391,7 +513,7 @@ type HoldingsReply struct {
 
 func (x *HoldingsReply) Reset() {
 	*x = HoldingsReply{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[4]
+	mi := &file_farsnap_v2_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +525,7 @@ func (x *HoldingsReply) String() string {
 func (*HoldingsReply) ProtoMessage() {}
 
 func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[4]
+	mi := &file_farsnap_v2_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +538,7 @@ func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsReply.ProtoReflect.Descriptor instead.
 func (*HoldingsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HoldingsReply) GetIds() []byte {
@@ -438,13 +560,14 @@ type KeepRequest struct {
 	Holder     string                 `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`                            // in a repair, the address of the store that asks, which has the blocks
 	// Unless zero, the caller will give up its own copy on this answer, and the store must know the same revision of the site.
 	Revision      int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	OnlyLook      bool  `protobuf:"varint,45,opt,name=only_look,json=onlyLook,proto3" json:"only_look,omitempty"` // keep nothing more; list what isn't kept for this claim in `missing`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[5]
+	mi := &file_farsnap_v2_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +579,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[5]
+	mi := &file_farsnap_v2_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +592,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepRequest) GetIds() []byte {
@@ -535,19 +658,27 @@ func (x *KeepRequest) GetRevision() int64 {
 	return 0
 }
 
+func (x *KeepRequest) GetOnlyLook() bool {
+	if x != nil {
+		return x.OnlyLook
+	}
+	return false
+}
+
 type StoreFrames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`                // end to end
 	IfRoom        bool                   `protobuf:"varint,2,opt,name=if_room,json=ifRoom,proto3" json:"if_room,omitempty"` // evict nothing for them; RESOURCE_EXHAUSTED if some don't fit
 	Thin          bool                   `protobuf:"varint,3,opt,name=thin,proto3" json:"thin,omitempty"`                   // with if_room: drop what an earlier store in its order has, to make room
 	Retiring      bool                   `protobuf:"varint,4,opt,name=retiring,proto3" json:"retiring,omitempty"`           // the caller is, so the operator waits for these
+	Moving        bool                   `protobuf:"varint,45,opt,name=moving,proto3" json:"moving,omitempty"`              // with if_room: the caller will drop its copies, so the store's slack counts as room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreFrames) Reset() {
 	*x = StoreFrames{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[6]
+	mi := &file_farsnap_v2_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +690,7 @@ func (x *StoreFrames) String() string {
 func (*StoreFrames) ProtoMessage() {}
 
 func (x *StoreFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[6]
+	mi := &file_farsnap_v2_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +703,7 @@ func (x *StoreFrames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
 func (*StoreFrames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreFrames) GetFrames() []byte {
@@ -603,6 +734,13 @@ func (x *StoreFrames) GetRetiring() bool {
 	return false
 }
 
+func (x *StoreFrames) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
 type StoreHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -615,13 +753,15 @@ type StoreHeartbeat struct {
 	Unlinked      bool     `protobuf:"varint,6,opt,name=unlinked,proto3" json:"unlinked,omitempty"`              // the caller can't reach the source
 	WholeAt       int64    `protobuf:"varint,7,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"` // a revision of the site that the caller knows to list every store, or 0
 	Address       string   `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                 // the caller's, if it is calling the store that is listed under its own name
+	Groups        bool     `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                 // the caller places blocks by groups
+	Regrouped     bool     `protobuf:"varint,46,opt,name=regrouped,proto3" json:"regrouped,omitempty"`           // it has handed on all that it had from before that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[7]
+	mi := &file_farsnap_v2_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +773,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[7]
+	mi := &file_farsnap_v2_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +786,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreHeartbeat) GetName() string {
@@ -705,6 +845,20 @@ func (x *StoreHeartbeat) GetAddress() string {
 	return ""
 }
 
+func (x *StoreHeartbeat) GetGroups() bool {
+	if x != nil {
+		return x.Groups
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetRegrouped() bool {
+	if x != nil {
+		return x.Regrouped
+	}
+	return false
+}
+
 type StoreAuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Contents      bool                   `protobuf:"varint,1,opt,name=contents,proto3" json:"contents,omitempty"` // also replace the frames that differ from the source's file
@@ -714,7 +868,7 @@ type StoreAuditRequest struct {
 
 func (x *StoreAuditRequest) Reset() {
 	*x = StoreAuditRequest{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[8]
+	mi := &file_farsnap_v2_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +880,7 @@ func (x *StoreAuditRequest) String() string {
 func (*StoreAuditRequest) ProtoMessage() {}
 
 func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[8]
+	mi := &file_farsnap_v2_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +893,7 @@ func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAuditRequest.ProtoReflect.Descriptor instead.
 func (*StoreAuditRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreAuditRequest) GetContents() bool {
@@ -764,7 +918,7 @@ type StoreAudit struct {
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[9]
+	mi := &file_farsnap_v2_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +930,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[9]
+	mi := &file_farsnap_v2_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +943,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -875,7 +1029,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[10]
+	mi := &file_farsnap_v2_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1041,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[10]
+	mi := &file_farsnap_v2_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1054,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreReport) GetName() string {
@@ -1083,7 +1237,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_farsnap_v2_store_proto_msgTypes[11]
+	mi := &file_farsnap_v2_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1249,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_store_proto_msgTypes[11]
+	mi := &file_farsnap_v2_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1262,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskReport) GetDir() []byte {
@@ -1148,7 +1302,14 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x0eRecheckRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\fR\x04last\"\x9a\x02\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\"T\n" +
+	"\x0eDigestsRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
+	"\x05parts\x18\x03 \x03(\rR\x05parts\":\n" +
+	"\fDigestsReply\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\rR\x06counts\x12\x12\n" +
+	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xb2\x02\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
@@ -1157,6 +1318,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
 	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
+	"\x06groups\x18- \x01(\bR\x06groups\x12\x16\n" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
 	"\vpart_length\x18\x0f \x01(\x05R\n" +
@@ -1182,7 +1344,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +
 	"\rHoldingsReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xe8\x01\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x85\x02\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x16\n" +
@@ -1193,12 +1355,14 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\vone_machine\x18\a \x01(\bR\n" +
 	"oneMachine\x12\x16\n" +
 	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\"n\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
+	"\tonly_look\x18- \x01(\bR\bonlyLook\"\x86\x01\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
 	"\x04thin\x18\x03 \x01(\bR\x04thin\x12\x1a\n" +
-	"\bretiring\x18\x04 \x01(\bR\bretiring\"\xd2\x01\n" +
+	"\bretiring\x18\x04 \x01(\bR\bretiring\x12\x16\n" +
+	"\x06moving\x18- \x01(\bR\x06moving\"\x88\x02\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1f\n" +
@@ -1208,7 +1372,9 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x1a\n" +
 	"\bunlinked\x18\x06 \x01(\bR\bunlinked\x12\x19\n" +
 	"\bwhole_at\x18\a \x01(\x03R\awholeAt\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"/\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\x12\x16\n" +
+	"\x06groups\x18- \x01(\bR\x06groups\x12\x1c\n" +
+	"\tregrouped\x18. \x01(\bR\tregrouped\"/\n" +
 	"\x11StoreAuditRequest\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\bR\bcontents\"\x8a\x02\n" +
 	"\n" +
@@ -1257,7 +1423,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xcd\x05\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\x8e\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
@@ -1268,7 +1434,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x06Verify\x12\x1d.farsnap.v2.StoreAuditRequest\x1a\x16.farsnap.v2.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12:\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x11.farsnap.v2.Empty\x123\n" +
-	"\x03Put\x12\x17.farsnap.v2.StoreFrames\x1a\x11.farsnap.v2.Empty(\x01\x128\n" +
+	"\x03Put\x12\x17.farsnap.v2.StoreFrames\x1a\x11.farsnap.v2.Empty(\x01\x12?\n" +
+	"\aDigests\x12\x1a.farsnap.v2.DigestsRequest\x1a\x18.farsnap.v2.DigestsReply\x128\n" +
 	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x128\n" +
 	"\aRecheck\x12\x1a.farsnap.v2.RecheckRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -1284,54 +1451,58 @@ func file_farsnap_v2_store_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_store_proto_rawDescData
 }
 
-var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_farsnap_v2_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_farsnap_v2_store_proto_goTypes = []any{
 	(*RecheckRequest)(nil),    // 0: farsnap.v2.RecheckRequest
-	(*BlockRequest)(nil),      // 1: farsnap.v2.BlockRequest
-	(*BlockReply)(nil),        // 2: farsnap.v2.BlockReply
-	(*HoldingsRequest)(nil),   // 3: farsnap.v2.HoldingsRequest
-	(*HoldingsReply)(nil),     // 4: farsnap.v2.HoldingsReply
-	(*KeepRequest)(nil),       // 5: farsnap.v2.KeepRequest
-	(*StoreFrames)(nil),       // 6: farsnap.v2.StoreFrames
-	(*StoreHeartbeat)(nil),    // 7: farsnap.v2.StoreHeartbeat
-	(*StoreAuditRequest)(nil), // 8: farsnap.v2.StoreAuditRequest
-	(*StoreAudit)(nil),        // 9: farsnap.v2.StoreAudit
-	(*StoreReport)(nil),       // 10: farsnap.v2.StoreReport
-	(*DiskReport)(nil),        // 11: farsnap.v2.DiskReport
-	(Class)(0),                // 12: farsnap.v2.Class
-	(*Problem)(nil),           // 13: farsnap.v2.Problem
-	(*Empty)(nil),             // 14: farsnap.v2.Empty
+	(*DigestsRequest)(nil),    // 1: farsnap.v2.DigestsRequest
+	(*DigestsReply)(nil),      // 2: farsnap.v2.DigestsReply
+	(*BlockRequest)(nil),      // 3: farsnap.v2.BlockRequest
+	(*BlockReply)(nil),        // 4: farsnap.v2.BlockReply
+	(*HoldingsRequest)(nil),   // 5: farsnap.v2.HoldingsRequest
+	(*HoldingsReply)(nil),     // 6: farsnap.v2.HoldingsReply
+	(*KeepRequest)(nil),       // 7: farsnap.v2.KeepRequest
+	(*StoreFrames)(nil),       // 8: farsnap.v2.StoreFrames
+	(*StoreHeartbeat)(nil),    // 9: farsnap.v2.StoreHeartbeat
+	(*StoreAuditRequest)(nil), // 10: farsnap.v2.StoreAuditRequest
+	(*StoreAudit)(nil),        // 11: farsnap.v2.StoreAudit
+	(*StoreReport)(nil),       // 12: farsnap.v2.StoreReport
+	(*DiskReport)(nil),        // 13: farsnap.v2.DiskReport
+	(Class)(0),                // 14: farsnap.v2.Class
+	(*Problem)(nil),           // 15: farsnap.v2.Problem
+	(*Empty)(nil),             // 16: farsnap.v2.Empty
 }
 var file_farsnap_v2_store_proto_depIdxs = []int32{
-	12, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
-	13, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
-	11, // 2: farsnap.v2.StoreReport.disks:type_name -> farsnap.v2.DiskReport
-	1,  // 3: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
-	1,  // 4: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
-	1,  // 5: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
-	3,  // 6: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
-	5,  // 7: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
-	14, // 8: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
-	8,  // 9: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
-	14, // 10: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
-	7,  // 11: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
-	6,  // 12: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
-	1,  // 13: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
-	0,  // 14: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
-	2,  // 15: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
-	2,  // 16: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
-	2,  // 17: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
-	4,  // 18: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
-	2,  // 19: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
-	14, // 20: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
-	9,  // 21: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
-	10, // 22: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
-	14, // 23: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
-	14, // 24: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
-	2,  // 25: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
-	14, // 26: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
-	15, // [15:27] is the sub-list for method output_type
-	3,  // [3:15] is the sub-list for method input_type
+	14, // 0: farsnap.v2.BlockRequest.class:type_name -> farsnap.v2.Class
+	15, // 1: farsnap.v2.StoreReport.problems:type_name -> farsnap.v2.Problem
+	13, // 2: farsnap.v2.StoreReport.disks:type_name -> farsnap.v2.DiskReport
+	3,  // 3: farsnap.v2.Store.Read:input_type -> farsnap.v2.BlockRequest
+	3,  // 4: farsnap.v2.Store.Hydrate:input_type -> farsnap.v2.BlockRequest
+	3,  // 5: farsnap.v2.Store.Evict:input_type -> farsnap.v2.BlockRequest
+	5,  // 6: farsnap.v2.Store.Holdings:input_type -> farsnap.v2.HoldingsRequest
+	7,  // 7: farsnap.v2.Store.Keep:input_type -> farsnap.v2.KeepRequest
+	16, // 8: farsnap.v2.Store.Release:input_type -> farsnap.v2.Empty
+	10, // 9: farsnap.v2.Store.Verify:input_type -> farsnap.v2.StoreAuditRequest
+	16, // 10: farsnap.v2.Store.Status:input_type -> farsnap.v2.Empty
+	9,  // 11: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
+	8,  // 12: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
+	1,  // 13: farsnap.v2.Store.Digests:input_type -> farsnap.v2.DigestsRequest
+	3,  // 14: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
+	0,  // 15: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
+	4,  // 16: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
+	4,  // 17: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
+	4,  // 18: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
+	6,  // 19: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
+	4,  // 20: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
+	16, // 21: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
+	11, // 22: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
+	12, // 23: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
+	16, // 24: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
+	16, // 25: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
+	2,  // 26: farsnap.v2.Store.Digests:output_type -> farsnap.v2.DigestsReply
+	4,  // 27: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
+	16, // 28: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
+	16, // [16:29] is the sub-list for method output_type
+	3,  // [3:16] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1349,7 +1520,7 @@ func file_farsnap_v2_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_store_proto_rawDesc), len(file_farsnap_v2_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Store_Status_FullMethodName    = "/farsnap.v2.Store/Status"
 	Store_Heartbeat_FullMethodName = "/farsnap.v2.Store/Heartbeat"
 	Store_Put_FullMethodName       = "/farsnap.v2.Store/Put"
+	Store_Digests_FullMethodName   = "/farsnap.v2.Store/Digests"
 	Store_Drop_FullMethodName      = "/farsnap.v2.Store/Drop"
 	Store_Recheck_FullMethodName   = "/farsnap.v2.Store/Recheck"
 )
@@ -77,6 +78,8 @@ type StoreClient interface {
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
 	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error)
+	// Digests sums up the blocks that this store has in some groups. ABORTED means that it is rebuilding an index.
+	Digests(ctx context.Context, in *DigestsRequest, opts ...grpc.CallOption) (*DigestsReply, error)
 	// Drop is Evict on this store alone.
 	Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
 	// Recheck has the store compare some blocks with the source's, in the background. It
@@ -240,6 +243,16 @@ func (c *storeClient) Put(ctx context.Context, opts ...grpc.CallOption) (grpc.Cl
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_PutClient = grpc.ClientStreamingClient[StoreFrames, Empty]
 
+func (c *storeClient) Digests(ctx context.Context, in *DigestsRequest, opts ...grpc.CallOption) (*DigestsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DigestsReply)
+	err := c.cc.Invoke(ctx, Store_Digests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BlockReply)
@@ -304,6 +317,8 @@ type StoreServer interface {
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
 	Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error
+	// Digests sums up the blocks that this store has in some groups. ABORTED means that it is rebuilding an index.
+	Digests(context.Context, *DigestsRequest) (*DigestsReply, error)
 	// Drop is Evict on this store alone.
 	Drop(context.Context, *BlockRequest) (*BlockReply, error)
 	// Recheck has the store compare some blocks with the source's, in the background. It
@@ -348,6 +363,9 @@ func (UnimplementedStoreServer) Heartbeat(context.Context, *StoreHeartbeat) (*Em
 }
 func (UnimplementedStoreServer) Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error {
 	return status.Error(codes.Unimplemented, "method Put not implemented")
+}
+func (UnimplementedStoreServer) Digests(context.Context, *DigestsRequest) (*DigestsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Digests not implemented")
 }
 func (UnimplementedStoreServer) Drop(context.Context, *BlockRequest) (*BlockReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
@@ -510,6 +528,24 @@ func _Store_Put_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_PutServer = grpc.ClientStreamingServer[StoreFrames, Empty]
 
+func _Store_Digests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DigestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Digests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Digests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Digests(ctx, req.(*DigestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Drop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BlockRequest)
 	if err := dec(in); err != nil {
@@ -568,6 +604,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Heartbeat",
 			Handler:    _Store_Heartbeat_Handler,
+		},
+		{
+			MethodName: "Digests",
+			Handler:    _Store_Digests_Handler,
 		},
 		{
 			MethodName: "Drop",

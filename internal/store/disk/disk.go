@@ -82,6 +82,10 @@ type Disk struct {
 	claims claims
 	saved  int64 // of the share, as Terms.HandOver says; guarded by keepMu
 
+	regroupMu  sync.Mutex // comes before the other locks
+	keptToSend pager
+	keptUnsent []block.ID
+
 	space          space
 	lanes          [2]*lane // for urgent writes, and for the rest
 	writers        []*writer
@@ -115,6 +119,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w; mend or replace the disk", dir, err), d.lock.Close())
 	}
+	d.markUngrouped()
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.startWriters()
 	d.running.Go(d.maintain)

@@ -34,6 +34,7 @@ func (s *space) charge(seg *segment, batch []write, fetched bool) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	seg.ungrouped = seg.ungrouped || !fetched && s.regrouping.Load()
 	for _, wr := range batch {
 		size := saltSize + int64(len(wr.frame))
 		seg.records += size

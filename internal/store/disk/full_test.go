@@ -21,7 +21,7 @@ func TestAFullDiskEvictsOnlyForANewFrame(t *testing.T) {
 		results := make(chan error, 100)
 		asked := 0
 		for _, id := range fresh(cap(results), 500) {
-			if full = !d.PutIfRoom(frameOf(id), 0, Spare, func(err error) { results <- err }); !full {
+			if full = !alone(d).PutIfRoom(frameOf(id), 0, Spare, func(err error) { results <- err }); !full {
 				ids, asked = append(ids, id), asked+1
 			}
 		}

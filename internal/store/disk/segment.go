@@ -53,12 +53,13 @@ type segment struct {
 
 	// Guarded by space.mu.
 	segmentState
-	unread  error     // why some of its frames may not be in the index
-	retryAt time.Time // before which eviction passes it over
-	thinned bool
-	size    int64
-	filled  tally
-	writer  *writer // nil once sealed
+	unread    error     // why some of its frames may not be in the index
+	retryAt   time.Time // before which eviction passes it over
+	thinned   bool
+	ungrouped bool // see Set.Regroup
+	size      int64
+	filled    tally
+	writer    *writer // nil once sealed
 }
 
 // mostlyDead compares records with records. Against the file's size, small frames

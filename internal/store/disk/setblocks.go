@@ -3,6 +3,7 @@ package disk
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 
@@ -158,13 +159,24 @@ func (s *Set) put(frame block.Frame, job uint32, p Priority, tried []*Disk, fail
 	})
 }
 
-// PutIfRoom is Disk.PutIfRoom, on the first disk that has room.
+// PutIfRoom is Put for a frame that another store has, and so is worth no eviction: what went
+// might be an only copy. If all disks are full it returns false, and never calls done.
 func (s *Set) PutIfRoom(frame block.Frame, job uint32, p Priority, done func(error)) bool {
+	return s.putIfRoom(frame, job, p, func(*Disk) int64 { return 0 }, done)
+}
+
+// PutMoved is PutIfRoom for a frame that its sender will drop. It may take most of a full
+// disk's slack, so that full stores can exchange blocks.
+func (s *Set) PutMoved(frame block.Frame, job uint32, p Priority, done func(error)) bool {
+	return s.putIfRoom(frame, job, p, func(d *Disk) int64 { return d.space.slack() / 4 * 3 }, done)
+}
+
+func (s *Set) putIfRoom(frame block.Frame, job uint32, p Priority, over func(*Disk) int64, done func(error)) bool {
 	failing := s.WriteFailure() != nil // The caller then gets the write's error, and not word of a full disk.
 	d := s.first(frame.ID(), func(d *Disk) bool {
-		return (failing || d.WriteFailure() == nil) && d.space.hasSpare(saltSize+int64(len(frame)))
+		return (failing || d.WriteFailure() == nil) && d.space.hasSpare(saltSize+int64(len(frame))-over(d))
 	})
-	return d != nil && d.PutIfRoom(frame, job, p, done)
+	return d != nil && d.putIfRoom(frame, job, p, over(d), done)
 }
 
 // Replace stores a frame in place of one that passes its checksum but has the wrong
@@ -239,6 +251,26 @@ func (s *Set) WalkGroup(g place.Group, fn func([]block.ID) error) error {
 // Holdings is Walk for some inodes, which must rise. It leaves out maps.
 func (s *Set) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 	return s.list(func(d *Disk) pager { return d.holdingsOf(inodes) }).each(fn)
+}
+
+// Groups yields those that have any block here.
+func (s *Set) Groups() iter.Seq[place.Group] {
+	return func(yield func(place.Group) bool) {
+		var some [place.Groups]bool
+		for _, b := range s.bays {
+			if d := b.disk(forReads); d != nil && len(d.space.all()) > 0 {
+				all := d.digests.Load()
+				for g := range some {
+					some[g] = some[g] || all[g].count.Load() > 0
+				}
+			}
+		}
+		for g, has := range &some {
+			if has && !yield(place.Group(g)) {
+				return
+			}
+		}
+	}
 }
 
 // Digest sums up what WalkGroup would give, unless Stats.Indexing. A block on two disks counts twice.

@@ -99,6 +99,19 @@ func (s *Set) copyTo(d *Disk, ids []block.ID) (err error) {
 	return err
 }
 
+// Unlabelled returns those of the blocks that aren't here under a claim's label.
+func (s *Set) Unlabelled(claim Claim, ids []block.ID) []block.ID {
+	ids = slices.Clone(ids)
+	for _, b := range s.bays {
+		share := b.those(ids)
+		labelled, _ := ask(b, forReads, func(d *Disk) ([]block.ID, error) {
+			return slices.DeleteFunc(d.withLabel(claim, share), func(id block.ID) bool { _, has := d.Has(id); return !has }), nil
+		})
+		ids = without(ids, labelled)
+	}
+	return ids
+}
+
 // Claims is Disk.Claims.
 func (s *Set) Claims() map[Claim]int {
 	counts := map[Claim]int{}

@@ -15,6 +15,7 @@ type space struct {
 	segmentSize int64
 	wake        chan struct{} // tells the evictor to look
 	someUnread  atomic.Bool
+	regrouping  atomic.Bool // see Set.Grouped
 
 	mu       sync.Mutex
 	freed    sync.Cond
@@ -79,6 +80,13 @@ func (s *space) fullLocked() int64 {
 	return s.limitLocked() - max(s.segmentSize+alignment, s.ceiling/32)
 }
 
+// slack is how far the disk may be filled past that without holding a writer back.
+func (s *space) slack() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.limitLocked() - s.fullLocked()
+}
+
 // pressedLocked reports whether eviction is due. Below the ceiling it takes a write to
 // start it, so a restart costs nothing, though it adds to the index.
 func (s *space) pressedLocked() bool {
@@ -105,10 +113,10 @@ func (s *space) reserve(n int64) error {
 }
 
 // reserveSpare is reserve if n more bytes fit without any eviction.
-func (s *space) reserveSpare(n int64) bool {
+func (s *space) reserveSpare(n, over int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.usedLocked()+n > s.fullLocked() {
+	if s.usedLocked()+n > s.fullLocked()+over {
 		return false
 	}
 	s.pooled[probation] += n

@@ -55,11 +55,10 @@ func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) 
 	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p)
 }
 
-// PutIfRoom is Put for a frame that another store has, and so is worth no eviction:
-// what went might be an only copy. On a full disk it returns false, and never calls done.
-func (d *Disk) PutIfRoom(frame block.Frame, job uint32, p Priority, done func(error)) bool {
+// putIfRoom is Set.PutIfRoom, and may go that far over the mark at which eviction starts.
+func (d *Disk) putIfRoom(frame block.Frame, job uint32, p Priority, over int64, done func(error)) bool {
 	size := saltSize + int64(len(frame))
-	if !d.space.reserveSpare(size) {
+	if !d.space.reserveSpare(size, over) {
 		return false
 	}
 	d.queue(write{frame: frame, use: Use{Job: job}, fits: true, done: func(err error) {

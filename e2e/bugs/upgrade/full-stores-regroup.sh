@@ -1,0 +1,51 @@
+#!/bin/bash
+# Five full stores of c593eaaa, with one copy of each hydrated block and some evacuated files, are upgraded one by one under a mount that
+# stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
+#   FARSNAP_OLD=PATH   that release, already built
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../wrong/common.bash"
+FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
+[ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"
+btrfs_source 2G
+for dir in evacuated hydrated cold{1..5}; do fill "$DATA/$dir" 20 1M && sums "$DATA/$dir" >"$W/$dir"; done
+fill "$DATA/filler" 100 10M
+describe "hold_budget = '1 MB'
+[source.btrfs]
+subvolume = '$DATA'"
+sed -i '/^\[destination\]/a copies = 1' "$W/sites.toml"
+for m in {1..5}; do machine "$m" 1; done
+deploy
+must settle 5 at cat
+must mount_at job w0 --pin job
+at w1 warm --pin job filler >/dev/null 2>&1 # It fails, since not all fits.
+fill "$DATA/evacuated" 20 1M
+must at source snapshot --wait >/dev/null
+must within 90 released 1 at source
+
+# upgrade VERB MACHINE
+upgrade() {
+	kill "$(cat "$W/pid/$2")" && must within 20 gone "$(cat "$W/pid/$2")"
+	background "$FARSNAP" "$1" --config "$W/deployment/machines/$2/farsnap.toml" >>"$W/log/$2.log" 2>&1 </dev/null
+	echo $! >"$W/pid/$2"
+	disown
+}
+reads() { [ "$(good "$W/$1/$2" "$W/$2" 60)" = 20 ] || bug "the $2 files don't read in the mount $1"; }
+sent() { at source status --json | jq '[.link.classes[].raw_bytes] | add // 0'; }
+cold() { at w1 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
+
+FARSNAP=$TESTED
+upgrade source source
+upgrade node cat
+for m in {1..4}; do upgrade node "m$m-d1" && reads job "cold$m"; done
+must at w1 warm --pin job hydrated >/dev/null 2>&1
+upgrade agent w1
+must within 60 mount_at new w1 --pin job
+sleep 3 # Eviction ends.
+before=$(sent) evicted=$(cold)
+[ "$evicted" -gt 0 ] || broken "the stores aren't full"
+upgrade node m5-d1
+settle 5 at cat || bug "the stores don't settle: $(at cat status)"
+for mount in new job; do reads $mount hydrated && reads $mount evacuated; done
+[ "$(cold)" = "$evicted" ] || bug "$(($(cold) - evicted)) hydrated bytes were lost"
+[ $(($(sent) - before)) -lt $((1 << 16)) ] || bug "$(($(sent) - before)) bytes crossed again"
+held "nothing was lost, and $(find "$W/var" -name grouped | wc -l) of 5 full stores have moved all their blocks"

@@ -1,0 +1,199 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/disk"
+)
+
+// Release c593eaaa placed each block by itself, so after an upgrade nearly all are on the wrong stores.
+// Each store moves them once, a segment at a time, and so frees room as fast as it takes the others'.
+// Nothing is evicted for that. Until a store says that it is done:
+//
+//   - an owner that lacks a block also asks the stores that had it in that release, and
+//   - evacuated blocks keep their labels on those stores.
+//
+// So a move that never finds room costs only a hop.
+
+// regroupCalls is how many stores one disk's blocks go to at a time.
+const regroupCalls = 4
+
+// regroup waits until all stores that are up place by groups, since the others would copy the blocks back.
+func (s *Store) regroup(ctx context.Context) {
+	var moved atomic.Int64
+	send := func(ids []block.ID, kept bool) ([]block.ID, error) {
+		sent, err := s.sendHome(ctx, ids, kept)
+		if !kept {
+			moved.Add(int64(len(sent)))
+		}
+		return sent, err
+	}
+	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
+		if !s.mayRegroup(s.roster.Load()) {
+			rest = s.timing.tick
+			continue
+		}
+		began := time.Now()
+		err := s.disk.Regroup(send)
+		if some := moved.Swap(0) > 0; some || err == nil {
+			rest = 0
+		} else { // Others make room as they move their own.
+			rest = min(max(2*rest, s.timing.tick/8), max(s.timing.keptLost, 10*time.Since(began)))
+		}
+		if s.regroupWaits.Store(rest > 4*s.timing.tick); s.disk.Grouped() {
+			slog.Info("the blocks that an earlier release stored here are now on their stores")
+			for _, p := range s.roster.Load().others() {
+				p.told.Store(nil)
+			}
+		}
+		if status.Code(err) == codes.ResourceExhausted || errors.Is(err, disk.ErrIndexing) {
+			err = nil
+		}
+		s.setTrouble(ctx, "move the blocks that an earlier release stored", "check the stores' disks and logs", err)
+	}
+}
+
+func (s *Store) mayRegroup(r *roster) bool {
+	return !s.disk.Grouped() && r.known() && !r.retiring && s.listed() && len(r.unlisted) == 0 && r.allGroup()
+}
+
+// allGroup reports whether every store that is up has said that it places by groups.
+func (r *roster) allGroup() bool {
+	return !slices.ContainsFunc(r.others(), func(p *peer) bool { return !p.groups.Load() && !p.lost(0) })
+}
+
+// regrouping reports whether some store may have blocks where release c593eaaa put them.
+func (s *Store) regrouping(l *layout) bool {
+	for i, m := range l.members {
+		if m.peer != nil && l.takes[i] && !m.regrouped.Load() {
+			return true
+		}
+	}
+	return !s.disk.Grouped()
+}
+
+// sendHome gives the blocks that don't belong here to their holders, and returns those that all of them now have.
+func (s *Store) sendHome(ctx context.Context, ids []block.ID, kept bool) (home []block.ID, err error) {
+	r := s.roster.Load()
+	l, shares := r.layout(s.timing.copiesLost), map[*peer][]block.ID{}
+	for _, id := range ids {
+		holders := l.ring.Holders(id, func(i int) bool { return l.takes[i] })
+		wanted := holders[:]
+		if !kept && r.site.GetCopies() < 2 {
+			wanted = holders[:1]
+		}
+		if !slices.ContainsFunc(wanted, func(i int) bool { return i < 0 || r.members[i].peer == nil }) {
+			home = append(home, id)
+			for _, i := range wanted {
+				shares[r.members[i].peer] = append(shares[r.members[i].peer], id)
+			}
+		}
+	}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(regroupCalls)
+	lacking := map[block.ID]bool{}
+	for p, share := range shares {
+		calls.Go(func() error {
+			err := s.moveTo(ctx, p, share)
+			has, _, _ := p.has(ctx, share, false)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, id := range share {
+				lacking[id] = lacking[id] || !has[id]
+			}
+			return err
+		})
+	}
+	err = calls.Wait()
+	return slices.DeleteFunc(home, func(id block.ID) bool { return lacking[id] }), err
+}
+
+func (s *Store) moveTo(ctx context.Context, p *peer, ids []block.ID) error {
+	for some := range slices.Chunk(ids, pb.MaxCallBlocks) {
+		lacking, err := p.lacks(ctx, some, true)
+		if err == nil {
+			err = s.give(ctx, p, lacking, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true, Moving: true} })
+		}
+		if err != nil {
+			return fmt.Errorf("store %q: %w", p.name, err)
+		}
+	}
+	return nil
+}
+
+// formerHolders returns the other stores that are up, and may have a block where release c593eaaa put it.
+func (r *roster) formerHolders(id block.ID) (peers []*peer) {
+	if !slices.ContainsFunc(r.members, member.ungrouped) {
+		return nil
+	}
+	for range keptCopies {
+		if i := r.ring.Ungrouped().Best(id, func(i int) bool { return r.members[i].ungrouped() && !slices.Contains(peers, r.members[i].peer) }); i >= 0 {
+			peers = append(peers, r.members[i].peer)
+		}
+	}
+	return peers
+}
+
+func (m member) ungrouped() bool { return m.peer != nil && !m.regrouped.Load() && !m.lost(0) }
+
+// notKeptAsBefore leaves out the blocks that are still labelled on both of the stores that had them
+// in release c593eaaa, if those are as far apart as can be.
+func (s *Store) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Claim, ids []block.ID) []block.ID {
+	shares, lacking := map[*peer][]block.ID{}, map[block.ID]bool{}
+	for _, id := range ids {
+		holders := l.ring.Ungrouped().Holders(id, func(i int) bool { return l.takes[i] })
+		if lacking[id] = holders[1] < 0 || l.ring.Distance(holders[0], holders[1]) < l.ring.Widest(); lacking[id] {
+			continue
+		}
+		for _, i := range holders {
+			shares[l.members[i].peer] = append(shares[l.members[i].peer], id)
+		}
+	}
+	for p, share := range shares {
+		if p == nil {
+			share = s.disk.Unlabelled(claim, share)
+		}
+		// One that is only restarting is waited for. Full stores would evict for the copies that replace it.
+		for began := time.Now(); p != nil && time.Since(began) < s.timing.keptLost; {
+			if unlabelled, err := p.unlabelled(ctx, claim, share); err == nil {
+				share = unlabelled
+				break
+			} else if p.lost(s.timing.keptLost) || !monitor.Sleep(ctx, s.timing.tick) {
+				break
+			}
+		}
+		for _, id := range share {
+			lacking[id] = true
+		}
+	}
+	return slices.DeleteFunc(ids, func(id block.ID) bool { return !lacking[id] })
+}
+
+func (p *peer) unlabelled(ctx context.Context, claim disk.Claim, ids []block.ID) ([]block.ID, error) {
+	ctx, done := p.whileUp(ctx)
+	defer done()
+	stream, err := p.client.Keep(ctx, &pb.KeepRequest{Ids: block.PackIDs(ids), Pins: claim.Lines(), Store: p.name, Repair: true, Trusting: true, OnlyLook: true})
+	if err != nil {
+		return nil, err
+	}
+	var packed []byte
+	if err := receive(stream, func(r *pb.BlockReply) error { packed = slices.Concat(packed, r.Missing, r.Gone, r.Failed); return nil }); err != nil {
+		return nil, err
+	}
+	return block.UnpackIDs(packed)
+}

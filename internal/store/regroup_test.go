@@ -1,0 +1,106 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/store/disk"
+)
+
+// formerShares returns where release c593eaaa would have put the blocks.
+func (r *rig) formerShares(ids []block.ID, copies int) map[*node][]block.ID {
+	stores, shares := r.control.Site().GetStores(), map[*node][]block.ID{}
+	for _, id := range ids {
+		for _, i := range pb.RingOf(stores).Ungrouped().Order(id)[:copies] {
+			n := r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return n.name == stores[i].Name })]
+			shares[n] = append(shares[n], id)
+		}
+	}
+	return shares
+}
+
+// upgrade restarts the stores with what that release would have left on them. Their capacity is
+// then what they use, and so many bytes more.
+func (r *rig) upgrade(hydrated, kept []block.ID, spare int64) {
+	claim, err := disk.NewClaim([]string{r.pin()})
+	require.NoError(r, err)
+	all, labelled := r.formerShares(hydrated, r.settings.Copies), r.formerShares(kept, keptCopies)
+	for _, n := range r.nodes {
+		n.kill()
+	}
+	for _, n := range r.nodes {
+		d, err := disk.OpenAlone(n.cfg.Node.Dir, disk.Options{Capacity: 64 << 20, FS: n.fs, Displaced: func(block.ID) {}})
+		require.NoError(r, err)
+		(&node{Store: &Store{disk: d}, r: r}).plant(slices.Concat(all[n], labelled[n]))
+		_, err = d.Label(claim, labelled[n], disk.Terms{})
+		require.NoError(r, err)
+		require.NoError(r, n.cfg.Node.Store.Capacity.Set(fmt.Sprint(d.Stats().Used+spare, " B")))
+		require.NoError(r, d.Close())
+		require.NoError(r, os.Remove(filepath.Join(diskDir(n.cfg.Node), "grouped")))
+	}
+	r.doom(kept, driver.ErrGone)
+	for _, n := range r.nodes {
+		n.start()
+	}
+	r.settle()
+}
+
+// patient stores don't take one that is starting for lost.
+func patient(r *rig) { r.timing.keptLost, r.timing.copiesLost, r.cache = hang, hang, 1 }
+
+func TestAnUpgradeMovesEveryBlockToItsGroupsStores(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 2, patient)
+	hydrated, kept := files(60, 30_000), files(20, 2000)
+	r.upgrade(hydrated, kept, 32<<20)
+	r.eventually("the blocks and labels to move", func() bool {
+		return r.labels() == 2*len(kept) && !slices.ContainsFunc(r.nodes, func(n *node) bool {
+			l := n.roster.Load().layout(hang)
+			return n.regrouping(l) || slices.ContainsFunc(n.labelled(), func(id block.ID) bool { return len(l.holders(id, hang)) == 2 })
+		})
+	})
+	for _, n := range r.nodes {
+		for _, id := range hydrated {
+			_, has := n.disk.Has(id)
+			assert.Equal(t, len(n.roster.Load().holders(id, hang)) == 1, has)
+		}
+	}
+	r.nodes[0].kill()
+	r.nodes[0].start()
+	assert.True(t, r.nodes[0].disk.Grouped(), "it is done once")
+	r.read("job", slices.Concat(hydrated, kept))
+	assert.Zero(t, r.reads.Load())
+}
+
+func TestAnUpgradeCostsFullStoresNoBlock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1, patient)
+	hydrated, kept := files(400, 100_000), files(20, 100_000)
+	r.upgrade(hydrated, kept, 1<<20) // Not even a move has room.
+	require.False(t, r.nodes[0].disk.Grouped())
+	r.read("job", slices.Concat(hydrated, kept))
+	assert.Zero(t, r.reads.Load())
+	assert.Zero(t, r.total((*pb.StoreReport).GetEvictedBytes))
+	assert.Equal(t, 2*len(kept), r.labels())
+}
+
+func TestAStoreThatRanksTheOldWayIsNotFetchedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	p := r.nodes[0].roster.Load().others()[0]
+	stream, err := p.client.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(files(1, 10)), Class: waited, Store: p.name})
+	require.NoError(t, err)
+	_, err = drain(stream)
+	assert.Equal(t, codes.Unavailable, status.Code(err))
+}
