@@ -69,6 +69,7 @@ type Catalog struct {
 	// Whether versions newer than the newest snapshot may be stored.
 	leftovers atomic.Bool
 	scratches atomic.Int64
+	deaths    deaths
 	damage    atomic.Pointer[error]
 
 	lifecycle sync.Mutex // orders Close and Wipe

@@ -184,7 +184,9 @@ func (c *cursor) prune(key []byte, list []tree.Snapshot, batch *pebble.Batch) er
 			return // Its snapshot is arriving.
 		}
 		if !anyShows(list, written, replaced) {
-			drop(written)
+			if drop(written); key[0] == NamesSpace {
+				c.catalog.deaths.note(value)
+			}
 			return
 		}
 		if newer != 0 && bytes.Equal(c.key, value) {

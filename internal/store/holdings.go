@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,14 +17,26 @@ func (v service) Holdings(request *pb.HoldingsRequest, stream pb.Store_HoldingsS
 	if len(request.InodeSteps) > maxCallInodes {
 		return status.Errorf(codes.InvalidArgument, "a call may name at most %d inodes", maxCallInodes)
 	}
-	inodes, last := make([]tree.Ino, len(request.InodeSteps)), tree.Ino(0)
-	for i, step := range request.InodeSteps {
+	inodes, err := inodesOf(request.InodeSteps)
+	if err != nil {
+		return err
+	}
+	return v.s.disk.Holdings(inodes, func(ids []block.ID) error {
+		if ids = slices.DeleteFunc(ids, block.ID.IsMap); len(ids) == 0 {
+			return nil
+		}
+		return stream.Send(&pb.HoldingsReply{Ids: block.PackIDs(ids)})
+	})
+}
+
+// inodesOf takes each inode less the one before.
+func inodesOf(steps []uint64) ([]tree.Ino, error) {
+	inodes, last := make([]tree.Ino, len(steps)), tree.Ino(0)
+	for i, step := range steps {
 		if inodes[i] = last + tree.Ino(step); inodes[i] < last {
-			return status.Error(codes.InvalidArgument, "the request names an inode that no file can have")
+			return nil, status.Error(codes.InvalidArgument, "the request names an inode that no file can have")
 		}
 		last = inodes[i]
 	}
-	return v.s.disk.Holdings(inodes, func(ids []block.ID) error {
-		return stream.Send(&pb.HoldingsReply{Ids: block.PackIDs(ids)})
-	})
+	return inodes, nil
 }

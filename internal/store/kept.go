@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
 )
@@ -286,7 +287,12 @@ func (s *Store) releaseUnneeded(ctx context.Context) (released bool) {
 	var err error
 	for claim := range claims {
 		if live.need(claim) == unneeded {
-			err, released = errors.Join(err, s.disk.Release(claim)), true
+			var freed suspects
+			failure := s.disk.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { freed.note(ids...); return ids, nil })
+			for _, ino := range freed.take() {
+				s.suspects.note(block.ID{Stub: tree.Stub{Ino: ino}})
+			}
+			err, released = errors.Join(err, failure), true
 			signal(s.released)
 		}
 	}

@@ -40,6 +40,7 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 			s.end(f, nil, false, err)
 			return
 		}
+		s.suspects.note(f.id)
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
 		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
 			s.queueCopy(f.id, answer)

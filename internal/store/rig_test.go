@@ -434,11 +434,22 @@ type deadList struct {
 	dead sync.Map // tree.Stub -> the stub that has its inode number now, or true
 
 	entries sync.Map // tree.Ino -> tree.Entry, of the pinned files
+
+	lists atomic.Uint64 // unless zero, its list of deaths, which has one inode at most
+	died  atomic.Uint64
+	asked atomic.Int64
 }
 
 func (l *deadList) Dead(_ context.Context, request *pb.DeadRequest) (*pb.DeadReply, error) {
 	ids, err := block.UnpackIDs(request.Stubs)
 	reply := &pb.DeadReply{}
+	l.asked.Add(int64(len(ids)))
+	if list, died := l.lists.Load(), l.died.Load(); list != 0 {
+		reply.Next, reply.Reaches = &pb.DeathMark{List: list, At: died}, request.Since.GetList() == list
+		if reply.Reaches && request.Since.At != died {
+			reply.InodeSteps = []uint64{died}
+		}
+	}
 	for _, id := range ids {
 		fate, dead := l.dead.Load(id.Stub)
 		if dead {

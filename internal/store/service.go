@@ -186,6 +186,9 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 			err = status.Error(codes.Unavailable, failed.Error())
 		}
 	}
+	for _, frame := range frames {
+		v.s.suspects.note(frame.ID())
+	}
 	if err == nil {
 		v.s.endFlights(frames)
 	}

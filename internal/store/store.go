@@ -80,6 +80,7 @@ type Store struct {
 	unlinked atomic.Bool // the source hasn't answered for timing.linkLost
 	twin     atomic.Pointer[twin]
 	losses   losses
+	suspects suspects
 	recheck  *recheck
 	flights  flights
 	versions versionCache

@@ -149,6 +149,7 @@ func (s *Service) Dead(_ context.Context, req *pb.DeadRequest) (*pb.DeadReply, e
 		return nil, unavailable(err)
 	}
 	reply := &pb.DeadReply{Newest: pb.FromSnapshot(newest)}
+	s.addDeaths(req.GetSince(), reply)
 	var large []tree.Ino
 	for i, id := range ids {
 		if !live[i] && id.Stub.Version.Number <= min(head, newest.Number) {

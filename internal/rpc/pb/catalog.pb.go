@@ -530,6 +530,7 @@ func (x *MeasureReply) GetBytes() []int64 {
 type DeadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stubs         []byte                 `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"` // block.PackIDs, any one block of each; at most 8,192
+	Since         *DeathMark             `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"` // also list the inodes whose contents may have died since an earlier reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +572,66 @@ func (x *DeadRequest) GetStubs() []byte {
 	return nil
 }
 
+func (x *DeadRequest) GetSince() *DeathMark {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+// DeathMark is a catalog.DeathMark.
+type DeathMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
+	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeathMark) Reset() {
+	*x = DeathMark{}
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeathMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeathMark) ProtoMessage() {}
+
+func (x *DeathMark) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeathMark.ProtoReflect.Descriptor instead.
+func (*DeathMark) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeathMark) GetList() uint64 {
+	if x != nil {
+		return x.List
+	}
+	return 0
+}
+
+func (x *DeathMark) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // DeadReply never has a stub that is newer than the node's newest snapshot, so a
 // node that lags only answers with fewer.
 type DeadReply struct {
@@ -578,14 +639,17 @@ type DeadReply struct {
 	Stubs  []byte                 `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"` // those of the request's ids that are dead
 	Newest *Snapshot              `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
 	// block.PackIDs: block 0 of each file in `newest` that has a dead stub's inode number, where both have several blocks.
-	Successors    []byte `protobuf:"bytes,3,opt,name=successors,proto3" json:"successors,omitempty"`
+	Successors    []byte     `protobuf:"bytes,3,opt,name=successors,proto3" json:"successors,omitempty"`
+	InodeSteps    []uint64   `protobuf:"varint,4,rep,packed,name=inode_steps,json=inodeSteps,proto3" json:"inode_steps,omitempty"` // the first of those inodes, each less the one before
+	Next          *DeathMark `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	Reaches       bool       `protobuf:"varint,6,opt,name=reaches,proto3" json:"reaches,omitempty"` // this node remembers as far back as `since`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeadReply) Reset() {
 	*x = DeadReply{}
-	mi := &file_farsnap_v2_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +661,7 @@ func (x *DeadReply) String() string {
 func (*DeadReply) ProtoMessage() {}
 
 func (x *DeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v2_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +674,7 @@ func (x *DeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadReply.ProtoReflect.Descriptor instead.
 func (*DeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeadReply) GetStubs() []byte {
@@ -632,6 +696,27 @@ func (x *DeadReply) GetSuccessors() []byte {
 		return x.Successors
 	}
 	return nil
+}
+
+func (x *DeadReply) GetInodeSteps() []uint64 {
+	if x != nil {
+		return x.InodeSteps
+	}
+	return nil
+}
+
+func (x *DeadReply) GetNext() *DeathMark {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *DeadReply) GetReaches() bool {
+	if x != nil {
+		return x.Reaches
+	}
+	return false
 }
 
 var File_farsnap_v2_catalog_proto protoreflect.FileDescriptor
@@ -674,15 +759,23 @@ const file_farsnap_v2_catalog_proto_rawDesc = "" +
 	"\ttoo_large\x18\x01 \x01(\bR\btooLarge\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05files\x18\x03 \x03(\x03R\x05files\x12\x14\n" +
-	"\x05bytes\x18\x04 \x03(\x03R\x05bytes\"#\n" +
+	"\x05bytes\x18\x04 \x03(\x03R\x05bytes\"P\n" +
 	"\vDeadRequest\x12\x14\n" +
-	"\x05stubs\x18\x01 \x01(\fR\x05stubs\"o\n" +
+	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12+\n" +
+	"\x05since\x18\x02 \x01(\v2\x15.farsnap.v2.DeathMarkR\x05since\"/\n" +
+	"\tDeathMark\x12\x12\n" +
+	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\"\xd5\x01\n" +
 	"\tDeadReply\x12\x14\n" +
 	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12,\n" +
 	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x03 \x01(\fR\n" +
-	"successors2\xb0\x02\n" +
+	"successors\x12\x1f\n" +
+	"\vinode_steps\x18\x04 \x03(\x04R\n" +
+	"inodeSteps\x12)\n" +
+	"\x04next\x18\x05 \x01(\v2\x15.farsnap.v2.DeathMarkR\x04next\x12\x18\n" +
+	"\areaches\x18\x06 \x01(\bR\areaches2\xb0\x02\n" +
 	"\aCatalog\x126\n" +
 	"\x04List\x12\x17.farsnap.v2.ListRequest\x1a\x15.farsnap.v2.ListReply\x12;\n" +
 	"\x06Lookup\x12\x19.farsnap.v2.LookupRequest\x1a\x16.farsnap.v2.EntryReply\x127\n" +
@@ -704,7 +797,7 @@ func file_farsnap_v2_catalog_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_catalog_proto_rawDescData
 }
 
-var file_farsnap_v2_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_farsnap_v2_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: farsnap.v2.ListRequest
 	(*PageStart)(nil),      // 1: farsnap.v2.PageStart
@@ -715,34 +808,37 @@ var file_farsnap_v2_catalog_proto_goTypes = []any{
 	(*MeasureRequest)(nil), // 6: farsnap.v2.MeasureRequest
 	(*MeasureReply)(nil),   // 7: farsnap.v2.MeasureReply
 	(*DeadRequest)(nil),    // 8: farsnap.v2.DeadRequest
-	(*DeadReply)(nil),      // 9: farsnap.v2.DeadReply
-	(*Version)(nil),        // 10: farsnap.v2.Version
-	(*Snapshot)(nil),       // 11: farsnap.v2.Snapshot
+	(*DeathMark)(nil),      // 9: farsnap.v2.DeathMark
+	(*DeadReply)(nil),      // 10: farsnap.v2.DeadReply
+	(*Version)(nil),        // 11: farsnap.v2.Version
+	(*Snapshot)(nil),       // 12: farsnap.v2.Snapshot
 }
 var file_farsnap_v2_catalog_proto_depIdxs = []int32{
-	10, // 0: farsnap.v2.ListRequest.snapshot:type_name -> farsnap.v2.Version
+	11, // 0: farsnap.v2.ListRequest.snapshot:type_name -> farsnap.v2.Version
 	1,  // 1: farsnap.v2.ListRequest.starts:type_name -> farsnap.v2.PageStart
-	10, // 2: farsnap.v2.LookupRequest.snapshot:type_name -> farsnap.v2.Version
-	10, // 3: farsnap.v2.StatRequest.snapshot:type_name -> farsnap.v2.Version
-	10, // 4: farsnap.v2.MeasureRequest.snapshot:type_name -> farsnap.v2.Version
-	11, // 5: farsnap.v2.DeadReply.newest:type_name -> farsnap.v2.Snapshot
-	0,  // 6: farsnap.v2.Catalog.List:input_type -> farsnap.v2.ListRequest
-	3,  // 7: farsnap.v2.Catalog.Lookup:input_type -> farsnap.v2.LookupRequest
-	4,  // 8: farsnap.v2.Catalog.Stat:input_type -> farsnap.v2.StatRequest
-	6,  // 9: farsnap.v2.Catalog.Measure:input_type -> farsnap.v2.MeasureRequest
-	8,  // 10: farsnap.v2.Catalog.Dead:input_type -> farsnap.v2.DeadRequest
-	0,  // 11: farsnap.v2.Relay.List:input_type -> farsnap.v2.ListRequest
-	2,  // 12: farsnap.v2.Catalog.List:output_type -> farsnap.v2.ListReply
-	5,  // 13: farsnap.v2.Catalog.Lookup:output_type -> farsnap.v2.EntryReply
-	5,  // 14: farsnap.v2.Catalog.Stat:output_type -> farsnap.v2.EntryReply
-	7,  // 15: farsnap.v2.Catalog.Measure:output_type -> farsnap.v2.MeasureReply
-	9,  // 16: farsnap.v2.Catalog.Dead:output_type -> farsnap.v2.DeadReply
-	2,  // 17: farsnap.v2.Relay.List:output_type -> farsnap.v2.ListReply
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 2: farsnap.v2.LookupRequest.snapshot:type_name -> farsnap.v2.Version
+	11, // 3: farsnap.v2.StatRequest.snapshot:type_name -> farsnap.v2.Version
+	11, // 4: farsnap.v2.MeasureRequest.snapshot:type_name -> farsnap.v2.Version
+	9,  // 5: farsnap.v2.DeadRequest.since:type_name -> farsnap.v2.DeathMark
+	12, // 6: farsnap.v2.DeadReply.newest:type_name -> farsnap.v2.Snapshot
+	9,  // 7: farsnap.v2.DeadReply.next:type_name -> farsnap.v2.DeathMark
+	0,  // 8: farsnap.v2.Catalog.List:input_type -> farsnap.v2.ListRequest
+	3,  // 9: farsnap.v2.Catalog.Lookup:input_type -> farsnap.v2.LookupRequest
+	4,  // 10: farsnap.v2.Catalog.Stat:input_type -> farsnap.v2.StatRequest
+	6,  // 11: farsnap.v2.Catalog.Measure:input_type -> farsnap.v2.MeasureRequest
+	8,  // 12: farsnap.v2.Catalog.Dead:input_type -> farsnap.v2.DeadRequest
+	0,  // 13: farsnap.v2.Relay.List:input_type -> farsnap.v2.ListRequest
+	2,  // 14: farsnap.v2.Catalog.List:output_type -> farsnap.v2.ListReply
+	5,  // 15: farsnap.v2.Catalog.Lookup:output_type -> farsnap.v2.EntryReply
+	5,  // 16: farsnap.v2.Catalog.Stat:output_type -> farsnap.v2.EntryReply
+	7,  // 17: farsnap.v2.Catalog.Measure:output_type -> farsnap.v2.MeasureReply
+	10, // 18: farsnap.v2.Catalog.Dead:output_type -> farsnap.v2.DeadReply
+	2,  // 19: farsnap.v2.Relay.List:output_type -> farsnap.v2.ListReply
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_catalog_proto_init() }
@@ -757,7 +853,7 @@ func file_farsnap_v2_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_catalog_proto_rawDesc), len(file_farsnap_v2_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -58,7 +58,7 @@ func (d *Disk) holdings(x *index, inodes []tree.Ino, from []byte) (page []block.
 				return page, inodes[i:]
 			}
 			id, err := block.ParseID(it.Key()[1:])
-			if err == nil && !id.IsMap() && d.stillHas(x, id, it.Value()) {
+			if err == nil && d.stillHas(x, id, it.Value()) {
 				page = append(page, id)
 			}
 		}

@@ -241,3 +241,7 @@ func TestADiskThatIsNotMountedIsNotTakenForANewOne(t *testing.T) {
 	require.NoError(t, durable.Save(filepath.Join(node, mountsFile), mountsFormat+1, "from a later release"))
 	frozen.RequireRefused(t, node, func() error { _, err := OpenSet(node, []string{node}, Options{}); return err })
 }
+
+func (s *Set) Release(claim Claim) error {
+	return s.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { return ids, nil })
+}

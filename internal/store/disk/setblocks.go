@@ -248,7 +248,7 @@ func (s *Set) WalkGroup(g place.Group, fn func([]block.ID) error) error {
 	return s.list(func(d *Disk) pager { return d.pages(groupKey(memberPrefix, g)...) }, g).each(fn)
 }
 
-// Holdings is Walk for some inodes, which must rise. It leaves out maps.
+// Holdings is Walk for some inodes, which must rise.
 func (s *Set) Holdings(inodes []tree.Ino, fn func([]block.ID) error) error {
 	return s.list(func(d *Disk) pager { return d.holdingsOf(inodes) }).each(fn)
 }

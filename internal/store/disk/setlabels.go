@@ -181,8 +181,3 @@ func (s *Set) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.I
 	}
 	return failure
 }
-
-// Release ends a claim.
-func (s *Set) Release(claim Claim) error {
-	return s.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { return ids, nil })
-}
