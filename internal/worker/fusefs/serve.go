@@ -107,7 +107,8 @@ func (s *server) work(device uintptr) {
 		}
 		reply := s.answer(c, b, size)
 		if c.waited() {
-			c = &call{server: s} // Others may still hold the old one.
+			c = &call{server: s}            // Others may still hold the old one.
+			wantedIdle = max(wantedIdle, 2) // The next request may wait too, and then needs no new worker.
 		}
 		// This comes before the reply, or the job's next request would find no worker idle.
 		stay := s.idle.Load() < wantedIdle
