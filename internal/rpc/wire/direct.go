@@ -90,19 +90,27 @@ func (r *records) read() (kind byte, body mem.Buffer, err error) {
 	}
 }
 
-// write sends nothing once ctx has ended, so that a call's late record can't fall
-// among those of the next.
+// record returns the buffers of one.
+func record(kind byte, body ...mem.Buffer) mem.BufferSlice {
+	header := binary.BigEndian.AppendUint32(append(make([]byte, 0, recordHeaderSize), kind), uint32(mem.BufferSlice(body).Len()))
+	return append(mem.BufferSlice{mem.SliceBuffer(header)}, body...)
+}
+
 func (r *records) write(ctx context.Context, kind byte, body ...mem.Buffer) error {
+	return r.writeAll(ctx, record(kind, body...))
+}
+
+// writeAll sends nothing once ctx has ended, so that a call's late record can't fall
+// among those of the next.
+func (r *records) writeAll(ctx context.Context, records mem.BufferSlice) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	left := mem.BufferSlice(body).Len()
-	r.conn.socket.gather(min(recordHeaderSize+left, writeSize))
-	_, _ = r.out.Write(binary.BigEndian.AppendUint32(append(r.out.AvailableBuffer(), kind), uint32(left))) // Flush repeats an error.
-	room := writeSize - recordHeaderSize
-	for _, buffer := range body {
+	left, room := records.Len(), writeSize
+	r.conn.socket.gather(min(left, room))
+	for _, buffer := range records {
 		for rest := buffer.ReadOnlyData(); len(rest) > 0; {
 			if room == 0 {
 				if err := r.flush(); err != nil {

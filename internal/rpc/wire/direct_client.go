@@ -124,8 +124,12 @@ func (d *Direct) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	c := &clientCall{client: d, records: r, oneReply: !desc.ServerStreams}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.spare = context.AfterFunc(c.ctx, func() { _ = r.conn.Close() })
-	r.beat(c.ctx, func() {})                              // RecvMsg finds out for itself.
-	_ = r.write(c.ctx, kindCall, mem.SliceBuffer(method)) // RecvMsg will say why.
+	r.beat(c.ctx, func() {}) // RecvMsg finds out for itself.
+	if opening := record(kindCall, mem.SliceBuffer(method)); desc.ClientStreams {
+		_ = r.writeAll(c.ctx, opening) // RecvMsg will say why.
+	} else {
+		c.opening = opening
+	}
 	return c, nil
 }
 
@@ -142,6 +146,7 @@ type clientCall struct {
 	client   *Direct
 	records  *records
 	oneReply bool
+	opening  mem.BufferSlice // of a call with one request, which goes with that and its end in one packet
 	ctx      context.Context
 	cancel   context.CancelFunc
 	spare    func() bool // keeps the connection open past ctx
@@ -158,8 +163,15 @@ func (c *clientCall) SendMsg(message any) error {
 		return err
 	}
 	defer data.Free()
-	if c.closed.Load() || c.records.write(c.ctx, kindMessage, data...) != nil {
+	out := record(kindMessage, data...)
+	if c.opening != nil {
+		out = slices.Concat(c.opening, out, record(kindCloseSend))
+	}
+	if c.closed.Load() || c.records.writeAll(c.ctx, out) != nil {
 		return io.EOF
+	}
+	if c.opening != nil {
+		c.closed.Store(true)
 	}
 	return nil
 }
