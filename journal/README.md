@@ -91,6 +91,7 @@ Each file here records one design decision: the problem, the options with their 
 | [reading-lists](reading-lists.md) | Fronts report their order, and the crowd follows it |
 | [runners](runners.md) | A process goes ahead of the job and fills the kernel's caches; lists have names, and outlive updates |
 | [feeds](feeds.md) | Workers pass on packs that a store has signed |
+| [joints](joints.md) | A large crowd gets each pack as one zstd stream; why a follower's CPU didn't fall |
 | [turns](turns.md) | On full cores, some jobs are served at a lower priority |
 | [trails](trails.md) | A map from each file to the next. *Replaced by reading-lists* |
 | [relays](relays.md), [fan-out](fan-out.md) | Relays among stores, and neighbours among workers. *Replaced by feeds and route* |
@@ -110,6 +111,7 @@ Each file here records one design decision: the problem, the options with their 
 | [views-for-users](views-for-users.md) | A helper with a file capability makes a user's mount namespace |
 | [guards](guards.md) | The directories above a mount become an ACL of its top |
 | [read-ahead](read-ahead.md), [columns-and-rows](columns-and-rows.md) | One policy of read-ahead, which learns the lengths of runs |
+| [parts-and-streams](parts-and-streams.md) | Random readers get parts of blocks, and streams pass through reused memory |
 | [stalled-read-ahead](stalled-read-ahead.md) | The oldest read-ahead fails once too many wait |
 | [read-timeout](read-timeout.md) | What a timeout means on a mount. *Its clocks for page faults were replaced by failed-reads* |
 | [failed-reads](failed-reads.md) | A reader whose error would be lost gets a signal, and its job fails |

@@ -1,6 +1,6 @@
 # One read path, and the formats that follow from it
 
-**This is an agreed design, and none of it is built yet.** Its figures come from the studies of c593eaaa and from the entries that it names.
+**This is the design as it was agreed; `reader/view/bring.go` has it as built.** Fills still begin no flights, and a pack comes by `bringPack`, since a follower doesn't know its blocks. Its figures come from the studies of c593eaaa and from the entries that it names.
 
 ## The problem
 

@@ -14,7 +14,8 @@ import (
 //
 //	frames | joint | its length (4) | certificate | signature | their two lengths (2 each)
 //
-// The signature covers the segment's name and all before the certificate. So a pack can pass through any
+// It has a joint, and that length, only if its first frame is joined. The signature covers the
+// segment's name and all before the certificate. So a pack can pass through any
 // worker, and its reader needs no call to check it. Frames name their own blocks, so even
 // the wrong pack could give no wrong byte.
 const (
@@ -39,7 +40,7 @@ func (p *Pack) Size() int64 { return int64(cap(p.bytes)) }
 
 // digest is BLAKE3, which takes a third of the time of SHA-256. Every follower hashes every pack.
 func digest(segment list.Segment, signed []byte) (sum [32]byte) {
-	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 3\x00"))
+	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 2\x00"))
 	for _, n := range []uint64{segment.List, uint64(segment.From), uint64(segment.To)} {
 		name = binary.BigEndian.AppendUint64(name, n)
 	}
@@ -58,10 +59,17 @@ func seal(network Network, segment list.Segment, frames []block.Frame, joint blo
 		length += len(frame)
 	}
 	bytes := make([]byte, 0, length+usualSigning)
-	for _, frame := range frames {
-		bytes = append(bytes, frame...)
+	for _, joined := range []bool{true, false} {
+		for _, frame := range frames {
+			if frame.Joined() == joined {
+				bytes = append(bytes, frame...)
+			}
+		}
 	}
-	bytes = binary.BigEndian.AppendUint32(append(bytes, joint...), uint32(len(joint)))
+	if len(joint) > 0 {
+		bytes = binary.BigEndian.AppendUint32(append(bytes, joint...), uint32(len(joint)))
+	}
+	length = len(bytes)
 	certificate, signature, err := network.Sign(digest(segment, bytes))
 	if err != nil {
 		return nil, err
@@ -90,13 +98,16 @@ func open(network Network, segment list.Segment, bytes []byte) (*Pack, error) {
 
 // split takes apart a pack whose signed part has that length.
 func split(bytes []byte, length int) (*Pack, error) {
-	end := length - lengthSize
-	if end < 0 || int(binary.BigEndian.Uint32(bytes[end:])) > end {
-		return nil, errBadPack
+	p, rest := &Pack{bytes: bytes}, bytes[:length]
+	if first, _, err := block.Parse(rest); err == nil && first.Joined() {
+		end := length - lengthSize
+		jointAt := end - int(binary.BigEndian.Uint32(rest[end:]))
+		if jointAt < 0 {
+			return nil, errBadPack
+		}
+		p.Joint, rest = rest[jointAt:end], rest[:jointAt]
 	}
-	jointAt := end - int(binary.BigEndian.Uint32(bytes[end:]))
-	p := &Pack{bytes: bytes, Joint: bytes[jointAt:end]}
-	for rest := bytes[:jointAt]; len(rest) > 0; {
+	for len(rest) > 0 {
 		frame, after, err := block.Parse(rest)
 		if err != nil {
 			return nil, err
