@@ -100,6 +100,7 @@ Each file here records one design decision: the problem, the options with their 
 
 | File | Decided |
 |---|---|
+| [one-read-path](one-read-path.md) | Reads, read-ahead, fills and feeds have one way into a view |
 | [lean-mount](lean-mount.md) | The mount has its own FUSE loop |
 | [fuse-requests](fuse-requests.md) | Which requests a file costs. *Its loop and lingering were replaced by lean-mount* |
 | [follower-cpu](follower-cpu.md) | Fewer wake-ups in Go's runtime, and BLAKE3 for packs |

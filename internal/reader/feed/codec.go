@@ -14,7 +14,7 @@ const (
 	// From quickCrowd on, frames are sealed with LZ4: a sixth more bytes, and 0.4 s less CPU for each follower.
 	quickCrowd = 20
 	// From jointCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
-	// A joint has 30% fewer bytes than LZ4, for 0.3 s more CPU.
+	// A joint has 30% fewer bytes than LZ4, for 0.5 s more CPU.
 	jointCrowd = 128
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
