@@ -158,7 +158,7 @@ func TestARestoredDestinationLosesNoHold(t *testing.T) {
 	restore := c.catalogs[0].backUp()
 	start(c.catalogs...)
 	jobs, snapshots := pinSeveral(c, "forgotten")
-	pins, err := c.site.Control().Pins(c.ctx, &pb.Empty{})
+	pins, err := c.site.Control().Pins(c.ctx, &pb.PinsRequest{})
 	require.NoError(t, err)
 	stop(c.catalogs...)
 	restore()
@@ -185,7 +185,7 @@ func TestADestinationRestoredWithTheNewestHeadWaitsForItsAgents(t *testing.T) {
 	restore := c.catalogs[0].backUp()
 	start(c.catalogs...)
 	job := c.pin("silent")
-	pins, err := c.site.Control().Pins(c.ctx, &pb.Empty{})
+	pins, err := c.site.Control().Pins(c.ctx, &pb.PinsRequest{})
 	require.NoError(t, err)
 	c.eventually(func(t *assert.CollectT) {
 		ledger, _ := os.ReadFile(filepath.Join(c.source.dir, "ledger.json"))

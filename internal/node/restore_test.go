@@ -56,7 +56,7 @@ func (c *cluster) agent() *lease.Manager {
 }
 
 func (c *cluster) pins() *pb.PinsReply {
-	reply, err := c.site.Control().Pins(c.ctx, &pb.Empty{})
+	reply, err := c.site.Control().Pins(c.ctx, &pb.PinsRequest{})
 	require.NoError(c.t, err)
 	return reply
 }

@@ -82,7 +82,7 @@ func TestAPinThatEndsDuringAnEvacuationFailsNoOther(t *testing.T) {
 	c.source.cfg.Source.HoldBudget = 1
 	start(c.source)
 	c.eventually(func(t *assert.CollectT) {
-		pins, err := c.site.Control().Pins(c.ctx, &pb.Empty{})
+		pins, err := c.site.Control().Pins(c.ctx, &pb.PinsRequest{})
 		assert.True(t, err == nil && !slices.ContainsFunc(pins.Pins, func(pin *pb.Pin) bool { return pin.NextHold == 0 }))
 	})
 	short.end()

@@ -142,7 +142,7 @@ func (s *Store) repairKept(ctx context.Context) {
 				s.keptDue.Store(true)
 				found, err := s.keepAgain(ctx, l, claim, checked[claim], now == state)
 				if found.lost > 0 || err != nil {
-					if need := s.livePins(ctx).need(claim); need == unneeded {
+					if need := s.livePins(ctx, claim).need(claim); need == unneeded {
 						found.lost, err = 0, nil // The other stores were only quicker to free its blocks.
 					} else if need == unknown {
 						found.lost, err = 0, cmp.Or(err, errPinsUnknown)
@@ -283,7 +283,7 @@ func (s *Store) releaseUnneeded(ctx context.Context) (released bool) {
 	if len(claims) == 0 {
 		return false
 	}
-	live := s.livePins(ctx)
+	live := s.livePins(ctx, slices.Collect(maps.Keys(claims))...)
 	var err error
 	for claim := range claims {
 		if live.need(claim) == unneeded {
@@ -329,10 +329,26 @@ func (set pinSet) need(claim disk.Claim) need {
 	return verdict
 }
 
-func (s *Store) livePins(ctx context.Context) pinSet {
+// livePins asks only for the pins of those claims.
+func (s *Store) livePins(ctx context.Context, claims ...disk.Claim) pinSet {
+	var ids []string
+	for _, claim := range claims {
+		ids = append(ids, claim.Pins()...)
+	}
 	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
-	reply, _ := s.site.Control().Pins(ctx, &pb.Empty{})
+	reply, _ := pb.FindPins(ctx, s.site.Control().Pins, ids)
+	return pinSetOf(reply)
+}
+
+func (s *Store) allPins(ctx context.Context) pinSet {
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
+	defer cancel()
+	reply, _ := pb.ListPins(ctx, s.site.Control().Pins)
+	return pinSetOf(reply)
+}
+
+func pinSetOf(reply *pb.PinsReply) pinSet {
 	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
 	live := pinSet{byID: map[string]*pb.Pin{}, complete: reply.GetComplete() && reply.Head.GetNumber() != 0, allStores: reply.GetAllStores()}
 	for _, pin := range reply.GetPins() {

@@ -78,7 +78,7 @@ func (s *Store) reportLosses(ctx context.Context) {
 
 // judgeLosses brings hurt, which is by pin, up to date. What it can't judge yet is noted again.
 func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt map[string]hurtPin) {
-	live := s.livePins(ctx)
+	live := s.allPins(ctx)
 	ours := func(pin *pb.Pin) bool { return pin.GetHold() > pin.GetSnapshot().GetNumber() && !pin.LostFiles }
 	maps.DeleteFunc(hurt, func(id string, _ hurtPin) bool {
 		return (live.complete || live.byID[id] != nil) && !ours(live.byID[id])

@@ -192,7 +192,7 @@ func (r *rig) renewFor(ctx context.Context, who string) (stop func()) {
 	}
 	return goUntilStopped(ctx, func(ctx context.Context) {
 		for monitor.Sleep(ctx, pinLifetime/4) {
-			reply, _ := r.site.Control().Pins(ctx, &pb.Empty{})
+			reply, _ := r.site.Control().Pins(ctx, &pb.PinsRequest{})
 			pins := slices.DeleteFunc(reply.GetPins(), func(pin *pb.Pin) bool {
 				return !slices.ContainsFunc(views, func(v agent.View) bool { return v.Pin.ID == pin.Id })
 			})

@@ -216,7 +216,7 @@ func (j *oldJob) evacuate(ctx context.Context) error {
 	}
 	j.budgetEnds = time.Now().Add(budgetTime)
 	err := j.await(ctx, healTimeout, func(ctx context.Context) error {
-		reply, err := j.site.Control().Pins(ctx, &pb.Empty{})
+		reply, err := j.site.Control().Pins(ctx, &pb.PinsRequest{})
 		if err == nil && slices.ContainsFunc(reply.Pins, func(pin *pb.Pin) bool { return pin.Hold == j.view.Number }) {
 			err = fmt.Errorf("snapshot %d wasn't evacuated: %s", j.view.Number, j.catalogProblems(ctx))
 		}

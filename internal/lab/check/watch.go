@@ -134,7 +134,7 @@ func (r *rig) storesSound(ctx context.Context) error {
 
 // released returns nil if nothing is held for any job.
 func (r *rig) released(ctx context.Context) error {
-	if reply, err := r.site.Control().Pins(ctx, &pb.Empty{}); err != nil || len(reply.Pins) > 0 {
+	if reply, err := r.site.Control().Pins(ctx, &pb.PinsRequest{}); err != nil || len(reply.Pins) > 0 {
 		return errors.Join(err, fmt.Errorf("pins remain: %v", reply.GetPins()))
 	}
 	if reply, err := r.source.Holds(ctx, &pb.Empty{}); err != nil || len(reply.Holds) > idleHolds {

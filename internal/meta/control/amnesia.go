@@ -76,7 +76,7 @@ func notePromise(tx *quorum.Tx, site []byte, confirmed int64) {
 }
 
 func promisePending(tx *quorum.Tx) bool {
-	for range quorum.List[wrapperspb.Int64Value](tx, promisedPrefix) {
+	for range quorum.ListFrom[wrapperspb.Int64Value](tx, promisedPrefix, "", 1) {
 		return true
 	}
 	return false

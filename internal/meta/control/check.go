@@ -13,7 +13,7 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// With these limits and maxPins, a list of all pins fits in one message.
+// With these limits, pb.PinsAtOnce pins fit in one message.
 const (
 	maxSubtreeBytes = 1024
 	maxOwnerBytes   = 320

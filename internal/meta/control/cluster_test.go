@@ -234,7 +234,8 @@ func (n *testNode) renew(pins ...*pb.Pin) (ended []string) {
 // pins leaves out the site's own after a long stop, which any restore is on a slow enough machine. state has them.
 func (n *testNode) pins() *pb.PinsReply {
 	n.c.t.Helper()
-	reply, err := retry(n.c.ctx, n.rpc.Pins, &pb.Empty{})
+	var reply *pb.PinsReply
+	err := settle(func() (err error) { reply, err = pb.ListPins(n.c.ctx, n.rpc.Pins); return err })
 	require.NoError(n.c.t, err)
 	reply.Pins = slices.DeleteFunc(reply.Pins, func(pin *pb.Pin) bool { return strings.HasPrefix(pin.Id, restartPrefix) })
 	return reply

@@ -159,13 +159,3 @@ func markUnwitnessed(tx *quorum.Tx, key string) {
 func unwitnessed(tx *quorum.Tx, key string) bool {
 	return tx.Get(unwitnessedPrefix+key, &wrapperspb.UInt64Value{})
 }
-
-// awaitWitnessed returns once the last changes of those keys are confirmed.
-func (n *Node) awaitWitnessed(ctx context.Context, keys ...string) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	return n.awaitWithin(ctx, n.granting, func(tx *quorum.Tx) (bool, error) {
-		return !slices.ContainsFunc(keys, func(key string) bool { return unwitnessed(tx, key) }), nil
-	})
-}

@@ -27,7 +27,7 @@ func testAnOldState(t *testing.T, alive time.Duration) {
 	c := newCluster(t, 1, time.Hour)
 	n := c.nodes[0]
 	held := func() (numbers []uint64) {
-		for _, pin := range n.state().Pins {
+		for _, pin := range n.state().Pins.List() {
 			numbers = append(numbers, pin.Hold)
 		}
 		return numbers
@@ -76,7 +76,7 @@ func TestTheSitesOwnPinIsNotEvacuatedAfterAKnownRestore(t *testing.T) {
 	n.publish(1, 2)
 	n.publish(2, 3)
 	move := func(hold uint64) (moving []*pb.Pin) {
-		pins := slices.DeleteFunc(n.state().Pins, func(pin *pb.Pin) bool { return pin.Hold != hold })
+		pins := slices.DeleteFunc(n.state().Pins.List(), func(pin *pb.Pin) bool { return pin.Hold != hold })
 		require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(n.c.ctx, pins); return err }))
 		return moving
 	}
@@ -85,7 +85,7 @@ func TestTheSitesOwnPinIsNotEvacuatedAfterAKnownRestore(t *testing.T) {
 	n.hear(false, 4, 0)
 	require.Equal(t, ids(job), ids(move(1)...))
 	require.Len(t, move(2), 1, "a move that has begun")
-	require.Len(t, n.state().Pins, 2)
+	require.Len(t, n.state().Pins.List(), 2)
 	require.False(t, n.state().Complete)
 }
 
@@ -98,8 +98,8 @@ func TestTheSitesOwnPinIsNotEvacuatedAfterASecondRestart(t *testing.T) {
 	n.c.start(n)
 	n.hear(false, 3, 0)
 	n.publish(2, 3)
-	pins := n.state().Pins
+	pins := n.state().Pins.List()
 	require.NotEmpty(t, pins)
 	require.NoError(t, settle(func() error { _, err := n.BeginMove(n.c.ctx, pins); return err }))
-	require.Empty(t, n.state().Pins)
+	require.Empty(t, n.state().Pins.List())
 }

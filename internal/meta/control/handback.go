@@ -71,7 +71,7 @@ func (n *Node) takeIn(ctx context.Context, from *testimony) error {
 		return err
 	}
 	for _, step := range []func() error{
-		func() error { return inBatches(ctx, n, from.ended(state.Pins), from.drop) },
+		func() error { return inBatches(ctx, n, from.ended(state.Pins.List()), from.drop) },
 		func() error { return n.putBackAll(ctx, from) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Names)), from.endName) },
 		func() error { return n.takeInSpent(ctx, from.all.Spent) },
@@ -204,7 +204,7 @@ func (t *testimony) endName(tx *quorum.Tx, key string) {
 		return
 	}
 	if last.Id != ended.Id {
-		tx.Put(key, ended) // Without a mark: there may be all of them, and the leader reads the names again.
+		tx.Put(key, ended) // Without a mark: there may be all of them.
 	}
 	if name, common := strings.CutPrefix(key, commonNamePrefix); common && !isSlurmName(name) && getEnded(tx, ended.Id) == nil {
 		// A site-wide name is forgotten with the record of its pin.

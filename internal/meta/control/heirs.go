@@ -35,9 +35,9 @@ func (n *Node) checkHeirs(tx *quorum.Tx, leaving string) error {
 	trees := (*known)()
 	own, up := trees[leaving]
 	needed := tree.History{}.With(getHead(tx), getNext(tx))
-	for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-		needed = append(needed, pin.Snapshot.Tree())
-		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
+	for _, group := range n.live.Load().upTo(tx).Groups() {
+		needed = append(needed, group.Snapshot)
+		for _, hold := range []uint64{group.Hold, group.NextHold} {
 			if held, ok := own.Numbered(hold); ok {
 				needed = append(needed, held)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,13 +49,12 @@ type keeper struct {
 	readAt time.Time // record shows all that was committed before this
 	urgent bool      // something waits for record
 	stores map[string]*witness
-	reread bool // names have been taken in without marks
 }
 
 // record is a copy as the leader sends it. It is immutable.
 type record struct {
 	header *pb.WitnessHeader
-	pages  map[uint32]page
+	pages  *book
 }
 
 // pending is a change that waits for the stores.
@@ -80,7 +80,7 @@ func (n *Node) keepWitnesses(ctx context.Context) {
 		if err := k.round(ctx, &epoch); err != nil && !errors.Is(err, quorum.ErrUnavailable) {
 			return
 		}
-		// A round goes through all pins, and mustn't take much from a burst that is making them.
+		// Each round costs the witnesses a sync, so a burst's pins share few.
 		monitor.Sleep(ctx, min(time.Since(began), witnessRetry))
 		select {
 		case <-changed:
@@ -115,15 +115,11 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 	}
 	k.mu.Update(func() { k.followLocked(ctx, members) })
 
-	k.mu.Lock()
 	began := time.Now()
-	if k.reread {
-		k.pager, k.reread = pager{}, false
-	}
-	k.mu.Unlock()
 	var header *pb.WitnessHeader
 	var seen reading
 	var span *pb.Span
+	var marks map[string]uint64
 	err := do(func(tx *quorum.Tx) {
 		// What a state in doubt lacks may be on a store that is yet to be heard.
 		if header = nil; namesInDoubt(tx) && (unvouched(tx) || getNext(tx).Number == 0) {
@@ -133,11 +129,11 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		next, custody := getNext(tx).Number, getCustody(tx)
 		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody, Writers: getCatalogSet(tx)}
 		header.Amnesia = getAmnesia(tx)
-		if seen = k.pager.read(tx); next != 0 {
-			seen.marks[nextKey] = next
+		if seen, marks = k.pager.read(tx), map[string]uint64{}; next != 0 {
+			marks[nextKey] = next
 		}
 		if len(custody.NextVoters) > 0 {
-			seen.marks[custodyKey] = votersMark(custody)
+			marks[custodyKey] = votersMark(custody)
 		}
 	})
 	if err != nil {
@@ -151,9 +147,10 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 	if err := k.pager.apply(seen); err != nil {
 		return err
 	}
+	maps.Copy(marks, k.pager.marks)
 	latest := k.record // Only the rounds change it.
-	mark, asked := seen.marks[followedKey]
-	if latest == nil || asked && mark != k.pending[followedKey].mark || !sameHeader(latest.header, header) || !samePages(latest.pages, k.pager.pages) {
+	mark, asked := marks[followedKey]
+	if latest == nil || asked && mark != k.pending[followedKey].mark || !sameHeader(latest.header, header) || latest.pages != k.pager.pages {
 		// The state must know of a copy before any store has it, or a restart would look like a restore.
 		if err := do(func(tx *quorum.Tx) {
 			custody := getCustody(tx)
@@ -165,7 +162,7 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		header.Custody.Lineage = extended(header.Custody.Lineage, span)
 		latest = &record{header, k.pager.pages}
 	}
-	k.notePending(seen.marks, latest.header.Revision)
+	k.notePending(marks, latest.header.Revision)
 	k.mu.Update(func() { k.record, k.readAt, k.urgent = latest, began, len(k.pending) > 0 })
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"farsnap/internal/meta/pinset"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
@@ -144,15 +145,14 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 	var now time.Duration
 	var due []*pb.Pin
 	tooOld := func(pin *pb.Pin, stamp time.Duration) bool { return stamp <= now-n.allowance(pin)-tick(lifetime) }
-	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
+	err := n.withPins(ctx, func(tx *quorum.Tx, live pinset.Set) {
 		now, due = uptime(tx), nil
 		stamps, lost := maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix)), n.lostUntil(tx)
-		for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-			if tooOld(pin, max(time.Duration(stamps[id].GetValue()), lost)) && (!pin.Overdue || lapseIsSeen(tx, pin)) {
+		for _, pin := range live.List() {
+			if tooOld(pin, max(time.Duration(stamps[pin.Id].GetValue()), lost)) && (!pin.Overdue || lapseIsSeen(tx, pin)) {
 				due = append(due, pin)
 			}
 		}
-		return nil
 	})
 	if err != nil || len(due) == 0 {
 		return err

@@ -76,6 +76,8 @@ type Node struct {
 	settings *config.Destination
 	site     *siteCopy
 	granting *semaphore.Weighted
+	live     atomic.Pointer[livePins] // as last read
+	room     atomic.Pointer[room]
 	source   atomic.Pointer[pb.SourceNews]
 	trees    atomic.Pointer[Trees]
 	workers  workers
@@ -97,6 +99,8 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 		return nil, err
 	}
 	n := &Node{id: id, member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting)}
+	n.live.Store(&livePins{})
+	n.room.Store(&room{users: usersRoom, slurm: slurmRoom, all: maxPins})
 	ctx, n.cancel = context.WithCancel(ctx)
 	saved := n.Site()
 	n.done.Go(func() { site.keep(ctx, saved) })
@@ -161,14 +165,4 @@ func (n *Node) awaitLeading(ctx context.Context, leading bool) bool {
 		pause(ctx, changed, time.Second)
 	}
 	return false
-}
-
-// pause waits for wake, but at most limit, and reports whether ctx outlasted it.
-func pause(ctx context.Context, wake <-chan struct{}, limit time.Duration) bool {
-	select {
-	case <-wake:
-	case <-time.After(limit):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -12,126 +14,146 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// The live pins and the jobs' ties are spread over the first pages of a copy, and the
-// ended and spent names over the rest.
-const (
-	livePages = 256
-	namePages = 768
-)
-
-type page struct {
-	data []byte // a pb.WitnessPage
-	sum  uint64
-}
-
-// pager lays the state out in pages. It reads all pins and ties each time. The names are too
-// many for that, so it reads them once, and after that those that are marked as unwitnessed.
+// pager lays the state out in pages. It reads all of it once, and after that only what has changed.
 type pager struct {
-	names map[uint32]*pb.WitnessPage // the ended and spent ones
-	pages map[uint32]page            // immutable; none is empty
+	at    quorum.Cursor
+	pages *book
+	marks map[string]uint64 // by the key that has changed
 }
 
-// reading is what one transaction saw.
+// reading is what one transaction saw. An empty value stands for one that is gone.
 type reading struct {
-	live  map[uint32]*pb.WitnessPage
-	names map[string]*pb.NamedPin // nil for one that is live or forgotten
+	at    quorum.Cursor
+	all   bool // it has everything, and not only changes
+	pins  map[string]*pb.Pin
+	jobs  map[string]string
+	names map[string]*pb.NamedPin // nil for one that is live, too
 	spent map[string]*pb.SpentNames
-	marks map[string]uint64 // by the key that has changed
+	marks map[string]*wrapperspb.UInt64Value
 }
 
 // read changes nothing, since the transaction may run again.
 func (p *pager) read(tx *quorum.Tx) reading {
-	r := reading{live: map[uint32]*pb.WitnessPage{}, names: map[string]*pb.NamedPin{}, marks: map[string]uint64{}}
-	r.spent = map[string]*pb.SpentNames{}
-	pageOf := func(key string) *pb.WitnessPage {
-		number := uint32(xxh3.HashString(key) % livePages)
-		if r.live[number] == nil {
-			r.live[number] = &pb.WitnessPage{Jobs: map[string]string{}}
-		}
-		return r.live[number]
+	r := reading{
+		at: tx.Cursor(), jobs: map[string]string{}, names: map[string]*pb.NamedPin{}, spent: map[string]*pb.SpentNames{},
+		marks: map[string]*wrapperspb.UInt64Value{},
 	}
-	live := map[string]bool{}
-	for id, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
-		pin.Hold, pin.NextHold, pin.Joined, live[id] = 0, 0, false, true
-		pin.Move, pin.Moved, pin.Abandoned = 0, 0, nil
-		page := pageOf(id)
-		page.Pins = append(page.Pins, pin)
+	keys, known := tx.ChangedSince(p.at)
+	if !known {
+		r.readAll(tx)
+		return r
 	}
-	for job, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix) {
-		pageOf(job).Jobs[job] = id.Value
-	}
-	note := func(key string, named *pb.NamedPin) {
-		if r.names[key] = nil; named.Id != "" && !live[named.Id] {
-			r.names[key] = named
-		}
-	}
-	if p.names == nil {
-		for _, prefix := range []string{userNamePrefix, commonNamePrefix} {
-			for name, named := range quorum.List[pb.NamedPin](tx, prefix) {
-				note(prefix+name, named)
+	r.pins = map[string]*pb.Pin{}
+	for key := range keys {
+		if marked, isMark := strings.CutPrefix(key, unwitnessedPrefix); isMark {
+			// The end of a pin changes only the mark of its name.
+			if r.marks[marked] = getIfAny[wrapperspb.UInt64Value](tx, key); keys[marked] || !isNameKey(marked) {
+				continue
 			}
+			key = marked
 		}
-		for shard, spent := range quorum.List[pb.SpentNames](tx, spentPrefix) {
-			r.spent[spentPrefix+shard] = spent
-		}
-	}
-	for key, mark := range quorum.List[wrapperspb.UInt64Value](tx, unwitnessedPrefix) {
-		if r.marks[key] = mark.Value; isNameKey(key) {
-			note(key, getNamed(tx, key))
+		if id, isPin := strings.CutPrefix(key, pinPrefix); isPin {
+			r.pins[id] = getPin(tx, id)
+		} else if job, isTie := strings.CutPrefix(key, jobPrefix); isTie {
+			r.jobs[job] = idOfJob(tx, job)
 		} else if strings.HasPrefix(key, spentPrefix) {
-			r.spent[key] = getSpent(tx, key)
+			r.spent[key] = getIfAny[pb.SpentNames](tx, key)
+		} else if isNameKey(key) {
+			named := getNamed(tx, key)
+			r.noteName(key, named, getPin(tx, named.Id))
 		}
 	}
 	return r
+}
+
+func (r *reading) readAll(tx *quorum.Tx) {
+	r.all, r.pins = true, maps.Collect(quorum.List[pb.Pin](tx, pinPrefix))
+	r.marks = maps.Collect(quorum.List[wrapperspb.UInt64Value](tx, unwitnessedPrefix))
+	for job, id := range quorum.List[wrapperspb.StringValue](tx, jobPrefix) {
+		r.jobs[job] = id.Value
+	}
+	for _, prefix := range []string{userNamePrefix, commonNamePrefix} {
+		for name, named := range quorum.List[pb.NamedPin](tx, prefix) {
+			r.noteName(prefix+name, named, r.pins[named.Id])
+		}
+	}
+	for shard, spent := range quorum.List[pb.SpentNames](tx, spentPrefix) {
+		r.spent[spentPrefix+shard] = spent
+	}
+}
+
+func (r *reading) noteName(key string, named *pb.NamedPin, live *pb.Pin) {
+	if r.names[key] = nil; named.Id != "" && live == nil {
+		r.names[key] = named
+	}
 }
 
 func isNameKey(key string) bool {
 	return strings.HasPrefix(key, userNamePrefix) || strings.HasPrefix(key, commonNamePrefix)
 }
 
-// apply brings the pages up to a reading.
-func (p *pager) apply(r reading) error {
-	if p.names == nil {
-		p.names = map[uint32]*pb.WitnessPage{}
+// apply brings the pages up to a reading. After an error the pager is of no use.
+func (p *pager) apply(r reading) (err error) {
+	if p.at = r.at; r.all {
+		p.pages, p.marks = &book{}, map[string]uint64{}
 	}
-	changed := maps.Clone(r.live)
-	pageOf := func(key string) (uint32, *pb.WitnessPage) {
-		number := livePages + uint32(xxh3.HashString(key)%namePages)
-		if p.names[number] == nil {
-			p.names[number] = &pb.WitnessPage{Names: map[string]*pb.NamedPin{}, Spent: map[string]*pb.SpentNames{}}
+	for key, mark := range r.marks {
+		if p.marks[key] = mark.GetValue(); mark == nil {
+			delete(p.marks, key)
 		}
-		return number, p.names[number]
+	}
+	opened := map[uint32]*pb.WitnessPage{}
+	pageOf := func(key string, first, count uint64) *pb.WitnessPage {
+		number := uint32(first + xxh3.HashString(key)%count)
+		if opened[number] == nil {
+			opened[number] = &pb.WitnessPage{}
+			err = cmp.Or(err, proto.Unmarshal(p.pages.page(number).data, opened[number]))
+		}
+		return opened[number]
+	}
+	for id, pin := range r.pins {
+		putOnPage(pageOf(id, 0, livePages), id, pin)
+	}
+	for job, id := range r.jobs {
+		setOrDelete(&pageOf(job, 0, livePages).Jobs, job, id)
 	}
 	for key, named := range r.names {
-		if number, page := pageOf(key); !proto.Equal(page.Names[key], named) {
-			if changed[number], page.Names[key] = page, named; named == nil {
-				delete(page.Names, key)
-			}
-		}
+		setOrDelete(&pageOf(key, livePages, namePages).Names, key, named)
 	}
 	for key, spent := range r.spent {
-		number, page := pageOf(key)
-		changed[number], page.Spent[key] = page, spent
+		setOrDelete(&pageOf(key, livePages, namePages).Spent, key, spent)
 	}
-	pages := map[uint32]page{}
-	for number, kept := range p.pages {
-		if number >= livePages && changed[number] == nil {
-			pages[number] = kept
+	encoded := map[uint32][]byte{}
+	for number, contents := range opened {
+		if err == nil {
+			encoded[number], err = proto.MarshalOptions{Deterministic: true}.Marshal(contents)
 		}
 	}
-	for number, contents := range changed {
-		data, err := proto.MarshalOptions{Deterministic: true}.Marshal(contents)
-		if err != nil {
-			return err
-		}
-		if len(data) > 0 {
-			pages[number] = page{data, xxh3.Hash(data)}
-		}
-	}
-	p.pages = pages
-	return nil
+	p.pages = p.pages.with(encoded)
+	return err
 }
 
-func samePages(a, b map[uint32]page) bool {
-	return maps.EqualFunc(a, b, func(a, b page) bool { return a.sum == b.sum })
+// putOnPage keeps the pins in the order of their ids, and takes their holds off.
+func putOnPage(page *pb.WitnessPage, id string, pin *pb.Pin) {
+	i, had := slices.BinarySearchFunc(page.Pins, id, func(pin *pb.Pin, id string) int { return cmp.Compare(pin.Id, id) })
+	if had {
+		page.Pins = slices.Delete(page.Pins, i, i+1)
+	}
+	if pin != nil {
+		pin.Hold, pin.NextHold, pin.Joined = 0, 0, false
+		pin.Move, pin.Moved, pin.Abandoned = 0, 0, nil
+		page.Pins = slices.Insert(page.Pins, i, pin)
+	}
+}
+
+func setOrDelete[V comparable](m *map[string]V, key string, value V) {
+	var none V
+	switch {
+	case value == none:
+		delete(*m, key)
+	case *m == nil:
+		*m = map[string]V{key: value}
+	default:
+		(*m)[key] = value
+	}
 }

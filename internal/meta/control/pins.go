@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
@@ -216,7 +217,7 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	}
 	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
 	own, _ := pb.SplitJob(request.Job)
-	if err := admitPin(tx, uid, own != "" && own == name); err != nil {
+	if err := n.room.Load().admitPin(tx, uid, own != "" && own == name); err != nil {
 		return nil, err
 	}
 	owner := request.Owner
@@ -232,86 +233,21 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	return pin, nil
 }
 
-func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.RenewReply, error) {
-	if err := checkRenewal(request.Pins); err != nil {
-		return nil, err
-	}
-	reply := &pb.RenewReply{Source: s.n.source.Load()}
-	for pins, first := request.Pins, true; first || len(pins) > 0; first = false {
-		some := pins[:min(batch, len(pins))]
-		pins = pins[len(some):]
-		ended, err := s.n.renewPins(ctx, some, request.HighWater, !request.Listed && storeOf(ctx) == "")
-		if err != nil {
-			return nil, err
-		}
-		reply.Ended = append(reply.Ended, ended...)
-	}
-	return reply, s.n.hearShown(ctx, request.Shown)
-}
-
-// renewPins also takes back the pins that the destination has lost: those that
-// it knows nothing of, and that are too recent to have ended and been forgotten.
-// That may end other pins, and a transaction doesn't see its own writes, so each takes
-// back one pin of a name, and the answer comes from one that takes back none.
-func (n *Node) renewPins(ctx context.Context, pins []*pb.Pin, seen uint64, claims bool) (ended []string, err error) {
-	for lost := true; lost && err == nil; {
-		err = n.member.Do(ctx, func(tx *quorum.Tx) error {
-			if ended, lost = nil, false; replaced(tx) {
-				return errReplaced
-			}
-			noteCaller(ctx, tx)
-			changed := map[string]bool{} // names
-			for _, pin := range pins {
-				switch live := getPin(tx, pin.Id); {
-				case changed[pin.Name]:
-				case live != nil:
-					if claims && !pin.Unclaimed && live.Name != "" && !knownSince(live, thisSpan(tx).Epoch) {
-						live.Claimed = revision(tx)
-						tx.Put(pinPrefix+live.Id, live)
-					}
-					n.renew(tx, live)
-				case hasEnded(tx, pin.Id, pin.Revision):
-					ended = append(ended, pin.Id)
-				case nameOutlived(tx, pin):
-					if !unvouched(tx) { // Till then a later copy may bring it back.
-						ended = append(ended, pin.Id)
-					}
-				case storeOf(ctx) != "" && pin.Name != "": // Taking it back could end another.
-				default:
-					takeBack(tx, pin)
-					seen, lost, changed[pin.Name] = max(seen, pin.Snapshot.Number), true, pin.Name != ""
-				}
-			}
-			n.witness(tx, seen, callerName(ctx), lost)
-			return nil
-		})
-	}
-	return ended, err
-}
-
-func (s service) Pins(ctx context.Context, _ *pb.Empty) (*pb.PinsReply, error) {
-	state, err := s.n.State(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.PinsReply{
-		Pins: state.Pins, Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Unvouched: state.Unvouched,
-		AllStores: state.AllStores,
-	}, nil
-}
-
-func getPin(tx *quorum.Tx, id string) *pb.Pin {
-	if pin := (&pb.Pin{}); tx.Get(pinPrefix+id, pin) {
-		return pin
+// getIfAny returns nil for an absent key.
+func getIfAny[T any, M interface {
+	*T
+	proto.Message
+}](tx *quorum.Tx, key string) M {
+	if message := M(new(T)); tx.Get(key, message) {
+		return message
 	}
 	return nil
 }
+
+func getPin(tx *quorum.Tx, id string) *pb.Pin { return getIfAny[pb.Pin](tx, pinPrefix+id) }
 
 func getEnded(tx *quorum.Tx, id string) *pb.EndedPin {
-	if ended := (&pb.EndedPin{}); tx.Get(endedPrefix+id, ended) {
-		return ended
-	}
-	return nil
+	return getIfAny[pb.EndedPin](tx, endedPrefix+id)
 }
 
 // hasEnded takes a pin that isn't live for ended, if it is old enough to have been forgotten.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/meta/pinset"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
@@ -16,15 +17,18 @@ import (
 // alone can have half of the room, and each who fills up leaves half of what they found.
 // The room is larger for a Slurm job's own pin, and root may take every free pin.
 const (
-	maxPins   = 10_000 // lets a list of all pins fit in one message
-	slurmRoom = 9_500
-	usersRoom = 8_000
+	maxPins   = 150_000 // Each catalog node has them all in memory.
+	slurmRoom = 140_000
+	usersRoom = 120_000
 
 	// maxGranting bounds a node's concurrent transactions that may make a pin. A commit
 	// isn't conditional on the counts, which would make a burst commit one pin at a time,
 	// so each of these can pass a limit by one.
 	maxGranting = 128
 )
+
+// room is how many pins there may be before each kind is refused.
+type room struct{ users, slurm, all int }
 
 // withinShare gives the last eighth of the room out in small shares, or a dozen users could take it all.
 func withinShare(own, total, room int) bool {
@@ -35,16 +39,16 @@ func withinShare(own, total, room int) bool {
 func ownedPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", ownedPrefix, uid) }
 
 // admitPin returns an error if a user may have no more pins.
-func admitPin(tx *quorum.Tx, uid uint32, forSlurm bool) error {
-	total, room := tx.Count(pinPrefix), usersRoom
+func (r *room) admitPin(tx *quorum.Tx, uid uint32, forSlurm bool) error {
+	total, limit := tx.Count(pinPrefix), r.users
 	if forSlurm {
-		room = slurmRoom
+		limit = r.slurm
 	}
-	if total >= maxPins {
+	if total >= r.all {
 		return status.Errorf(codes.ResourceExhausted,
 			"the destination has %d pins, which is the limit; root can end a user's with `farsnap unpin --all --user USER`", total)
 	}
-	if own := tx.Count(ownedPrefixOf(uid)); uid != 0 && !withinShare(own, total, room) {
+	if own := tx.Count(ownedPrefixOf(uid)); uid != 0 && !withinShare(own, total, limit) {
 		return status.Errorf(codes.ResourceExhausted, "you have %d of the destination's %d pins, which is your limit; "+
 			"end some with `farsnap unpin --all --unrenewed 1h`, or give a job's workers one --pin", own, total)
 	}
@@ -60,22 +64,22 @@ func admitJob(tx *quorum.Tx, uid uint32) error {
 	return nil
 }
 
-// quotaProblems names the users who are refused new pins or jobs.
-func quotaProblems(tx *quorum.Tx) (problems []*pb.Problem) {
+// problems names the users who are refused new pins or jobs.
+func (r *room) problems(tx *quorum.Tx, live pinset.Set) (problems []*pb.Problem) {
 	problem := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	// Below half of the room, everybody is within their share.
-	if pins := tx.Count(pinPrefix); pins >= usersRoom {
+	if pins := live.Len(); pins >= r.users {
 		problem("see `farsnap pins`, and end some with `farsnap unpin --all --user USER`",
-			"the destination has %d pins, so users are refused new ones; Slurm's jobs are at %d, and root at %d", pins, slurmRoom, maxPins)
-	} else if pins >= usersRoom/2 {
+			"the destination has %d pins, so users are refused new ones; Slurm's jobs are at %d, and root at %d", pins, r.slurm, r.all)
+	} else if pins >= r.users/2 {
 		owners := map[uint32]string{}
-		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+		for _, pin := range live.List() {
 			owners[pin.Owner.GetUid()] = pin.Owner.GetUser()
 		}
 		for _, uid := range slices.Sorted(maps.Keys(owners)) {
-			if own := tx.Count(ownedPrefixOf(uid)); uid != 0 && !withinShare(own, pins, usersRoom) {
+			if own := tx.Count(ownedPrefixOf(uid)); uid != 0 && !withinShare(own, pins, r.users) {
 				problem(fmt.Sprintf("end some with `farsnap unpin --all --user %d --unrenewed 1h`", uid),
 					"user %q has %d of %d pins, and is refused new ones", owners[uid], own, pins)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"farsnap/internal/meta/pinset"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
@@ -23,8 +24,8 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		lossy    []string // jobs
 		refusals []*pb.Problem
 	)
-	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
-		head, pins, restore, now = pb.FromSnapshot(getHead(tx)), tx.Count(pinPrefix), getRestore(tx), uptime(tx)
+	err := n.withPins(ctx, func(tx *quorum.Tx, live pinset.Set) {
+		head, pins, restore, now = pb.FromSnapshot(getHead(tx)), live.Len(), getRestore(tx), uptime(tx)
 		if waiting = (&pb.Problem{}); !tx.Get(waitKey, waiting) {
 			waiting = nil
 		}
@@ -44,7 +45,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		var unclaimed []*pb.Pin
 		amnesia := getAmnesia(tx)
 		lossy = nil
-		for _, pin := range quorum.List[pb.Pin](tx, pinPrefix) {
+		for _, pin := range live.List() {
 			if pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber() { // The source names the others.
 				lossy = append(lossy, pin.Job())
 			}
@@ -52,8 +53,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 				unclaimed = append(unclaimed, pin)
 			}
 		}
-		refusals = append(quotaProblems(tx), n.amnesiaProblems(tx, unclaimed)...)
-		return nil
+		refusals = append(n.room.Load().problems(tx, live), n.amnesiaProblems(tx, unclaimed)...)
 	})
 	report := <-surveyed
 	problem := func(what, remedy string) {

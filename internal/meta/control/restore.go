@@ -105,7 +105,7 @@ func (s service) Dismiss(ctx context.Context, request *pb.DismissRequest) (*pb.E
 	if err != nil {
 		return nil, err
 	}
-	pins := slices.DeleteFunc(state.Pins, func(pin *pb.Pin) bool {
+	pins := slices.DeleteFunc(state.Pins.List(), func(pin *pb.Pin) bool {
 		return pin.Snapshot.GetNumber() != request.Snapshot || request.Snapshot <= state.Head.Number
 	})
 	return &pb.Empty{}, s.n.Repair(ctx, pins, func(*pb.Pin) *pb.Snapshot { return nil })

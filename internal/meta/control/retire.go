@@ -76,7 +76,7 @@ func awaitKnown(ctx context.Context, s *site.Site, name string, dead bool, progr
 			return err
 		}
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
-		state, err := s.Control().Pins(probe, &pb.Empty{})
+		state, err := s.Control().Pins(probe, &pb.PinsRequest{OnlyIds: true})
 		cancel()
 		doubt, unlisted := err != nil || state.Unvouched, isUnlisted(ctx, s, current, name)
 		probe, cancel = context.WithTimeout(ctx, probeTimeout) // This copy of the site may be late.

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
@@ -105,11 +104,8 @@ func (n *Node) unpin(ctx context.Context, request *pb.UnpinRequest, ids []string
 
 // spares reports that a pin is no longer as it was when the caller decided to end it.
 func (n *Node) spares(tx *quorum.Tx, request *pb.UnpinRequest, pin *pb.Pin) bool {
-	if listed, given := request.Uses[pin.Id]; given {
-		use := &wrapperspb.UInt64Value{}
-		if tx.Get(usePrefix+pin.Id, use); use.Value != listed {
-			return true
-		}
+	if listed, given := request.Uses[pin.Id]; given && useOf(tx, pin.Id) != listed {
+		return true
 	}
 	return request.Seen != nil && request.Seen.Id != pin.Id ||
 		request.UnlessJoined && pin.Joined ||

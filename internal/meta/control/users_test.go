@@ -144,6 +144,8 @@ func TestAnEndedNameNeverGivesANewerTree(t *testing.T) {
 func TestOneUserCantTakeAllPins(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
+	const usersRoom = 8_000
+	n.room.Store(&room{users: usersRoom, slurm: 9_500, all: 10_000})
 	// fill asks for pins until one is refused.
 	fill := func(request func() *pb.PinRequest) {
 		inParallel(t, 200, 200, func(int) error {

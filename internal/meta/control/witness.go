@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -160,7 +161,7 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	})
 	monitor.Signal(k.wake)
 	var sent *record
-	revision, sums := summary.Header.GetRevision(), summary.Sums
+	revision := summary.Header.GetRevision()
 	for k.mu.Await(ctx, func() bool { return k.readAt.After(takenIn) && k.record != nil && k.record != sent }) {
 		k.mu.AwaitFor(ctx, rand.N(idleRound), func() bool { return k.urgent || sent == nil })
 		k.mu.Lock()
@@ -169,7 +170,11 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 		if latest == nil {
 			continue
 		}
-		if sums, err = k.send(ctx, client, s, revision, sums, latest); err != nil {
+		changed := latest.pages.unlike(summary.Sums)
+		if sent != nil {
+			changed, summary.Sums = latest.pages.since(sent.pages), nil
+		}
+		if err := k.send(ctx, client, s, &pb.WitnessPart{Header: latest.header, Replaces: revision}, changed); err != nil {
 			return err
 		}
 		sent, revision = latest, latest.header.Revision
@@ -192,7 +197,6 @@ func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, who string
 	if from.all, err = readPages(ctx, client, header.Revision); err != nil {
 		return false, err
 	}
-	defer k.mu.Update(func() { k.reread = true })
 	if err := k.n.takeIn(ctx, from); err != nil {
 		return false, err
 	}
@@ -222,28 +226,19 @@ func readPages(ctx context.Context, client pb.WitnessClient, revision int64) (*p
 	return nil, cmp.Or(err, errors.New("the store's copy is larger than any state"))
 }
 
-// send writes the pages that differ from a store's, and returns the sums that it then has.
-func (k *keeper) send(ctx context.Context, client pb.WitnessClient, s *witness, replaces int64, had map[uint32]uint64, r *record) (map[uint32]uint64, error) {
-	parts, sums := []*pb.WitnessPart{{Header: r.header, Replaces: replaces}}, map[uint32]uint64{}
-	for number, p := range r.pages {
-		if sums[number] = p.sum; had[number] != p.sum {
-			parts = append(parts, &pb.WitnessPart{Number: number, Page: p.data})
-		}
-	}
-	for number := range had {
-		if _, kept := sums[number]; !kept {
-			parts = append(parts, &pb.WitnessPart{Number: number})
-		}
-	}
-	return sums, k.call(ctx, s, func(ctx context.Context) error {
+// send writes a header and some pages to a store.
+func (k *keeper) send(ctx context.Context, client pb.WitnessClient, s *witness, first *pb.WitnessPart, pages iter.Seq2[uint32, page]) error {
+	return k.call(ctx, s, func(ctx context.Context) error {
 		stream, err := client.Write(ctx)
 		if err != nil {
 			return err
 		}
-		for _, part := range parts {
-			if stream.Send(part) != nil {
+		err = stream.Send(first)
+		for number, p := range pages {
+			if err != nil {
 				break // The reply says why.
 			}
+			err = stream.Send(&pb.WitnessPart{Number: number, Page: p.data})
 		}
 		_, err = stream.CloseAndRecv()
 		return err

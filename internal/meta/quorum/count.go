@@ -1,38 +1,52 @@
 package quorum
 
-import "sync"
+import (
+	"strings"
 
-const maxCounts = 1024
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+)
 
-// counts has the last count under each prefix. A count visits every key, and keeps etcd from applying
-// meanwhile. If each transaction of a burst made its own, they could all run out of time together.
-type counts struct {
-	sync.Mutex
-	last map[string]count
-}
+// maxCounts bounds the prefixes whose counts a member keeps up.
+const maxCounts = 1 << 16
 
-type count struct {
-	keys     int
-	revision int64
-}
-
-// Count counts the keys under a prefix, at the transaction's revision or a later one. The commit is not conditional on it.
-func (tx *Tx) Count(prefix string) int {
-	c := &tx.e.counts
-	c.Lock()
-	defer c.Unlock()
-	if last, known := c.last[prefix]; known && last.revision >= tx.revision {
-		return last.keys
+// Count counts the keys under a prefix that ends with a slash, at the transaction's revision or a later
+// one. The commit is not conditional on it. Only the first count of a prefix visits the keys.
+func (tx *Tx) Count(prefix string) (keys int) {
+	known := false
+	if tx.withLog(func(l *changeLog) { keys, known = l.counts[prefix] }); known {
+		return keys
 	}
-	newest := &Tx{e: tx.e, revision: tx.e.KV().Rev()} // This serves all that are waiting.
-	keys := newest.scan(prefix, prefix+"\xff", true).Count
-	if newest.err != nil {
-		tx.fail(newest.err)
-		return 0
+	tx.e.counting.Lock() // A visit keeps etcd from applying, so a burst's transactions share the first.
+	defer tx.e.counting.Unlock()
+	if tx.withLog(func(l *changeLog) { keys, known = l.counts[prefix] }); known {
+		return keys
 	}
-	if c.last == nil || len(c.last) == maxCounts {
-		c.last = map[string]count{}
-	}
-	c.last[prefix] = count{keys, newest.revision}
+	keys = tx.scan(prefix, prefix+"\xff", mvcc.RangeOptions{CountOnly: true}).Count
+	tx.withLog(func(l *changeLog) {
+		if tx.err != nil || l.from > tx.revision || !strings.HasSuffix(prefix, "/") {
+			return
+		}
+		for _, c := range l.afterLocked(tx.revision) {
+			if strings.HasPrefix(c.key, prefix) {
+				keys += c.added
+			}
+		}
+		if len(l.counts) == maxCounts {
+			clear(l.counts)
+		}
+		l.counts[prefix] = keys
+	})
 	return keys
+}
+
+// countLocked keeps up the counts of the prefixes of a key.
+func (l *changeLog) countLocked(c change) {
+	for i := 0; c.added != 0 && i < len(c.key); i++ {
+		if c.key[i] != '/' {
+			continue
+		}
+		if keys, kept := l.counts[c.key[:i+1]]; kept {
+			l.counts[c.key[:i+1]] = keys + c.added
+		}
+	}
 }

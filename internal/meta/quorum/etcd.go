@@ -61,7 +61,8 @@ type etcd struct {
 	worked     atomic.Pointer[time.Time]         // see watchDatabase
 	lastRoster atomic.Pointer[pb.Roster]         // as watchDatabase last read it
 	callers    sync.Map                          // by member's name; see noteCaller
-	counts     counts
+	log        changeLog
+	counting   sync.Mutex // see Tx.Count
 
 	reading sync.RWMutex // keeps the database open under its readers
 	closed  bool

@@ -160,27 +160,3 @@ func (e *etcd) keepInTouch() {
 		cancel()
 	}
 }
-
-// watch closes Changed at each change of a key, until the member stops.
-func (m *Member) watch(e *etcd) {
-	stream := e.Watchable().NewWatchStream()
-	defer stream.Close()
-	// etcd ends a watch whose last event has been compacted, when it installs a
-	// leader's snapshot.
-	for ended := true; ; {
-		if ended {
-			if _, err := stream.Watch(e.ctx, 0, []byte{0}, []byte(Quiet), 0); err != nil {
-				e.abandon(err)
-			}
-		}
-		m.notify()
-		select {
-		case reply := <-stream.Chan():
-			if ended = reply.CompactRevision != 0; ended {
-				_ = stream.Cancel(reply.WatchID)
-			}
-		case <-e.ctx.Done():
-			return
-		}
-	}
-}

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -73,7 +74,7 @@ func history(t testing.TB, compactAfter int) (dir string, values map[string][]by
 	}
 	values = map[string][]byte{}
 	write(func(tx *Tx) {
-		for _, kv := range tx.scan("", "\xff", false).KVs {
+		for _, kv := range tx.scan("", "\xff", mvcc.RangeOptions{}).KVs {
 			values[string(kv.Key)] = kv.Value
 		}
 	})

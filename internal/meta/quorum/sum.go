@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
@@ -39,13 +40,24 @@ func (e *etcd) writeSum(ctx context.Context, within int64) error {
 		if tx.revision-last.Revision < within {
 			return nil
 		}
-		now := &pb.StateSum{Epoch: e.epoch, Revision: tx.revision}
-		for _, kv := range tx.scan("", "\xff", false).KVs {
-			now.Sum += sealOf(kv.Value)
-		}
-		tx.Put(sumKey, now)
+		tx.Put(sumKey, &pb.StateSum{Epoch: e.epoch, Revision: tx.revision, Sum: tx.sumAfter(last)})
 		return nil
 	})
+}
+
+// sumAfter goes on from an earlier sum, if the values of its revision are still there.
+func (tx *Tx) sumAfter(last *pb.StateSum) (sum uint64) {
+	changed, known := tx.ChangedSince(Cursor{last.Epoch, last.Revision})
+	if known && last.Revision >= tx.e.KV().FirstRev() {
+		for key := range changed {
+			sum += sealOf(tx.sealedAt(key, tx.revision)) - sealOf(tx.sealedAt(key, last.Revision))
+		}
+		return last.Sum + sum
+	}
+	for _, kv := range tx.scan("", "\xff", mvcc.RangeOptions{}).KVs {
+		sum += sealOf(kv.Value)
+	}
+	return sum
 }
 
 // contradicts reports whether a recorded sum differs from the one found at its revision.

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc/codes"
@@ -142,12 +144,22 @@ func (tx *Tx) Fresh() bool { return tx.Young() && tx.Roster().Refounded }
 // Get decodes key's value into message and reports whether it exists. The commit
 // is conditional on the answer.
 func (tx *Tx) Get(key string, message proto.Message) bool {
-	tx.read[key] = nil
-	for _, kv := range tx.scan(key, key+"\x00", false).KVs {
-		tx.read[key] = kv.Value
-		tx.decode(key, kv.Value, message)
+	sealed, got := tx.read[key]
+	if !got {
+		sealed = tx.sealedAt(key, tx.revision)
+		tx.read[key] = sealed
 	}
-	return tx.read[key] != nil
+	if sealed != nil {
+		tx.decode(key, sealed, message)
+	}
+	return sealed != nil
+}
+
+func (tx *Tx) sealedAt(key string, revision int64) []byte {
+	for _, kv := range tx.scan(key, "", mvcc.RangeOptions{Rev: revision}).KVs {
+		return kv.Value
+	}
+	return nil
 }
 
 // List yields the keys under a prefix in order, without it, and their values.
@@ -156,8 +168,16 @@ func List[T any, M interface {
 	*T
 	proto.Message
 }](tx *Tx, prefix string) iter.Seq2[string, M] {
+	return ListFrom[T, M](tx, prefix, "", 0)
+}
+
+// ListFrom is List that begins at the key prefix+first, and yields at most limit keys, unless that is 0.
+func ListFrom[T any, M interface {
+	*T
+	proto.Message
+}](tx *Tx, prefix, first string, limit int) iter.Seq2[string, M] {
 	return func(yield func(string, M) bool) {
-		for _, kv := range tx.scan(prefix, prefix+"\xff", false).KVs {
+		for _, kv := range tx.scan(prefix+first, prefix+"\xff", mvcc.RangeOptions{Limit: int64(limit)}).KVs {
 			message := M(new(T))
 			tx.decode(string(kv.Key), kv.Value, message)
 			if !yield(string(kv.Key[len(prefix):]), message) {
@@ -183,9 +203,20 @@ func (tx *Tx) fail(err error) {
 	}
 }
 
-func (tx *Tx) scan(from, to string, countOnly bool) *mvcc.RangeResult {
-	result, err := tx.e.KV().Range(context.Background(), []byte(from), []byte(to),
-		mvcc.RangeOptions{Rev: tx.revision, CountOnly: countOnly})
+// scan reads only the key from if to is empty.
+func (tx *Tx) scan(from, to string, options mvcc.RangeOptions) *mvcc.RangeResult {
+	// A concurrent read first copies all of etcd's recent writes, which in a burst costs far more than one key.
+	mode, end := mvcc.SharedBufReadTxMode, []byte(nil)
+	if to != "" {
+		mode, end = mvcc.ConcurrentReadTxMode, []byte(to)
+	}
+	if options.Limit == 1 {
+		mode = mvcc.SharedBufReadTxMode
+	}
+	read := tx.e.KV().Read(mode, traceutil.TODO())
+	defer read.End()
+	options.Rev = cmp.Or(options.Rev, tx.revision)
+	result, err := read.Range(context.Background(), []byte(from), end, options)
 	if err != nil { // the revision has been compacted
 		tx.fail(errAgain)
 		return &mvcc.RangeResult{}

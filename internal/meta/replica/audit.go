@@ -24,11 +24,11 @@ func (r *Replica) AuditPins(ctx context.Context, _ *pb.Empty) (*pb.PinAudit, err
 	} else if before.Unvouched {
 		return nil, status.Error(codes.Aborted, "the stores may yet hand back pins; try again when `farsnap status` shows no problem")
 	}
-	outcomes := evacuate.Audit(ctx, r.catalog, r.stores, before.Pins)
+	outcomes := evacuate.Audit(ctx, r.catalog, r.stores, before.Pins.List())
 	// The stores and the catalog let go of a pin that has ended meanwhile.
 	after, err := r.control.State(ctx)
 	audit := &pb.PinAudit{}
-	for _, pin := range after.Pins {
+	for _, pin := range after.Pins.List() {
 		if outcome := outcomes[pin.Id]; outcome.Lost {
 			audit.Hurt = append(audit.Hurt, pin.Job())
 		} else if outcome.Err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/meta/evacuate"
+	"farsnap/internal/meta/pinset"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
 )
@@ -69,7 +70,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 				clear(v.rests) // A new store may have room.
 			}
 			v.forgetSolvedLocked()
-			pins = v.oneCrowdedLocked(r.toEvacuateLocked(v.rests))
+			pins = v.oneCrowdedLocked(r.toEvacuateLocked(v.rests, v.began))
 			for _, pin := range pins {
 				v.began[pin.Id] = time.Now()
 			}
@@ -108,7 +109,7 @@ func evacuationTask(hold uint64) string { return fmt.Sprintf("evacuate snapshot 
 // forgetSolvedLocked ends the problems whose pins have all left their holds.
 func (v *evacuation) forgetSolvedLocked() {
 	for hold, pins := range v.failed {
-		if !slices.ContainsFunc(v.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold && pins[pin.Id] }) {
+		if !v.anyOnLocked(hold, pins) {
 			v.stuck.Note(evacuationTask(hold), "", nil)
 			v.mu.NotifyLocked()
 			delete(v.failed, hold)
@@ -116,6 +117,15 @@ func (v *evacuation) forgetSolvedLocked() {
 			delete(v.crowded, hold)
 		}
 	}
+}
+
+func (v *evacuation) anyOnLocked(hold uint64, ids map[string]bool) bool {
+	for id := range ids {
+		if v.state.Pins.Get(id).GetHold() == hold {
+			return true
+		}
+	}
+	return false
 }
 
 // noteLocked takes pins that have one hold.
@@ -152,7 +162,7 @@ func (v *evacuation) Ended(pins []*pb.Pin, err error) {
 	}
 	if err == nil { // The next round must be planned on a state that shows this one.
 		v.mu.AwaitFor(v.ctx, heartbeat, func() bool {
-			return !slices.ContainsFunc(v.state.Pins, func(pin *pb.Pin) bool { return ids[pin.Id] == pin.Hold })
+			return !slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return v.state.Pins.Get(pin.Id).GetHold() == pin.Hold })
 		})
 	}
 	v.mu.Update(func() {
@@ -189,7 +199,7 @@ func (v *evacuation) Live(pinIDs []string) bool {
 	v.mu.Lock()
 	pins := v.state.Pins
 	v.mu.Unlock()
-	return slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return slices.Contains(pinIDs, pin.Id) })
+	return slices.ContainsFunc(pinIDs, func(id string) bool { return pins.Get(id) != nil })
 }
 
 func (v *evacuation) AskSource(ctx context.Context) (reply *pb.SyncReply, err error) {
@@ -207,22 +217,18 @@ func (v *evacuation) AskSource(ctx context.Context) (reply *pb.SyncReply, err er
 }
 
 func (r *Replica) unusedLocked(hold uint64) bool {
-	return !slices.ContainsFunc(r.state.Pins, func(pin *pb.Pin) bool { return pin.Hold == hold })
+	return !slices.ContainsFunc(r.state.Pins.Groups(), func(pins pinset.Group) bool { return pins.Hold == hold })
 }
 
 // toEvacuateLocked returns the pins of the next round that aren't moving yet: those on the holds that
 // the source wants back or no longer has, and those whose evacuation has begun.
-func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
+func (r *Replica) toEvacuateLocked(failed map[uint64]rest, moving map[string]time.Time) (pins []*pb.Pin) {
 	// Another source would answer that all is gone, and the hold would move for nothing.
 	if r.lastSync == nil || r.lastSync.reply.Conflict != nil || !r.history.Has(r.state.Head) {
 		return nil
 	}
 	if slices.Contains(r.lastSync.reply.Broken, r.state.Head.Number) {
 		return nil // There is nothing to move to until the next head.
-	}
-	moving := map[string]bool{}
-	for _, pin := range r.moving {
-		moving[pin.Id] = true
 	}
 	named := slices.DeleteFunc(slices.Clone(r.lastSync.reply.Evacuate), func(hold uint64) bool {
 		return !failed[hold].over() && failed[hold].length >= stubbornRest
@@ -232,17 +238,22 @@ func (r *Replica) toEvacuateLocked(failed map[uint64]rest) (pins []*pb.Pin) {
 	if slices.ContainsFunc(named, r.unusedLocked) {
 		named = nil
 	}
-	for _, pin := range r.state.Pins {
-		if r.dueLocked(pin, named) && !moving[pin.Id] && pin.Hold < r.state.Head.Number && failed[pin.Hold].over() {
-			pins = append(pins, pin)
+	for _, group := range r.state.Pins.Groups() {
+		if !r.dueLocked(group, named) || group.Hold >= r.state.Head.Number || !failed[group.Hold].over() {
+			continue
+		}
+		for pin := range group.Pins() {
+			if _, begun := moving[pin.Id]; !begun {
+				pins = append(pins, pin)
+			}
 		}
 	}
 	return pins
 }
 
-func (r *Replica) dueLocked(pin *pb.Pin, named []uint64) bool {
-	return pin.Hold > pin.Snapshot.GetNumber() || pin.NextHold != 0 ||
-		slices.Contains(named, pin.Hold) || slices.Contains(r.lastSync.reply.Rescue, pin.Hold)
+func (r *Replica) dueLocked(pins pinset.Group, named []uint64) bool {
+	return pins.Hold > pins.Snapshot.Number || pins.NextHold != 0 ||
+		slices.Contains(named, pins.Hold) || slices.Contains(r.lastSync.reply.Rescue, pins.Hold)
 }
 
 // stuckLocked returns one of the failed evacuations that are still wanted. The source may have got room since.
@@ -252,9 +263,9 @@ func (r *Replica) stuckLocked() *pb.Problem {
 		return nil
 	}
 	wanted := map[uint64]bool{}
-	for _, pin := range r.state.Pins {
-		if r.dueLocked(pin, r.lastSync.reply.Evacuate) {
-			wanted[pin.Hold] = true
+	for _, pins := range r.state.Pins.Groups() {
+		if r.dueLocked(pins, r.lastSync.reply.Evacuate) {
+			wanted[pins.Hold] = true
 		}
 	}
 	for _, problem := range problems {

@@ -29,17 +29,17 @@ func (r *Replica) ownWantsLocked() tree.History {
 	// Nor may any tree replace one that is on its way to be the head, which nobody might then have.
 	wanted := tree.History{r.state.Head, r.state.Next, r.publishing}
 	var unknown []tree.Snapshot
-	for _, pin := range r.state.Pins {
-		if s := pin.Snapshot.Tree(); r.numberedLocked(s.Number).Same(s) {
+	for _, pins := range r.state.Pins.Groups() {
+		if s := pins.Snapshot; r.numberedLocked(s.Number).Same(s) {
 			wanted = append(wanted, s)
 		} else {
 			unknown = append(unknown, s)
 		}
-		if pin.Hold != pin.Snapshot.GetNumber() {
-			wanted = append(wanted, r.numberedLocked(pin.Hold))
+		if pins.Hold != pins.Snapshot.Number {
+			wanted = append(wanted, r.numberedLocked(pins.Hold))
 		}
-		if pin.NextHold != 0 {
-			wanted = append(wanted, r.numberedLocked(pin.NextHold))
+		if pins.NextHold != 0 {
+			wanted = append(wanted, r.numberedLocked(pins.NextHold))
 		}
 	}
 	return wanted.With(r.lastSync.offer()).With(r.lastSync.path()...).With(unknown...)

@@ -1,16 +1,12 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
@@ -63,7 +59,7 @@ func (r *Replica) lead(ctx context.Context) {
 		<-ctx.Done()
 		r.mu.Update(func() { r.leading = false })
 	}
-	together(ctx, resign, r.sync, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
+	together(ctx, resign, r.sync, r.nameJobs, r.publish, r.repair, r.lend, r.evacuate, r.watchStall)
 }
 
 // sync keeps one call to the source open, and replaces it whenever the
@@ -157,83 +153,18 @@ func (r *Replica) syncRequestLocked() *pb.SyncRequest {
 }
 
 func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.SyncRequest {
-	// A pin that was handed back may be from another set-up, whose numbers mean other snapshots.
-	type identity struct {
-		number uint64
-		uuid   uuid.UUID
-	}
-	needs := map[identity]*pb.Need{}
-	var pinned []tree.Snapshot
-	for _, pin := range state.Pins {
-		pinned = append(pinned, pin.Snapshot.Tree())
-	}
-	numbered := history.With(pinned...)
 	newest := &pb.PinMark{Stores: uint32(state.Stores), Confirmed: state.Confirmed, Site: state.Site}
-	for _, pin := range state.Pins {
-		if pin.Revision > newest.Revision {
-			newest.Id, newest.Revision = pin.Id, pin.Revision
-		}
-		claim := &pb.Claim{Job: pin.Job(), User: pin.Owner.GetUser(), Uid: pin.Owner.GetUid(), Snapshot: pin.Snapshot.GetNumber(), LostFiles: pin.LostFiles}
-		for _, hold := range []uint64{pin.Hold, pin.NextHold} {
-			if hold == 0 {
-				continue
-			}
-			held, known := pin.Snapshot.Tree(), true
-			if hold != held.Number {
-				held, known = numbered.Numbered(hold)
-			}
-			key := identity{hold, held.UUID}
-			if needs[key] == nil {
-				needs[key] = &pb.Need{Hold: hold}
-			}
-			if known {
-				needs[key].Uuid = held.UUID[:]
-			}
-			needs[key].Pins = append(needs[key].Pins, claim)
-		}
+	if pin := state.Pins.Newest(); pin.GetRevision() > 0 {
+		newest.Id, newest.Revision = pin.Id, pin.Revision
 	}
-	inOrder := func(a, b *pb.Need) int { return cmp.Or(cmp.Compare(a.Hold, b.Hold), bytes.Compare(a.Uuid, b.Uuid)) }
 	request := &pb.SyncRequest{
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete,
 		Catalog: pb.FromHistory(history),
-		Needs:   slices.SortedFunc(maps.Values(needs), inOrder), NewestPin: newest, Site: state.Site, Seen: state.Seen,
+		Needs:   needsOf(state.Pins, history), NewestPin: newest, Site: state.Site, Seen: state.Seen,
 		Unvouched: state.Unanswered, Unwitnessed: state.Unwitnessed, CatalogSet: state.CatalogSet, Epoch: state.Epoch,
 	}
 	if len(state.Site) == 0 { // It may be a second site of its name, and mustn't speak for the first.
 		request.Head, request.Complete, request.Unvouched = nil, false, true
 	}
 	return request
-}
-
-// publish makes the offer the head once a majority of catalog nodes has it. A
-// node lists a snapshot only when it is durable and its digest has been checked.
-func (r *Replica) publish(ctx context.Context) {
-	var head, offer tree.Snapshot
-	defer r.mu.Update(func() { r.publishing = tree.Snapshot{} })
-	for r.mu.Await(ctx, func() bool {
-		if r.publishing = (tree.Snapshot{}); r.lastSync == nil {
-			return false
-		}
-		head, offer = r.state.Head, r.lastSync.reply.Offer.Tree()
-		if head.Same(r.lastSync.state.Head) && offer.Number > head.Number && r.majorityHasLocked(offer) {
-			r.publishing = offer
-		}
-		return r.publishing.Number > 0
-	}) {
-		if err := r.control.Publish(ctx, head, offer); err != nil && !errors.Is(err, control.ErrConflict) {
-			monitor.Sleep(ctx, retryDelay)
-			continue
-		}
-		r.mu.AwaitFor(ctx, heartbeat, func() bool { return !r.state.Head.Same(head) })
-	}
-}
-
-func (r *Replica) majorityHasLocked(s tree.Snapshot) bool {
-	have := 0
-	for _, m := range r.state.Catalogs {
-		if n := r.neighbours[m.Name]; n != nil && n.up && n.snapshots.Has(s) || m.Name == r.cfg.Node.Name && r.history.Has(s) {
-			have++
-		}
-	}
-	return 2*have > len(r.state.Catalogs)
 }

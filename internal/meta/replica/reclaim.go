@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/meta/pinset"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/rpc/pb"
 )
 
 // Reclaiming makes a large diff several times slower to apply. So it waits for a
@@ -84,8 +84,8 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 func (r *Replica) Settled() (head uint64, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	lacks := func(pin *pb.Pin) bool { return !r.history.Has(pin.Snapshot.Tree()) }
-	if r.state == nil || !r.state.Complete || !r.history.Has(r.state.Head) || slices.ContainsFunc(r.state.Pins, lacks) {
+	lacks := func(pins pinset.Group) bool { return !r.history.Has(pins.Snapshot) }
+	if r.state == nil || !r.state.Complete || !r.history.Has(r.state.Head) || slices.ContainsFunc(r.state.Pins.Groups(), lacks) {
 		return 0, errors.New("this catalog node may lack a tree that jobs need")
 	}
 	return r.state.Head.Number, nil

@@ -33,11 +33,11 @@ func (r *Replica) treelessLocked() (pins []*pb.Pin) {
 	if answer == nil || len(answer.state.Site) == 0 || !known || len(live) < len(r.state.Catalogs)-1 {
 		return nil
 	}
-	for _, pin := range answer.state.Pins {
-		want := pin.Snapshot.Tree()
+	for _, group := range answer.state.Pins.Groups() {
+		want := group.Snapshot
 		if want.Number <= answer.snapshots.Newest().Number && !answer.snapshots.Has(want) && !r.history.Has(want) &&
 			!slices.ContainsFunc(live, func(n holdings) bool { return n.snapshots.Has(want) }) {
-			pins = append(pins, pin)
+			pins = slices.AppendSeq(pins, group.Pins())
 		}
 	}
 	return pins

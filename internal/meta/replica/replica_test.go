@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/meta/control"
+	"farsnap/internal/meta/pinset"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/reader/site"
@@ -22,7 +23,7 @@ func leader(head, a, b, c string, pins ...*pb.Pin) *Replica {
 		cfg:     &config.Config{Node: &config.Node{Name: "a"}, Destination: &config.Destination{}},
 		history: treetest.History(a), neighbours: map[string]*neighbour{}, lastSync: &syncResult{reply: &pb.SyncReply{}},
 		state: &control.State{
-			Head: treetest.Snapshot(head), Pins: pins, Complete: true, Catalogs: []*pb.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+			Head: treetest.Snapshot(head), Pins: pinset.Of(pins...), Complete: true, Catalogs: []*pb.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}},
 		},
 	}
 	r.addNeighbour("b", b)
@@ -143,10 +144,10 @@ func TestWhichPinsAreEvacuated(t *testing.T) {
 		r := leader("9", "9", "9", "9", pinOn("2", 2, 0), pinOn("3", 3, 0), pinOn("9", 9, 0))
 		r.lastSync.reply = c.reply
 		if c.extra != nil {
-			r.state.Pins = append(r.state.Pins, c.extra)
+			r.state.Pins = r.state.Pins.With(map[string]*pb.Pin{c.extra.Id: c.extra})
 		}
 		var got []string
-		for _, pin := range r.toEvacuateLocked(c.failed) {
+		for _, pin := range r.toEvacuateLocked(c.failed, nil) {
 			got = append(got, pin.Id)
 		}
 		assert.Equal(t, c.want, got, c.name)
@@ -163,7 +164,7 @@ func TestAPinEndsOnlyOnProofThatNobodyHasItsTree(t *testing.T) {
 	r := leader("5", "5", "2 5", "5", pinOn("1'", 1, 0), pinOn("2", 2, 0), pinOn("3", 3, 0), pinOn("4", 4, 0), pinOn("6", 6, 0))
 	r.state.Site = []byte("id")
 	r.lastSync.state, r.lastSync.snapshots = r.state, treetest.History("1 3 5")
-	assert.Equal(t, []*pb.Pin{r.state.Pins[0], r.state.Pins[3]}, r.treelessLocked())
+	assert.Equal(t, []*pb.Pin{r.state.Pins.Get("1'"), r.state.Pins.Get("4")}, r.treelessLocked())
 	r.neighbours["c"].up = false
 	assert.Empty(t, r.treelessLocked(), "a voter that is down may have them")
 	r.neighbours["c"].up, r.lastSync.snapshots = true, nil

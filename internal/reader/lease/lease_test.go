@@ -51,7 +51,7 @@ func (r *rig) acquire(m *lease.Manager, name string) *lease.Lease {
 }
 
 func (r *rig) live(l *lease.Lease) bool {
-	reply, err := r.site.Control().Pins(r.t.Context(), &pb.Empty{})
+	reply, err := r.site.Control().Pins(r.t.Context(), &pb.PinsRequest{})
 	require.NoError(r.t, err)
 	for _, pin := range reply.Pins {
 		if pin.Id == l.Pin().Id {

@@ -14,7 +14,7 @@ const listRetry = 250 * time.Millisecond
 // after the catalog nodes were wiped or restored.
 func List(ctx context.Context, control pb.ControlClient) ([]*pb.Pin, error) {
 	for {
-		reply, err := control.Pins(ctx, &pb.Empty{})
+		reply, err := pb.ListPins(ctx, control.Pins)
 		if !reply.GetUnvouched() {
 			return reply.GetPins(), err
 		}

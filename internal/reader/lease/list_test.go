@@ -17,7 +17,7 @@ type replies struct {
 	left []*pb.PinsReply
 }
 
-func (r *replies) Pins(context.Context, *pb.Empty, ...grpc.CallOption) (*pb.PinsReply, error) {
+func (r *replies) Pins(context.Context, *pb.PinsRequest, ...grpc.CallOption) (*pb.PinsReply, error) {
 	reply := r.left[0]
 	r.left = r.left[1:]
 	return reply, nil

@@ -99,7 +99,7 @@ func TestANodeWithoutTheCatalogRoleIsPassedOver(t *testing.T) {
 		sound.Register(&pb.Catalog_ServiceDesc, numberedCatalog{}, wire.Access{"List": {pki.Worker}})
 		worker := n.connect(dropped.address, n.serve(sound).address)
 		require.NoError(t, worker.invoke(t.Context(), 0, pb.Catalog_List_FullMethodName, &pb.ListRequest{}, &pb.ListReply{}, nil))
-		_, err := worker.Control().Pins(t.Context(), &pb.Empty{})
+		_, err := worker.Control().Pins(t.Context(), &pb.PinsRequest{})
 		require.ErrorContains(t, err, "doesn't serve", "no node serves that")
 	})
 }

@@ -91,8 +91,11 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 			first.Do(func() {
 				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 				defer cancel()
-				reply, _ := Inquire(ctx, ReportPatience, pb.NewControlClient(conn).Pins) // The report still has their count.
-				survey.Pins = reply.GetPins()
+				_ = Persist(ctx, ReportPatience, func() error { // The report still has their count.
+					reply, err := pb.ListPins(ctx, pb.NewControlClient(conn).Pins)
+					survey.Pins = reply.GetPins()
+					return err
+				})
 			})
 		})
 	}

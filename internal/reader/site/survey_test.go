@@ -88,7 +88,7 @@ func (n *shakyNode) Status(context.Context, *pb.Empty) (*pb.ReplicaReport, error
 	return &pb.ReplicaReport{Control: &pb.ControlReport{Available: true}}, n.fate("Status")
 }
 
-func (n *shakyNode) Pins(context.Context, *pb.Empty) (*pb.PinsReply, error) {
+func (n *shakyNode) Pins(context.Context, *pb.PinsRequest) (*pb.PinsReply, error) {
 	return &pb.PinsReply{Pins: []*pb.Pin{{Name: "job"}}}, n.fate("Pins")
 }
 

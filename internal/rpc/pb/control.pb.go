@@ -1262,12 +1262,80 @@ func (x *UnpinReply) GetSpared() []string {
 	return nil
 }
 
+type PinsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`                     // an id
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`                    // 0 for none
+	OnlyIds       bool                   `protobuf:"varint,3,opt,name=only_ids,json=onlyIds,proto3" json:"only_ids,omitempty"` // in place of those two
+	Ids           []string               `protobuf:"bytes,4,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinsRequest) Reset() {
+	*x = PinsRequest{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinsRequest) ProtoMessage() {}
+
+func (x *PinsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinsRequest.ProtoReflect.Descriptor instead.
+func (*PinsRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PinsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *PinsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *PinsRequest) GetOnlyIds() bool {
+	if x != nil {
+		return x.OnlyIds
+	}
+	return false
+}
+
+func (x *PinsRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type PinsReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Pins     []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
 	Revision int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // of the one linearizable read behind this reply
 	Head     *Snapshot              `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	// Whether absence from `pins` proves that a pin has ended. It is false while a
+	// Whether absence from `pins` proves that a pin which was asked for has ended. It is false while a
 	// restored destination waits for agents to reassert theirs.
 	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`                  // the stores may yet hand back pins
@@ -1278,7 +1346,7 @@ type PinsReply struct {
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1358,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1371,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -1357,7 +1425,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1437,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1450,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -1401,7 +1469,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1481,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1494,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1445,7 +1513,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1525,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1538,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1489,7 +1557,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1569,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1582,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1535,7 +1603,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1615,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1628,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *News) GetHead() uint64 {
@@ -1600,7 +1668,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1680,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1693,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1730,7 +1798,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1810,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1823,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetSite() []byte {
@@ -1787,7 +1855,7 @@ type CatalogSet struct {
 
 func (x *CatalogSet) Reset() {
 	*x = CatalogSet{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1867,7 @@ func (x *CatalogSet) String() string {
 func (*CatalogSet) ProtoMessage() {}
 
 func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1880,7 @@ func (x *CatalogSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
 func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogSet) GetAddresses() []string {
@@ -1866,7 +1934,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1946,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1959,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetName() string {
@@ -1955,7 +2023,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2035,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2048,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -2009,7 +2077,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2089,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2102,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -2080,7 +2148,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2160,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2173,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -2161,7 +2229,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2241,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2254,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -2221,7 +2289,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2301,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2314,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamedPin) GetId() string {
@@ -2274,7 +2342,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[29]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2354,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[29]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2367,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2330,7 +2398,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[30]
+	mi := &file_farsnap_v2_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2410,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[30]
+	mi := &file_farsnap_v2_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2423,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2407,7 +2475,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[31]
+	mi := &file_farsnap_v2_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2487,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[31]
+	mi := &file_farsnap_v2_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2500,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{31}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2485,7 +2553,7 @@ type Amnesia struct {
 
 func (x *Amnesia) Reset() {
 	*x = Amnesia{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[32]
+	mi := &file_farsnap_v2_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2565,7 @@ func (x *Amnesia) String() string {
 func (*Amnesia) ProtoMessage() {}
 
 func (x *Amnesia) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[32]
+	mi := &file_farsnap_v2_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2578,7 @@ func (x *Amnesia) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amnesia.ProtoReflect.Descriptor instead.
 func (*Amnesia) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{32}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Amnesia) GetEpoch() int64 {
@@ -2660,7 +2728,12 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"$\n" +
 	"\n" +
 	"UnpinReply\x12\x16\n" +
-	"\x06spared\x18\x01 \x03(\tR\x06spared\"\xcf\x01\n" +
+	"\x06spared\x18\x01 \x03(\tR\x06spared\"f\n" +
+	"\vPinsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +
+	"\bonly_ids\x18\x03 \x01(\bR\aonlyIds\x12\x10\n" +
+	"\x03ids\x18\x04 \x03(\tR\x03ids\"\xcf\x01\n" +
 	"\tPinsReply\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
@@ -2763,13 +2836,13 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\x94\a\n" +
+	"\x0eSHARING_SHARED\x10\x022\x9a\a\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v2.PinRequest\x1a\x14.farsnap.v2.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v2.RenewRequest\x1a\x16.farsnap.v2.RenewReply\x129\n" +
 	"\x05Unpin\x12\x18.farsnap.v2.UnpinRequest\x1a\x16.farsnap.v2.UnpinReply\x126\n" +
-	"\x04Find\x12\x17.farsnap.v2.FindRequest\x1a\x15.farsnap.v2.NameState\x120\n" +
-	"\x04Pins\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.PinsReply\x120\n" +
+	"\x04Find\x12\x17.farsnap.v2.FindRequest\x1a\x15.farsnap.v2.NameState\x126\n" +
+	"\x04Pins\x12\x17.farsnap.v2.PinsRequest\x1a\x15.farsnap.v2.PinsReply\x120\n" +
 	"\x04Jobs\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.JobsReply\x124\n" +
 	"\x05Untie\x12\x18.farsnap.v2.UntieRequest\x1a\x11.farsnap.v2.Empty\x126\n" +
 	"\x04Head\x12\x17.farsnap.v2.HeadRequest\x1a\x15.farsnap.v2.HeadReply\x122\n" +
@@ -2796,7 +2869,7 @@ func file_farsnap_v2_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v2_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_farsnap_v2_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
@@ -2813,33 +2886,34 @@ var file_farsnap_v2_control_proto_goTypes = []any{
 	(*RenewReply)(nil),     // 12: farsnap.v2.RenewReply
 	(*UnpinRequest)(nil),   // 13: farsnap.v2.UnpinRequest
 	(*UnpinReply)(nil),     // 14: farsnap.v2.UnpinReply
-	(*PinsReply)(nil),      // 15: farsnap.v2.PinsReply
-	(*JobsReply)(nil),      // 16: farsnap.v2.JobsReply
-	(*UntieRequest)(nil),   // 17: farsnap.v2.UntieRequest
-	(*HeadRequest)(nil),    // 18: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),      // 19: farsnap.v2.HeadReply
-	(*News)(nil),           // 20: farsnap.v2.News
-	(*Site)(nil),           // 21: farsnap.v2.Site
-	(*Move)(nil),           // 22: farsnap.v2.Move
-	(*CatalogSet)(nil),     // 23: farsnap.v2.CatalogSet
-	(*Member)(nil),         // 24: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 25: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 26: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 27: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 28: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 29: farsnap.v2.NamedPin
-	(*SpentNames)(nil),     // 30: farsnap.v2.SpentNames
-	(*EndedPin)(nil),       // 31: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 32: farsnap.v2.Restore
-	(*Amnesia)(nil),        // 33: farsnap.v2.Amnesia
-	nil,                    // 34: farsnap.v2.UnpinRequest.UsesEntry
-	nil,                    // 35: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 36: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 37: farsnap.v2.Problem
-	(*Empty)(nil),          // 38: farsnap.v2.Empty
+	(*PinsRequest)(nil),    // 15: farsnap.v2.PinsRequest
+	(*PinsReply)(nil),      // 16: farsnap.v2.PinsReply
+	(*JobsReply)(nil),      // 17: farsnap.v2.JobsReply
+	(*UntieRequest)(nil),   // 18: farsnap.v2.UntieRequest
+	(*HeadRequest)(nil),    // 19: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),      // 20: farsnap.v2.HeadReply
+	(*News)(nil),           // 21: farsnap.v2.News
+	(*Site)(nil),           // 22: farsnap.v2.Site
+	(*Move)(nil),           // 23: farsnap.v2.Move
+	(*CatalogSet)(nil),     // 24: farsnap.v2.CatalogSet
+	(*Member)(nil),         // 25: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 26: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 27: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 28: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 29: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 30: farsnap.v2.NamedPin
+	(*SpentNames)(nil),     // 31: farsnap.v2.SpentNames
+	(*EndedPin)(nil),       // 32: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 33: farsnap.v2.Restore
+	(*Amnesia)(nil),        // 34: farsnap.v2.Amnesia
+	nil,                    // 35: farsnap.v2.UnpinRequest.UsesEntry
+	nil,                    // 36: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 37: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 38: farsnap.v2.Problem
+	(*Empty)(nil),          // 39: farsnap.v2.Empty
 }
 var file_farsnap_v2_control_proto_depIdxs = []int32{
-	36, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	37, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
 	3,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
 	2,  // 2: farsnap.v2.Pin.abandoned:type_name -> farsnap.v2.Moves
 	0,  // 3: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
@@ -2849,61 +2923,61 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	1,  // 7: farsnap.v2.PinRequest.shown:type_name -> farsnap.v2.Pin
 	1,  // 8: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
 	8,  // 9: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	36, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	37, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
 	10, // 11: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
 	1,  // 12: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
 	1,  // 13: farsnap.v2.RenewRequest.shown:type_name -> farsnap.v2.Pin
 	8,  // 14: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
 	3,  // 15: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
 	6,  // 16: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
-	34, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	35, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
 	1,  // 18: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	36, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	35, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	36, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	37, // 22: farsnap.v2.News.waiting:type_name -> farsnap.v2.Problem
-	24, // 23: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	24, // 24: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	24, // 25: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	22, // 26: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
-	23, // 27: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
-	23, // 28: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
-	28, // 29: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	36, // 30: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	37, // 31: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	37, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	36, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	37, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	38, // 22: farsnap.v2.News.waiting:type_name -> farsnap.v2.Problem
+	25, // 23: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	25, // 24: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	25, // 25: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	23, // 26: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
+	24, // 27: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
+	24, // 28: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
+	29, // 29: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	37, // 30: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	38, // 31: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
 	4,  // 32: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
 	11, // 33: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
 	13, // 34: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
 	5,  // 35: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	38, // 36: farsnap.v2.Control.Pins:input_type -> farsnap.v2.Empty
-	38, // 37: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	17, // 38: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	18, // 39: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	38, // 40: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	38, // 41: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
-	38, // 42: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
-	24, // 43: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	24, // 44: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	25, // 45: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	26, // 46: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	22, // 47: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
-	38, // 48: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	15, // 36: farsnap.v2.Control.Pins:input_type -> farsnap.v2.PinsRequest
+	39, // 37: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	18, // 38: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	19, // 39: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	39, // 40: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	39, // 41: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
+	39, // 42: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
+	25, // 43: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	25, // 44: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	26, // 45: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	27, // 46: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	23, // 47: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
+	39, // 48: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
 	7,  // 49: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
 	12, // 50: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
 	14, // 51: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
 	6,  // 52: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	15, // 53: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	16, // 54: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	38, // 55: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	19, // 56: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	21, // 57: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	20, // 58: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
-	21, // 59: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
-	21, // 60: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	38, // 61: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	38, // 62: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	38, // 63: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	38, // 64: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
+	16, // 53: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	17, // 54: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	39, // 55: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	20, // 56: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	22, // 57: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	21, // 58: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
+	22, // 59: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
+	22, // 60: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	39, // 61: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	39, // 62: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	39, // 63: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	39, // 64: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
 	9,  // 65: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
 	49, // [49:66] is the sub-list for method output_type
 	32, // [32:49] is the sub-list for method input_type
@@ -2924,7 +2998,7 @@ func file_farsnap_v2_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,7 +53,8 @@ type ControlClient interface {
 	// Find says what a name means now, so that a call which changes it can say what its
 	// caller saw. It waits while the state may be an old one.
 	Find(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*NameState, error)
-	Pins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinsReply, error)
+	// Pins lists live pins by id. All of them may not fit in one message: see ListPins.
+	Pins(ctx context.Context, in *PinsRequest, opts ...grpc.CallOption) (*PinsReply, error)
 	// Jobs lists the jobs that PinRequest.job has tied to pins.
 	Jobs(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*JobsReply, error)
 	// Untie forgets jobs that have finished. It ends no pin.
@@ -130,7 +131,7 @@ func (c *controlClient) Find(ctx context.Context, in *FindRequest, opts ...grpc.
 	return out, nil
 }
 
-func (c *controlClient) Pins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinsReply, error) {
+func (c *controlClient) Pins(ctx context.Context, in *PinsRequest, opts ...grpc.CallOption) (*PinsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PinsReply)
 	err := c.cc.Invoke(ctx, Control_Pins_FullMethodName, in, out, cOpts...)
@@ -293,7 +294,8 @@ type ControlServer interface {
 	// Find says what a name means now, so that a call which changes it can say what its
 	// caller saw. It waits while the state may be an old one.
 	Find(context.Context, *FindRequest) (*NameState, error)
-	Pins(context.Context, *Empty) (*PinsReply, error)
+	// Pins lists live pins by id. All of them may not fit in one message: see ListPins.
+	Pins(context.Context, *PinsRequest) (*PinsReply, error)
 	// Jobs lists the jobs that PinRequest.job has tied to pins.
 	Jobs(context.Context, *Empty) (*JobsReply, error)
 	// Untie forgets jobs that have finished. It ends no pin.
@@ -342,7 +344,7 @@ func (UnimplementedControlServer) Unpin(context.Context, *UnpinRequest) (*UnpinR
 func (UnimplementedControlServer) Find(context.Context, *FindRequest) (*NameState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Find not implemented")
 }
-func (UnimplementedControlServer) Pins(context.Context, *Empty) (*PinsReply, error) {
+func (UnimplementedControlServer) Pins(context.Context, *PinsRequest) (*PinsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pins not implemented")
 }
 func (UnimplementedControlServer) Jobs(context.Context, *Empty) (*JobsReply, error) {
@@ -475,7 +477,7 @@ func _Control_Find_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Control_Pins_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(PinsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -487,7 +489,7 @@ func _Control_Pins_Handler(srv interface{}, ctx context.Context, dec func(interf
 		FullMethod: Control_Pins_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlServer).Pins(ctx, req.(*Empty))
+		return srv.(ControlServer).Pins(ctx, req.(*PinsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -2,106 +2,100 @@ package witness
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-
-	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 )
 
-// Each change replaces one file, which has the header and the pages that have changed lately.
-// Once those are many, all pages go to a base file, so that a pin costs little however many
-// names there are. Two base files take turns, so a crash leaves the one that counts.
+// Each change replaces one small file, which has the header and the pages that have changed lately.
+// Once those are many, they are added to a log, so that a pin costs little however many there are.
 const (
 	fileName  = "witness.json"
-	format    = 2
-	maxRecent = 512 << 10 // bytes
+	format    = 3
+	maxRecent = 8 << 10 // bytes
 )
 
-// stored is a copy.
+// stored is the small file. It is immutable.
 type stored struct {
 	Header *pb.WitnessHeader `json:"header"`
-	Recent pages             `json:"recent"`         // an empty one hides the base's
-	Base   int64             `json:"base,omitempty"` // the revision of the base file, if there is one
-	Turn   int               `json:"turn,omitempty"` // which of the two that is
-	File   string            `json:"file"`           // the file's own durable.Identity
+	Recent pages             `json:"recent"` // an empty one hides the log's
+	Log    pageLog           `json:"log,omitzero"`
+	File   string            `json:"file"` // the file's own durable.Identity
 
-	all    pages // none is empty
 	intact bool
+	// unlogged says that the log lacks pages that aren't recent either, since the copy has an earlier format.
+	unlogged bool
+	size     int // of all pages
 }
 
-type baseFile struct {
-	Revision int64 `json:"revision"`
-	Pages    pages `json:"pages"`
-}
-
-func basePath(dir string, turn int) string {
-	return filepath.Join(dir, fmt.Sprintf("witness-base-%d.json", turn))
-}
-
-// format1 had no pages, no names and no identity, so nothing shows that it is intact.
-type format1 struct {
-	Revision int64             `json:"revision"`
-	Head     uint64            `json:"head"`
-	Pins     []*pb.Pin         `json:"pins"`
-	Jobs     map[string]string `json:"jobs"`
-}
-
-func load(dir string) (*stored, error) {
-	s, err := read(dir)
+// load returns a copy and all its pages, of which none is empty.
+func load(dir string) (*stored, pages, error) {
+	s, all, err := read(dir)
 	if errors.Is(err, durable.ErrDamaged) {
 		slog.Warn("this store's copy of the pins is damaged; the catalog nodes will send another", "error", err)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return s, err
+		return s, all, err
 	}
-	return &stored{}, nil
+	return &stored{}, pages{}, nil
 }
 
-func read(dir string) (*stored, error) {
+func read(dir string) (s *stored, all pages, err error) {
 	var file struct {
 		stored
 		format1
+		format2
 	}
 	path, s := filepath.Join(dir, fileName), &file.stored
 	if err := durable.LoadSince(path, 1, format, &file); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if old := file.format1; s.Header == nil {
-		page, err := proto.Marshal(&pb.WitnessPage{Pins: old.Pins, Jobs: old.Jobs})
-		s.Header, s.Recent = &pb.WitnessHeader{Revision: old.Revision, Head: old.Head}, pages{0: page}
-		s.all = s.Recent.withoutEmpty()
-		return s, err
+	switch s.unlogged = s.Header == nil || file.Base != 0; {
+	case s.Header == nil:
+		s.Header, all, err = file.format1.read()
+	case file.Base != 0:
+		all, err = file.format2.read(dir)
+	default:
+		all, err = s.Log.read(dir)
 	}
-	var base baseFile
-	if s.Base != 0 {
-		if err := durable.Load(basePath(dir, s.Turn), format, &base); err != nil {
-			return nil, err
-		} else if base.Revision != s.Base {
-			return nil, fmt.Errorf("%s is %w: it is from another time than %s", basePath(dir, s.Turn), durable.ErrDamaged, path)
-		}
+	if err != nil {
+		return nil, nil, err
 	}
+	all.change(s.Recent)
 	identity, err := durable.IdentityOf(path)
-	s.all, s.intact = base.Pages.with(s.Recent).withoutEmpty(), identity == s.File
-	return s, err
+	s.intact, s.size = identity == s.File, all.size()
+	return s, all, err
 }
 
-// save returns the changed copy, once that is synced.
-func (s *stored) save(dir string, header *pb.WitnessHeader, changed pages) (*stored, error) {
-	next := &stored{Header: header, Recent: s.Recent.with(changed), Base: s.Base, Turn: s.Turn, all: s.all.with(changed).withoutEmpty(), intact: true}
-	if next.Recent.size() > maxRecent {
-		next.Recent, next.Base, next.Turn = nil, header.Revision, 1-s.Turn
-		if err := durable.Save(basePath(dir, next.Turn), format, baseFile{Revision: next.Base, Pages: next.all}); err != nil {
-			return nil, err
-		}
-	} else if next.Base == 0 {
-		next.Recent = next.all
+// save returns the changed copy, once that is synced. It is given all pages as they were before.
+func (s *stored) save(dir string, header *pb.WitnessHeader, all, changed pages) (_ *stored, err error) {
+	next := &stored{Header: header, Recent: s.Recent.with(changed), Log: s.Log, intact: true, size: s.size}
+	for number, page := range changed {
+		next.size += len(page) - len(all[number])
 	}
-	return next, durable.SaveWithIdentity(filepath.Join(dir, fileName), format, func(identity string) any {
+	switch whole := func() pages { return all.with(changed).withoutEmpty() }; {
+	case next.size <= maxRecent:
+		next.Recent, next.Log = whole(), pageLog{}
+	case s.unlogged || s.Log.wasteful(next.size):
+		next.Recent = nil
+		next.Log, err = s.Log.rewrite(dir, whole())
+	case next.Recent.size()+len(next.Recent)*recordHeaderBytes > maxRecent:
+		if next.Log, err = s.Log.add(dir, next.Recent); err != nil { // The file may be gone, or have a bad sector.
+			next.Log, err = s.Log.rewrite(dir, whole())
+		}
+		next.Recent = nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = durable.SaveWithIdentity(filepath.Join(dir, fileName), format, func(identity string) any {
 		next.File = identity
 		return next
 	})
+	if err == nil && (s.unlogged || next.Log.Turn != s.Log.Turn) {
+		next.Log.removeOthers(dir)
+	}
+	return next, err
 }

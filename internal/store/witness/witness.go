@@ -36,16 +36,17 @@ type Service struct {
 	writing sync.Mutex // held over the disk's work, so that a stalled disk stops no reader
 	mu      sync.Mutex
 	stored  *stored // as on disk; immutable
+	all     pages   // likewise, but changed in place, under both locks
 }
 
 // Open reads the copy in a node's directory, and changes nothing. A damaged one
 // counts as absent.
 func Open(dir, name string) (*Service, error) {
-	stored, err := load(dir)
+	stored, all, err := load(dir)
 	if err != nil {
 		return nil, err
 	}
-	return &Service{Catalogs: func() []string { return nil }, dir: dir, name: name, stored: stored}, nil
+	return &Service{Catalogs: func() []string { return nil }, dir: dir, name: name, stored: stored, all: all}, nil
 }
 
 // Register adds the service to a server.
@@ -57,20 +58,25 @@ func (s *Service) current() *stored {
 	return s.stored
 }
 
-// at returns the copy if it has that revision.
-func (s *Service) at(revision int64) (*stored, error) {
-	stored := s.current()
-	if has := stored.Header.GetRevision(); has != revision {
-		return nil, status.Errorf(codes.Aborted, "this store's copy has revision %d, not %d; have it described first", has, revision)
+func (s *Service) whole() (*stored, pages) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stored, maps.Clone(s.all)
+}
+
+// requireRevision fails unless the copy has that one.
+func (s *stored) requireRevision(revision int64) error {
+	if has := s.Header.GetRevision(); has != revision {
+		return status.Errorf(codes.Aborted, "this store's copy has revision %d, not %d; have it described first", has, revision)
 	}
-	return stored, nil
+	return nil
 }
 
 // Describe implements pb.WitnessServer.
 func (s *Service) Describe(context.Context, *pb.Empty) (*pb.WitnessSummary, error) {
-	stored := s.current()
+	stored, all := s.whole()
 	summary := &pb.WitnessSummary{Header: stored.Header, Sums: map[uint32]uint64{}, Intact: stored.intact, Store: s.name, Catalogs: s.Catalogs()}
-	for number, page := range stored.all {
+	for number, page := range all {
 		summary.Sums[number] = xxh3.Hash(page)
 	}
 	return summary, nil
@@ -78,11 +84,11 @@ func (s *Service) Describe(context.Context, *pb.Empty) (*pb.WitnessSummary, erro
 
 // Read implements pb.WitnessServer.
 func (s *Service) Read(request *pb.WitnessRevision, stream grpc.ServerStreamingServer[pb.WitnessPart]) error {
-	stored, err := s.at(request.Revision)
-	if err != nil {
+	stored, all := s.whole()
+	if err := stored.requireRevision(request.Revision); err != nil {
 		return err
 	}
-	for number, page := range stored.all {
+	for number, page := range all {
 		if err := stream.Send(&pb.WitnessPart{Number: number, Page: page}); err != nil {
 			return err
 		}
@@ -123,22 +129,31 @@ func (s *Service) change(replaces int64, header *pb.WitnessHeader, changed pages
 		return status.Error(codes.Unavailable, "this store is still syncing the last change of its copy")
 	}
 	defer s.writing.Unlock()
-	old, err := s.at(replaces)
-	if err != nil {
+	old := s.current()
+	if err := old.requireRevision(replaces); err != nil {
 		return err
 	}
-	next, err := old.save(s.dir, header, changed)
+	next, err := old.save(s.dir, header, s.all, changed)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stored = next
+	s.all.change(changed)
 	return nil
 }
 
-// pages are immutable, and go by their numbers.
+// pages go by their numbers. The bytes of each are immutable.
 type pages map[uint32][]byte
+
+func (p pages) change(changed pages) {
+	for number, page := range changed {
+		if p[number] = page; len(page) == 0 {
+			delete(p, number)
+		}
+	}
+}
 
 func (p pages) with(changed pages) pages {
 	all := pages{}

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -39,7 +40,7 @@ func TestFrozen(t *testing.T) {
 			Owner: &pb.Owner{Uid: 1001, User: "alice"}, Revision: 1 << 53,
 		}},
 	}
-	large := bytes.Repeat([]byte("x"), maxRecent+1)
+	large := bytes.Repeat([]byte("x"), 512<<10+1)
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := open(t, dir)
@@ -57,10 +58,13 @@ func TestFrozen(t *testing.T) {
 			if filepath.Base(t.Name()) == "1.zip" {
 				want.Custody, others = nil, pages{}
 			}
-			require.NoError(t, proto.Unmarshal(s.stored.all[0], got))
+			require.NoError(t, proto.Unmarshal(s.all[0], got))
 			require.True(t, proto.Equal(page, got), "%v", got)
 			require.True(t, proto.Equal(want, s.stored.Header), "%v", s.stored.Header)
-			require.Equal(t, others, s.stored.all.with(pages{0: nil}).withoutEmpty())
+			require.Equal(t, others, s.all.with(pages{0: nil}).withoutEmpty())
+			s.next(t, nil)
+			require.Equal(t, s.all, open(t, dir).all, "after its first change")
+			require.NoFileExists(t, basePath(dir, 1))
 			return nil
 		},
 		Supersede: frozen.StateFile(fileName, format),
@@ -93,7 +97,7 @@ func TestACopyFromABackupIsNotIntact(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, fileName), backup, 0o600))
 	restored := open(t, dir)
 	require.False(t, restored.stored.intact, "written over in place")
-	require.Equal(t, pages{1: []byte("old")}, restored.stored.all, "it is still evidence")
+	require.Equal(t, pages{1: []byte("old")}, restored.all, "it is still evidence")
 	restored.next(t, nil)
 	require.True(t, open(t, dir).stored.intact)
 }
@@ -101,14 +105,24 @@ func TestACopyFromABackupIsNotIntact(t *testing.T) {
 func TestAChangeWritesLittleOfALargeCopy(t *testing.T) {
 	dir := t.TempDir()
 	s, want := open(t, dir), pages{}
-	for i := range uint32(40) {
-		changed := pages{i % 25: bytes.Repeat([]byte{byte(i)}, maxRecent/5), (i + 7) % 25: nil}
+	turns := map[int]bool{}
+	for i := range uint32(80) {
+		changed := pages{i % 25: bytes.Repeat([]byte{byte(i)}, []int{10, maxRecent / 2, 100_000}[i%3]), (i + 7) % 25: nil}
+		small, err := os.ReadFile(filepath.Join(dir, fileName))
+		before := s.stored.Log
 		s.next(t, changed)
-		want = want.with(changed).withoutEmpty()
-		require.Equal(t, want, open(t, dir).stored.all)
+		if err == nil && s.stored.Log.Turn == before.Turn {
+			crashed := t.TempDir()
+			require.NoError(t, errors.Join(os.CopyFS(crashed, os.DirFS(dir)), os.WriteFile(filepath.Join(crashed, fileName), small, 0o600)))
+			require.Equal(t, want, open(t, crashed).all, "after a crash before the small file was replaced")
+			require.Less(t, s.stored.Log.Bytes-before.Bytes, changed.size()+2*maxRecent)
+		}
+		want, turns[s.stored.Log.Turn] = want.with(changed).withoutEmpty(), true
+		require.Equal(t, want, open(t, dir).all)
 		require.LessOrEqual(t, s.stored.Recent.size(), maxRecent)
 	}
-	require.NoError(t, os.Rename(basePath(dir, 1-s.stored.Turn), basePath(dir, s.stored.Turn)))
+	require.True(t, turns[1] && turns[2], "the log is rewritten before it has grown far")
+	require.NoError(t, os.Truncate(logPath(dir, s.stored.Log.Turn), int64(s.stored.Log.Bytes-1)))
 	require.Nil(t, open(t, dir).stored.Header, "half a copy is none")
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/config"
@@ -88,19 +89,20 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
 	inherited := h.of(time.Now(), stateDir, listed, func(pin *pb.Pin) bool { return !over(pin.Name) || tied[pin.Id] || named[pin.Id] }, untied)
 	// Pins are renewed at every sweep, so that none passes for unused. That seldom writes anything.
-	renew, unpin := &pb.RenewRequest{Listed: true}, &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
+	var renew []*pb.Pin
+	unpin := &pb.UnpinRequest{Caller: lease.OwnerOf(0), Uses: map[string]uint64{}}
 	for _, pin := range listed {
 		switch {
 		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || over(pin.Name) && inherited(pin):
-			renew.Pins = append(renew.Pins, pin)
+			renew = append(renew, pin)
 		case over(pin.Name):
 			unpin.Ids, unpin.Uses[pin.Id] = append(unpin.Ids, pin.Id), pin.Use
 		case mayWant[pin.Id]:
-			renew.Pins = append(renew.Pins, pin)
+			renew = append(renew, pin)
 		}
 	}
-	if len(renew.Pins) > 0 {
-		if _, err := s.Control().Renew(ctx, renew); err != nil {
+	for some := range slices.Chunk(renew, pb.PinsAtOnce) {
+		if _, err := s.Control().Renew(ctx, &pb.RenewRequest{Pins: some, Listed: true}); err != nil {
 			return err
 		}
 	}
