@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
@@ -27,12 +28,13 @@ func TestChangesAreHeardAfterALeadersSnapshot(t *testing.T) {
 		}
 	}
 	awaitChange(func() { e.GoAttach(func() { m.watch(e) }) })
-	for range 3 {
+	e.log.mu.Lock() // The watch falls behind.
+	for range 2 * mvcc.ChanBufLen() {
 		put(Quiet + "tick")
 	}
 	_, err := e.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: e.KV().Rev(), Physical: true})
 	require.NoError(t, err)
-	awaitChange(func() { require.NoError(t, e.KV().Restore(e.Backend())) })
+	awaitChange(func() { defer e.log.mu.Unlock(); require.NoError(t, e.KV().Restore(e.Backend())) })
 	for range 3 {
 		awaitChange(func() { put("head") })
 	}
