@@ -12,8 +12,6 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
-	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/serve"
@@ -57,9 +55,9 @@ func (s *daemon) exportLocked() {
 }
 
 // Report implements pb.SourceServer.
-func (s *daemon) Report(ctx context.Context, _ *pb.Empty) (*pb.SourceReport, error) {
+func (s *daemon) Report(_ context.Context, req *pb.SourceReportRequest) (*pb.SourceReport, error) {
 	report := s.report()
-	if pki.HasRole(wire.Caller(ctx), pki.Source) { // Catalog nodes ask each second, and know their own pins.
+	if req.NamePins {
 		report.Holds = s.jobs.Name(report.Holds)
 	}
 	return report, nil

@@ -14,13 +14,16 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
+// tellAtOnce keeps the stores of a large site that starts from drowning each other in handshakes. They
+// would take each other for dead, and word of that makes more calls.
+const tellAtOnce = 8
+
 // news is what one store must know of another.
 type news struct {
 	run      uint64
 	yourRun  uint64 // A store that has restarted needs the rest again.
 	offered  bool   // that run has been offered all that it should have
 	unlinked bool
-	wholeAt  int64 // see pb.StoreHeartbeat
 }
 
 // run is never zero, and changes whenever this store may have lost blocks that it
@@ -34,6 +37,7 @@ func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Losse
 func (s *Store) sendHeartbeats(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	turns := make(chan struct{}, tellAtOnce)
 	for monitor.Sleep(ctx, s.timing.tick) {
 		var up []*peer
 		var down []string
@@ -48,18 +52,24 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 				up = append(up, p)
 			}
 		}
-		run, chosen := s.run(), rand.N(max(len(up), 1))
+		run := s.run()
+		rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
 		for i, p := range up {
-			n := news{run: run, yourRun: p.run.Load(), unlinked: s.unlinked.Load()}
-			if s.knowsAll.Load() && len(r.unlisted) == 0 {
-				n.wholeAt = r.site.Revision
-			}
-			n.offered = p.offered.Load() == n.yourRun && !p.owed.Load()
-			if told := p.told.Load(); (i == chosen || told == nil || *told != n) && p.telling.CompareAndSwap(false, true) {
-				calls.Go(func() { s.tell(ctx, p, n, down) })
+			if told := p.told.Load(); (i == 0 || told == nil || *told != p.news(run, s.unlinked.Load())) && p.telling.CompareAndSwap(false, true) {
+				calls.Go(func() {
+					turns <- struct{}{}
+					defer func() { <-turns }()
+					s.tell(ctx, p, p.news(run, s.unlinked.Load()), down)
+				})
 			}
 		}
 	}
+}
+
+func (p *peer) news(run uint64, unlinked bool) news {
+	n := news{run: run, yourRun: p.run.Load(), unlinked: unlinked}
+	n.offered = p.offered.Load() == n.yourRun && !p.owed.Load()
+	return n
 }
 
 // tell has one call at a time under way to a store, so that news arrives in order.
@@ -67,7 +77,11 @@ func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
 	defer p.telling.Store(false)
 	ctx, done := p.whileUp(ctx)
 	defer done()
-	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Down: down, Store: p.name, Unlinked: n.unlinked, WholeAt: n.wholeAt}
+	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Down: down, Store: p.name, Unlinked: n.unlinked}
+	// This is no news, or all would tell all of each new store. The heartbeats at random spread it.
+	if r := s.roster.Load(); s.knowsAll.Load() && len(r.unlisted) == 0 {
+		heartbeat.WholeAt = r.site.Revision
+	}
 	if n.offered {
 		heartbeat.OfferedRun = n.yourRun
 	}

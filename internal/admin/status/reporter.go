@@ -23,6 +23,8 @@ const (
 type Reporter struct {
 	// Reader is the uid whom reports are redacted for. An agent also does so for its caller.
 	Reader uint32
+	// Brief leaves out most of a large site's pins, for reports that are made all day.
+	Brief bool
 
 	cfg    *config.Config
 	source *console.Client // at the source
@@ -61,17 +63,24 @@ func (r *Reporter) Report(ctx context.Context) *Report {
 	case r.source != nil:
 		r.askSource(ctx, report)
 	case r.site != nil:
-		report.fromSurvey(pb.Redact(r.site.Survey(ctx), r.Reader))
+		report.fromSurvey(pb.Redact(r.survey(ctx), r.Reader))
 	default:
 		r.askAsWorker(ctx, report)
 	}
 	return report
 }
 
+func (r *Reporter) survey(ctx context.Context) *pb.SiteSurvey {
+	if r.Brief {
+		return r.site.BriefSurvey(ctx)
+	}
+	return r.site.Survey(ctx)
+}
+
 func (r *Reporter) askSource(ctx context.Context, report *Report) {
 	ctx, cancel := context.WithTimeout(ctx, localTimeout)
 	defer cancel()
-	reply, err := r.source.Report(ctx)
+	reply, err := r.source.SourceClient.Report(ctx, &pb.SourceReportRequest{NamePins: !r.Brief})
 	if err != nil {
 		report.problem("start or restart `farsnap source`, and see its log", "no report from the source at %s: %v", r.cfg.Source.Listen, err)
 		return

@@ -134,6 +134,7 @@ func serveHTTP(ctx context.Context, cfg *config.Config) (stop func(), err error)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	reporter.Reader = pb.Anybody // The page has no login.
+	reporter.Brief = true
 	statusPage := page.New(ctx, reporter.Report)
 	// Were every store and worker to survey the site all day, that would be a load.
 	if roles := rolesOf(cfg); roles[source] || roles[catalog] {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net"
 	"slices"
 	"time"
 
@@ -72,44 +71,6 @@ func catalogs(roster *pb.Roster) []*pb.Member {
 
 func findStore(site *pb.Site, name string) (int, bool) {
 	return slices.BinarySearchFunc(site.Stores, name, func(m *pb.Member, name string) int { return cmp.Compare(m.Name, name) })
-}
-
-func (s service) Enrol(ctx context.Context, store *pb.Member) (*pb.Site, error) {
-	if _, _, err := net.SplitHostPort(store.Address); err != nil || store.Name == "" || proto.Size(store) > maxMemberBytes {
-		return nil, invalid("a store needs a node.name, and a node.advertise like host:port, of under %d bytes together", maxMemberBytes)
-	}
-	if err := mayActFor(ctx, store.Name); err != nil {
-		return nil, err
-	}
-	var site *pb.Site
-	err := s.n.await(ctx, func(tx *quorum.Tx) (bool, error) {
-		site = s.n.getSite(tx)
-		i, listed := findStore(site, store.Name)
-		switch {
-		case listed && sameWhereabouts(site.Stores[i], store) && (site.Stores[i].Retiring || !store.Retiring):
-			return true, nil
-		case store.Retiring && slices.Contains(site.Retired, store.Name):
-			return true, nil // It has left, and has yet to hear of that.
-		case listed:
-			s.n.editSite(tx, func(site *pb.Site) {
-				site.Stores[i].Address, site.Stores[i].Retiring = store.Address, site.Stores[i].Retiring || store.Retiring
-				site.Stores[i].Machine, site.Stores[i].Rack, site.Stores[i].Boot = store.Machine, store.Rack, store.Boot
-			})
-		case len(site.Stores) >= wire.MaxStores:
-			return false, status.Errorf(codes.ResourceExhausted, "the site has %d stores, which is the limit; retire one first", wire.MaxStores)
-		default:
-			s.n.editSite(tx, func(site *pb.Site) {
-				site.Retired = slices.DeleteFunc(site.Retired, func(name string) bool { return name == store.Name })
-				site.Stores = slices.Insert(site.Stores, i, &pb.Member{Name: store.Name, Address: store.Address, Machine: store.Machine, Rack: store.Rack, Boot: store.Boot, Retiring: store.Retiring})
-			})
-		}
-		return false, nil // the next round reads the site back
-	})
-	return site, err
-}
-
-func sameWhereabouts(a, b *pb.Member) bool {
-	return a.Address == b.Address && a.Machine == b.Machine && a.Rack == b.Rack && a.Boot == b.Boot
 }
 
 // mayActFor confines a store's certificate to that store.

@@ -71,19 +71,20 @@ var ErrConflict = errors.New("the destination's state has changed")
 // Node is a catalog node's access to the state. Its calls that need a majority
 // give up after quorum.CallTimeout, with the gRPC code UNAVAILABLE.
 type Node struct {
-	id       *wire.Identity
-	member   *quorum.Member
-	settings *config.Destination
-	site     *siteCopy
-	granting *semaphore.Weighted
-	live     atomic.Pointer[livePins] // as last read
-	room     atomic.Pointer[room]
-	source   atomic.Pointer[pb.SourceNews]
-	trees    atomic.Pointer[Trees]
-	workers  workers
-	news     news
-	cancel   context.CancelFunc
-	done     sync.WaitGroup
+	id        *wire.Identity
+	member    *quorum.Member
+	settings  *config.Destination
+	site      *siteCopy
+	enrolling chan enrolment
+	granting  *semaphore.Weighted
+	live      atomic.Pointer[livePins] // as last read
+	room      atomic.Pointer[room]
+	source    atomic.Pointer[pb.SourceNews]
+	trees     atomic.Pointer[Trees]
+	workers   workers
+	news      news
+	cancel    context.CancelFunc
+	done      sync.WaitGroup
 }
 
 // Start returns at once, and joins the other catalog nodes in the background.
@@ -98,13 +99,14 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{id: id, member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting)}
+	n := &Node{id: id, member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting), enrolling: make(chan enrolment)}
 	n.live.Store(&livePins{})
 	n.room.Store(&room{users: usersRoom, slurm: slurmRoom, all: maxPins})
 	ctx, n.cancel = context.WithCancel(ctx)
 	saved := n.Site()
 	n.done.Go(func() { site.keep(ctx, saved) })
 	n.done.Go(func() { n.followSite(ctx) })
+	n.done.Go(func() { n.enrolStores(ctx) })
 	n.done.Go(func() { n.Lead(ctx, n.keepTime) })
 	n.done.Go(func() { n.Lead(ctx, n.keepAlive) })
 	n.done.Go(func() { n.Lead(ctx, n.keepWitnesses) })

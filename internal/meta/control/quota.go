@@ -18,8 +18,8 @@ import (
 // The room is larger for a Slurm job's own pin, and root may take every free pin.
 const (
 	maxPins   = 150_000 // Each catalog node has them all in memory.
-	slurmRoom = 140_000
-	usersRoom = 120_000
+	slurmRoom = 145_000
+	usersRoom = 130_000
 
 	// maxGranting bounds a node's concurrent transactions that may make a pin. A commit
 	// isn't conditional on the counts, which would make a burst commit one pin at a time,

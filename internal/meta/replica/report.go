@@ -125,7 +125,7 @@ func (r *Replica) askForReport(ctx context.Context) (*pb.SourceReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	asked := time.Now()
-	report, err := pb.NewSourceClient(r.source.calls()).Report(ctx, &pb.Empty{})
+	report, err := pb.NewSourceClient(r.source.calls()).Report(ctx, &pb.SourceReportRequest{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err == nil && asked.After(r.report.asked) {

@@ -153,7 +153,9 @@ func TestANodeIsDownFromItsEndUntilItsRestart(t *testing.T) {
 
 type emptyPins struct{ pb.UnimplementedControlServer }
 
-func (emptyPins) Pins(context.Context, *pb.PinsRequest) (*pb.PinsReply, error) { return &pb.PinsReply{}, nil }
+func (emptyPins) Pins(context.Context, *pb.PinsRequest) (*pb.PinsReply, error) {
+	return &pb.PinsReply{}, nil
+}
 
 func TestAPausedCatalogNodeIsAskedLast(t *testing.T) {
 	t.Parallel()

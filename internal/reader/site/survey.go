@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -22,6 +23,8 @@ const (
 	surveyTimeout = 1500 * time.Millisecond
 	// reportTimeout lets a catalog node find out that there is no majority.
 	reportTimeout = 2500 * time.Millisecond
+
+	briefPins = 1000
 )
 
 const timedOut = "timed out"
@@ -56,7 +59,39 @@ func markSlow(survey *pb.SiteSurvey) {
 
 // Survey asks every node how it is. It takes a few seconds at most, whoever
 // is down.
-func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
+func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey { return s.survey(ctx, pb.ListPins) }
+
+// BriefSurvey is Survey with at most briefPins of the pins.
+func (s *Site) BriefSurvey(ctx context.Context) *pb.SiteSurvey {
+	return s.survey(ctx, func(ctx context.Context, call pb.PinsCall) (*pb.PinsReply, error) {
+		return call(ctx, &pb.PinsRequest{Limit: briefPins})
+	})
+}
+
+// pinsOf gives each part of the list a time of its own. It keeps only what a report shows of
+// a pin, since an agent passes the survey on in one message.
+func pinsOf(conn grpc.ClientConnInterface) pb.PinsCall {
+	return func(ctx context.Context, request *pb.PinsRequest, _ ...grpc.CallOption) (reply *pb.PinsReply, err error) {
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		err = Persist(ctx, ReportPatience, func() (err error) { reply, err = pb.NewControlClient(conn).Pins(ctx, request); return err })
+		for i, pin := range reply.GetPins() {
+			reply.Pins[i] = &pb.Pin{
+				Id: pin.Id, Name: pin.Name, Snapshot: &pb.Snapshot{Number: pin.Snapshot.GetNumber()},
+				Owner: &pb.Owner{Uid: pin.Owner.GetUid(), User: pin.Owner.GetUser()},
+			}
+		}
+		return reply, err
+	}
+}
+
+// fitting returns as many of the pins as leave room in a message for the rest of a survey.
+func fitting(pins []*pb.Pin) []*pb.Pin {
+	room := wire.MaxMessageSize * 3 / 4
+	return slices.DeleteFunc(pins, func(pin *pb.Pin) bool { room -= proto.Size(pin); return room < 0 })
+}
+
+func (s *Site) survey(ctx context.Context, listPins func(context.Context, pb.PinsCall) (*pb.PinsReply, error)) *pb.SiteSurvey {
 	members := s.Members(ctx)
 	survey := &pb.SiteSurvey{Problems: s.id.Problems()}
 	var calls sync.WaitGroup
@@ -89,13 +124,8 @@ func (s *Site) Survey(ctx context.Context) *pb.SiteSurvey {
 				return
 			}
 			first.Do(func() {
-				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-				defer cancel()
-				_ = Persist(ctx, ReportPatience, func() error { // The report still has their count.
-					reply, err := pb.ListPins(ctx, pb.NewControlClient(conn).Pins)
-					survey.Pins = reply.GetPins()
-					return err
-				})
+				reply, _ := listPins(ctx, pinsOf(conn)) // The report still has their count.
+				survey.Pins = fitting(reply.GetPins())
 			})
 		})
 	}

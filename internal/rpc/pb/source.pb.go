@@ -1112,6 +1112,50 @@ func (x *Hold) GetExclusiveBytes() int64 {
 	return 0
 }
 
+type SourceReportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NamePins      bool                   `protobuf:"varint,1,opt,name=name_pins,json=namePins,proto3" json:"name_pins,omitempty"` // also those that their destinations' needs only count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceReportRequest) Reset() {
+	*x = SourceReportRequest{}
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceReportRequest) ProtoMessage() {}
+
+func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceReportRequest.ProtoReflect.Descriptor instead.
+func (*SourceReportRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SourceReportRequest) GetNamePins() bool {
+	if x != nil {
+		return x.NamePins
+	}
+	return false
+}
+
 type SourceReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Newest         *Snapshot              `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
@@ -1142,7 +1186,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1198,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1211,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1329,7 +1373,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1385,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1398,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1399,7 +1443,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1455,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1468,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1484,7 +1528,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[17]
+	mi := &file_farsnap_v2_source_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1540,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[17]
+	mi := &file_farsnap_v2_source_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1553,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1569,7 +1613,7 @@ type DestinationLedger struct {
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[18]
+	mi := &file_farsnap_v2_source_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1625,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[18]
+	mi := &file_farsnap_v2_source_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1638,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1784,7 +1828,9 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
 	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
-	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"\xdf\x06\n" +
+	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"2\n" +
+	"\x13SourceReportRequest\x12\x1b\n" +
+	"\tname_pins\x18\x01 \x01(\bR\bnamePins\"\xdf\x06\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1847,12 +1893,12 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
-	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\x90\x04\n" +
+	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\x9e\x04\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x123\n" +
 	"\bNameJobs\x12\x14.farsnap.v2.JobNames\x1a\x11.farsnap.v2.Empty\x12:\n" +
-	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x125\n" +
-	"\x06Report\x12\x11.farsnap.v2.Empty\x1a\x18.farsnap.v2.SourceReport\x126\n" +
+	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x12C\n" +
+	"\x06Report\x12\x1f.farsnap.v2.SourceReportRequest\x1a\x18.farsnap.v2.SourceReport\x126\n" +
 	"\x04Take\x12\x17.farsnap.v2.TakeRequest\x1a\x15.farsnap.v2.TakeReply\x122\n" +
 	"\x05Holds\x12\x11.farsnap.v2.Empty\x1a\x16.farsnap.v2.HoldsReply\x129\n" +
 	"\x05Break\x12\x18.farsnap.v2.BreakRequest\x1a\x16.farsnap.v2.HoldsReply\x12@\n" +
@@ -1871,91 +1917,92 @@ func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_source_proto_rawDescData
 }
 
-var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_farsnap_v2_source_proto_goTypes = []any{
-	(*SyncRequest)(nil),        // 0: farsnap.v2.SyncRequest
-	(*PinMark)(nil),            // 1: farsnap.v2.PinMark
-	(*Need)(nil),               // 2: farsnap.v2.Need
-	(*Claim)(nil),              // 3: farsnap.v2.Claim
-	(*JobNames)(nil),           // 4: farsnap.v2.JobNames
-	(*HeldJob)(nil),            // 5: farsnap.v2.HeldJob
-	(*SyncReply)(nil),          // 6: farsnap.v2.SyncReply
-	(*TunnelData)(nil),         // 7: farsnap.v2.TunnelData
-	(*TakeRequest)(nil),        // 8: farsnap.v2.TakeRequest
-	(*TakeReply)(nil),          // 9: farsnap.v2.TakeReply
-	(*DestinationRequest)(nil), // 10: farsnap.v2.DestinationRequest
-	(*BreakRequest)(nil),       // 11: farsnap.v2.BreakRequest
-	(*HoldsReply)(nil),         // 12: farsnap.v2.HoldsReply
-	(*Hold)(nil),               // 13: farsnap.v2.Hold
-	(*SourceReport)(nil),       // 14: farsnap.v2.SourceReport
-	(*FoldReport)(nil),         // 15: farsnap.v2.FoldReport
-	(*DestinationReport)(nil),  // 16: farsnap.v2.DestinationReport
-	(*SourceLedger)(nil),       // 17: farsnap.v2.SourceLedger
-	(*DestinationLedger)(nil),  // 18: farsnap.v2.DestinationLedger
-	nil,                        // 19: farsnap.v2.JobNames.JobsEntry
-	nil,                        // 20: farsnap.v2.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),           // 21: farsnap.v2.Snapshot
-	(*Problem)(nil),            // 22: farsnap.v2.Problem
-	(*CatalogSet)(nil),         // 23: farsnap.v2.CatalogSet
-	(*LinkReport)(nil),         // 24: farsnap.v2.LinkReport
-	(*Empty)(nil),              // 25: farsnap.v2.Empty
+	(*SyncRequest)(nil),         // 0: farsnap.v2.SyncRequest
+	(*PinMark)(nil),             // 1: farsnap.v2.PinMark
+	(*Need)(nil),                // 2: farsnap.v2.Need
+	(*Claim)(nil),               // 3: farsnap.v2.Claim
+	(*JobNames)(nil),            // 4: farsnap.v2.JobNames
+	(*HeldJob)(nil),             // 5: farsnap.v2.HeldJob
+	(*SyncReply)(nil),           // 6: farsnap.v2.SyncReply
+	(*TunnelData)(nil),          // 7: farsnap.v2.TunnelData
+	(*TakeRequest)(nil),         // 8: farsnap.v2.TakeRequest
+	(*TakeReply)(nil),           // 9: farsnap.v2.TakeReply
+	(*DestinationRequest)(nil),  // 10: farsnap.v2.DestinationRequest
+	(*BreakRequest)(nil),        // 11: farsnap.v2.BreakRequest
+	(*HoldsReply)(nil),          // 12: farsnap.v2.HoldsReply
+	(*Hold)(nil),                // 13: farsnap.v2.Hold
+	(*SourceReportRequest)(nil), // 14: farsnap.v2.SourceReportRequest
+	(*SourceReport)(nil),        // 15: farsnap.v2.SourceReport
+	(*FoldReport)(nil),          // 16: farsnap.v2.FoldReport
+	(*DestinationReport)(nil),   // 17: farsnap.v2.DestinationReport
+	(*SourceLedger)(nil),        // 18: farsnap.v2.SourceLedger
+	(*DestinationLedger)(nil),   // 19: farsnap.v2.DestinationLedger
+	nil,                         // 20: farsnap.v2.JobNames.JobsEntry
+	nil,                         // 21: farsnap.v2.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),            // 22: farsnap.v2.Snapshot
+	(*Problem)(nil),             // 23: farsnap.v2.Problem
+	(*CatalogSet)(nil),          // 24: farsnap.v2.CatalogSet
+	(*LinkReport)(nil),          // 25: farsnap.v2.LinkReport
+	(*Empty)(nil),               // 26: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
-	21, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
+	22, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
 	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
-	21, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
+	22, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
 	6,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
-	22, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
+	23, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
 	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	23, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
+	24, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
 	3,  // 7: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	19, // 8: farsnap.v2.JobNames.jobs:type_name -> farsnap.v2.JobNames.JobsEntry
+	20, // 8: farsnap.v2.JobNames.jobs:type_name -> farsnap.v2.JobNames.JobsEntry
 	3,  // 9: farsnap.v2.HeldJob.claim:type_name -> farsnap.v2.Claim
-	21, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	21, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	22, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	22, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	22, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	23, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
 	1,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	21, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	22, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
 	13, // 15: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
 	3,  // 16: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	21, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	16, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	15, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	15, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	24, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	22, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	22, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	17, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	16, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	16, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	25, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	23, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
 	13, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	21, // 24: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	21, // 25: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	22, // 26: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	20, // 27: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	22, // 24: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	22, // 25: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	23, // 26: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	21, // 27: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
 	2,  // 28: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	21, // 29: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	21, // 30: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	22, // 29: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	22, // 30: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
 	2,  // 31: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	21, // 32: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	22, // 32: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
 	1,  // 33: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	23, // 34: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	24, // 34: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
 	5,  // 35: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
-	18, // 36: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	19, // 36: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
 	0,  // 37: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
 	4,  // 38: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
 	7,  // 39: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	25, // 40: farsnap.v2.Source.Report:input_type -> farsnap.v2.Empty
+	14, // 40: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
 	8,  // 41: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	25, // 42: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	26, // 42: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
 	11, // 43: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
 	10, // 44: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
 	10, // 45: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
 	6,  // 46: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	25, // 47: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
+	26, // 47: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
 	7,  // 48: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	14, // 49: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	15, // 49: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
 	9,  // 50: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
 	12, // 51: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
 	12, // 52: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
 	12, // 53: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	25, // 54: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	26, // 54: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
 	46, // [46:55] is the sub-list for method output_type
 	37, // [37:46] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -1977,7 +2024,7 @@ func file_farsnap_v2_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

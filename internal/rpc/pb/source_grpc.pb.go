@@ -46,7 +46,7 @@ type SourceClient interface {
 	// Lend carries one connection from the source to the caller's port, so that a
 	// source can recover its catalog without dialling the destination.
 	Lend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TunnelData, TunnelData], error)
-	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SourceReport, error)
+	Report(ctx context.Context, in *SourceReportRequest, opts ...grpc.CallOption) (*SourceReport, error)
 	// The operator's calls need the source's own certificate.
 	Take(ctx context.Context, in *TakeRequest, opts ...grpc.CallOption) (*TakeReply, error)
 	Holds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*HoldsReply, error)
@@ -98,7 +98,7 @@ func (c *sourceClient) Lend(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Source_LendClient = grpc.BidiStreamingClient[TunnelData, TunnelData]
 
-func (c *sourceClient) Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SourceReport, error) {
+func (c *sourceClient) Report(ctx context.Context, in *SourceReportRequest, opts ...grpc.CallOption) (*SourceReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SourceReport)
 	err := c.cc.Invoke(ctx, Source_Report_FullMethodName, in, out, cOpts...)
@@ -174,7 +174,7 @@ type SourceServer interface {
 	// Lend carries one connection from the source to the caller's port, so that a
 	// source can recover its catalog without dialling the destination.
 	Lend(grpc.BidiStreamingServer[TunnelData, TunnelData]) error
-	Report(context.Context, *Empty) (*SourceReport, error)
+	Report(context.Context, *SourceReportRequest) (*SourceReport, error)
 	// The operator's calls need the source's own certificate.
 	Take(context.Context, *TakeRequest) (*TakeReply, error)
 	Holds(context.Context, *Empty) (*HoldsReply, error)
@@ -202,7 +202,7 @@ func (UnimplementedSourceServer) NameJobs(context.Context, *JobNames) (*Empty, e
 func (UnimplementedSourceServer) Lend(grpc.BidiStreamingServer[TunnelData, TunnelData]) error {
 	return status.Error(codes.Unimplemented, "method Lend not implemented")
 }
-func (UnimplementedSourceServer) Report(context.Context, *Empty) (*SourceReport, error) {
+func (UnimplementedSourceServer) Report(context.Context, *SourceReportRequest) (*SourceReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
 func (UnimplementedSourceServer) Take(context.Context, *TakeRequest) (*TakeReply, error) {
@@ -285,7 +285,7 @@ func _Source_Lend_Handler(srv interface{}, stream grpc.ServerStream) error {
 type Source_LendServer = grpc.BidiStreamingServer[TunnelData, TunnelData]
 
 func _Source_Report_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(SourceReportRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -297,7 +297,7 @@ func _Source_Report_Handler(srv interface{}, ctx context.Context, dec func(inter
 		FullMethod: Source_Report_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SourceServer).Report(ctx, req.(*Empty))
+		return srv.(SourceServer).Report(ctx, req.(*SourceReportRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

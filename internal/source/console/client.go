@@ -71,7 +71,7 @@ func (c *Client) Snapshot(ctx context.Context, wait bool) (tree.Snapshot, error)
 
 // Report fetches the source's state.
 func (c *Client) Report(ctx context.Context) (*pb.SourceReport, error) {
-	return c.SourceClient.Report(ctx, &pb.Empty{})
+	return c.SourceClient.Report(ctx, &pb.SourceReportRequest{NamePins: true})
 }
 
 // NoSection is the error for a config that is not the source's.
