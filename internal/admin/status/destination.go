@@ -39,7 +39,7 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 	}
 	r.addCatalogs(survey.Catalogs, best)
 	r.addMirrors(survey.Mirrors)
-	r.addStores(survey.Stores)
+	r.addStores(survey.Stores, best.GetControl().GetWitnesses())
 	r.addProblems(survey.Problems)
 }
 
@@ -147,7 +147,7 @@ func stateOf(report *pb.ReplicaReport, node Node) string {
 	return ""
 }
 
-func (r *Report) addStores(answers []*pb.StoreAnswer) {
+func (r *Report) addStores(answers []*pb.StoreAnswer, witnesses []string) {
 	if r.Head != nil && r.Head.Number > 0 && len(answers) == 0 {
 		r.problem("start `farsnap node` with a [node.store] section", "the destination has no store, so no file can be read")
 	}
@@ -157,6 +157,7 @@ func (r *Report) addStores(answers []*pb.StoreAnswer) {
 			unchecked = append(unchecked, a.Member.Name)
 		}
 		node := Node{Name: a.Member.Name, Role: "store", Address: a.Member.Address, State: Unreachable}
+		node.Witness = slices.Contains(witnesses, node.Name)
 		if s := a.Report; s != nil {
 			node.State, node.UsedBytes, node.CapacityBytes = storeState(s), s.UsedBytes, s.CapacityBytes
 			for _, d := range s.Disks {

@@ -136,6 +136,7 @@ type Node struct {
 	Newest        uint64 `json:"newest,omitzero"` // of a catalog node
 	UsedBytes     int64  `json:"used_bytes,omitzero"`
 	CapacityBytes int64  `json:"capacity_bytes,omitzero"`
+	Witness       bool   `json:"witness,omitzero"`
 	Disks         []Disk `json:"disks,omitempty"` // of a store that has node.store.dirs
 }
 

@@ -174,6 +174,9 @@ func (t *Table) add(cells ...string) { t.Rows = append(t.Rows, cells) }
 
 func (n Node) contents() string {
 	switch {
+	case n.Witness:
+		n.Witness = false
+		return strings.TrimPrefix(n.contents()+", witness", "-, ")
 	case n.CapacityBytes > 0:
 		return size(n.UsedBytes) + " of " + size(n.CapacityBytes)
 	case n.Newest > 0:

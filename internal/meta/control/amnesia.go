@@ -43,13 +43,13 @@ func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standing
 	switch {
 	case proven && (dropped == 0 || tally(voters, stores.intact) > dropped):
 		return false
-	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && tally(listed, stores.kept) > 0:
+	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && stores.mostOf(listed, stores.kept):
 		return false // A state that was wiped along with the source has another id than its copies.
-	case tally(voters, stores.intact) < 0 && slices.ContainsFunc(voters, stores.restored):
+	case tally(voters, stores.intact) < 0 && slices.ContainsFunc(slices.Concat(voters, listed), stores.restored):
 		return true
 	}
 	hadCopies := len(voters)+dropped > 0
-	return getInt(tx, lossKey) != 0 || hadCopies && !slices.ContainsFunc(listed, stores.intact)
+	return getInt(tx, lossKey) != 0 || hadCopies && !slices.ContainsFunc(listed, stores.whole)
 }
 
 // setVouched ends the wait for this epoch's witnesses, and drops what was noted for nothingVouches.

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -13,13 +12,13 @@ import (
 )
 
 // Catalog nodes that have all restarted can't tell whether their disks are old. So the
-// leader keeps a copy of the state on every store, and there is one rule:
+// leader keeps a copy of the state on some stores, and there is one rule:
 //
 //	A head, and anything that changes what a name means, is confirmed once most of the
 //	voting stores have it. After a restart nothing is granted until most of them have been heard.
 //
-// Only an intact copy counts, so a store that was wiped or restored too is no witness. All
-// stores vote, except that when exactly half are down, the other half go on alone. Any change of
+// Only an intact copy counts, so a store that was wiped or restored too is no witness. voters.go
+// chooses who votes. When exactly half are down, the other half go on alone. Any change of
 // the voters is first written to at least half of the old ones, so most of those always include
 // one that knows of it.
 //
@@ -98,40 +97,6 @@ func confirms(c *pb.Custody, has func(string) bool) bool {
 // recalls reports whether those stores together have all that was ever confirmed.
 func recalls(c *pb.Custody, intact func(string) bool) bool {
 	return tally(c.Voters, intact) > 0 && (len(c.NextVoters) == 0 || tally(c.NextVoters, intact) > 0)
-}
-
-// nextVoters returns who should vote in place of the voters, or nil. It begins no change
-// that can't be finished, since a restart would then wait for both sets.
-func nextVoters(voters, listed []string, well func(string) bool) []string {
-	next := listed
-	if tally(listed, well) == 0 {
-		next = slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return !well(name) })
-	}
-	if len(next) == 0 || slices.Equal(next, voters) || !confirms(&pb.Custody{Voters: voters, NextVoters: next}, well) {
-		return nil
-	}
-	return next
-}
-
-// dropVoter follows the word that nothing more will come from a store.
-func dropVoter(tx *quorum.Tx, name string) {
-	custody := getCustody(tx)
-	if unvouched(tx) && slices.Contains(custody.Voters, name) {
-		putInt(tx, droppedKey, getInt(tx, droppedKey)+1) // Most of those that are left needn't have all that was confirmed.
-	}
-	retired := func(voter string) bool { return voter == name }
-	custody.Voters, custody.NextVoters = slices.DeleteFunc(custody.Voters, retired), slices.DeleteFunc(custody.NextVoters, retired)
-	tx.Put(custodyKey, custody)
-}
-
-// awaitHandedOver holds a retiring store's last word until the voters have gone on without it. Its
-// copy stays intact, and would otherwise help to vouch for a state that still counts it.
-func (n *Node) awaitHandedOver(ctx context.Context, name string) error {
-	return n.await(ctx, func(tx *quorum.Tx) (bool, error) {
-		site, custody := n.storedSite(tx), getCustody(tx)
-		i, listed := findStore(site, name)
-		return !listed || !site.Stores[i].Retiring || !slices.Contains(slices.Concat(custody.Voters, custody.NextVoters), name), nil
-	})
 }
 
 // unvouched reports that the state may be an old one, whose witnesses are yet to be heard.

@@ -19,6 +19,7 @@ type testimony struct {
 	who    string
 	header *pb.WitnessHeader
 	all    *pb.WitnessPage
+	brief  bool // it has only the header, and says nothing of any pin
 	ours   bool // it isn't known to be another site's
 	newest bool // it is ours, and from a later state than any that this one includes
 }
@@ -81,20 +82,28 @@ func (n *Node) takeIn(ctx context.Context, from *testimony) error {
 			return err
 		}
 	}
+	return n.takeInCustody(ctx, from)
+}
+
+func (n *Node) takeInCustody(ctx context.Context, from *testimony) error {
 	theirs := from.header.Custody
 	if !from.ours || theirs == nil {
 		return nil
 	}
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
 		custody := getCustody(tx)
-		if from.prevails(tx) {
+		// A brief copy adds nothing to the lineage, so an older whole one prevails after it, but not in this.
+		if from.prevails(tx) && from.header.Revision > getInt(tx, votersFromKey) {
 			custody.Voters, custody.NextVoters = theirs.Voters, theirs.NextVoters
+			putInt(tx, votersFromKey, from.header.Revision)
 		}
 		if len(custody.KnownAs) == 0 {
 			setKnownAs(tx, custody, theirs.KnownAs)
 		}
-		past := slices.DeleteFunc(slices.Clone(theirs.Lineage), func(s *pb.Span) bool { return s.Last > from.header.Revision })
-		custody.Lineage = extended(custody.Lineage, past...)
+		if !from.brief {
+			past := slices.DeleteFunc(slices.Clone(theirs.Lineage), func(s *pb.Span) bool { return s.Last > from.header.Revision })
+			custody.Lineage = extended(custody.Lineage, past...)
+		}
 		tx.Put(custodyKey, custody)
 		return nil
 	})

@@ -37,6 +37,7 @@ const (
 	amnesiaKey    = "amnesia"
 	confirmedKey  = quorum.Quiet + "confirmed"
 	droppedKey    = quorum.Quiet + "dropped"
+	votersFromKey = quorum.Quiet + "votersfrom"
 	lossKey       = quorum.Quiet + "loss"
 	calledKey     = quorum.Quiet + "called"
 	allStoresKey  = quorum.Quiet + "allstores"
@@ -79,6 +80,7 @@ type Node struct {
 	granting  *semaphore.Weighted
 	live      atomic.Pointer[livePins] // as last read
 	room      atomic.Pointer[room]
+	witnesses atomic.Pointer[[]string]
 	source    atomic.Pointer[pb.SourceNews]
 	trees     atomic.Pointer[Trees]
 	workers   workers

@@ -67,6 +67,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		return report
 	}
 	report.Available, report.Head, report.Pins = true, head, int64(pins)
+	report.Witnesses = n.Witnesses()
 	report.Problems = append(report.Problems, refusals...)
 	if len(lossy) > 0 {
 		problem(fmt.Sprintf("%d pins, such as %q, have lost files: their holds were broken before the stores had them", len(lossy), lossy[0]),

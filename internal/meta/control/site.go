@@ -106,13 +106,15 @@ func (n *Node) followSite(ctx context.Context) {
 		var site *pb.Site
 		var news *pb.News
 		var speaks, waiting bool
+		var voters []string
 		if n.member.Do(ctx, func(tx *quorum.Tx) error {
 			site, speaks, waiting = n.getSite(tx), !replaced(tx), tx.Get(waitKey, &pb.Problem{})
-			news = getNews(tx)
+			news, voters = getNews(tx), getCustody(tx).Voters
 			return nil
 		}) == nil {
 			n.site.set(site, speaks, waiting)
 			n.news.set(news)
+			n.witnesses.Store(&voters)
 			pause(ctx, nil, followInterval)
 			pause(ctx, changed, time.Second) // These reads also show that the node is in touch.
 		}

@@ -35,32 +35,11 @@ const (
 
 // witness is the leader's contact with one store.
 type witness struct {
-	address  string
-	stop     context.CancelFunc
-	standing // guarded by keeper.mu
+	address      string
+	stop         context.CancelFunc
+	standing     // guarded by keeper.mu, as is the next
+	failingSince time.Time
 }
-
-// standing is what the leader knows of a store's copy.
-type standing struct {
-	heard     bool  // the state has taken it in
-	intact    bool  // it is this site's, and the last that the store synced
-	restored  bool  // it came from a backup
-	kept      bool  // it is the last that the store synced, whichever site's
-	outdated  bool  // it runs a release without this protocol
-	estranged bool  // it follows other catalog nodes
-	failing   bool  // the last call failed, or is slow
-	has       int64 // the revision of the last record that this leader wrote to it
-}
-
-type standings map[string]standing
-
-func (s standings) heard(name string) bool    { return s[name].heard }
-func (s standings) intact(name string) bool   { return s[name].intact }
-func (s standings) kept(name string) bool     { return s[name].kept }
-func (s standings) restored(name string) bool { return s[name].restored }
-
-// well takes a store that is yet to be asked for well, so that a new leader doesn't change the voters.
-func (s standings) well(name string) bool { return !s[name].failing }
 
 // followLocked keeps one task for each store.
 func (k *keeper) followLocked(ctx context.Context, members []*pb.Member) {
@@ -89,6 +68,9 @@ func (k *keeper) note(s *witness, change func(*standing)) {
 	before := s.standing
 	if change(&s.standing); s.standing != before {
 		monitor.Signal(k.wake)
+	}
+	if s.failing && !before.failing {
+		s.failingSince = time.Now()
 	}
 }
 
@@ -145,7 +127,8 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { conn.WaitForStateChange(ctx, connectivity.Ready); cancel() }()
-	ours, err := k.recall(ctx, client, fmt.Sprintf("store %q", name), summary.Header)
+	brief := isBrief(summary)
+	ours, err := k.recall(ctx, client, &testimony{who: fmt.Sprintf("store %q", name), header: summary.Header, brief: brief})
 	if err != nil {
 		return err
 	}
@@ -154,15 +137,17 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	k.note(s, func(s *standing) {
 		// A copy of format 1 has no custody, and can't show either.
 		s.heard, s.intact, s.restored = true, intact, !summary.Intact && summary.Header.GetCustody() != nil
-		s.kept = summary.Intact
-		if !intact || summary.Header.Revision < s.has {
+		if s.kept, s.brief = summary.Intact, brief; brief && !ours {
+			s.foreign = summary.Header.Custody
+		}
+		if !intact || brief || summary.Header.Revision < s.has {
 			s.has = 0
 		}
 	})
 	monitor.Signal(k.wake)
 	var sent *record
 	revision := summary.Header.GetRevision()
-	for k.mu.Await(ctx, func() bool { return k.readAt.After(takenIn) && k.record != nil && k.record != sent }) {
+	for k.mu.Await(ctx, func() bool { return k.readAt.After(takenIn) && k.record.outdates(sent, name) }) {
 		k.mu.AwaitFor(ctx, rand.N(idleRound), func() bool { return k.urgent || sent == nil })
 		k.mu.Lock()
 		latest := k.record
@@ -170,29 +155,39 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 		if latest == nil {
 			continue
 		}
-		changed := latest.pages.unlike(summary.Sums)
+		pages, has := latest.pagesFor(name), latest.header.Revision
+		if brief = pages == noPages; brief {
+			has = 0
+			k.note(s, func(s *standing) { s.has = 0 })
+		}
+		changed := pages.unlike(summary.Sums)
 		if sent != nil {
-			changed, summary.Sums = latest.pages.since(sent.pages), nil
+			changed, summary.Sums = pages.since(sent.pagesFor(name)), nil
 		}
 		if err := k.send(ctx, client, s, &pb.WitnessPart{Header: latest.header, Replaces: revision}, changed); err != nil {
 			return err
 		}
 		sent, revision = latest, latest.header.Revision
-		k.note(s, func(s *standing) { *s = standing{heard: true, intact: true, kept: true, has: revision} })
+		k.note(s, func(s *standing) {
+			*s = standing{heard: true, intact: true, kept: true, brief: brief, foreign: s.foreign, has: has}
+		})
 	}
 	return ctx.Err()
 }
 
 // recall takes in a store's copy, unless the state has all of it. It reports whether it is this site's.
-func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, who string, header *pb.WitnessHeader) (ours bool, err error) {
+func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, from *testimony) (ours bool, err error) {
+	header := from.header
 	if header == nil || header.Revision > math.MaxInt64/2 { // No state has had such a revision.
 		return false, nil
 	}
 	k.merging.Lock()
 	defer k.merging.Unlock()
-	from := &testimony{who: who, header: header}
 	if news, err := k.n.hearStore(ctx, from); err != nil || !news || header.Custody == nil && header.Revision <= k.legacy {
 		return from.ours, err
+	}
+	if from.brief {
+		return from.ours, k.n.takeInCustody(ctx, from)
 	}
 	if from.all, err = readPages(ctx, client, header.Revision); err != nil {
 		return false, err

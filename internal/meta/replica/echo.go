@@ -32,7 +32,7 @@ type echo struct {
 	took     time.Duration
 }
 
-// watchNodes finds out which nodes are slow, and whether this one reaches half of the stores,
+// watchNodes finds out which nodes are slow, and whether this one reaches half of the witnesses,
 // which must know of each head.
 func (r *Replica) watchNodes(ctx context.Context) {
 	var calls sync.WaitGroup
@@ -46,9 +46,11 @@ func (r *Replica) watchNodes(ctx context.Context) {
 			pings[m.Address] = func(ctx context.Context) error { return r.site.PingStore(ctx, m.Address) }
 		}
 		r.echoes.send(ctx, &calls, pings)
-		reached := r.echoes.reached(site.GetStores())
+		voters := r.control.Witnesses()
+		witnesses := slices.DeleteFunc(slices.Clone(site.GetStores()), func(m *pb.Member) bool { return len(voters) > 0 && !slices.Contains(voters, m.Name) })
+		reached := r.echoes.reached(witnesses)
 		r.mu.Lock()
-		r.reachesStores = 2*reached >= len(site.GetStores())
+		r.reachesStores = 2*reached >= len(witnesses)
 		r.mu.Unlock()
 	}
 }

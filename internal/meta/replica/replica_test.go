@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,23 @@ func TestTheSourceIsToldBothHoldsOfAMovingPin(t *testing.T) {
 		}
 	}
 	assert.Equal(t, map[uint64][]uint64{3: {3, 2}, 5: {5}, 9: {2}}, needs)
+}
+
+func TestTheSourceIsToldEveryHoldButFewOfManyPins(t *testing.T) {
+	pins := []*pb.Pin{pinOn("2", 3, 0), pinOn("4", 4, 9)}
+	for i := range 50 * namedPins {
+		pins = append(pins, pinOn("3", 3, 0))
+		pins[len(pins)-1].Id = fmt.Sprint("job-", i)
+	}
+	counts, claims := map[[2]uint64]uint32{}, 0
+	for _, need := range needsOf(pinset.Of(pins...), nil) {
+		for _, claim := range need.Pins {
+			counts[[2]uint64{need.Hold, claim.Snapshot}] += max(claim.Unnamed, 1)
+			claims++
+		}
+	}
+	assert.Equal(t, map[[2]uint64]uint32{{3, 2}: 1, {3, 3}: 50 * namedPins, {4, 4}: 1, {9, 4}: 1}, counts)
+	assert.Less(t, claims, namedPins)
 }
 
 func TestOnlyANodeWithEveryLiveTreeIsSettled(t *testing.T) {

@@ -2142,6 +2142,7 @@ type ControlReport struct {
 	Head          *Snapshot              `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	Pins          int64                  `protobuf:"varint,5,opt,name=pins,proto3" json:"pins,omitempty"`
 	Problems      []*Problem             `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	Witnesses     []string               `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"` // the stores that vote
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2214,6 +2215,13 @@ func (x *ControlReport) GetPins() int64 {
 func (x *ControlReport) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *ControlReport) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -2796,14 +2804,15 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x01(\bR\twitnesses\x12\x14\n" +
 	"\x05names\x18\x03 \x01(\bR\x05names\x12\x16\n" +
-	"\x06stores\x18\x04 \x01(\bR\x06stores\"\xeb\x01\n" +
+	"\x06stores\x18\x04 \x01(\bR\x06stores\"\x89\x02\n" +
 	"\rControlReport\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v2.CatalogHealthR\bcatalogs\x12\x1c\n" +
 	"\tavailable\x18\x03 \x01(\bR\tavailable\x12(\n" +
 	"\x04head\x18\x04 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12\x12\n" +
 	"\x04pins\x18\x05 \x01(\x03R\x04pins\x12/\n" +
-	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"S\n" +
+	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12\x1c\n" +
+	"\twitnesses\x18\a \x03(\tR\twitnesses\"S\n" +
 	"\rCatalogHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

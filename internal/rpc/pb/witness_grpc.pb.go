@@ -31,6 +31,7 @@ const (
 // Witness is a store's copy of the head, the pins and the names, by which catalog nodes can
 // tell that they were all restored from old disks, and mend that. The leading catalog node
 // calls it. A copy is a header and numbered pages, so that a change sends only its own.
+// A store that the header names as no voter is sent no pages.
 type WitnessClient interface {
 	// Describe returns all of the copy but its pages. A new disk has no header.
 	Describe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*WitnessSummary, error)
@@ -98,6 +99,7 @@ type Witness_WriteClient = grpc.ClientStreamingClient[WitnessPart, Empty]
 // Witness is a store's copy of the head, the pins and the names, by which catalog nodes can
 // tell that they were all restored from old disks, and mend that. The leading catalog node
 // calls it. A copy is a header and numbered pages, so that a change sends only its own.
+// A store that the header names as no voter is sent no pages.
 type WitnessServer interface {
 	// Describe returns all of the copy but its pages. A new disk has no header.
 	Describe(context.Context, *Empty) (*WitnessSummary, error)
