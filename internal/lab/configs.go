@@ -51,7 +51,7 @@ func (c *Cluster) writeConfigs() error {
 		}
 		o.StoreCapacity = config.Size(min(maxStoreBytes, int64(disk.Bavail)*disk.Bsize/2) / int64(o.Stores))
 	}
-	site := &config.Destination{Source: c.address(linkPort), Copies: o.Copies, LookAhead: o.LookAhead, PinLifetime: o.PinLifetime}
+	site := &config.Destination{Source: c.address(linkPort), Copies: o.Copies, LookAhead: o.LookAhead, PinLifetime: o.PinLifetime, MaxPins: o.MaxPins}
 	configs := map[string]*config.Config{Source: {Source: &config.Source{
 		Listen: c.address(sourcePort), Dir: c.Data(Source), Interval: o.Interval, HoldBudget: o.HoldBudget,
 		Btrfs: o.Btrfs, ZFS: o.ZFS, Directory: o.Directory, Synthetic: o.Synthetic,

@@ -58,6 +58,7 @@ type Options struct {
 
 	Interval        config.Duration
 	HoldBudget      config.Size
+	MaxPins         int
 	PinLifetime     config.Duration
 	ReclaimInterval config.Duration
 	PoolAfter       config.Duration

@@ -42,6 +42,7 @@ type description struct {
 		AcceptOneCopy bool            `toml:"accept_one_copy"`
 		PinLifetime   config.Duration `toml:"pin_lifetime"`
 		IdleLimit     config.Duration `toml:"idle_limit"`
+		MaxPins       int             `toml:"max_pins"`
 	} `toml:"destination"`
 	Nodes   []node   `toml:"node"`
 	Workers []worker `toml:"worker"`
@@ -113,6 +114,7 @@ func (d *description) machines(lookAhead bool) []machine {
 	site := &config.Destination{
 		Name: d.Destination.Name, Source: address, LookAhead: lookAhead, Copies: d.Destination.Copies,
 		AcceptOneCopy: d.Destination.AcceptOneCopy, PinLifetime: d.Destination.PinLifetime, IdleLimit: d.Destination.IdleLimit,
+		MaxPins: d.Destination.MaxPins,
 	}
 	for _, n := range d.Nodes {
 		c := &config.Config{Destination: site, Node: n.config()}

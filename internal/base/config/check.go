@@ -15,6 +15,9 @@ import (
 // With these lengths, a node's entry fits in the site's list of its members.
 const maxHostBytes, maxPlaceBytes = 253, 64
 
+// MostPins is the default of destination.max_pins. The ids of all pins fit in one message.
+const MostPins, fewestPins = 160_000, 1000
+
 // checker keeps the first fault that it is shown.
 type checker struct{ err error }
 
@@ -91,6 +94,7 @@ func (c *Config) Check() error {
 		k.that(d.Copies == 1 || d.Copies == 2, "destination.copies is %d; set it to 1 or 2", d.Copies)
 		k.unit("destination.pin_lifetime", d.PinLifetime)
 		k.unit("destination.idle_limit", d.IdleLimit)
+		k.that(d.MaxPins == 0 || d.MaxPins >= fewestPins && d.MaxPins <= MostPins, "destination.max_pins is %d; choose from %d to %d", d.MaxPins, fewestPins, MostPins)
 		if c.Node != nil {
 			k.reachable("destination.source", d.Source)
 			c.Node.check(&k)

@@ -110,6 +110,7 @@ type Destination struct {
 	LookAhead   bool     `toml:"look_ahead,omitempty"`
 	PinLifetime Duration `toml:"pin_lifetime,omitempty"`
 	IdleLimit   Duration `toml:"idle_limit,omitempty"` // of an unused shell view; zero: none
+	MaxPins     int      `toml:"max_pins,omitempty"`   // zero: the default
 	// AcceptOneCopy lets a site with one store evacuate, though that store then has the only copy.
 	AcceptOneCopy bool `toml:"accept_one_copy,omitempty"`
 }

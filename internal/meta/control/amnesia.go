@@ -43,7 +43,7 @@ func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standing
 	switch {
 	case proven && (dropped == 0 || tally(voters, stores.intact) > dropped):
 		return false
-	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && stores.mostOf(listed, stores.kept):
+	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && stores.mostOf(listed, stores.kept) && tally(voters, stores.kept) >= 0:
 		return false // A state that was wiped along with the source has another id than its copies.
 	case tally(voters, stores.intact) < 0 && slices.ContainsFunc(slices.Concat(voters, listed), stores.restored):
 		return true

@@ -79,7 +79,6 @@ type Node struct {
 	enrolling chan enrolment
 	granting  *semaphore.Weighted
 	live      atomic.Pointer[livePins] // as last read
-	room      atomic.Pointer[room]
 	witnesses atomic.Pointer[[]string]
 	source    atomic.Pointer[pb.SourceNews]
 	trees     atomic.Pointer[Trees]
@@ -103,7 +102,6 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 	}
 	n := &Node{id: id, member: member, settings: cfg.Destination, site: site, granting: semaphore.NewWeighted(maxGranting), enrolling: make(chan enrolment)}
 	n.live.Store(&livePins{})
-	n.room.Store(&room{users: usersRoom, slurm: slurmRoom, all: maxPins})
 	ctx, n.cancel = context.WithCancel(ctx)
 	saved := n.Site()
 	n.done.Go(func() { site.keep(ctx, saved) })

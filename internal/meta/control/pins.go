@@ -217,7 +217,7 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	}
 	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
 	own, _ := pb.SplitJob(request.Job)
-	if err := n.room.Load().admitPin(tx, uid, own != "" && own == name); err != nil {
+	if err := n.room().admitPin(tx, uid, own != "" && own == name); err != nil {
 		return nil, err
 	}
 	owner := request.Owner

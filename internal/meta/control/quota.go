@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/meta/pinset"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
@@ -17,9 +19,7 @@ import (
 // alone can have half of the room, and each who fills up leaves half of what they found.
 // The room is larger for a Slurm job's own pin, and root may take every free pin.
 const (
-	maxPins   = 150_000 // Each catalog node has them all in memory.
-	slurmRoom = 145_000
-	usersRoom = 130_000
+	maxPins = config.MostPins
 
 	// maxGranting bounds a node's concurrent transactions that may make a pin. A commit
 	// isn't conditional on the counts, which would make a burst commit one pin at a time,
@@ -30,6 +30,11 @@ const (
 // room is how many pins there may be before each kind is refused.
 type room struct{ users, slurm, all int }
 
+func (n *Node) room() room {
+	all := cmp.Or(n.settings.MaxPins, maxPins)
+	return room{users: all * 80 / 100, slurm: all * 95 / 100, all: all}
+}
+
 // withinShare gives the last eighth of the room out in small shares, or a dozen users could take it all.
 func withinShare(own, total, room int) bool {
 	free := room - total
@@ -39,7 +44,7 @@ func withinShare(own, total, room int) bool {
 func ownedPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", ownedPrefix, uid) }
 
 // admitPin returns an error if a user may have no more pins.
-func (r *room) admitPin(tx *quorum.Tx, uid uint32, forSlurm bool) error {
+func (r room) admitPin(tx *quorum.Tx, uid uint32, forSlurm bool) error {
 	total, limit := tx.Count(pinPrefix), r.users
 	if forSlurm {
 		limit = r.slurm
@@ -65,7 +70,7 @@ func admitJob(tx *quorum.Tx, uid uint32) error {
 }
 
 // problems names the users who are refused new pins or jobs.
-func (r *room) problems(tx *quorum.Tx, live pinset.Set) (problems []*pb.Problem) {
+func (r room) problems(tx *quorum.Tx, live pinset.Set) (problems []*pb.Problem) {
 	problem := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

@@ -53,7 +53,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 				unclaimed = append(unclaimed, pin)
 			}
 		}
-		refusals = append(n.room.Load().problems(tx, live), n.amnesiaProblems(tx, unclaimed)...)
+		refusals = append(n.room().problems(tx, live), n.amnesiaProblems(tx, unclaimed)...)
 	})
 	report := <-surveyed
 	problem := func(what, remedy string) {

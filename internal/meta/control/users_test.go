@@ -141,11 +141,14 @@ func TestAnEndedNameNeverGivesANewerTree(t *testing.T) {
 	requireRefusal(t, err, codes.FailedPrecondition, "`farsnap pin queued`")
 }
 
+const usersRoom = 8_000 // of 10,000 pins
+
 func TestOneUserCantTakeAllPins(t *testing.T) {
 	t.Parallel()
-	n := newCluster(t, 1, time.Hour).nodes[0]
-	const usersRoom = 8_000
-	n.room.Store(&room{users: usersRoom, slurm: 9_500, all: 10_000})
+	n := planCluster(t, 1, time.Hour).nodes[0]
+	n.c.settings.MaxPins = 10_000
+	n.c.start(n)
+	n.publish(0, 1)
 	// fill asks for pins until one is refused.
 	fill := func(request func() *pb.PinRequest) {
 		inParallel(t, 200, 200, func(int) error {
