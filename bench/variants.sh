@@ -2,7 +2,7 @@
 # Runs variants of the burst on this machine with 60 mounts, 5M files and caches of 1 GiB,
 # and prints a line for each. It needs root and jq.
 #
-#   bench/variants.sh LAB 'plain mixed again checkpoint faults shard real-1 real-20' [FLAG...]
+#   bench/variants.sh LAB 'plain mixed again checkpoint faults rack shard real-1 real-20' [FLAG...]
 #
 # LAB is this checkout's binary. The flags go to `lab burst`, such as --program OTHER.
 # The real variants need btrfs-progs, and a Python environment at $PYTHON_ENV.

@@ -36,6 +36,8 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	flags.DurationVar(&o.For, "for", 2*time.Minute, "how long faults go on; each kind comes at least once")
 	flags.StringSliceVar(&o.Faults, "faults", nil, "only these of "+strings.Join(check.FaultNames(), ", "))
 	flags.BoolVar(&o.Small, "small", false, "for a slow machine: one node of each kind, and only the faults that they survive")
+	flags.IntVar(&o.Stores, "stores", 3, "store nodes, on three racks; the fault most-stores needs six")
+	cmd.MarkFlagsMutuallyExclusive("small", "stores")
 	flags.IntVar(&o.Rate, "rate", defaultCheckRate, "calls a second of each client, at most")
 	flags.StringVar(&o.Parent, "dir", os.TempDir(), "where to make the run's directory")
 	report := reports(cmd)

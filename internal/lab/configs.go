@@ -98,6 +98,7 @@ func (c *Cluster) writeConfigs() error {
 		cfg.Status = &config.Status{Listen: c.statusAddress(name)}
 		if cfg.Node != nil && !o.Foreign { // Another release may refuse these keys.
 			cfg.Node.Machine, site.AcceptOneCopy = name, o.AcceptOneCopy
+			cfg.Node.Rack = RackName(name, o.Racks)
 		}
 		// A process's kind is also its role.
 		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(KindOf(name))); err != nil {

@@ -45,6 +45,7 @@ type Options struct {
 	Rate config.Rate
 
 	Catalogs, Stores int // default 3
+	Racks            int // over which the nodes are spread; zero: none is named
 	Mirrors          int // further catalog nodes, numbered after those that vote
 	Workers          int // agents; a lab without any still has worker-0.toml
 	Disks            int // of each store, as directories; default: only node.dir

@@ -131,17 +131,19 @@ func (r *run) check() (err error) {
 		return fmt.Errorf("%d of the workers can't be mounts; choose from 0 to %d", r.Mounts, r.Plan.Workers)
 	case r.Processes < 0 || r.Timeout <= 0:
 		return errors.New("--processes and --timeout must be above zero; leave them out for the defaults")
-	case (r.Kill || variant == workload.Faults) && (r.Lab.Catalogs < 3 || r.Lab.Stores < 2):
+	case (r.Kill || variant.HasFaults()) && (r.Lab.Catalogs < 3 || r.Lab.Stores < 2):
 		return errors.New("killing two nodes would leave no site; have at least 3 catalog nodes and 2 stores")
-	case r.Mounts < r.Plan.Workers && (r.Lab.Foreign || variant == workload.Real || variant == workload.Faults):
-		return fmt.Errorf("--program, and the real and faults variants, need every worker to be a mount; give --mounts %d", r.Plan.Workers)
+	case r.Lab.Stores < variant.Racks():
+		return fmt.Errorf("each rack needs a store; have at least %d", variant.Racks())
+	case r.Mounts < r.Plan.Workers && (r.Lab.Foreign || variant == workload.Real || variant.HasFaults()):
+		return fmt.Errorf("--program, and the real, faults and rack variants, need every worker to be a mount; give --mounts %d", r.Plan.Workers)
 	case r.Fault != lab.Fault{} && variant != workload.Faults:
 		return errors.New("--fault needs --variant faults")
 	case variant == workload.Real && (r.Plan.Env == "" || !r.written()):
 		return errors.New("the real variant needs a Python environment and a source; give --env and --btrfs")
 	case variant == workload.Again && (r.written() || r.Kill):
 		return errors.New("the again variant needs a synthetic source and a whole site; leave out --btrfs and --kill")
-	case r.Cluster != "" && (variant == workload.Again || variant == workload.Faults):
+	case r.Cluster != "" && (variant == workload.Again || variant.HasFaults()):
 		return fmt.Errorf("the %s variant needs a lab of its own; leave out --cluster", variant)
 	case r.Mounts > 0:
 		if err := CanMount(); err != nil {

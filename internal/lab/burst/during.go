@@ -16,7 +16,7 @@ func (r *run) watch(ctx context.Context, workers children, start time.Time) erro
 	for monitor.Sleep(ctx, pollInterval) {
 		p := workers.progress()
 		show(p)
-		if (r.Kill || r.Plan.Variant == workload.Faults) && r.report.Killed == nil && p.SharedFiles >= peak {
+		if (r.Kill || r.Plan.Variant.HasFaults()) && r.report.Killed == nil && p.SharedFiles >= peak {
 			if err := r.strike(ctx, p.Front, workers, start); err != nil {
 				return err
 			}
@@ -50,7 +50,7 @@ func (r *run) strike(ctx context.Context, front int, workers children, start tim
 	if r.Fault != (lab.Fault{}) {
 		return r.strikeOne(ctx, front, workers, start)
 	}
-	victims := ChooseVictims(r.Plan, r.leader, front)
+	victims := ChooseVictims(r.Plan, r.Lab.Catalogs+r.Lab.Mirrors, r.Lab.Stores, r.leader, front)
 	r.report.Killed = &Killed{Victims: victims, Seconds: *since(start)}
 	workers.tell(victims.Workers())
 	r.endFaults, err = victims.Strike(r.cluster)

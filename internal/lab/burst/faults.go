@@ -29,7 +29,16 @@ func Peak(plan workload.Plan) int64 {
 
 // ChooseVictims returns a store and the leading catalog node. For the Faults variant
 // it adds the worker in front, and 1% of the workers for each fault, rounded up.
-func ChooseVictims(plan workload.Plan, leader string, front int) Victims {
+// For the Rack variant it returns all that is in the leader's rack.
+func ChooseVictims(plan workload.Plan, catalogs, stores int, leader string, front int) Victims {
+	if racks := plan.Variant.Racks(); racks > 0 {
+		rack := lab.RackOf(leader, racks)
+		v := Victims{Nodes: lab.InRack(rack, racks, catalogs, stores)}
+		for worker := plan.Workers * rack / racks; worker < plan.Workers*(rack+1)/racks; worker++ {
+			v.Dead = append(v.Dead, worker)
+		}
+		return v
+	}
 	v := Victims{Nodes: []string{"store-0", leader}}
 	if plan.Variant != workload.Faults {
 		return v

@@ -90,14 +90,18 @@ func (r *rig) blackout(ctx context.Context, who string) (func() error, error) {
 		return nil, err
 	}
 	err = r.reread(ctx, &viewEntry{Pin: pin, Hydrated: true}, reads)
+	r.browse(ctx, &viewEntry{Offline: true})
+	return heal, err
+}
+
+func (r *rig) browse(ctx context.Context, v *viewEntry) {
 	w := r.newProbe()
 	w.browsing = true
-	r.visit(ctx, w, &viewEntry{Offline: true}, func() {
+	r.visit(ctx, w, v, func() {
 		for i := 0; i < probeWalks && w.failures == 0; i++ {
 			w.walk()
 		}
 	})
-	return heal, err
 }
 
 // evicted returns how much the stores have evicted since they started.

@@ -98,6 +98,10 @@ var faults = []fault{
 	{name: unmount, targets: []string{lab.Source}, alone: true, do: (*rig).unmountSnapshots},
 	{name: "slow-way", targets: []string{"catalog"}, extra: 2, do: (*rig).slowWay},
 	{name: restoreSite, targets: []string{lab.Destination}, alone: true, do: (*rig).restoreSite},
+	{name: "lose-machine", targets: []string{"catalog"}, alone: true, do: (*rig).loseMachine},
+	{name: "lose-rack", targets: []string{"catalog"}, alone: true, do: (*rig).loseRack},
+	{name: "cut-rack", targets: []string{"catalog"}, alone: true, do: (*rig).cutRack},
+	{name: mostStores, targets: []string{"all but three stores"}, alone: true, do: (*rig).killMostStores},
 }
 
 // FaultNames lists the kinds of fault.
@@ -119,6 +123,7 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
 		case f.name == movePool && r.options.Source != zfsSource:
 		case f.name == unmount && r.options.Source != directorySource:
+		case f.name == mostStores && r.options.Stores <= mostWitnesses:
 		case f.real && r.options.Source == syntheticSource:
 		case r.options.Small && !slices.Contains([]string{kill, "pause", "link-cut", movePool}, f.name):
 			r.leftOut[f.name] = "needs a full lab"

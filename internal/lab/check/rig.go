@@ -194,7 +194,7 @@ func (r *rig) workers() int {
 func (r *rig) createLab() (err error) {
 	o := lab.Options{
 		RTT: config.Duration(roundTrip), Rate: linkRate, Interval: config.Duration(interval), PinLifetime: config.Duration(pinLifetime),
-		MaxPins: maxPins,
+		Stores: r.options.Stores, Racks: racks, MaxPins: maxPins,
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Runners: "always", Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {

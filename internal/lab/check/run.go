@@ -28,7 +28,8 @@ type Options struct {
 	Seed   uint64
 	Source string // one of Sources
 	// Small is for a slow machine: one node of each kind, a small tree, and only the faults that those survive.
-	Small bool
+	Small  bool
+	Stores int // zero: one in each rack
 	// For is how long faults go on. A run lasts until it has had each kind once.
 	For    time.Duration
 	Faults []string // kinds; none means all
@@ -43,6 +44,9 @@ type Options struct {
 // error means that there is no verdict.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &rig{options: o, rand: rand.New(rand.NewPCG(o.Seed, 0)), leftOut: map[string]string{}, done: map[string]bool{}}
+	if o.Stores != 0 && (o.Stores < racks || o.Stores > relayOffset/4) {
+		return nil, fmt.Errorf("--stores is %d; choose from %d to %d", o.Stores, racks, relayOffset/4)
+	}
 	r.findLimits()
 	deck, err := r.chooseFaults()
 	if err != nil {

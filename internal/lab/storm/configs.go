@@ -59,6 +59,9 @@ func (m *machine) config(name string, i int) table {
 		return table{"destination": table{"catalogs": catalogs}, "agent": agent}
 	}
 	node := table{"name": name, "listen": m.listen(daemonPort), "advertise": m.address(m.Index, daemonPort), "dir": dir}
+	if rack := lab.RackName(name, m.Plan.Variant.Racks()); rack != "" {
+		node["rack"] = rack
+	}
 	if m.role == catalog && m.rank >= maxVoters {
 		node["catalog"] = table{"mirror": true}
 	} else if m.role == catalog {

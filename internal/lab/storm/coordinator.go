@@ -168,8 +168,8 @@ func (c *coordinator) watch(ctx context.Context, plan workload.Plan, start time.
 			}
 		}
 		show(p)
-		if plan.Variant == workload.Faults && killed == nil && p.SharedFiles >= peak {
-			killed = &burst.Killed{Victims: burst.ChooseVictims(plan, leader, p.Front), Seconds: workload.Seconds(time.Since(start).Seconds())}
+		if plan.Variant.HasFaults() && killed == nil && p.SharedFiles >= peak {
+			killed = &burst.Killed{Victims: burst.ChooseVictims(plan, len(c.Catalogs), len(c.Stores), leader, p.Front), Seconds: workload.Seconds(time.Since(start).Seconds())}
 			b.tell(release{Victims: &killed.Victims})
 		}
 		// One wrong answer voids the run, so the rest would only cost time.

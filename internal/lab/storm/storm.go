@@ -199,7 +199,9 @@ func (o *Options) check() error {
 		return fmt.Errorf("%d workers don't fit %d machines of %d mounts; lower --workers", o.Plan.Workers, len(o.Workers), o.Mounts)
 	case o.Plan.Variant == workload.Real:
 		return errors.New("the real variant runs on one machine only; use `farsnap lab burst`")
-	case o.Plan.Variant == workload.Faults && (len(o.Catalogs) < 3 || len(o.Stores) < 2):
+	case len(o.Stores) < o.Plan.Variant.Racks():
+		return fmt.Errorf("each rack needs a store; have at least %d", o.Plan.Variant.Racks())
+	case o.Plan.Variant.HasFaults() && (len(o.Catalogs) < 3 || len(o.Stores) < 2):
 		return errors.New("the faults would leave no site; have at least 3 catalog nodes and 2 stores")
 	}
 	if _, err := o.Plan.Model(); err != nil {

@@ -28,6 +28,7 @@ const (
 	Real       Variant = "real"       // imports from a real Python environment
 	Checkpoint Variant = "checkpoint" // all workers map one large file
 	Faults     Variant = "faults"     // nodes and workers fail at the peak
+	Rack       Variant = "rack"       // one rack of five is lost at the peak
 	Shard      Variant = "shard"      // each worker reads its shuffled part of one data set
 	Epochs     Variant = "epochs"     // once ready, each job reads its slice three times
 
@@ -57,8 +58,8 @@ func (v *Variant) Set(name string) error {
 	if name == "plain" {
 		name = ""
 	}
-	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Shard, Epochs}, Variant(name)) {
-		return errors.New("choose plain, mixed, again, real, checkpoint, faults, shard or epochs")
+	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Rack, Shard, Epochs}, Variant(name)) {
+		return errors.New("choose plain, mixed, again, real, checkpoint, faults, rack, shard or epochs")
 	}
 	*v = Variant(name)
 	return nil
@@ -72,7 +73,18 @@ func (*Variant) Type() string { return "name" }
 // HasSteps reports whether the workers take the plain burst's steps, beside a diff.
 // Otherwise they join a pin, do one thing, and are ready when it is done.
 func (v Variant) HasSteps() bool {
-	return slices.Contains([]Variant{Plain, Mixed, Again, Faults, Epochs}, v)
+	return slices.Contains([]Variant{Plain, Mixed, Again, Faults, Rack, Epochs}, v)
+}
+
+// HasFaults reports whether nodes and workers fail at the peak.
+func (v Variant) HasFaults() bool { return v == Faults || v == Rack }
+
+// Racks returns how many racks the site names.
+func (v Variant) Racks() int {
+	if v == Rack {
+		return 5
+	}
+	return 0
 }
 
 // Rounds returns the bursts that make up a plan, each for fresh workers. The last one

@@ -211,7 +211,7 @@ func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.S
 		read := &reads[i]
 		defer w.noteWait(read.Path, time.Now())
 		err := check.absent(read.Missing)
-		if err == nil && read.File != nil && w.group.plan.Variant == Faults {
+		if err == nil && read.File != nil && w.group.plan.Variant.HasFaults() {
 			flushed.Do(func() { err = check.touch(read.Path) })
 		}
 		if err == nil && read.File == nil {
