@@ -645,6 +645,8 @@ node loses confirmed data at a time, and its copies are restored before the next
 | `kill`, `pause` | `SIGKILL` or `SIGSTOP` to the source, a node or an agent |
 | `partition`, `one-way` | Relays hold back what a machine sends, or is sent, or both. On healing it arrives late, or its connection ends |
 | `link-cut` | The emulated link passes nothing |
+| `lose-machine`, `lose-rack` | With the link cut, a catalog node goes with its disk, and so does one store or every store of its rack. A new name must start, and what was read must read again |
+| `cut-rack`, `most-stores` | A rack is cut off, or all stores but three witnesses are killed. A new name must start |
 | `power-loss` | A node's ext4 is stopped without flushing its data or journal |
 | `full-disk` | A file takes all of its free space |
 | `wipe`, `old-disk` | A node or the source comes back with an empty disk, or with one from earlier in the run |

@@ -176,6 +176,9 @@ func TestVariants(t *testing.T) {
 		"faults --timeout 3m --workers 25 --mounts 25 --look-ahead": func(t *testing.T, r burst.Report) {
 			require.Equal(t, []int{4, 2, 1, 1}, []int{r.Lost, len(r.Killed.Dead), len(r.Killed.Paused), len(r.Killed.Crawling)})
 		},
+		"rack --timeout 3m --workers 10 --mounts 10 --look-ahead": func(t *testing.T, r burst.Report) {
+			require.Equal(t, []int{2, 2, 1}, []int{len(r.Killed.Nodes), r.Lost, r.LostJobs})
+		},
 		"shard --workers 32 --mounts 2": func(t *testing.T, r burst.Report) {
 			require.Equal(t, r.Earlier[0].ReadBytes, r.ReadBytes, "32 shards are the whole data set")
 			require.Positive(t, r.ReadBytes)
