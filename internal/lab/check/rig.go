@@ -38,6 +38,8 @@ const (
 	diskSize      = 512 << 20
 	// pinLifetime outlasts any round.
 	pinLifetime = time.Minute
+	// maxPins lets a user take their whole share before the first lapses.
+	maxPins = 10_000
 	// relayOffset is how far above a port its relay's is.
 	relayOffset = 100
 )
