@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,6 +18,19 @@ import (
 // tellAtOnce keeps the stores of a large site that starts from drowning each other in handshakes. They
 // would take each other for dead, and word of that makes more calls.
 const tellAtOnce = 8
+
+// dialsPerTick bounds the connections that are made for news which can wait.
+const dialsPerTick = 2
+
+// talk is the state of the heartbeats between this store and another.
+type talk struct {
+	told    atomic.Pointer[news] // nil if it is due a heartbeat anyway
+	telling atomic.Bool
+	called  atomic.Bool // so this store has a connection to it
+
+	mu    sync.Mutex
+	heard uint64 // the last sequence number
+}
 
 // news is what one store must know of another.
 type news struct {
@@ -34,6 +48,8 @@ func (s *Store) run() uint64 { return s.firstRun + 2*uint64(s.disk.Stats().Losse
 // site makes one call a store and tick, and each store is called about as often. A heartbeat
 // names the stores that are down, and its receiver then calls those itself: word of a death
 // reaches n stores in about log n ticks, and none takes another's word for it.
+//
+// The answer has the other's news, so two stores that start together need only one handshake.
 func (s *Store) sendHeartbeats(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -52,14 +68,24 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 				up = append(up, p)
 			}
 		}
-		run := s.run()
+		run, dials := s.run(), 0
 		rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
 		for i, p := range up {
-			if told := p.told.Load(); (i == 0 || told == nil || *told != p.news(run, s.unlinked.Load())) && p.telling.CompareAndSwap(false, true) {
+			told, now := p.told.Load(), p.news(run, s.unlinked.Load())
+			if i > 0 && told != nil && *told == now {
+				continue
+			} else if i > 0 && told != nil && told.run == run && told.unlinked == now.unlinked && !p.called.Load() {
+				if dials++; dials > dialsPerTick {
+					continue // It will most likely call first.
+				}
+			}
+			if p.telling.CompareAndSwap(false, true) {
 				calls.Go(func() {
 					turns <- struct{}{}
-					defer func() { <-turns }()
-					s.tell(ctx, p, p.news(run, s.unlinked.Load()), down)
+					defer func() { <-turns; p.telling.Store(false) }()
+					if i == 0 || p.told.Load() == told { // or else it has called meanwhile
+						s.tell(ctx, p, down)
+					}
 				})
 			}
 		}
@@ -72,12 +98,13 @@ func (p *peer) news(run uint64, unlinked bool) news {
 	return n
 }
 
-// tell has one call at a time under way to a store, so that news arrives in order.
-func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
-	defer p.telling.Store(false)
-	ctx, done := p.whileUp(ctx)
-	defer done()
-	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Down: down, Store: p.name, Unlinked: n.unlinked}
+// heartbeatFor returns what another store is to be told now.
+func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
+	run := s.run()
+	p.talk.mu.Lock()
+	defer p.talk.mu.Unlock()
+	n := p.news(run, s.unlinked.Load())
+	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Sequence: s.heartbeats.Add(1), Store: p.name, Unlinked: n.unlinked}
 	// This is no news, or all would tell all of each new store. The heartbeats at random spread it.
 	if r := s.roster.Load(); s.knowsAll.Load() && len(r.unlisted) == 0 {
 		heartbeat.WholeAt = r.site.Revision
@@ -86,7 +113,35 @@ func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
 		heartbeat.OfferedRun = n.yourRun
 	}
 	heartbeat.Groups, heartbeat.Regrouped = true, s.disk.Grouped()
-	_, err := p.client.Heartbeat(ctx, heartbeat)
+	return heartbeat, &n
+}
+
+// hear takes another store's call or answer.
+func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
+	run := s.run()
+	p.talk.mu.Lock()
+	defer p.talk.mu.Unlock()
+	if heartbeat.Run == 0 || heartbeat.Run == p.run.Load() && heartbeat.Sequence < p.heard {
+		return
+	}
+	p.heard = heartbeat.Sequence
+	p.unlinked.Store(heartbeat.Unlinked)
+	p.groups.Store(heartbeat.Groups)
+	p.regrouped.Store(heartbeat.Regrouped)
+	p.run.Store(heartbeat.Run)
+	p.settled.Store(heartbeat.OfferedRun == run)
+	if heartbeat.WholeAt != 0 && heartbeat.WholeAt == s.roster.Load().site.GetRevision() {
+		s.knowsAll.Store(true)
+	}
+}
+
+func (s *Store) tell(ctx context.Context, p *peer, down []string) {
+	ctx, done := p.whileUp(ctx)
+	defer done()
+	heartbeat, n := s.heartbeatFor(p)
+	heartbeat.Down = down
+	p.called.Store(true)
+	answer, err := p.client.Heartbeat(ctx, heartbeat)
 	if code := status.Code(err); code == codes.NotFound {
 		p.displaced.CompareAndSwap(nil, new(time.Now()))
 	} else if code == codes.OK || code == codes.FailedPrecondition {
@@ -95,11 +150,12 @@ func (s *Store) tell(ctx context.Context, p *peer, n news, down []string) {
 	if err != nil {
 		p.told.Store(nil)
 	} else {
-		p.told.Store(&n)
+		p.told.Store(n)
+		s.hear(p, answer)
 	}
 }
 
-func (v service) Heartbeat(_ context.Context, heartbeat *pb.StoreHeartbeat) (*pb.Empty, error) {
+func (v service) Heartbeat(_ context.Context, heartbeat *pb.StoreHeartbeat) (answer *pb.StoreHeartbeat, _ error) {
 	if err := v.isMeant(heartbeat.Store); err != nil {
 		return nil, err
 	}
@@ -108,21 +164,16 @@ func (v service) Heartbeat(_ context.Context, heartbeat *pb.StoreHeartbeat) (*pb
 		return nil, status.Errorf(codes.AlreadyExists, "a store named %q runs at %s", v.s.name, v.s.address)
 	}
 	r := v.s.roster.Load()
-	if r.known() && heartbeat.WholeAt == r.site.Revision && heartbeat.WholeAt != 0 {
-		v.s.knowsAll.Store(true)
-	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q hasn't heard of store %q yet", v.s.name, heartbeat.Name)
 	for _, p := range r.others() {
 		if p.name == heartbeat.Name {
-			p.unlinked.Store(heartbeat.Unlinked)
-			p.groups.Store(heartbeat.Groups)
-			p.regrouped.Store(heartbeat.Regrouped)
-			p.run.Store(heartbeat.Run)
-			p.settled.Store(heartbeat.OfferedRun == v.s.run())
-			err = nil
+			v.s.hear(p, heartbeat)
+			ours, n := v.s.heartbeatFor(p)
+			p.told.Store(n) // If the answer is lost, it calls again.
+			answer, err = ours, nil
 		} else if slices.Contains(heartbeat.Down, p.name) {
 			p.told.Store(nil)
 		}
 	}
-	return &pb.Empty{}, err
+	return answer, err
 }

@@ -56,8 +56,7 @@ type peer struct {
 	// displaced is since when another store has answered at its address.
 	displaced atomic.Pointer[time.Time]
 
-	told    atomic.Pointer[news] // nil if it is due a heartbeat anyway
-	telling atomic.Bool
+	talk
 }
 
 func (r *roster) known() bool { return r.site != nil }

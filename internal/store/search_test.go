@@ -25,9 +25,9 @@ type counted struct {
 	searches, heartbeats atomic.Int64
 }
 
-func (c *counted) Heartbeat(context.Context, *pb.StoreHeartbeat) (*pb.Empty, error) {
+func (c *counted) Heartbeat(context.Context, *pb.StoreHeartbeat) (*pb.StoreHeartbeat, error) {
 	c.heartbeats.Add(1)
-	return &pb.Empty{}, nil
+	return &pb.StoreHeartbeat{}, nil
 }
 
 func (c *counted) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer) error {

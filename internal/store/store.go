@@ -94,6 +94,7 @@ type Store struct {
 	troubles     trouble.Log
 	released     chan struct{} // tells reclaim that some blocks are no longer kept
 	regroupWaits atomic.Bool   // for room, or for a store
+	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
 	keptDue      atomic.Bool
 	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
 	scrubbed     atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1

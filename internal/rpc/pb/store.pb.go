@@ -742,8 +742,9 @@ func (x *StoreFrames) GetMoving() bool {
 }
 
 type StoreHeartbeat struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"` // rises within a run, since an answer and a call may overtake each other
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// New at each start, since the disk may then be empty or old, and after damage.
 	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The run of the called store that has been offered all that it should have, or 0.
@@ -787,6 +788,13 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
 	return file_farsnap_v2_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoreHeartbeat) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 func (x *StoreHeartbeat) GetName() string {
@@ -1362,8 +1370,9 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
 	"\x04thin\x18\x03 \x01(\bR\x04thin\x12\x1a\n" +
 	"\bretiring\x18\x04 \x01(\bR\bretiring\x12\x16\n" +
-	"\x06moving\x18- \x01(\bR\x06moving\"\x88\x02\n" +
-	"\x0eStoreHeartbeat\x12\x12\n" +
+	"\x06moving\x18- \x01(\bR\x06moving\"\xa4\x02\n" +
+	"\x0eStoreHeartbeat\x12\x1a\n" +
+	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1f\n" +
 	"\voffered_run\x18\x03 \x01(\x06R\n" +
@@ -1423,7 +1432,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\x8e\x06\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\x97\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
@@ -1432,8 +1441,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x04Keep\x12\x17.farsnap.v2.KeepRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12/\n" +
 	"\aRelease\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v2.StoreAuditRequest\x1a\x16.farsnap.v2.StoreAudit0\x01\x124\n" +
-	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12:\n" +
-	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x11.farsnap.v2.Empty\x123\n" +
+	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12C\n" +
+	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x1a.farsnap.v2.StoreHeartbeat\x123\n" +
 	"\x03Put\x12\x17.farsnap.v2.StoreFrames\x1a\x11.farsnap.v2.Empty(\x01\x12?\n" +
 	"\aDigests\x12\x1a.farsnap.v2.DigestsRequest\x1a\x18.farsnap.v2.DigestsReply\x128\n" +
 	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x128\n" +
@@ -1496,7 +1505,7 @@ var file_farsnap_v2_store_proto_depIdxs = []int32{
 	16, // 21: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
 	11, // 22: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
 	12, // 23: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
-	16, // 24: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.Empty
+	9,  // 24: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.StoreHeartbeat
 	16, // 25: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
 	2,  // 26: farsnap.v2.Store.Digests:output_type -> farsnap.v2.DigestsReply
 	4,  // 27: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply

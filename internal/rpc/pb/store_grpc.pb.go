@@ -74,7 +74,7 @@ type StoreClient interface {
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreReport, error)
 	// Heartbeat gives the caller's state. FAILED_PRECONDITION means that the store
 	// doesn't know the caller yet, and ALREADY_EXISTS that it has the caller's name.
-	Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*Empty, error)
+	Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*StoreHeartbeat, error)
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
 	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error)
@@ -220,9 +220,9 @@ func (c *storeClient) Status(ctx context.Context, in *Empty, opts ...grpc.CallOp
 	return out, nil
 }
 
-func (c *storeClient) Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*Empty, error) {
+func (c *storeClient) Heartbeat(ctx context.Context, in *StoreHeartbeat, opts ...grpc.CallOption) (*StoreHeartbeat, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(StoreHeartbeat)
 	err := c.cc.Invoke(ctx, Store_Heartbeat_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -313,7 +313,7 @@ type StoreServer interface {
 	Status(context.Context, *Empty) (*StoreReport, error)
 	// Heartbeat gives the caller's state. FAILED_PRECONDITION means that the store
 	// doesn't know the caller yet, and ALREADY_EXISTS that it has the caller's name.
-	Heartbeat(context.Context, *StoreHeartbeat) (*Empty, error)
+	Heartbeat(context.Context, *StoreHeartbeat) (*StoreHeartbeat, error)
 	// Put takes second copies, and returns when they are synced. It takes one message,
 	// and is a stream so that the server can choose where the frames land.
 	Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error
@@ -358,7 +358,7 @@ func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingS
 func (UnimplementedStoreServer) Status(context.Context, *Empty) (*StoreReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
 }
-func (UnimplementedStoreServer) Heartbeat(context.Context, *StoreHeartbeat) (*Empty, error) {
+func (UnimplementedStoreServer) Heartbeat(context.Context, *StoreHeartbeat) (*StoreHeartbeat, error) {
 	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
 }
 func (UnimplementedStoreServer) Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error {
