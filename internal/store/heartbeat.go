@@ -68,26 +68,34 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 				up = append(up, p)
 			}
 		}
-		run, dials := s.run(), 0
-		rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
-		for i, p := range up {
-			told, now := p.told.Load(), p.news(run, s.unlinked.Load())
-			if i > 0 && told != nil && *told == now {
-				continue
-			} else if i > 0 && told != nil && told.run == run && told.unlinked == now.unlinked && !p.called.Load() {
-				if dials++; dials > dialsPerTick {
-					continue // It will most likely call first.
+		s.tellThoseDue(ctx, &calls, turns, up, down)
+	}
+}
+
+// tellThoseDue starts one tick's calls. While all turns are taken, it leaves out those that can wait.
+func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns chan struct{}, up []*peer, down []string) {
+	run, dials, busy := s.run(), 0, len(turns) == cap(turns)
+	rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
+	for i, p := range up {
+		chosen := i == 0 && !busy
+		told, now := p.told.Load(), p.news(run, s.unlinked.Load())
+		switch {
+		case chosen || told == nil || told.run != run || told.unlinked != now.unlinked:
+		case *told == now:
+			continue
+		case !p.called.Load():
+			if dials++; busy || dials > dialsPerTick {
+				continue // It will most likely call first.
+			}
+		}
+		if p.telling.CompareAndSwap(false, true) {
+			calls.Go(func() {
+				turns <- struct{}{}
+				defer func() { <-turns; p.telling.Store(false) }()
+				if chosen || p.told.Load() == told { // or else it has called meanwhile
+					s.tell(ctx, p, down)
 				}
-			}
-			if p.telling.CompareAndSwap(false, true) {
-				calls.Go(func() {
-					turns <- struct{}{}
-					defer func() { <-turns; p.telling.Store(false) }()
-					if i == 0 || p.told.Load() == told { // or else it has called meanwhile
-						s.tell(ctx, p, down)
-					}
-				})
-			}
+			})
 		}
 	}
 }
