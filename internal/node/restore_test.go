@@ -75,7 +75,7 @@ func (c *cluster) awaitWitnessed(id string) {
 	c.eventually(func(t *assert.CollectT) {
 		for _, s := range c.stores {
 			var record struct{ Recent map[uint32][]byte }
-			assert.NoError(t, durable.Load(filepath.Join(s.dir, "witness.json"), 2, &record))
+			assert.NoError(t, durable.Load(filepath.Join(s.dir, "witness.json"), 3, &record))
 			assert.Contains(t, string(bytes.Join(slices.Collect(maps.Values(record.Recent)), nil)), id)
 		}
 	})
