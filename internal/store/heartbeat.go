@@ -28,7 +28,7 @@ type talk struct {
 	telling atomic.Bool
 	called  atomic.Bool // so this store has a connection to it
 
-	mu    sync.Mutex
+	order sync.Mutex
 	heard uint64 // the last sequence number
 }
 
@@ -109,8 +109,8 @@ func (p *peer) news(run uint64, unlinked bool) news {
 // heartbeatFor returns what another store is to be told now.
 func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 	run := s.run()
-	p.talk.mu.Lock()
-	defer p.talk.mu.Unlock()
+	p.order.Lock()
+	defer p.order.Unlock()
 	n := p.news(run, s.unlinked.Load())
 	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Sequence: s.heartbeats.Add(1), Store: p.name, Unlinked: n.unlinked}
 	// This is no news, or all would tell all of each new store. The heartbeats at random spread it.
@@ -127,8 +127,8 @@ func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 // hear takes another store's call or answer.
 func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
 	run := s.run()
-	p.talk.mu.Lock()
-	defer p.talk.mu.Unlock()
+	p.order.Lock()
+	defer p.order.Unlock()
 	if heartbeat.Run == 0 || heartbeat.Run == p.run.Load() && heartbeat.Sequence < p.heard {
 		return
 	}

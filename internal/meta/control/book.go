@@ -8,10 +8,9 @@ import (
 )
 
 // A copy has so many pages that each has a pin or a name or two, even in the largest state. The
-// live pins and the jobs' ties are spread over the first, and the ended and spent names over the rest.
+// live pins and the jobs' ties are spread over the first half, and the ended and spent names over the rest.
 const (
-	livePages    = 1 << 16
-	namePages    = 1 << 16
+	kindPages    = 1 << 16
 	chapterPages = 256
 )
 
@@ -23,12 +22,12 @@ type page struct {
 type chapter [chapterPages]page
 
 // book is the pages of a copy. It is immutable, and shares its unchanged chapters with the book that it was made from.
-type book [(livePages + namePages) / chapterPages]*chapter
+type book [2 * kindPages / chapterPages]*chapter
 
 var blank = &chapter{}
 
 func (b *book) page(number uint32) page {
-	if number >= livePages+namePages {
+	if number >= 2*kindPages {
 		return page{}
 	}
 	return cmp.Or(b[number/chapterPages], blank)[number%chapterPages]

@@ -103,8 +103,8 @@ func (p *pager) apply(r reading) (err error) {
 		}
 	}
 	opened := map[uint32]*pb.WitnessPage{}
-	pageOf := func(key string, first, count uint64) *pb.WitnessPage {
-		number := uint32(first + xxh3.HashString(key)%count)
+	pageOf := func(key string, first uint64) *pb.WitnessPage {
+		number := uint32(first + xxh3.HashString(key)%kindPages)
 		if opened[number] == nil {
 			opened[number] = &pb.WitnessPage{}
 			err = cmp.Or(err, proto.Unmarshal(p.pages.page(number).data, opened[number]))
@@ -112,16 +112,16 @@ func (p *pager) apply(r reading) (err error) {
 		return opened[number]
 	}
 	for id, pin := range r.pins {
-		putOnPage(pageOf(id, 0, livePages), id, pin)
+		putOnPage(pageOf(id, 0), id, pin)
 	}
 	for job, id := range r.jobs {
-		setOrDelete(&pageOf(job, 0, livePages).Jobs, job, id)
+		setOrDelete(&pageOf(job, 0).Jobs, job, id)
 	}
 	for key, named := range r.names {
-		setOrDelete(&pageOf(key, livePages, namePages).Names, key, named)
+		setOrDelete(&pageOf(key, kindPages).Names, key, named)
 	}
 	for key, spent := range r.spent {
-		setOrDelete(&pageOf(key, livePages, namePages).Spent, key, spent)
+		setOrDelete(&pageOf(key, kindPages).Spent, key, spent)
 	}
 	encoded := map[uint32][]byte{}
 	for number, contents := range opened {
