@@ -150,6 +150,7 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 				return err
 			case time.Since(started) >= allowed/2:
 				timeouts++
+				p.took(time.Since(started))
 			}
 			if code == codes.Unavailable {
 				s.noteTrouble(p, err)
