@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -35,7 +36,7 @@ type Affinity struct {
 // Invoke makes a unary call on a catalog node, and repeats it on others until one
 // gives an answer that isn't UNAVAILABLE. A node that doesn't serve the method is passed
 // over too, unless all are such. The call must be safe to repeat. The
-// time allowed for an attempt doubles when no node has met it, so a slow call
+// time allowed for an attempt doubles each time that it runs out, so a slow call
 // finishes too.
 func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	spread, relayed := s.spread, false
@@ -122,14 +123,15 @@ func (f firstCatalog) hedged(ctx context.Context, method string, request any, re
 }
 
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
-	for allowed := catalogTimeout; ; {
+	began, allowed, crowded := time.Now(), catalogTimeout, false
+	for {
 		timeouts, strangers, nodes := 0, 0, s.layout.Load().preferred(spread, method)
 		for _, p := range nodes {
 			started, wasUp := time.Now(), p.up()
 			attempt, cancel := WithTimeout(ctx, allowed, s.Stretch)
 			w := p.watch(func() {
 				// Once a whole round has timed out, the site is crowded, and only the timeout ends an attempt.
-				if wasUp && !p.up() && allowed == catalogTimeout {
+				if wasUp && !p.up() && !crowded {
 					cancel()
 				}
 			})
@@ -146,20 +148,22 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 				}
 			case code != codes.Unavailable && code != codes.DeadlineExceeded && (code != codes.Canceled || s.ctx.Err() != nil):
 				s.trouble.Store(nil)
+				s.unanswered.Store(0)
 				p.took(time.Since(started))
 				return err
 			case time.Since(started) >= allowed/2:
 				timeouts++
 				p.took(time.Since(started))
+				if errors.Is(context.Cause(attempt), context.DeadlineExceeded) {
+					allowed = min(2*allowed, time.Hour)
+				}
 			}
 			if code == codes.Unavailable {
 				s.noteTrouble(p, err)
 			}
 		}
-		if timeouts > 0 {
-			allowed = min(2*allowed, time.Hour)
-		}
-		monitor.Sleep(ctx, retryPause)
+		crowded = crowded || timeouts > 0
+		monitor.Sleep(ctx, s.Stretch(min(max(time.Since(began)/10, retryPause), maxRetryPause)))
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 	silenceTimeout = 3 * pb.Heartbeat
 	// suspectTimeout is for the ping of a node that another process has already waited for.
 	suspectTimeout = 2 * tick
+	maxSlack       = 10 * time.Second
 )
 
 type peerKey struct {
@@ -42,6 +43,7 @@ type peerKey struct {
 type Peer struct {
 	site      *Site
 	address   string
+	role      pki.Role
 	conn      *grpc.ClientConn
 	counter   atomic.Pointer[func() uint64] // of the latest socket under conn
 	downSince atomic.Pointer[time.Time]     // nil while it is up
@@ -72,7 +74,7 @@ func (s *Site) peer(address string, role pki.Role) *Peer {
 	key := peerKey{address, role}
 	p := s.peers[key]
 	if p == nil {
-		p = &Peer{site: s, address: address}
+		p = &Peer{site: s, address: address, role: role}
 		p.streams.init(s, address, role)
 		var err error
 		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial), wire.Patient); err != nil {
@@ -182,11 +184,23 @@ func (p *Peer) listen() {
 	if p.doubted += tick; p.silence == 0 || !p.suspected.Load() {
 		p.doubted = 0
 	}
-	if p.silence >= p.site.stretchSilence(silenceTimeout) || p.doubted > p.site.Stretch(suspectTimeout) {
+	silence := p.silence - p.slack()
+	if silence >= p.site.stretchSilence(silenceTimeout) || p.doubted > p.site.Stretch(suspectTimeout) {
 		p.markDown()
-	} else if p.silence >= p.site.stretchSilence(pingAfter) {
+	} else if silence >= p.site.stretchSilence(pingAfter) {
 		p.ping()
 	}
+}
+
+// slack counts a tick, and returns the further silence that a catalog node is allowed.
+// They send no heartbeats, and a waiting crowd's pings alone would fill their cores.
+// So the longer none has answered, the fewer pings they get.
+func (p *Peer) slack() time.Duration {
+	if p.role != pki.Catalog {
+		return 0
+	}
+	waited := time.Duration(p.site.unanswered.Add(int64(tick)))
+	return min(max(waited-catalogTimeout, 0)/2, maxSlack)
 }
 
 func (s *Site) stretchSilence(d time.Duration) time.Duration { return max(d, s.Stretch(d)/2) }

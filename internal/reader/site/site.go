@@ -26,8 +26,12 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
-// retryPause is the wait after every node has been tried.
-const retryPause = 100 * time.Millisecond
+const (
+	// retryPause is the wait after every node has been tried. For catalog nodes it grows to
+	// a tenth of the call's time so far, up to maxRetryPause.
+	retryPause    = 100 * time.Millisecond
+	maxRetryPause = time.Second
+)
 
 // Site is safe for concurrent use.
 type Site struct {
@@ -40,6 +44,8 @@ type Site struct {
 	layout atomic.Pointer[layout]
 	// trouble is why the last attempt on a catalog node failed, until one succeeds.
 	trouble atomic.Pointer[error]
+	// unanswered is how long calls have waited for catalog nodes since one last answered.
+	unanswered atomic.Int64
 
 	detector detector
 	latency  average // as in Peer, of all stores
@@ -229,10 +235,11 @@ func (s *Site) Catalogs() []string {
 // watch keeps the layout current.
 func (s *Site) watch() {
 	follower := strconv.FormatUint(rand.Uint64(), 16)
+	heard := time.Now()
 	for turn := s.spread; s.ctx.Err() == nil; turn++ {
 		candidates := s.Catalogs()
 		p := s.peer(candidates[turn%len(candidates)], pki.Catalog)
-		if err := s.follow(p, follower); err != nil {
+		if err := s.follow(p, follower, &heard); err != nil {
 			s.noteTrouble(p, err)
 		}
 		monitor.Sleep(s.ctx, retryPause/time.Duration(len(candidates)))
@@ -240,22 +247,28 @@ func (s *Site) watch() {
 }
 
 // follow takes the site from one node, until that fails, or has had no majority for a while.
-func (s *Site) follow(p *Peer, follower string) error {
+// heard is when a node last had one. The longer ago that is, the less is gained by moving on.
+func (s *Site) follow(p *Peer, follower string, heard *time.Time) error {
+	patience := func() time.Duration { return s.Stretch(min(max(time.Since(*heard)/3, catalogTimeout), maxSlack)) }
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	silence := time.AfterFunc(s.Stretch(catalogTimeout), cancel)
+	silence := time.AfterFunc(patience(), cancel)
 	defer silence.Stop()
 	stream, err := pb.NewControlClient(p.conn).WatchSite(wire.Introduce(ctx, follower), &pb.Empty{})
-	unconfirmed := false
+	unconfirmed, confirmed := false, false
 	for err == nil {
 		var site *pb.Site
-		if site, err = stream.Recv(); err != nil {
+		if site, err = stream.Recv(); confirmed {
+			*heard = time.Now()
+		}
+		if err != nil {
 			break
 		}
 		silence.Stop()
 		s.trouble.Store(nil)
+		confirmed = !site.Unconfirmed
 		if unconfirmed, site.Unconfirmed = site.Unconfirmed, false; unconfirmed {
-			silence.Reset(catalogTimeout)
+			silence.Reset(patience())
 		}
 		if known := s.Latest(); !proto.Equal(site, known) && (!unconfirmed || known == nil || site.Revision > known.Revision) {
 			close(s.layout.Swap(s.arrange(site)).replaced)

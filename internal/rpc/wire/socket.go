@@ -23,14 +23,15 @@ type batchingTLS struct {
 	// minutes for one whose peer went silent in the handshake.
 	lifetime context.Context
 	id       *Identity
+	turns    turns
 }
 
 func (id *Identity) newCredentials(lifetime context.Context, config *tls.Config) batchingTLS {
-	return batchingTLS{credentials.NewTLS(config), lifetime, id}
+	return batchingTLS{credentials.NewTLS(config), lifetime, id, newTurns()}
 }
 
 func (b batchingTLS) Clone() credentials.TransportCredentials {
-	return batchingTLS{b.TransportCredentials.Clone(), b.lifetime, b.id}
+	return batchingTLS{b.TransportCredentials.Clone(), b.lifetime, b.id, b.turns}
 }
 
 func (b batchingTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -41,7 +42,11 @@ func (b batchingTLS) ClientHandshake(ctx context.Context, authority string, conn
 
 func (b batchingTLS) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	handshakes.Inc()
-	return b.secure(conn, b.TransportCredentials.ServerHandshake)
+	return b.secure(conn, func(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+		inTurn := &takingTurns{Conn: conn, turns: b.turns}
+		defer inTurn.end()
+		return b.TransportCredentials.ServerHandshake(inTurn)
+	})
 }
 
 func (b batchingTLS) secure(conn net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
