@@ -117,3 +117,14 @@ func TestBulkCallsShareAConnectionUntilTheyComeFast(t *testing.T) {
 		assert.True(t, isShared())
 	})
 }
+
+func TestABusyCatalogNodeIsAskedAndPingedLessAndLess(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		servers, ask := pageSite(n, 0, false)
+		servers[0].delay.Store(int64(time.Minute))
+		_, took := ask(Affinity{})
+		assert.Less(t, servers[0].calls.Load(), int64(8))
+		assert.Less(t, servers[0].reads.Load(), int64(took/pingAfter/2))
+	})
+}

@@ -36,6 +36,7 @@ type host struct {
 	address string
 	running atomic.Pointer[chan struct{}] // closed unless the host is paused
 	lag     atomic.Int64                  // of each read of what it sends
+	reads   atomic.Int64
 	dials   atomic.Int64
 }
 
@@ -102,6 +103,7 @@ type nearEnd struct {
 
 func (c *nearEnd) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.host.reads.Add(1)
 	if lag := time.Duration(c.host.lag.Load()); lag > 0 {
 		select {
 		case <-time.After(lag):

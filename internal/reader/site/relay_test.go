@@ -23,9 +23,11 @@ type pageServer struct {
 	*host
 	number uint32
 	delay  atomic.Int64
+	calls  atomic.Int64
 }
 
 func (s *pageServer) List(ctx context.Context, _ *pb.ListRequest) (*pb.ListReply, error) {
+	s.calls.Add(1)
 	monitor.Sleep(ctx, time.Duration(s.delay.Load()))
 	return &pb.ListReply{Group: s.number}, ctx.Err()
 }
