@@ -163,7 +163,7 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 			}
 		}
 		crowded = crowded || timeouts > 0
-		monitor.Sleep(ctx, s.Stretch(min(max(time.Since(began)/10, retryPause), maxRetryPause)))
+		monitor.Sleep(ctx, s.pauseSince(began))
 	}
 }
 

@@ -32,6 +32,13 @@ func (s *pageServer) List(ctx context.Context, _ *pb.ListRequest) (*pb.ListReply
 	return &pb.ListReply{Group: s.number}, ctx.Err()
 }
 
+type noNews struct{ pb.UnimplementedControlServer }
+
+func (noNews) WatchSite(_ *pb.Empty, stream pb.Control_WatchSiteServer) error {
+	<-stream.Context().Done()
+	return nil
+}
+
 // pageSite has one catalog node. ask returns who answered, and how soon.
 func pageSite(n *network, stores int, relays bool) (servers []*pageServer, ask func(Affinity) (int, time.Duration)) {
 	members := &pb.Site{}
@@ -44,6 +51,7 @@ func pageSite(n *network, stores int, relays bool) (servers []*pageServer, ask f
 		if relays || i == 0 {
 			server.Register(service, s, wire.Access{"List": {pki.Worker}})
 		}
+		server.Register(&pb.Control_ServiceDesc, noNews{}, wire.Access{"WatchSite": {pki.Worker}})
 		s.host = n.serve(server)
 		servers, *list = append(servers, s), append(*list, &pb.Member{Name: fmt.Sprint(i), Address: s.address})
 	}

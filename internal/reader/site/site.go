@@ -242,8 +242,13 @@ func (s *Site) watch() {
 		if err := s.follow(p, follower, &heard); err != nil {
 			s.noteTrouble(p, err)
 		}
-		monitor.Sleep(s.ctx, retryPause/time.Duration(len(candidates)))
+		monitor.Sleep(s.ctx, s.pauseSince(heard)/time.Duration(len(candidates)))
 	}
+}
+
+// pauseSince returns the wait between two rounds of the catalog nodes, which have failed since then.
+func (s *Site) pauseSince(began time.Time) time.Duration {
+	return s.Stretch(min(max(time.Since(began)/10, retryPause), maxRetryPause))
 }
 
 // follow takes the site from one node, until that fails, or has had no majority for a while.
