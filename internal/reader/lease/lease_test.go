@@ -153,8 +153,9 @@ func TestTheHighWaterMarkOutlivesTheManager(t *testing.T) {
 	require.NoError(t, r.Start(t.Context(), lab.Source))
 	assert.GreaterOrEqual(t, r.acquire(m, "").Pin().Snapshot.Number, mark.Snapshot)
 
-	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
-	_, err = lease.NewManager(r.site, dir)
+	damaged := t.TempDir() // The live managers may yet write their mark again.
+	require.NoError(t, os.WriteFile(filepath.Join(damaged, filepath.Base(path)), []byte("{"), 0o600))
+	_, err = lease.NewManager(r.site, damaged)
 	assert.ErrorIs(t, err, durable.ErrDamaged)
 }
 
