@@ -75,6 +75,6 @@ To outlive an update, a follower could translate the names itself. But packs wou
 
 - Python's `isatty` makes an ioctl for each file, 2,267 in that import, and FUSE can't cache its refusal.
 - An overlay asks for an xattr of each file, so a `--writable` job still makes one request a file. A runner would have to go through the layer, and let go before that ends.
-  Linux before 6.5 reports no reads through an overlay, by its source, so there a writable front's list lacks what its runner read. Untested.
+  We believe that Linux before 6.7 doesn't report reads through an overlay, so there such a view has no runner. Only 7.3 was run.
 - A renewed list whose new files are cold is left like an evicted one. With look-ahead its names could hydrate just those.
 - Files that a runner has read stay silent after its agent restarts, or after 30 s without news.

@@ -9,12 +9,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"farsnap/internal/reader/view"
+	"farsnap/internal/worker/mounts"
 	"farsnap/internal/worker/runner"
 )
 
 const (
-	// maxRunners bounds those of an agent. Each takes one of root's 128 inotify instances.
-	maxRunners = 16
+	// Earlier kernels don't tell of reads through an overlay, so a writable job's list would lack what its runner has read.
+	overlayNewsKernel = 6_007
 	// runnerRetry follows a runner that couldn't start.
 	runnerRetry = time.Minute
 )
@@ -34,7 +35,7 @@ func newRunners(when string) *runners {
 	if when == "never" {
 		return nil
 	}
-	return &runners{cores: runner.Cores{Always: when == "always"}, seats: semaphore.NewWeighted(maxRunners)}
+	return &runners{cores: runner.Cores{Always: when == "always"}, seats: semaphore.NewWeighted(runner.MaxRunners)}
 }
 
 // seatedRunner gives up its seat and its mount as it ends.
@@ -48,6 +49,15 @@ func (r seatedRunner) Close() {
 	r.leave()
 }
 
+// unheard reports whether the kernel wouldn't tell of some job's reads of the view.
+func (m *mounted) unheard() bool {
+	if mounts.Version(mounts.Release()) >= overlayNewsKernel {
+		return false
+	}
+	table, err := mounts.Read()
+	return err != nil || table.LayersOver(m.id) != nil
+}
+
 // guide gives a view runners. Each works as the user who is reading, which on a `mount` needn't be the mounter.
 func (rs *runners) guide(m *mounted) {
 	if rs == nil {
@@ -56,7 +66,7 @@ func (rs *runners) guide(m *mounted) {
 	go rs.cores.Spare() // The job's first read then finds a recent look.
 	var failed time.Time
 	m.view.Guide(func() view.Runner {
-		if time.Since(failed) < runnerRetry || !rs.cores.Worth() {
+		if time.Since(failed) < runnerRetry || !rs.cores.Worth() || m.unheard() {
 			return nil
 		}
 		user, known := m.fs.Reader()

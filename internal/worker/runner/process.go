@@ -9,6 +9,8 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -48,7 +50,7 @@ var process = helper.Define("farsnap-runner", func(args []string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(maxThreads + 2) // The threads mostly wait, in system calls.
-	c := &crew{errands: bufio.NewReader(os.Stdin)}
+	c := &crew{errands: bufio.NewReader(os.Stdin), maxWatches: watchShare()}
 	c.raised.L = &c.mu
 	for i := range maxThreads {
 		go c.work(i)
@@ -80,6 +82,13 @@ func become(user access.User) error {
 		syscall.Setuid(int(user.UID)), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)))
 }
 
+// watchShare returns in how many directories a runner may read, so that root keeps half of its inotify watches.
+func watchShare() int {
+	text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches") // Without it, a runner only looks up.
+	limit, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return limit / 2 / MaxRunners
+}
+
 // crew is the threads that run errands.
 type crew struct {
 	mu      sync.Mutex
@@ -87,8 +96,9 @@ type crew struct {
 	errands *bufio.Reader
 	threads int // that may work
 
-	watches sync.Map                 // of a directory's tree.Ino to func() bool
-	rounds  [maxThreads]atomic.Int64 // odd while that thread is on errands
+	maxWatches int
+	watches    sync.Map                 // of a directory's tree.Ino to func() bool
+	rounds     [maxThreads]atomic.Int64 // odd while that thread is on errands
 }
 
 // awaitEnd returns once the agent has gone, or a thread has stalled.
@@ -177,7 +187,7 @@ func (c *crew) watch(e list.Errand, scratch []byte) bool {
 			watch, err := unix.InotifyAddWatch(watchesFD, path.Dir(e.Path), unix.IN_ACCESS|unix.IN_ONLYDIR)
 			if err != nil {
 				return false
-			} else if watch > maxWatches { // They are numbered in order.
+			} else if watch > c.maxWatches { // They are numbered in order.
 				_, _ = unix.InotifyRmWatch(watchesFD, uint32(watch))
 				return false
 			}

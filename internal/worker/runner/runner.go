@@ -32,8 +32,8 @@ import (
 
 const (
 	maxThreads = 8
-	// maxWatches bounds the directories in which a runner reads. Each counts against root's limit for inotify.
-	maxWatches = 16384
+	// MaxRunners bounds those of an agent. Each takes one of root's 128 inotify instances.
+	MaxRunners = 16
 	// queueBytes is the pipe for errands. What is in it can't be taken back when cores fill.
 	queueBytes = 32 << 10
 	// startTime bounds the wait for a new process.
