@@ -40,3 +40,10 @@ A store is only a hint. If it is down, fails or takes 4 s, the worker asks a cat
 ## A front's lookups
 
 Large cold calls take turns at a node, and a front waited 250 to 450 ms for each (`storm.md`). Lookups and sweeps now have turns apart from walks. That wasn't timed.
+
+## Left
+
+- The storm hasn't been run with this. The limit should now be the nodes' cold reads, whose profile is flat: Pebble's seeks and blocks 25%, its steps 22%, zstd 19%, the page builder 9%.
+- Pages aren't built ahead. The names of 50M files would take 1.25 GB in today's cache of 512 MiB, and nothing tells which slices a first burst will list. Mirrors divide the cold reads.
+- A worker's own cost for an entry is unchanged. With 5M files a share has about 6,000 entries, so it is some 15 ms of a start on one machine.
+- Reading lists still come from the catalog nodes.
