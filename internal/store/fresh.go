@@ -11,17 +11,14 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/store/disk"
 )
 
 const (
-	// maxQueuedCopies bounds the second copies that wait in one queue. Past it, a repair pass
+	// maxQueuedCopies bounds the second copies that wait. Past it, a repair pass
 	// finds them.
-	maxQueuedCopies = 1 << 17
+	maxQueuedCopies = 1 << 18
 	copiers         = 16
 	copyBatch       = 1024
-	// A batch's readers wait for all of it. So it has about one put for each other store, after compression.
-	copyBytesPerStore = 2 * putBytes
 )
 
 // freshBlock has just crossed the link.
@@ -30,24 +27,10 @@ type freshBlock struct {
 	offered func() // to its other holders, whether or not they took it
 }
 
-// copyQueues each have their own copiers, so that a block which a reader waits for doesn't queue behind a prefetch.
-type copyQueues struct{ waited, bulk chan freshBlock }
-
-func newCopyQueues() copyQueues {
-	return copyQueues{make(chan freshBlock, maxQueuedCopies), make(chan freshBlock, maxQueuedCopies)}
-}
-
-func (q copyQueues) of(priority disk.Priority) chan freshBlock {
-	if priority < disk.Bulk {
-		return q.waited
-	}
-	return q.bulk
-}
-
 // queueCopy calls answer once the block has been offered to its other holders. It can be fetched
 // again, so its readers go on after timing.copyLate, and at once while another copy is that late,
 // or a holder's last was. The store then reports a repair.
-func (s *Store) queueCopy(id block.ID, priority disk.Priority, answer func()) {
+func (s *Store) queueCopy(id block.ID, answer func()) {
 	r := s.roster.Load()
 	holders := r.holders(id, s.timing.copiesLost)
 	if r.site.GetCopies() <= 1 && len(holders) == 0 {
@@ -89,7 +72,7 @@ func (s *Store) queueCopy(id block.ID, priority disk.Priority, answer func()) {
 		s.uncopied.Add(-1)
 	}}
 	select {
-	case s.copies.of(priority) <- fresh:
+	case s.copies <- fresh:
 	default:
 		for _, p := range holders {
 			p.owed.Store(true)
@@ -99,21 +82,19 @@ func (s *Store) queueCopy(id block.ID, priority disk.Priority, answer func()) {
 }
 
 // copyFresh gives fresh blocks to their other holders.
-func (s *Store) copyFresh(ctx context.Context, queue <-chan freshBlock) {
+func (s *Store) copyFresh(ctx context.Context) {
 	for {
 		var batch []freshBlock
 		select {
 		case <-ctx.Done():
 			return
-		case oldest := <-queue:
+		case oldest := <-s.copies:
 			batch = append(batch, oldest)
 		}
-		r := s.roster.Load()
-		room := copyBytesPerStore * max(len(r.members)-1, 1)
-		for more := true; more && len(batch) < copyBatch && room > 0; {
+		for more := true; more && len(batch) < copyBatch; {
 			select {
-			case next := <-queue:
-				batch, room = append(batch, next), room-next.id.Len()
+			case next := <-s.copies:
+				batch = append(batch, next)
 			default:
 				more = false
 			}
@@ -122,6 +103,7 @@ func (s *Store) copyFresh(ctx context.Context, queue <-chan freshBlock) {
 		for i, fresh := range batch {
 			ids[i] = fresh.id
 		}
+		r := s.roster.Load()
 		// In an outage, what a full store would evict for them can't be fetched again.
 		terms := func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring} }
 		var offers sync.WaitGroup

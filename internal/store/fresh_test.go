@@ -15,7 +15,6 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/store/disk"
 )
 
 // stalledCopy is a fresh block whose second copy is stuck on its way to the disk.
@@ -84,7 +83,7 @@ func TestReadersGoOnWithoutALateCopyAndTheStoreIsRepairing(t *testing.T) {
 
 	assert.True(t, c.owner.roster.Load().others()[0].slow.Load())
 	answered := false
-	c.owner.queueCopy(c.ids[0], disk.Bulk, func() { answered = true })
+	c.owner.queueCopy(c.ids[0], func() { answered = true })
 	assert.True(t, answered, "while one copy is late, nobody waits for the next")
 	c.finish()
 }
@@ -97,26 +96,9 @@ func TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain(t *testing.T) {
 	second := owner.roster.Load().others()[0]
 	second.slow.Store(true)
 	var answered atomic.Bool
-	owner.queueCopy(files(1, 100)[0], disk.Bulk, func() { answered.Store(true) })
+	owner.queueCopy(files(1, 100)[0], func() { answered.Store(true) })
 	assert.True(t, answered.Load())
 	r.eventually("a copy that is on time to clear the mark", func() bool { return !second.slow.Load() })
-}
-
-func TestAWaitedCopyPassesThoseOfAPrefetch(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2, 2, func(r *rig) { r.timing.copyLate = time.Hour })
-	r.settle()
-	owner, resume := r.nodes[0], make(chan struct{})
-	defer close(resume)
-	ids := r.ordered(files(200, 100), owner)[:copiers+1]
-	owner.plant(ids[1:])
-	for _, id := range ids[1:] {
-		held := make(chan struct{})
-		owner.copies.bulk <- freshBlock{id, func() { close(held); <-resume }}
-		<-held
-	}
-	read := r.startRead("job", ids[:1])
-	r.eventually("the read, with every bulk copier held up", func() bool { return isClosed(read) })
 }
 
 // After a pause, a store and its stand-in have both asked the source.

@@ -84,11 +84,11 @@ type Store struct {
 	recheck  *recheck
 	flights  flights
 	versions versionCache
-	copies   copyQueues   // fetched from the source, and not yet offered to others
-	uncopied atomic.Int64 // blocks in copies, or taken from it and still being sent
-	late     atomic.Int64 // those that have waited for timing.copyLate
-	exposed  atomic.Int64 // those that readers have had
-	reading  atomic.Int64 // Read calls under way
+	copies   chan freshBlock // fetched from the source, and not yet offered to others
+	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
+	late     atomic.Int64    // those that have waited for timing.copyLate
+	exposed  atomic.Int64    // those that readers have had
+	reading  atomic.Int64    // Read calls under way
 
 	counts       counts
 	troubles     trouble.Log
@@ -137,7 +137,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	packBytes := int64(node.Store.CacheSize) / 8 * 3
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
-		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: newCopyQueues(),
+		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
 		released: make(chan struct{}, 1),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
@@ -186,8 +186,7 @@ func (s *Store) Run(ctx context.Context) error {
 		tasks.Go(func() { task(ctx) })
 	}
 	for range copiers {
-		tasks.Go(func() { s.copyFresh(ctx, s.copies.waited) })
-		tasks.Go(func() { s.copyFresh(ctx, s.copies.bulk) })
+		tasks.Go(func() { s.copyFresh(ctx) })
 	}
 	tasks.Wait()
 	return nil

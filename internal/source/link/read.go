@@ -34,9 +34,7 @@ func (s *Server) read(r *request) reply {
 	defer pool.Put(buffer)
 	switch {
 	case err == nil:
-		if r.express() && len(data) < block.QuickSeal {
-			waited = 0 // A light frame would wait in the store's line instead.
-		} else {
+		if !r.express() || len(data) >= block.QuickSeal {
 			waited += s.cores.Take()
 			defer s.cores.Give()
 		}
