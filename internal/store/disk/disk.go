@@ -87,7 +87,7 @@ type Disk struct {
 	keptUnsent []block.ID
 
 	space          space
-	lanes          [2]*lane // for urgent writes, and for the rest
+	lanes          [lanes]*lane
 	writers        []*writer
 	carry          [pools]*writer
 	spareProtected bool // the evictor's own

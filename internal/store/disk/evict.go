@@ -250,7 +250,9 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 		order = append([]pool{kept}, order...)
 	}
 	for _, p := range order {
-		if seg := s.firstLocked(func(seg *segment) bool { return seg.pool == p && seg.size > 0 }); seg != nil {
+		if seg := s.firstLocked(func(seg *segment) bool { return seg.pool == p && seg.size > 0 }); seg != nil && p == probation {
+			return s.insteadOfLocked(seg), true
+		} else if seg != nil {
 			return seg, true
 		}
 	}

@@ -38,6 +38,7 @@ func (s *space) charge(seg *segment, batch []write, fetched bool) {
 	for _, wr := range batch {
 		size := saltSize + int64(len(wr.frame))
 		seg.records += size
+		seg.authors = seg.authors.with(wr.use.Job, size, seg.records)
 		seg.filled[wr.use.Job] += size
 		if fetched && wr.use.Job != 0 {
 			s.lastFetch[wr.use.Job] = now

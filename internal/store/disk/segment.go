@@ -58,6 +58,8 @@ type segment struct {
 	thinned   bool
 	ungrouped bool // see Set.Regroup
 	size      int64
+	authors   authors
+	passing   bool // see loops
 	filled    tally
 	writer    *writer // nil once sealed
 }

@@ -31,12 +31,15 @@ type space struct {
 	stuck    error // why the evictor can't make room
 	closed   bool
 
+	loops  loops // its lock comes after mu
+	passes int   // passing segments evicted in a row
+
 	lastFetch map[uint32]time.Time // by job, for the last lightGrace
 	sparing   bool                 // what sparedJobs last decided
 }
 
 func (s *space) init(capacity int64) {
-	s.capacity, s.ceiling = capacity, capacity
+	s.capacity, s.ceiling, s.loops.capacity = capacity, capacity, capacity
 	s.segmentSize = min(max(capacity/128, 512<<10), 1<<30)
 	s.wake = make(chan struct{}, 1)
 	s.dirty = map[*segment]bool{}
@@ -134,7 +137,7 @@ func (s *space) unreserve(n int64) {
 func (s *space) create(w *writer) *segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg := &segment{number: s.next, segmentState: segmentState{pool: w.pool}, salt: rand.Uint64(), writer: w, filled: tally{}}
+	seg := &segment{number: s.next, segmentState: segmentState{pool: w.pool}, salt: rand.Uint64(), writer: w, passing: w.passing, filled: tally{}}
 	s.next++
 	s.segments = append(s.segments, seg)
 	s.bySalt.Store(seg.salt, seg)
@@ -178,7 +181,7 @@ func (s *space) requeue(seg *segment, to pool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.renewLocked(seg) {
-		seg.filled = nil
+		seg.filled, seg.passing = nil, false
 		s.moveLocked(seg, to)
 		s.dirty[seg] = true
 	}
@@ -290,6 +293,7 @@ func (s *space) survey(other, free, least int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgetIdleLocked()
+	s.loops.forgetEnded()
 	s.other = other
 	most := max(s.capacity, least)
 	room := s.usedLocked() + min(free, most*2)

@@ -24,6 +24,14 @@ const (
 	Spare // written when no bulk is queued, or in its spareTurn
 )
 
+// The lanes, each with writers and segments of its own.
+const (
+	urgentLane = iota
+	bulkLane
+	passingLane // see loops
+	lanes
+)
+
 const (
 	urgentWriters = 2
 	bulkWriters   = 4
@@ -52,7 +60,7 @@ type write struct {
 // failed. It doesn't block: callers bound what they have outstanding. Done runs
 // on a writer's goroutine, so it must be brief.
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
-	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p)
+	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p, d.space.loops.note(job, frame.ID(), len(frame)))
 }
 
 // putIfRoom is Set.PutIfRoom, and may go that far over the mark at which eviction starts.
@@ -64,12 +72,18 @@ func (d *Disk) putIfRoom(frame block.Frame, job uint32, p Priority, over int64, 
 	d.queue(write{frame: frame, use: Use{Job: job}, fits: true, done: func(err error) {
 		d.space.unreserve(size)
 		done(err)
-	}}, p)
+	}}, p, false)
 	return true
 }
 
-func (d *Disk) queue(w write, p Priority) {
-	if !d.lanes[min(p, Waited)].push(w, p) {
+func (d *Disk) queue(w write, p Priority, passing bool) {
+	lane := bulkLane
+	if passing {
+		lane = passingLane
+	} else if p == Urgent {
+		lane = urgentLane
+	}
+	if !d.lanes[lane].push(w, p) {
 		w.done(ErrClosed)
 	}
 }
@@ -85,12 +99,12 @@ func (d *Disk) startWriters() {
 	}
 	prober := add(probation)
 	d.running.Go(func() { d.probeWrites(prober) })
-	for i, count := range []int{urgentWriters, bulkWriters} {
+	for i, count := range [lanes]int{urgentWriters, bulkWriters, bulkWriters} {
 		l := newLane(d.batchLimit())
 		d.lanes[i] = l
 		for range count {
 			w := add(probation)
-			w.urgent = Priority(i) == Urgent
+			w.urgent, w.passing = i == urgentLane, i == passingLane
 			d.running.Go(func() { w.serve(l) })
 		}
 	}
@@ -100,9 +114,10 @@ func (d *Disk) batchLimit() int { return int(min(maxBatchBytes, d.space.segmentS
 
 // writer appends to a segment of its own, since appends to one file take turns.
 type writer struct {
-	d      *Disk
-	pool   pool
-	urgent bool // its batches are mostly of a few pages
+	d       *Disk
+	pool    pool
+	urgent  bool // its batches are mostly of a few pages
+	passing bool
 
 	mu     sync.Mutex
 	seg    *segment // nil between segments
