@@ -252,6 +252,12 @@ func (fs *flights) landing(id block.ID) bool {
 	return f != nil && f.decided.Load()
 }
 
+func (fs *flights) count() int {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return len(fs.byID)
+}
+
 // waits returns how many flights there are, and the age of the oldest that a
 // reader is blocked on.
 func (fs *flights) waits() (count int, oldest time.Duration) {

@@ -19,6 +19,8 @@ const (
 	maxQueuedCopies = 1 << 18
 	copiers         = 16
 	copyBatch       = 1024
+	// copyLinger is how long small blocks wait for their neighbours. A copy costs two calls and a sync, whatever its size.
+	copyLinger = 3 * time.Millisecond
 )
 
 // freshBlock has just crossed the link.
@@ -81,24 +83,33 @@ func (s *Store) queueCopy(id block.ID, answer func()) {
 	}
 }
 
-// copyFresh gives fresh blocks to their other holders.
-func (s *Store) copyFresh(ctx context.Context) {
-	for {
-		var batch []freshBlock
+// nextCopies waits for a batch, and returns none once ctx has ended. One copier gathers at a time,
+// or each would take one block of those that were synced together.
+func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
+	s.gathering.Lock()
+	defer s.gathering.Unlock()
+	var linger <-chan time.Time
+	for bytes := 0; len(batch) < copyBatch; {
+		if len(batch) > 0 && len(s.copies) == 0 && (bytes >= block.Size || s.flights.count() <= int(s.uncopied.Load())) {
+			break
+		}
 		select {
 		case <-ctx.Done():
-			return
-		case oldest := <-s.copies:
-			batch = append(batch, oldest)
-		}
-		for more := true; more && len(batch) < copyBatch; {
-			select {
-			case next := <-s.copies:
-				batch = append(batch, next)
-			default:
-				more = false
+			return nil
+		case <-linger:
+			return batch
+		case fresh := <-s.copies:
+			if batch, bytes = append(batch, fresh), bytes+fresh.id.Len(); linger == nil {
+				linger = time.After(copyLinger)
 			}
 		}
+	}
+	return batch
+}
+
+// copyFresh gives fresh blocks to their other holders.
+func (s *Store) copyFresh(ctx context.Context) {
+	for batch := s.nextCopies(ctx); batch != nil; batch = s.nextCopies(ctx) {
 		ids := make([]block.ID, len(batch))
 		for i, fresh := range batch {
 			ids[i] = fresh.id

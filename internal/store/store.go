@@ -74,21 +74,22 @@ type Store struct {
 	// feeds has packs of any owner's frames, which say nothing of this store's disk.
 	feeds *feed.Packs
 
-	roster   atomic.Pointer[roster]
-	known    *knownStores
-	knowsAll atomic.Bool // no store is missing from both the site and known
-	unlinked atomic.Bool // the source hasn't answered for timing.linkLost
-	twin     atomic.Pointer[twin]
-	losses   losses
-	suspects suspects
-	recheck  *recheck
-	flights  flights
-	versions versionCache
-	copies   chan freshBlock // fetched from the source, and not yet offered to others
-	uncopied atomic.Int64    // blocks in copies, or taken from it and still being sent
-	late     atomic.Int64    // those that have waited for timing.copyLate
-	exposed  atomic.Int64    // those that readers have had
-	reading  atomic.Int64    // Read calls under way
+	roster    atomic.Pointer[roster]
+	known     *knownStores
+	knowsAll  atomic.Bool // no store is missing from both the site and known
+	unlinked  atomic.Bool // the source hasn't answered for timing.linkLost
+	twin      atomic.Pointer[twin]
+	losses    losses
+	suspects  suspects
+	recheck   *recheck
+	flights   flights
+	versions  versionCache
+	copies    chan freshBlock // fetched from the source, and not yet offered to others
+	gathering sync.Mutex      // for taking from copies
+	uncopied  atomic.Int64    // blocks in copies, or taken from it and still being sent
+	late      atomic.Int64    // those that have waited for timing.copyLate
+	exposed   atomic.Int64    // those that readers have had
+	reading   atomic.Int64    // Read calls under way
 
 	counts       counts
 	troubles     trouble.Log

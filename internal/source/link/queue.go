@@ -51,6 +51,8 @@ const (
 	// The credits are how far a flow that has been quiet may run ahead of busy
 	// ones. A job's covers the first reads of all its workers, and is also its turn.
 	shareCredit, userCredit, jobCredit, partCredit = 4 << 20, 32 << 20, 32 << 20, 8 << 20
+	// partTurn sends a store its small files in runs, which it then syncs and copies together.
+	partTurn = block.Size
 	// streamArrears lets a job make up for the pause between one large file and the
 	// next, in which its read-ahead starts afresh.
 	streamArrears = 160 << 20
@@ -178,7 +180,9 @@ func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {
 	case shareWaited:
 		user.SetTurn(jobCredit)
 	}
-	return user.Child(o.job, weight)
+	job := user.Child(o.job, weight)
+	job.SetTurn(partTurn)
+	return job
 }
 
 // reweighLocked gives each job its weight, and each user that of their heaviest job.
