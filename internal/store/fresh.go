@@ -20,21 +20,19 @@ const (
 	copiers         = 16
 	copyBatch       = 1024
 	// copyLinger is how long small blocks wait for their neighbours. A copy costs two calls and a sync, whatever its size.
-	// They wait only while other blocks are on their way, and less if a reader is blocked on one.
-	copyLinger, waitedCopyLinger = 30 * time.Millisecond, 2 * time.Millisecond
+	copyLinger = 3 * time.Millisecond
 )
 
 // freshBlock has just crossed the link.
 type freshBlock struct {
 	id      block.ID
-	waited  bool
 	offered func() // to its other holders, whether or not they took it
 }
 
 // queueCopy calls answer once the block has been offered to its other holders. It can be fetched
 // again, so its readers go on after timing.copyLate, and at once while another copy is that late,
 // or a holder's last was. The store then reports a repair.
-func (s *Store) queueCopy(id block.ID, waited bool, answer func()) {
+func (s *Store) queueCopy(id block.ID, answer func()) {
 	r := s.roster.Load()
 	holders := r.holders(id, s.timing.copiesLost)
 	if r.site.GetCopies() <= 1 && len(holders) == 0 {
@@ -65,7 +63,7 @@ func (s *Store) queueCopy(id block.ID, waited bool, answer func()) {
 		release(1)
 	}
 	s.uncopied.Add(1)
-	fresh := freshBlock{id, waited, func() {
+	fresh := freshBlock{id, func() {
 		if late.Stop() {
 			markSlow(false)
 		} else {
@@ -91,7 +89,7 @@ func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
 	s.gathering.Lock()
 	defer s.gathering.Unlock()
 	var linger <-chan time.Time
-	for bytes, waited := 0, false; len(batch) < copyBatch; {
+	for bytes := 0; len(batch) < copyBatch; {
 		if len(batch) > 0 && len(s.copies) == 0 && (bytes >= block.Size || s.flights.count() <= int(s.uncopied.Load())) {
 			break
 		}
@@ -101,9 +99,7 @@ func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
 		case <-linger:
 			return batch
 		case fresh := <-s.copies:
-			if batch, bytes = append(batch, fresh), bytes+fresh.id.Len(); fresh.waited && !waited {
-				waited, linger = true, time.After(waitedCopyLinger)
-			} else if linger == nil {
+			if batch, bytes = append(batch, fresh), bytes+fresh.id.Len(); linger == nil {
 				linger = time.After(copyLinger)
 			}
 		}

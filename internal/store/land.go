@@ -43,7 +43,7 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 		s.suspects.note(f.id)
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
 		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
-			s.queueCopy(f.id, priority != disk.Bulk, answer)
+			s.queueCopy(f.id, answer)
 		} else {
 			answer()
 		}
