@@ -41,6 +41,17 @@ func TestALoopKeepsAFixedPartUntilItEnds(t *testing.T) {
 	assert.EqualValues(t, 100, epoch(t, d, next, 2, 1))
 }
 
+func TestFramesThatAreFetchedAgainForALabelDoNotPass(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 16 << 20, 128 << 10
+	d := mustOpen(t, vfs.NewMem(), "/s", capacity)
+	defer d.Close()
+	ids := fresh(capacity*3/2/size, size)
+	epoch(t, d, ids, 0, 1)
+	epoch(t, d, ids[:32], 0, 1)
+	mustLabel(t, d, "pin", ids[:32])
+}
+
 // BenchmarkLoops reports the hits of epochs two to four, on a disk that is full of old data. Sizes
 // are in multiples of the room, which is 95% of the capacity. Run it with -benchtime 1x.
 func BenchmarkLoops(b *testing.B) {

@@ -60,7 +60,9 @@ type write struct {
 // failed. It doesn't block: callers bound what they have outstanding. Done runs
 // on a writer's goroutine, so it must be brief.
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
-	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p, d.space.loops.note(job, frame.ID(), len(frame)))
+	// Of the frames without a job, only second copies may pass. The others must last until they are labelled.
+	passing := (job != 0 || p == Spare) && d.space.loops.note(job, frame.ID(), len(frame)) && !d.space.roomy()
+	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p, passing)
 }
 
 // putIfRoom is Set.PutIfRoom, and may go that far over the mark at which eviction starts.
