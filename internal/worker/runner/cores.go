@@ -2,6 +2,7 @@ package runner
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,6 +24,9 @@ const (
 	// A wider margin would do harm: with fewer threads, each request costs the waking of two cores.
 	leastIdle = 0.4
 	idleShare = 32
+	// One core in startShare must be spare before a runner starts, or goes on after full cores have stopped it.
+	// Otherwise a crowd of them would take every moment that its jobs wait for their front.
+	startShare = 5
 	// tick is the unit of /proc/stat.
 	tick = 0.01
 )
@@ -42,7 +46,7 @@ type Cores struct {
 // Spare returns the number of spare cores, which is negative if they are full, and when that was measured.
 func (c *Cores) Spare() (float64, time.Time) {
 	if c.Always {
-		return maxThreads, time.Now()
+		return float64(maxThreads + runtime.NumCPU()), time.Now()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -95,14 +99,14 @@ type pace struct {
 
 func (p *pace) next() int {
 	if spare, at := p.cores.Spare(); at != p.looked {
-		p.looked, p.threads = at, threadsAfter(p.threads, spare)
+		p.looked, p.threads = at, threadsAfter(p.threads, spare, runtime.NumCPU())
 	}
 	return p.threads
 }
 
 // threadsAfter follows one look at the cores. A thread keeps about one busy, with the agent's answers.
-func threadsAfter(threads int, spare float64) int {
-	if spare < 0 {
+func threadsAfter(threads int, spare float64, cores int) int {
+	if spare < 0 || threads == 0 && spare < float64(cores/startShare) {
 		return threads / 2
 	}
 	return min(threads+int(spare+0.5), maxThreads)
@@ -111,5 +115,5 @@ func threadsAfter(threads int, spare float64) int {
 // Worth reports whether a new runner would get a thread.
 func (c *Cores) Worth() bool {
 	spare, _ := c.Spare()
-	return threadsAfter(0, spare) > 0
+	return threadsAfter(0, spare, runtime.NumCPU()) > 0
 }

@@ -15,12 +15,13 @@ import (
 )
 
 func TestARunnerTakesOnlySpareCores(t *testing.T) {
-	assert.Zero(t, threadsAfter(0, 0.3))
-	assert.Equal(t, 3, threadsAfter(1, 2.2))
-	assert.Equal(t, maxThreads, threadsAfter(1, 100))
+	assert.Zero(t, threadsAfter(0, 0.3, 4))
+	assert.Zero(t, threadsAfter(0, 3, 32))
+	assert.Equal(t, 3, threadsAfter(1, 2.2, 32))
+	assert.Equal(t, maxThreads, threadsAfter(0, 100, 128))
 	threads := maxThreads
 	for range 5 {
-		threads = threadsAfter(threads, -0.1)
+		threads = threadsAfter(threads, -0.1, 4)
 	}
 	assert.Zero(t, threads)
 }
