@@ -33,6 +33,7 @@ import (
 const regroupCalls = 4
 
 // regroup waits until all stores that are up place by groups, since the others would copy the blocks back.
+// It also waits for the recheck, which a wrong block would escape by moving.
 func (s *Store) regroup(ctx context.Context) {
 	var moved atomic.Int64
 	send := func(ids []block.ID, kept bool) ([]block.ID, error) {
@@ -68,7 +69,7 @@ func (s *Store) regroup(ctx context.Context) {
 }
 
 func (s *Store) mayRegroup(r *roster) bool {
-	return !s.disk.Grouped() && r.known() && !r.retiring && s.listed() && len(r.unlisted) == 0 && r.allGroup()
+	return !s.disk.Grouped() && s.recheck.state.Load().done() && r.known() && !r.retiring && s.listed() && len(r.unlisted) == 0 && r.allGroup()
 }
 
 // allGroup reports whether every store that is up has said that it places by groups.

@@ -104,3 +104,17 @@ func TestAStoreThatRanksTheOldWayIsNotFetchedFor(t *testing.T) {
 	_, err = drain(stream)
 	assert.Equal(t, codes.Unavailable, status.Code(err))
 }
+
+// A wrong block would otherwise go to a store that has had its recheck, and leave no copy to be found out by.
+func TestNoBlockMovesBeforeItsRecheck(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, patient)
+	r.wan.Cut()
+	for _, n := range r.nodes {
+		require.NoError(t, os.Remove(filepath.Join(n.cfg.Node.Dir, recheckFile)))
+	}
+	r.upgrade(files(20, 100), nil, 32<<20)
+	assert.False(t, r.nodes[0].disk.Grouped())
+	r.wan.Heal()
+	r.eventually("the move", r.nodes[0].disk.Grouped)
+}
