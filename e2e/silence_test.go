@@ -118,17 +118,21 @@ func TestAColdImportGetsItsHintWhileItRuns(t *testing.T) {
 	text, _ := os.ReadFile(j.log)
 	assert.Equal(t, 1, strings.Count(string(text), "farsnap:"), "%s", text)
 
-	for node, pattern := range map[string]string{
-		"worker-0": `(?s)view_wait_seconds_count\{for="contents"\} \d{3}.*count\{for="listing"\} [1-9].*count\{for="pin"\} 1\n`,
-		"store-0":  `store_source_wait_seconds_bucket\{le="0.03"\} 0\n(?s:.*)store_source_wait_seconds_count [1-9]`, // The round trip is 60 ms.
-	} {
-		reply, err := http.Get(s.StatusURL(node) + "metrics")
-		require.NoError(t, err)
-		metrics, err := io.ReadAll(reply.Body)
-		reply.Body.Close()
-		require.NoError(t, err)
-		assert.Regexp(t, pattern, string(metrics))
+	metricsOf := func(nodes ...string) (all string) {
+		for _, node := range nodes {
+			reply, err := http.Get(s.StatusURL(node) + "metrics")
+			require.NoError(t, err)
+			metrics, err := io.ReadAll(reply.Body)
+			reply.Body.Close()
+			require.NoError(t, err)
+			all += string(metrics)
+		}
+		return all
 	}
+	assert.Regexp(t, `(?s)view_wait_seconds_count\{for="contents"\} \d{3}.*count\{for="listing"\} [1-9].*count\{for="pin"\} 1\n`, metricsOf("worker-0"))
+	stores := metricsOf("store-0", "store-1", "store-2") // One of them may own all the files.
+	assert.Regexp(t, `store_source_wait_seconds_bucket\{le="0.03"\} 0\n(?s:.*)store_source_wait_seconds_count [1-9]`, stores)
+	assert.NotRegexp(t, `store_source_wait_seconds_bucket\{le="0.03"\} [1-9]`, stores, "the round trip is 60 ms")
 }
 
 func TestAJobCanRefuseAnOldSnapshot(t *testing.T) {
