@@ -46,8 +46,10 @@ Each file here records one design decision: the problem, the options with their 
 | File | Decided |
 |---|---|
 | [pins](pins.md) | Each change to a pin is one etcd transaction that compares values |
+| [many-pins](many-pins.md) | A change to a pin costs the same at any number |
 | [old-disks](old-disks.md) | A member of etcd never restarts in place |
 | [head-without-witnesses](head-without-witnesses.md) | A head or a name is confirmed once most stores have it |
+| [five-witnesses](five-witnesses.md) | At most five stores vote, on different racks |
 | [witnesses](witnesses.md) | Stores keep a copy of the head. *Replaced by head-without-witnesses* |
 | [claims](claims.md) | After a restore that nothing vouches for, a pin must be claimed |
 | [hung-leader](hung-leader.md) | A leader whose disk hangs gives way |
@@ -75,6 +77,7 @@ Each file here records one design decision: the problem, the options with their 
 | File | Decided |
 |---|---|
 | [placement](placement.md) | Which stores have a block |
+| [many-stores](many-stores.md) | Stores enrol in batches, and a heartbeat is answered with one |
 | [store-disk](store-disk.md) | How a store writes and syncs its segments |
 | [store-serving](store-serving.md) | How a store serves hot blocks and merges fetches |
 | [library-caches](library-caches.md) | Plain caches come from a library; the store's hot cache doesn't |

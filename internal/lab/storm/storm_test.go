@@ -127,6 +127,16 @@ func TestFaults(t *testing.T) {
 	require.Less(t, r.LostJobs, r.Jobs)
 }
 
+func TestARackIsLost(t *testing.T) {
+	testenv.NeedFUSE(t)
+	o := options(t)
+	o.Catalogs, o.Stores, o.Plan.Variant, o.Mounts = Machines{2, 3, 4}, Machines{11, 12, 13, 14, 15}, workload.Rack, 5
+	r, errs := play(t, o, nil)
+	require.Empty(t, errs)
+	require.Len(t, r.Killed.Nodes, 2)
+	require.Equal(t, 2, r.Lost)
+}
+
 func TestAMissingMachineIsNamed(t *testing.T) {
 	o := options(t)
 	o.Wait = 10 * time.Second // The others must all arrive within it.
