@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +94,37 @@ func TestAReturningWorkerTakesOnlyWhatHasChanged(t *testing.T) {
 	left, err := os.ReadDir(filepath.Join(s.CacheDisk(worker), disk.Folder))
 	require.NoError(t, err)
 	assert.Empty(t, left)
+}
+
+func TestARunnerLeadsAStreamFromTheDiskAndPassesDamage(t *testing.T) {
+	const worker = "worker-0"
+	s := newSite(t)
+	d, source := &dataSet{names: []string{"shards/0"}, contents: [][]byte{s.write("set/shards/0", 64<<20+5)}}, s.btrfs.Config()
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Catalogs: 1, Stores: 2, Workers: 1, DiskCache: 128 << 20, AgentCache: 8 << 20, Runners: "always"})
+	pause := time.Millisecond
+	s.until("the runner has made most of the pages", func() bool {
+		at := s.mount(worker, "--subtree=set")
+		defer s.Run(worker, "unmount", at)
+		file, err := os.Open(filepath.Join(at, d.names[0]))
+		require.NoError(t, err)
+		defer file.Close()
+		for want := range slices.Chunk(d.contents[0], 1<<20) {
+			got := make([]byte, len(want))
+			_, err := io.ReadFull(file, got)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(want, got))
+			time.Sleep(pause)
+		}
+		pause = min(4*pause, 100*time.Millisecond)
+		led := s.statusOf(worker).Views[0].Stats.Prefetch.Runner.FetchedBytes
+		t.Logf("the runner read %d bytes", led)
+		return led > 32<<20
+	})
+
+	segments, _ := filepath.Glob(filepath.Join(s.CacheDisk(worker), disk.Folder, "*0.pages"))
+	require.NotEmpty(t, segments)
+	for _, path := range segments {
+		require.NoError(t, os.Truncate(path, 100_000))
+	}
+	assert.Positive(t, s.epoch(worker, d, "--subtree=set").SiteBytes)
 }

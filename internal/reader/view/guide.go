@@ -43,15 +43,17 @@ type Runner interface {
 type guiding struct {
 	regions chan region // nil unless the view has runners
 	given   atomic.Pointer[given]
+	lead    leading
 }
 
 // Guide has the view start a runner whenever it has errands. start returns nil while that isn't
 // worth it. Call Guide before any read.
 func (v *View) Guide(start func() Runner) {
 	v.guide.regions = make(chan region, maxQueuedRegions)
+	v.guide.lead.stretches = make(chan stretch, maxLead/leadStep)
 	hasErrands := func() bool {
 		_, follows := v.follow.Place()
-		return follows || len(v.guide.regions) > 0 && v.follow.Front()
+		return follows || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
 	}
 	v.background.Go(func() {
 		for read := int64(-1); v.follow.Await(v.ctx, func() bool { return hasErrands() && v.stats.read.Load() != read }); {
@@ -75,6 +77,7 @@ func (v *View) guideOne(r Runner) {
 	var sending sync.WaitGroup
 	sending.Go(func() { defer end(); g.followLists(ctx) })
 	sending.Go(func() { defer end(); g.surveyRegions(ctx) })
+	sending.Go(func() { defer end(); g.leadStreams(ctx) })
 	for last, opened := time.Now(), int64(0); time.Since(last) < runnerIdle && monitor.Sleep(ctx, newsInterval) && r.AwaitNews(); {
 		v.hearRunner()
 		if now := v.stats.runnerOpened.Load(); now != opened {

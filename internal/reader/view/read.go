@@ -105,7 +105,9 @@ func (r *demand) announce(ctx context.Context, ids []block.ID) (listed bool) {
 		v.awaitList(ctx, last, now)
 		listed = v.onList(last)
 	}
+	r.catchUp(now)
 	r.class = v.readAhead(r.file, r.dir, r.part.Start, r.part.End, listed, now)
+	r.askForLead(now)
 	return listed
 }
 

@@ -1,0 +1,139 @@
+package view
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+)
+
+// A lone stream from the disk goes only as fast as its one thread can make pages. So a runner leads
+// it, and makes them on other cores. It leaves out the last page of each leadStep, by which the view
+// hears how far the job has come.
+
+const (
+	leadStep = 4 << 20
+	// The runner works from minLead to maxLead ahead of the job.
+	minLead, maxLead = 2 << 20, 4 * leadStep
+	// A stream that has been silent for leadPause makes way for another.
+	leadPause = 100 * time.Millisecond
+)
+
+// leading is the stream that a runner leads.
+type leading struct {
+	stretches chan stretch // nil unless the view has runners
+
+	mu       sync.Mutex
+	file     tree.Stub
+	at, sent int64 // how far the job has read, and the runner has been sent
+	gained   int64 // where the job last went through the runner's pages, or the stream began
+	heard    time.Time
+}
+
+type stretch struct {
+	file tree.Stub
+	tree.Range
+}
+
+// caughtUp notes a read, and returns what the job has read from the runner's pages since its last.
+func (l *leading) caughtUp(file tree.Stub, read tree.Range, now time.Time) (unheard tree.Range) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if file != l.file || read.End <= l.at || read.Start > l.sent {
+		return unheard
+	} else if read.Start > l.at {
+		unheard, l.gained = tree.Range{Start: l.at, End: read.Start}, read.Start
+	}
+	l.at, l.heard = read.End, now
+	return unheard
+}
+
+// extend reports whether it has a new stretch for the runner. A job that gains nothing, as with O_DIRECT, gets no more for a while.
+func (l *leading) extend(file tree.Stub, at int64, now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if over := l.at+leadStep >= l.file.Size || now.Sub(l.heard) > leadPause; over && at+maxLead < file.Size {
+		l.file, l.at, l.sent, l.gained, l.heard = file, at, at, at, now
+	}
+	next := tree.Range{Start: max(l.sent, at+minLead), End: min((at+maxLead)/leadStep*leadStep, file.Size)}
+	if file != l.file || at != l.at || next.Len() <= 0 || at > l.gained+maxLead {
+		return false
+	}
+	select {
+	case l.stretches <- stretch{file, next}:
+		l.sent = next.End
+		return true
+	default:
+		return false
+	}
+}
+
+// ahead returns the part of a stretch that the job has yet to reach.
+func (l *leading) ahead(s stretch) tree.Range {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.file != l.file {
+		return tree.Range{}
+	}
+	return tree.Range{Start: max(s.Start, l.at+minLead), End: s.End}
+}
+
+func (r *demand) mayBeLed() bool {
+	return r.view.host.disk != nil && r.view.guide.lead.stretches != nil && r.file.Size > maxLead && r.file.Holes == ""
+}
+
+// catchUp tells read-ahead of what the job has read behind its runner, so that it goes on where the disk lacks blocks.
+func (r *demand) catchUp(now time.Time) {
+	if v := r.view; r.mayBeLed() {
+		if unheard := v.guide.lead.caughtUp(r.file.Stub, r.part, now); unheard.Len() > 0 {
+			v.pool.Read(unheard.Len())
+			v.stats.runnerOpened.Add(1) // The runner is of use.
+			v.readAhead(r.file, r.dir, unheard.Start, unheard.End, false, now)
+		}
+	}
+}
+
+func (r *demand) askForLead(now time.Time) {
+	v := r.view
+	if r.streaming() && r.mayBeLed() && v.host.disk.Has(block.ID{Stub: r.file.Stub, Index: (r.part.End + minLead) / block.Size}) &&
+		v.guide.lead.extend(r.file.Stub, r.part.End, now) && v.guide.given.Load() == nil {
+		v.follow.Update(func() {}) // That starts a runner.
+	}
+}
+
+// leadStreams sends the runner for the blocks of each stretch that the disk has.
+func (g *given) leadStreams(ctx context.Context) {
+	v := g.view
+	var file tree.Entry
+	var path string
+	var batch errands
+	for known := false; g.send(ctx, &batch) == nil; {
+		var s stretch
+		select {
+		case s = <-v.guide.lead.stretches:
+		case <-ctx.Done():
+			return
+		}
+		if file.Ino != s.file.Ino {
+			var err error
+			if file, err = v.Stat(ctx, s.file.Ino); err != nil {
+				return
+			}
+			path, known = v.pathOf(file.Link, map[tree.Ino]string{v.root.Ino: ""})
+		}
+		part := v.guide.lead.ahead(s)
+		for _, id := range block.Span(nil, s.file, part.Start, part.End) {
+			pages := tree.Range{Start: id.Offset(), End: id.Offset() + int64(id.Len())}
+			if pages.End%leadStep == 0 {
+				pages.End -= int64(os.Getpagesize())
+			}
+			if known && v.host.disk.Has(id) {
+				batch = append(batch, list.Errand{Task: list.Read, Path: path, Dir: file.Parent, Part: pages})
+			}
+		}
+	}
+}
