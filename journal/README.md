@@ -79,6 +79,7 @@ Each file here records one design decision: the problem, the options with their 
 | [placement](placement.md) | Which stores have a block |
 | [many-stores](many-stores.md) | Stores enrol in batches, and a heartbeat is answered with one |
 | [store-disk](store-disk.md) | How a store writes and syncs its segments |
+| [store-disks](store-disks.md) | A store has several disks, each whole by itself |
 | [store-serving](store-serving.md) | How a store serves hot blocks and merges fetches |
 | [library-caches](library-caches.md) | Plain caches come from a library; the store's hot cache doesn't |
 | [fair-eviction](fair-eviction.md) | A scan displaces its own data |

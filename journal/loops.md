@@ -41,3 +41,23 @@ Going by returns alone, as LIRS does, wasn't built: a new job's first epoch woul
 Being told that a job has ended avoids that.
 
 A wrong guess: we expected 45% for the crowd. No design came near that.
+
+## At the stores
+
+A store must write every block, and must let a light job in beside a scan, so it can't turn blocks away as a worker does. It samples its fetches instead. A job that fetches its own blocks again is looping,
+and its new blocks go to segments that are evicted first, but for a 32nd of the disk. Second copies count as one job. So nothing changes until a loop has shown itself.
+
+`go test ./internal/store/disk -run '^$' -bench Loops -benchtime 1x` gives the hits of epochs two to four, in percent. The first column is from a run whose data was half as large again on disk, through padding.
+
+| Times the room | Oldest segment | **Passing segments** | The built program |
+|---|---|---|---|
+| Loop of 1.03 | 0 | 94 | |
+| Loop of 1.25 | 0 | 77 | 75; 76 with two copies |
+| Loop of 2 | 0 | 47 | 46 |
+| Shuffles of 1.25; of 2 | 14; 5 | 77; 47 | |
+| 300 slices of 1.25; of 2 | 0; 0 | 73; 44 | |
+| A new job for each epoch of 1.25 | 12 | **29** | |
+| Uneven blocks (Zipf 1.05) of 10 | 74 | 74 | |
+
+Two cases miss 70%. A loop isn't seen across pins. And for a day [fair eviction](fair-eviction.md) spares about a fifth of the disk for an ended job, which leaves one loop 61% at 1.25 and 37% at 2.
+One budget for all that the stores protect wasn't built.

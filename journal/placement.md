@@ -7,7 +7,7 @@ stores, 27% of blocks had both copies on one machine, and one dead machine lost 
 "all is well". A site with one store evacuated to that one disk. `e2e/bugs/wrong/` has a script for each.
 
 Larger sites need more: repair that costs what has changed, a dozen disks in a store, small neighbours on one store, and
-256 stores. This is one design for both. Steps 2 and 3 are built. Step 1 is still the old key, and step 4 isn't built.
+256 stores. This is one design for both. Steps 2 and 3 were built first, and the text up to [Groups, as built](#groups-as-built) is from then. Step 4 is in [store-disks](store-disks.md).
 
 ## The design
 
@@ -152,6 +152,39 @@ None was deleted, and no assertion was changed. These evacuate to a single store
   That replaced `doctor`'s look-ups (`stores/one-machine-passes-for-two.sh`). `/etc/machine-id` was rejected: machines from one image share it, and would pass for one.
   The price is that, after a reboot, such a machine counts as two until its last store has started, which takes no copies meanwhile.
 - The problem in `status` after a restart, and the near copies on full stores, were left: the first is true until the check ends, and the second can be fetched again.
+
+## Groups, as built
+
+**Repair** compares the groups' digests, then the digests of parts of about 16 blocks, and then offers a part's blocks. The plan had no parts. But 64 GB of streams touch
+most groups, so any restart would have cost a look-up for each block, at 12 µs, where listing one costs 0.2 µs. Evacuated blocks are asked about only if one of their two stores has changed,
+unless some are off their usual stores. Their labels are still all read, and damage on a store still has it check all of its own.
+
+**The upgrade** needs no field in the site, as was planned. A new store always places by groups, and says in its heartbeats whether it has handed on what it had. It does that by segments, not by groups,
+since a walk by groups frees no segment until half of all is moved. A full store lends three quarters of its slack. An old store's forwarded request is refused, or the two orders could form a circle.
+`upgrade/full-stores-regroup.sh` upgrades five full stores one by one. Three things were wrong at first:
+
+- It lost 4 MB of hydrated data, and 5 to 7 MB after a first fix. Evacuated blocks moved as after a fault, which evicts. They now keep their old stores until all else has moved, even where a stand-in has a third label.
+- A wrong block could move to a store that had had its recheck. Moves now wait for that.
+- Full stores don't finish: none or one of five had, when the script ended. The one with the largest new share fills its slack, and the rest wait until it evicts. Reads cost a hop meanwhile.
+
+**Reclaiming** asks about the inodes whose versions a catalog node has dropped, which that keeps in memory, and about new arrivals. It still asks about all files at a start, daily, and when another node answers.
+Every store gets the whole list, so that part costs the changes times the stores.
+
+**Small files.** The stores' CPU for each of 40,000 cold files of 4 KB, in `warm` with two copies, less what they use when idle. Single runs, with all processes on three or four cores.
+
+| | 2 stores | 64 stores | Copy calls on 64 |
+|---|---|---|---|
+| c593eaaa | 67 µs | 951 µs | |
+| Groups | 57 | 334 | 36,071 |
+| The source sends each store 256 KiB at a turn | | 365, beside other load | 22,754 |
+| **Copies also wait 3 ms for their neighbours** | 86 | 210 | 3,772 |
+| They wait 30 ms, if no reader is blocked (reverted) | 65 | 206 | 2,511 |
+
+So 64 stores cost 2.4 to 3.7 times what two do, by which of those runs one takes, against 14 times before. **The target of twice is missed.** The guess that groups alone would do it was wrong: the source
+served the stores in turn, a file at a time. What is left has a flat profile, with a tenth in Go's monitor thread, so some of it may come from 64 processes on four cores.
+
+Files of 64 to 256 KiB go in runs of 8, or one run could put 16 MB on a store. Tests that need small files on several stores now space their inode numbers:
+`files` in `internal/store`, the routing tests, and `fill` in `e2e/bugs/stores` and `wrong`.
 
 ## Earlier: which blocks share a store
 

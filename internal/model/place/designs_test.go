@@ -30,7 +30,7 @@ var designs = []struct {
 }
 
 func furthestSecond(stores []Store) func(block.ID) [2]int {
-	ring := NewRing(stores)
+	ring := NewRing(stores).Ungrouped()
 	return func(id block.ID) [2]int { return ring.Holders(id, every) }
 }
 
@@ -45,7 +45,7 @@ func byNamesOnly(stores []Store) func(block.ID) [2]int {
 
 // topDown draws two racks, or two machines, in proportion to their stores, and then a store in each.
 func topDown(stores []Store) func(block.ID) [2]int {
-	ring, sizes, domainOf := NewRing(stores), map[uint64]float64{}, make([]uint64, len(stores))
+	ring, sizes, domainOf := NewRing(stores).Ungrouped(), map[uint64]float64{}, make([]uint64, len(stores))
 	for i, s := range stores {
 		domainOf[i] = xxh3.HashString(cmp.Or(s.Rack, s.Machine))
 		sizes[domainOf[i]]++

@@ -78,6 +78,9 @@ func BenchmarkLayouts(b *testing.B) {
 					names[i].Name = fmt.Sprint(placement, "-", i)
 				}
 				ring, load := NewRing(names), make([]int, stores)
+				if layout.name != "farsnap" {
+					ring = ring.Ungrouped()
+				}
 				// Each has the pairs of a request and a store.
 				files, batches, steps := map[[2]int]bool{}, map[[2]int]bool{}, map[[2]int]bool{}
 				owner := func(file *tree.Entry, id block.ID) int {
