@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../wrong/common.bash"
 refused() { broken "$*"; }
 btrfs_source 400M
-fill "$DATA/in" 60 64K
+fill "$DATA/in" 60 300K
 sums "$DATA/in" >"$W/sums"
 describe "hold_budget = '1 MB'
 [source.btrfs]
@@ -27,7 +27,7 @@ deploy
 must settle 3 at cat
 must mount_at job w0 --pin job
 
-fill "$DATA/in" 60 64K
+fill "$DATA/in" 60 300K
 must at source snapshot --wait >/dev/null
 must within 90 released 1 at source
 must settle 3 at cat
