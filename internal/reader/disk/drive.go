@@ -15,6 +15,8 @@ const (
 	batchWait = 20 * time.Millisecond
 
 	remedy = "jobs read from the stores meanwhile; root must mend that disk, or take it out of agent.disk.dirs"
+	// A process keeps its locks and ports until its last call has returned.
+	hangRemedy = "jobs read from the stores meanwhile; don't restart the agent, since no other can start while the disk hangs: root must mend that disk, or take it out of agent.disk.dirs and reboot"
 )
 
 // drive is one of the cache's directories. One goroutine makes all of its calls but reads,
@@ -70,6 +72,9 @@ func (d *drive) upkeep() {
 	defer d.watch.upkeep.end()
 	f := d.folder.Load()
 	if f == nil || f.replaced() {
+		if f != nil && f.outOfReach() {
+			_, _ = empty(f.root) // Its disk may be gone.
+		}
 		d.detach()
 		var err error
 		if f, err = openFolder(d); err != nil {

@@ -213,3 +213,24 @@ func TestAFastDiskSetsThePaceAndASlowOneIsLeftBehind(t *testing.T) {
 		})
 	}
 }
+
+// A misdirected write, or what a file system shows of a deleted file after a power cut.
+func TestAPageOfAFrameDoesNotPassForThatOfItsContents(t *testing.T) {
+	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
+		id := blocksOf(text, 100_000)[0]
+		r.put(id)
+		r.restart()
+		require.Equal(t, 1, r.hits(id))
+		r.Close()
+		paths := r.files("*" + pagesSuffix)
+		require.Len(t, paths, 2)
+		frame, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		contents, err := os.ReadFile(paths[1])
+		require.NoError(t, err)
+		copy(contents, frame[:pageSize])
+		require.NoError(t, os.WriteFile(paths[1], contents, 0o600))
+		r.restart()
+		assert.Zero(t, r.hits(id))
+	})
+}

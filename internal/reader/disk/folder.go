@@ -20,6 +20,7 @@ type folder struct {
 	drive  *drive
 	root   *os.Root
 	lock   *os.File
+	self   fs.FileInfo
 	label  fs.FileInfo
 	secret uint64
 	policy *evict.Policy[*segment]
@@ -58,6 +59,8 @@ func openFolder(d *drive) (_ *folder, err error) {
 
 func (f *folder) takeLock() (err error) {
 	if f.lock, err = f.root.Open("."); err != nil {
+		return err
+	} else if f.self, err = f.lock.Stat(); err != nil {
 		return err
 	}
 	if err = unix.Flock(int(f.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {

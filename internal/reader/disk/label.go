@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,10 +31,13 @@ type label struct {
 	Secret uint64 `json:"secret,string"`
 }
 
+// ownName matches the segments' files, the label, and a label that was being written.
+var ownName = regexp.MustCompile(`^([0-9a-f]{16}\.(pages|rows)|cache\.json|\.cache\.json\d+)$`)
+
 // openPrivate opens the cache's folder in a directory, if no other user can have put anything there.
 func openPrivate(dir string) (*os.Root, error) {
 	path := filepath.Join(dir, Folder)
-	root, err := os.OpenRoot(path)
+	root, err := os.OpenRoot(path + "/") // Otherwise it opens a pipe or a device too.
 	if err != nil {
 		return nil, err
 	}
@@ -41,12 +45,24 @@ func openPrivate(dir string) (*os.Root, error) {
 	named, _ := os.Lstat(path)
 	if err == nil && (!os.SameFile(opened, named) || int(opened.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || opened.Mode()&0o022 != 0) {
 		err = fmt.Errorf("%s is a symbolic link, or another user can write in it; remove it", path)
+	} else if err == nil {
+		err = checkIsCache(root)
 	}
 	if err != nil {
 		root.Close()
 		return nil, err
 	}
 	return root, nil
+}
+
+// checkIsCache refuses a folder that has other files, unless its label says that it is a cache.
+func checkIsCache(root *os.Root) error {
+	entries, err := fs.ReadDir(root.FS(), ".")
+	other := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return !ownName.MatchString(e.Name()) && e.Name() != "lost+found" })
+	if other >= 0 && durable.Load(filepath.Join(root.Name(), labelName), format, &label{}) != nil {
+		return fmt.Errorf("%s has files that aren't a cache's, such as %q; move them away", root.Name(), entries[other].Name())
+	}
+	return err
 }
 
 // readLabel empties a folder whose label is missing, damaged or another deployment's, and gives it a new one.
@@ -72,8 +88,17 @@ func (f *folder) readLabel() error {
 
 // replaced reports whether the folder has been erased, or its path leads elsewhere, as when a disk is mounted late.
 func (f *folder) replaced() bool {
-	now, err := os.Stat(filepath.Join(f.drive.dir, Folder, labelName))
-	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(now, f.label)
+	return hasLeft(f.label, filepath.Join(f.drive.dir, Folder, labelName))
+}
+
+// outOfReach reports whether its path leads to another folder, or to none. Erase would then miss it.
+func (f *folder) outOfReach() bool {
+	return hasLeft(f.self, filepath.Join(f.drive.dir, Folder))
+}
+
+func hasLeft(file fs.FileInfo, path string) bool {
+	now, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !os.SameFile(now, file)
 }
 
 // Erase deletes the cached blocks in a directory, and returns their size. An agent that is
@@ -81,7 +106,7 @@ func (f *folder) replaced() bool {
 func Erase(dir string) (bytes int64, err error) {
 	root, err := openPrivate(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return 0, fmt.Errorf("it has no folder %s; if an agent has used a disk there, mount that and try again", Folder)
 	} else if err != nil {
 		return 0, err
 	}
@@ -94,7 +119,7 @@ func empty(root *os.Root) (bytes int64, err error) {
 	entries, err := fs.ReadDir(root.FS(), ".")
 	failures := []error{err, root.Remove(labelName)}
 	for _, entry := range entries {
-		if name := entry.Name(); strings.HasSuffix(name, pagesSuffix) || strings.HasSuffix(name, rowsSuffix) {
+		if name := entry.Name(); name != labelName && ownName.MatchString(name) {
 			if info, err := entry.Info(); err == nil {
 				bytes += info.Size()
 			}

@@ -22,6 +22,11 @@ var le = binary.LittleEndian
 
 func pagesFor(length int) int { return (length + payloadSize - 1) / payloadSize }
 
+// seedOf returns what is in the sums of a block's pages. A folder may have a block in two forms, whose pages differ.
+func (f *folder) seedOf(n name, form extent) uint64 {
+	return n.seed ^ f.secret ^ uint64(form&(packed|signed))
+}
+
 // pageSum binds a page's payload to its block, and to its number there.
 func pageSum(page []byte, seed uint64, number int) uint64 {
 	return xxh3.Hash(page[:payloadSize]) ^ (seed + uint64(number))

@@ -118,7 +118,7 @@ func (c *Cache) start(f *fetch) {
 		if !d.watch.read(func() { err = f.segment.transfer(unix.SYS_PREAD64, pages, (f.page()+int64(f.first))*pageSize) }) {
 			return
 		}
-		if err == nil && !checkPages(pages, f.name.seed^f.segment.folder.secret, f.first) {
+		if err == nil && !checkPages(pages, f.segment.folder.seedOf(f.name, f.extent), f.first) {
 			err = errWrongBytes
 		}
 		if err == nil && f.unpacks {

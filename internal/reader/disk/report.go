@@ -68,7 +68,7 @@ func (c *Cache) Problems() []*pb.Problem {
 	problems := c.failures.List()
 	for _, d := range c.drives {
 		if d.watch.stuck() {
-			problems = append(problems, &pb.Problem{What: fmt.Sprintf("the cache's disk at %q hasn't answered for over %v", d.dir, stuckLooks*watchInterval), Remedy: remedy})
+			problems = append(problems, &pb.Problem{What: fmt.Sprintf("the cache's disk at %q hasn't answered for over %v", d.dir, stuckLooks*watchInterval), Remedy: hangRemedy})
 		}
 		if count, last := d.damage.lately(); count > 0 {
 			problems = append(problems, &pb.Problem{

@@ -142,7 +142,7 @@ func (f *folder) enqueue(w write) {
 	d.queued.Add(int64(size))
 	b.filling.Add(1)
 	d.mu.Unlock()
-	encodePages(pages, w.data, w.trailer, w.name.seed^f.secret)
+	encodePages(pages, w.data, w.trailer, f.seedOf(w.name, w.form))
 	b.filling.Done()
 }
 
