@@ -183,6 +183,7 @@ Every store gets the whole list, so that part costs the changes times the stores
 So 64 stores cost 2.4 to 3.7 times what two do, by which of those runs one takes, against 14 times before. **The target of twice is missed.** The guess that groups alone would do it was wrong: the source
 served the stores in turn, a file at a time. What is left has a flat profile, with a tenth in Go's monitor thread, so some of it may come from 64 processes on four cores.
 
+For the shared set of a burst, the busiest of 64 stores now has 1.36 times the mean, and 1.62 at worst, against 1.29 and 1.36. The synthetic source shuffles inode numbers within 4,096, so its directories should gain little.
 Files of 64 to 256 KiB go in runs of 8, or one run could put 16 MB on a store. Tests that need small files on several stores now space their inode numbers:
 `files` in `internal/store`, the routing tests, and `fill` in `e2e/bugs/stores` and `wrong`.
 

@@ -102,7 +102,7 @@ func BenchmarkLayouts(b *testing.B) {
 				for i := range 4096 {
 					var small tree.Entry
 					small.Parent = tree.Ino(i / 1024)
-					scans[[2]int{i / 128, owner(&small, nth(1e6+i))}] = true
+					scans[[2]int{i / 128, owner(&small, block.ID{Stub: tree.Stub{Ino: tree.Ino(1e6 + i), Size: 1}})}] = true
 				}
 				scanned += len(scans)
 				busiest = append(busiest, float64(slices.Max(load)*stores)/float64(total))
