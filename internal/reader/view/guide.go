@@ -24,8 +24,8 @@ const (
 	runnerRest = time.Second
 	// spareInterval is how often a view with errands asks for a runner, while no core is spare.
 	spareInterval = 50 * time.Millisecond
-	// newsInterval lets news of the job's reads gather.
-	newsInterval = time.Millisecond
+	// newsInterval lets news of the job's reads gather. Each round wakes several threads.
+	newsInterval = 10 * time.Millisecond
 )
 
 // Runner is what a view needs of a runner.Runner.

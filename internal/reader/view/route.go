@@ -24,7 +24,7 @@ const (
 	// A listed entry costs the kernel about a twentieth of a lookup, and a job reads several files in most of its directories.
 	shortDirEntries = 64
 	// windowInterval is how often a route looks at a window that the job's own reads move.
-	windowInterval = 10 * time.Millisecond
+	windowInterval = 25 * time.Millisecond
 )
 
 // stop is a step of a list, as it is in this view. Its names may be another snapshot's, or nonsense.

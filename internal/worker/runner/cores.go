@@ -27,6 +27,8 @@ const (
 	// One core in startShare must be spare before a runner starts, or goes on after full cores have stopped it.
 	// Otherwise a crowd of them would take every moment that its jobs wait for their front.
 	startShare = 5
+	// It must have been spare on average, over up to maxOwed.
+	maxOwed = 5 * time.Second
 	// tick is the unit of /proc/stat.
 	tick = 0.01
 )
@@ -95,25 +97,31 @@ type pace struct {
 	cores   *Cores
 	looked  time.Time
 	threads int
+	// owed is the core-seconds by which the machine has fallen short of plenty, since full cores stopped the runner.
+	owed float64
 }
 
 func (p *pace) next() int {
 	if spare, at := p.cores.Spare(); at != p.looked {
-		p.looked, p.threads = at, threadsAfter(p.threads, spare, runtime.NumCPU())
+		p.see(spare, min(at.Sub(p.looked), staleLook), runtime.NumCPU())
+		p.looked = at
 	}
 	return p.threads
 }
 
-// threadsAfter follows one look at the cores. A thread keeps about one busy, with the agent's answers.
-func threadsAfter(threads int, spare float64, cores int) int {
-	if spare < 0 || threads == 0 && spare < float64(cores/startShare) {
-		return threads / 2
+// see follows one look at the cores. A thread keeps about one busy, with the agent's answers.
+func (p *pace) see(spare float64, over time.Duration, cores int) {
+	plenty := float64(cores / startShare)
+	if p.threads == 0 {
+		p.owed = min(max(p.owed+(plenty-spare)*over.Seconds(), 0), maxOwed.Seconds()*plenty)
 	}
-	return min(threads+int(spare+0.5), maxThreads)
+	switch {
+	case spare < 0:
+		p.threads /= 2
+	case p.owed == 0 && spare >= plenty/2:
+		p.threads = min(p.threads+int(spare+0.5), maxThreads)
+	}
 }
 
 // Worth reports whether a new runner would get a thread.
-func (c *Cores) Worth() bool {
-	spare, _ := c.Spare()
-	return threadsAfter(0, spare, runtime.NumCPU()) > 0
-}
+func (c *Cores) Worth() bool { return (&pace{cores: c}).next() > 0 }

@@ -15,15 +15,20 @@ import (
 )
 
 func TestARunnerTakesOnlySpareCores(t *testing.T) {
-	assert.Zero(t, threadsAfter(0, 0.3, 4))
-	assert.Zero(t, threadsAfter(0, 3, 32))
-	assert.Equal(t, 3, threadsAfter(1, 2.2, 32))
-	assert.Equal(t, maxThreads, threadsAfter(0, 100, 128))
-	threads := maxThreads
-	for range 5 {
-		threads = threadsAfter(threads, -0.1, 4)
+	var p pace
+	after := func(looks int, spare float64) int {
+		for range looks {
+			p.see(spare, lookInterval, 32)
+		}
+		return p.threads
 	}
-	assert.Zero(t, threads)
+	assert.Zero(t, after(1, 3))
+	assert.Equal(t, maxThreads, after(1, 20))
+	assert.Equal(t, maxThreads/2, after(1, -1))
+	assert.Equal(t, maxThreads/2, after(10, 1))
+	assert.Zero(t, after(1000, -1))
+	assert.Zero(t, after(4, 20), "a crowd waits a moment for its front")
+	assert.Equal(t, maxThreads, after(int(maxOwed/lookInterval), 20))
 }
 
 func TestErrandsArriveAsSent(t *testing.T) {
