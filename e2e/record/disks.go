@@ -28,22 +28,34 @@ func (f *strike) power(machines ...*machine) {
 }
 
 func (f *strike) dropUnsynced() {
-	const shutdown, noLogFlush = 0x8004587d, 2
+	var disks []string
 	for _, m := range f.hit {
 		m.signal(syscall.SIGSTOP)
+		disks = append(disks, m.mounts()...)
 	}
-	for _, m := range f.hit {
-		dir, err := os.Open(m.dir())
-		must(err)
-		must(errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush), dir.Close()))
+	f.cutPower(disks)
+}
+
+// cutPower kills the daemons, and leaves those disks with what had been synced.
+func (f *strike) cutPower(disks []string) {
+	for _, at := range disks {
+		shutDown(at)
 	}
 	f.stopAll(kill)
-	for _, m := range f.hit { // A copy, since jobs' namespaces keep the stopped file system alive.
-		sh("umount", "-l", m.dir())
-		sh("cp", "--sparse=always", m.dir()+".img", m.dir()+".new")
-		sh("mv", m.dir()+".new", m.dir()+".img")
-		sh("mount", "-o", "loop,discard", m.dir()+".img", m.dir())
+	for _, at := range disks { // A copy, since jobs' namespaces keep the stopped file system alive.
+		sh("umount", "-l", at)
+		sh("cp", "--sparse=always", at+".img", at+".new")
+		sh("mv", at+".new", at+".img")
+		sh("mount", "-o", "loop,discard", at+".img", at)
 	}
+}
+
+// shutDown makes every read and write of a disk fail.
+func shutDown(at string) {
+	const shutdown, noLogFlush = 0x8004587d, 2
+	dir, err := os.Open(at)
+	must(err)
+	must(errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush), dir.Close()))
 }
 
 // treePower cuts the power of the source and of its btrfs, which loses some last changes and replays others from its log.
@@ -87,25 +99,41 @@ func (f *strike) treePower() {
 func (f *strike) fullDisk() {
 	if m := f.anyDisk(); !m.store || f.tight {
 		f.take(m)
-		filler, err := os.Create(m.dir() + "/filler")
-		must(err)
-		for size, step := int64(0), int64(1<<30); step >= 4096; {
-			if unix.Fallocate(int(filler.Fd()), 0, size, step) == nil {
-				size += step
-			} else {
-				step /= 2
-			}
-		}
-		f.wait()
-		must(errors.Join(filler.Close(), os.Remove(filler.Name())))
+		f.fill(f.aDisk())
 	}
+}
+
+// aDisk returns one of the machine's.
+func (f *strike) aDisk() string {
+	if m := f.hit[0]; m.drives != nil {
+		return pick(f.rng, m.mounts())
+	}
+	return f.hit[0].dir()
+}
+
+func (f *strike) fill(at string) {
+	filler, err := os.Create(at + "/filler")
+	must(err)
+	for size, step := int64(0), int64(1<<30); step >= 4096; {
+		if unix.Fallocate(int(filler.Fd()), 0, size, step) == nil {
+			size += step
+		} else {
+			step /= 2
+		}
+	}
+	f.wait()
+	must(errors.Join(filler.Close(), os.Remove(filler.Name())))
 }
 
 func (f *strike) stalledDisk() {
 	f.take(f.anyDisk())
-	sh("fsfreeze", "-f", f.hit[0].dir())
+	f.freeze(f.aDisk())
+}
+
+func (f *strike) freeze(at string) {
+	sh("fsfreeze", "-f", at)
 	f.wait()
-	sh("fsfreeze", "-u", f.hit[0].dir())
+	sh("fsfreeze", "-u", at)
 }
 
 // noFiles makes every open fail for a while, which stands for a passing read error.
@@ -151,12 +179,18 @@ func (f *strike) flipBits() {
 
 func (f *strike) flip(bits int, chosen func(path string) bool) {
 	var files []string
-	_ = filepath.WalkDir(f.hit[0].data(), func(path string, d fs.DirEntry, err error) error { // Files come and go.
-		if err == nil && d.Type().IsRegular() && chosen(path) {
-			files = append(files, path)
-		}
-		return nil
-	})
+	for _, at := range f.hit[0].mounts() {
+		_ = filepath.WalkDir(at+"/data", func(path string, d fs.DirEntry, err error) error { // Files come and go.
+			if err == nil && d.Type().IsRegular() && chosen(path) {
+				files = append(files, path)
+			}
+			return nil
+		})
+	}
+	f.flipIn(files, bits)
+}
+
+func (f *strike) flipIn(files []string, bits int) {
 	for i := 0; i < bits && len(files) > 0; i++ {
 		if file, err := os.OpenFile(pick(f.rng, files), os.O_RDWR, 0); err == nil {
 			size, _ := file.Seek(0, io.SeekEnd)
@@ -190,8 +224,6 @@ func (f *strike) flipCatalog() {
 func (f *strike) stalledTree() {
 	if f.guest == nil {
 		f.take(f.source)
-		sh("fsfreeze", "-f", f.path("disks", "fs"))
-		f.wait()
-		sh("fsfreeze", "-u", f.path("disks", "fs"))
+		f.freeze(f.path("disks", "fs"))
 	}
 }

@@ -50,19 +50,21 @@ func (r *run) readWholeTrees() bool {
 	})
 }
 
-// lastReads has the long pins read again what they have read, without the source, and then without each machine of stores as well.
-// They then read all of their trees, after all that can be evicted has been, with one such machine down.
+// lastReads has the long pins read again what they have read, without the source, and then without each rack as well.
+// They then read all of their trees, after all that can be evicted has been, with one rack down.
 func (r *run) lastReads() {
+	for _, s := range r.sites {
+		r.step("witnesses-apart", s.name+" has spread its witnesses", 2*time.Minute, s.witnessesApart)
+	}
 	if !r.tight && r.copies > 1 {
 		down := event{Kind: "down", Who: r.source.name, Start: now()}
 		r.source.stop(kill)
 		for _, s := range r.sites {
-			for i, host := range s.hosts() {
+			for i, host := range s.racks() {
 				r.step("recovers", "all copies are made", 2*time.Minute, func() error { return errors.Join(s.whole("catalog", 1), s.whole("store", 0)) })
 				w := s.workers[i%len(s.workers)]
 				start := s.without(host)
-				w.stop(kill) // so that no cache answers
-				w.start()
+				s.forget(w)
 				s.readOffline(w, 30*time.Second)
 				start()
 			}
@@ -88,13 +90,12 @@ func (r *run) lastReads() {
 	var starts []func()
 	var stopped []string
 	for _, s := range r.sites {
-		host := pick(r.random(s.name, "down"), s.hosts())
+		host := pick(r.random(s.name, "down"), s.racks())
 		starts = append(starts, s.without(host))
 		for _, m := range host {
 			stopped = append(stopped, m.name)
 		}
-		s.workers[2].stop(kill)
-		s.workers[2].start()
+		s.forget(s.workers[2])
 		_ = within(time.Minute, func() error { return s.workers[2].ask(time.Minute, 0, nil, "pins") })
 	}
 	// While a store is down, a block that is gone makes its reader wait.

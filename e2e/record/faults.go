@@ -25,6 +25,7 @@ type strike struct {
 	kind  string
 	locks []*sync.Mutex
 	hit   []*machine
+	part  string // follows their names in the record, if the machines themselves count as well
 	began int64
 	last  event // the fault or step before, whose machines the next step mends
 }
@@ -73,8 +74,21 @@ var faultKinds = []faultKind{
 	{"evict", 2, (*strike).evict},
 	{"tree-power", 2, (*strike).treePower},
 	{"source-power", 0, func(f *strike) { f.power(f.source) }},
-	{"lose-machine", 0, (*strike).loseMachine},
+	{"lose-machine", 0, func(f *strike) { f.loseOneOf(f.hosts()) }},
 	{"kill-machine", 0, func(f *strike) { f.restart(kill, pick(f.rng, f.hosts())...) }},
+	{"lose-rack", 0, func(f *strike) { f.loseOneOf(f.racks()) }},
+	{"kill-rack", 0, func(f *strike) { f.restart(kill, pick(f.rng, f.racks())...) }},
+	{"cut-rack", 0, (*strike).cutRack},
+	{"most-stores", 0, (*strike).mostStores},
+	{"lose-disk", 0, (*strike).loseDisk},
+	{"damaged-cache", 0, onCache((*strike).damageCache)},
+	{"lose-cache", 0, onCache((*strike).replace)},
+	{"full-cache", 0, onCache((*strike).fill)},
+	{"stalled-cache", 0, onCache((*strike).freeze)},
+	{"cache-power", 0, (*strike).cachePower},
+	{"kill-runners", 0, (*strike).killRunners},
+	{"kill-peers", 0, func(f *strike) { f.restart(kill, f.some(f.workers)...) }},
+	{"pause-peers", 0, func(f *strike) { f.pause(f.some(f.workers)...) }},
 	// These excuse the errors of older pins, and so would hide other faults' harm.
 	{"break", 0, (*strike).breakHolds},
 	{"takeover", 0, (*strike).takeover},
@@ -91,7 +105,10 @@ func faultNames(all bool) (names []string) {
 }
 
 func (r *run) askedFaults() []string {
-	return strings.Split(strings.ReplaceAll(r.faults, "usual", strings.Join(faultNames(false), ",")), ",")
+	sets := strings.NewReplacer("usual", strings.Join(faultNames(false), ","),
+		"of-racks", "lose-rack,kill-rack,cut-rack,most-stores,lose-disk",
+		"of-workers", "damaged-cache,lose-cache,full-cache,stalled-cache,cache-power,kill-runners,kill-peers,pause-peers")
+	return strings.Split(sets.Replace(r.faults), ",")
 }
 
 func (r *run) keepFaulting(ctx context.Context, rng *rand.Rand) {
@@ -136,7 +153,7 @@ func (f *strike) healed() {
 	var names []string
 	var role string
 	for _, m := range f.hit {
-		if names = append(names, m.name); m.store {
+		if names = append(names, m.name+f.part); m.store {
 			role = "store"
 		}
 		m.busy.Unlock()

@@ -3,7 +3,11 @@ package main
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // forgeries show that the judge can fail. Each spoils some events of a passing record, as a bug would, and its check must notice.
@@ -151,6 +155,26 @@ var rareForgeries = []struct {
 			e.Kind = ""
 		}
 	}},
+	{"calls rightly denied", "users-apart", func(e *event) {
+		if strings.HasSuffix(e.Err, denied) {
+			e.Err = ""
+		}
+	}},
+	{"calls rightly denied", "one-snapshot", func(e *event) { // A name that has since been made is still absent.
+		if e.Kind == "list" && strings.HasSuffix(e.Name, optional) {
+			e.Entries = map[string]string{e.Name: ""}
+		}
+	}},
+	{"reports on a dead disk", "true-status", func(e *event) {
+		if e.Kind == "dead-disk" {
+			e.Start = 1
+		}
+	}},
+	{"needed counters", "enough-load", func(e *event) {
+		if e.Kind == "counter" {
+			e.Number = 0
+		}
+	}},
 	{"checked warms", "pinned-stays", func(e *event) {
 		if e.Kind == "warm" {
 			e.Err = "some are cold"
@@ -168,14 +192,23 @@ func earlier(kind string) func(*event) {
 }
 
 func missedForgeries(record []event, counts map[string]int) (tried int, missed []string) {
+	var mu sync.Mutex
+	var judges errgroup.Group
+	judges.SetLimit(3) // Each takes about a gigabyte.
 	try := func(check string, forge func(*event)) {
-		forged := slices.Clone(record)
-		for i := range forged {
-			forge(&forged[i])
-		}
-		if tried++; judgeRecord(forged).broken[check] == nil {
-			missed = append(missed, check)
-		}
+		tried++
+		judges.Go(func() error {
+			forged := slices.Clone(record)
+			for i := range forged {
+				forge(&forged[i])
+			}
+			if judgeRecord(forged).broken[check] == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				missed = append(missed, check)
+			}
+			return nil
+		})
 	}
 	for _, f := range forgeries {
 		try(f.check, f.forge)
@@ -185,6 +218,7 @@ func missedForgeries(record []event, counts map[string]int) (tried int, missed [
 			try(f.check, f.forge)
 		}
 	}
+	must(judges.Wait())
 	return tried, missed
 }
 

@@ -26,9 +26,10 @@ type task struct {
 	Root   string
 	Seed   uint64
 	Calls  int           // random ones
-	Pause  time.Duration // between those
+	Pause  time.Duration // before each of those, and each piece
 	Whole  bool          // list and read everything
 	Browse bool          // list everything
+	Load   bool          // the program
 	Pieces []event       // to read again
 	Way    string        // to read: see reader
 	Dawdle time.Duration // within each listing and read, while the file is open
@@ -57,7 +58,11 @@ func job(file string) {
 	if dawdle = t.Dawdle; t.Life > 0 {
 		time.AfterFunc(t.Life, func() { must(syscall.Kill(os.Getpid(), kill)) })
 	}
+	if t.Load {
+		loadProgram(t.Root, t.Way, say)
+	}
 	for _, p := range t.Pieces {
+		time.Sleep(t.Pause)
 		say(read(t.Root, p.Path, p.First, p.Count, t.Way))
 	}
 	if t.Whole {

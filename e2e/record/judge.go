@@ -29,7 +29,7 @@ type judge struct {
 const startingUp = 3000
 
 // stops are the kinds of fault that can stop an agent.
-var stops = []string{"kill", "term", "offline", "crash-loop"}
+var stops = []string{"kill", "term", "offline", "crash-loop", "kill-peers", "cache-power"}
 
 func judgeFile(path string) int {
 	f, err := os.Open(path)
@@ -102,6 +102,8 @@ func judgeRecord(record []event) *judge {
 	j.checkVerbs()
 	j.checkInodes()
 	j.checkLosses()
+	j.checkDeadDisks()
+	j.checkCounters()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)
@@ -176,7 +178,9 @@ func (j *judge) checkCalls() {
 		v, truth := j.views[e.View], j.truths[e.View]
 		path := filepath.Join(v.Subtree, e.Path)
 		j.counts["longest call, s"] = max(j.counts["longest call, s"], int(e.End-e.Start)/1000)
-		if j.checkStall(e); e.Err != "" {
+		if j.checkStall(e); j.checkDenial(e, v, path) {
+			continue
+		} else if e.Err != "" {
 			j.checkFailure(e, v)
 		}
 		if truth == nil {
@@ -185,7 +189,7 @@ func (j *judge) checkCalls() {
 			continue
 		}
 		j.counts["checked calls"]++
-		if want, ok := truth.Dirs[path]; e.Kind == "list" && e.Err == "" && (!ok || !maps.Equal(want, e.Entries)) {
+		if want, ok := asked(truth, path, e); e.Kind == "list" && e.Err == "" && (!ok || !maps.Equal(want, e.Entries)) {
 			j.fail("one-snapshot", e, "%s has %v in place of %v", path, without(e.Entries, want), without(want, e.Entries))
 		}
 		want, ok := truth.Files[path]
@@ -200,6 +204,15 @@ func (j *judge) checkCalls() {
 	if j.counts["checked calls"] < 100+10*j.counts["unchecked calls"] || len(j.kinds["end"]) == 0 {
 		j.fail("enough-load", event{}, "too few calls were checked, or the run didn't end")
 	}
+}
+
+// asked returns what a listing should have. One with a name is a lookup of that alone.
+func asked(truth *event, dir string, e event) (map[string]string, bool) {
+	entries, ok := truth.Dirs[dir]
+	if e.Kind == "list" && e.Name != "" {
+		entries = map[string]string{e.Name: entries[e.Name]}
+	}
+	return entries, ok
 }
 
 func without(these, those map[string]string) map[string]string {
@@ -274,7 +287,7 @@ func (j *judge) lastFetches(again, v event) bool {
 	}
 	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 		kind, _, _ := strings.Cut(f.Name, "/")
-		return f.Site == v.Site && f.Check == "store" && slices.Contains([]string{"lose-node", "lose-machine", "retire-dead", "lose-catalogs-and-store"}, kind) && last.Start <= f.Start+1000 && f.Start <= last.End+10000
+		return f.Site == v.Site && f.Check == "store" && slices.Contains([]string{"lose-node", "lose-machine", "lose-rack", "lose-disk", "retire-dead", "lose-catalogs-and-store"}, kind) && last.Start <= f.Start+1000 && f.Start <= last.End+10000
 	})
 }
 
@@ -423,7 +436,7 @@ func (j *judge) checkViews() {
 func (j *judge) checkEnds() {
 	failed := map[int64][]event{}
 	for _, e := range slices.Concat(j.kinds["list"], j.kinds["read"]) {
-		if e.Err != "" {
+		if e.Err != "" && !strings.HasSuffix(e.Err, denied) { // checkCalls judges those.
 			failed[e.View] = append(failed[e.View], e)
 		}
 	}
@@ -505,6 +518,7 @@ func (j *judge) checkAgreement(e event, uuid, path string) {
 		}
 	}
 	if e.Kind == "list" && e.Err == "" {
+		path += "/" + e.Name
 		agree("one-snapshot", 0, e.Entries)
 	}
 	for i, sum := range e.Sums {

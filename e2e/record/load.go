@@ -110,6 +110,10 @@ func (s *site) startLoad(ctx context.Context, load *sync.WaitGroup) {
 			s.open(v)
 		}
 	})
+	if s.crowd > 0 {
+		load.Go(func() { s.keepBursting(ctx, s.random(s.name, "bursts")) })
+		load.Go(func() { s.keepTraining(ctx, s.random(s.name, "training")) })
+	}
 	load.Go(func() { s.keepNameless(ctx, s.random(s.name, "nameless")) })
 	load.Go(func() { s.keepCrowding(ctx, s.random(s.name, "crowds")) })
 	load.Go(func() { s.keepWaiting(ctx, s.random(s.name, "waits")) })
@@ -339,7 +343,7 @@ func (s *site) open(v view) {
 			break
 		}
 		call.View = e.View
-		if last = call; failed.Err == "" {
+		if last = call; failed.Err == "" && !strings.HasSuffix(call.Err, denied) {
 			failed = call
 		}
 		if call.Kind == "reading" {
@@ -455,6 +459,9 @@ func (s *site) keepWatching(ctx context.Context, rng *rand.Rand) {
 		err := m.ask(15*time.Second, 0, &st, "status", "--json")
 		for _, n := range st.Nodes {
 			e.Entries[n.Name+" "+n.Role] = n.State
+			for _, disk := range n.Disks {
+				e.Entries[filepath.Dir(disk.Dir)] = disk.State
+			}
 		}
 		if e.Count, e.Name = len(st.Problems), fmt.Sprint(st.Problems); !st.Source.Stale {
 			e.Number = st.Source.Scanned

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -17,8 +18,8 @@ func (f *strike) lose(machines ...*machine) {
 	f.take(machines...)
 	f.stopAll(kill)
 	for _, m := range f.hit {
-		if sh(m.there("rm", "-rf", m.data())...); restore && (m == f.hit[0] || f.rng.IntN(4) > 0) { // Some backups are lost.
-			sh(m.there("mv", backup+m.name, m.data())...)
+		if m.wipe(); restore && (m == f.hit[0] || f.rng.IntN(4) > 0) { // Some backups are lost.
+			m.putBack(backup)
 		}
 	}
 	f.startLost(machines)
@@ -31,7 +32,10 @@ func (f *strike) backUp(machines []*machine) string {
 	f.take(machines...)
 	f.stopAll(kill)
 	for _, m := range f.hit {
-		sh(m.there("cp", "-a", m.data(), backup+m.name)...)
+		for _, at := range m.mounts() {
+			sh(m.there("mkdir", "-p", at+"/data")...) // A new disk may still be empty.
+			sh(m.there("cp", "-a", at+"/data", backup+filepath.Base(at))...)
+		}
 		if m.inGuest() {
 			sh(m.there("zpool", "sync")...)
 		}
@@ -93,12 +97,12 @@ func (f *strike) loseNode(retire bool) {
 	}
 }
 
-// loseMachine loses all stores of one machine at once.
-func (f *strike) loseMachine() {
-	if f.combined || len(f.hosts()) == 1 || !f.lock(&f.storeLoss) {
+// loseOneOf loses all stores of one machine or rack at once.
+func (f *strike) loseOneOf(groups [][]*machine) {
+	if f.combined || len(groups) == 1 || !f.lock(&f.storeLoss) {
 		return
 	}
-	f.lose(pick(f.rng, f.hosts())...)
+	f.lose(pick(f.rng, groups)...)
 	time.Sleep(5 * time.Second)
 	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }

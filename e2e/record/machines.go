@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 
 const (
 	sourcePort  = 7000
+	diskSize    = "1500M"
 	pinLifetime = 150 * time.Second
 )
 
@@ -29,6 +31,8 @@ type machine struct {
 	*run
 	name, verb           string
 	host                 string // its node.machine, which stores may share
+	rack                 string
+	drives               []string // the mount points of a store's dirs, or of a worker's cache
 	port                 int
 	voter, mirror, store bool
 
@@ -57,6 +61,37 @@ func (m *machine) dir() string    { return m.path("disks", m.name) }
 func (m *machine) data() string   { return m.dir() + "/data" }
 func (m *machine) config() string { return m.path("deployment", "machines", m.name, "farsnap.toml") }
 
+// mounts lists all of its disks.
+func (m *machine) mounts() []string { return append([]string{m.dir()}, m.drives...) }
+
+// wipe empties all disks of a stopped server.
+func (m *machine) wipe() {
+	for _, at := range m.mounts() {
+		sh(m.there("rm", "-rf", at+"/data")...)
+	}
+}
+
+// putBack restores a wiped server from a backup.
+func (m *machine) putBack(backup string) {
+	for _, at := range m.mounts() {
+		sh(m.there("mv", backup+filepath.Base(at), at+"/data")...)
+	}
+}
+
+func (m *machine) addDrives(count int) {
+	for i := range count {
+		m.drives = append(m.drives, fmt.Sprint(m.dir(), "-disk", i))
+	}
+}
+
+// dirsKey returns the line of a config that names a directory on each drive.
+func (m *machine) dirsKey(below string) string {
+	if m.drives == nil {
+		return ""
+	}
+	return "dirs = ['" + strings.Join(m.drives, below+"', '") + below + "']\n"
+}
+
 func (s *site) those(which func(*machine) bool) []*machine {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(m *machine) bool { return !which(m) })
 }
@@ -68,7 +103,7 @@ func (s *site) hasOneStore() bool { return len(s.stores()) == 1 }
 // hosts groups the stores that share a machine.
 func (s *site) hosts() [][]*machine { return slices.Collect(slices.Chunk(s.stores(), s.disks)) }
 
-// without kills a machine's stores, and returns what starts them again. An only store is just restarted.
+// without kills a rack's stores, and returns what starts them again. An only store is just restarted.
 func (s *site) without(host []*machine) func() {
 	for _, m := range host {
 		m.stop(kill)
@@ -120,22 +155,27 @@ func (r *run) setUp() {
 			m := add(&s.nodes, "catalog", "node", i)
 			m.voter, m.store = true, r.combined
 		}
-		for i := range 3 {
-			add(&s.workers, "worker", "agent", i)
+		for i := range r.workerCount {
+			if m := add(&s.workers, "worker", "agent", i); r.caches && i > 0 { // Only one without a cache reads parts of blocks.
+				m.addDrives(2)
+			}
 		}
 		for i := 0; i < r.storeCount && !r.combined; i++ {
 			add(&s.nodes, "store", "node", i).store = true
 		}
 		add(&s.nodes, "mirror", "node", 0).mirror = true
 		r.sites = append(r.sites, s)
-		for _, host := range s.hosts() {
+		for i, host := range s.hosts() {
 			for _, m := range host {
-				m.host = host[0].name
+				m.addDrives(r.dirs)
+				if m.host = host[0].name; r.rackCount > 0 {
+					m.rack = fmt.Sprint("rack", i%r.rackCount)
+				}
 			}
 		}
 		for role, nodes := range map[string][]*machine{"voter": s.voters(), "store": s.stores()} {
 			for _, m := range nodes {
-				r.rec.add(event{Kind: role, Site: name, Who: m.name, Name: m.host})
+				r.rec.add(event{Kind: role, Site: name, Who: m.name, Name: cmp.Or(m.rack, m.host)})
 			}
 		}
 	}
@@ -146,7 +186,10 @@ func (r *run) setUp() {
 			sh("mkdir", "-p", m.dir())
 			r.guest.setUp()
 		} else {
-			makeDisk(m.dir(), "1500M", "ext4")
+			for _, at := range m.mounts() {
+				makeDisk(at, diskSize, "ext4")
+			}
+			go m.keepScraping()
 		}
 		m.start()
 	}
@@ -195,6 +238,9 @@ func (r *run) writeConfigs() {
 			description += fmt.Sprintf("[[node]]\nname = '%s'\naddress = '127.0.0.1:%d'\ncatalog = %t\nmirror = %t\n", m.name, m.port, m.voter, m.mirror)
 			text := catalogs + fmt.Sprintf("source = '127.0.0.1:%d'\nname = '%s'\ncopies = %d\npin_lifetime = '%v'\naccept_one_copy = %t\n[node]\nname = '%s'\nmachine = '%s'\nlisten = '127.0.0.1:%d'\ndir = '%s'\n",
 				called, s.name, r.copies, pinLifetime, acceptOneCopy, m.name, cmp.Or(m.host, m.name), m.port, m.data())
+			if m.rack != "" {
+				text += "rack = '" + m.rack + "'\n"
+			}
 			if m.voter {
 				text += fmt.Sprintf("[node.catalog]\ncache_size = '32 MiB'\npeer_listen = '127.0.0.1:%d'\n", m.port+1)
 			} else if m.mirror {
@@ -202,18 +248,28 @@ func (r *run) writeConfigs() {
 			}
 			if m.store {
 				description += "store = '1 GB'\n"
-				text += "[node.store]\ncapacity = '" + capacity + "'\ncache_size = '8 MiB'\nreclaim_interval = '3s'\n"
+				text += "[node.store]\ncapacity = '" + capacity + "'\ncache_size = '8 MiB'\nreclaim_interval = '3s'\n" + m.dirsKey("/data")
 			}
 			configs[m] = text
 		}
-		for _, m := range s.workers {
+		for i, m := range s.workers {
+			memory, more := "64 MiB", ""
+			if r.crowd > 0 && i < 2 { // Each runner takes one of the host's inotify instances.
+				more = "runners = 'always'\n"
+			}
+			if m.drives != nil {
+				memory, more = "16 MiB", more+"[agent.disk]\ncapacity = '128 MiB'\npool_after = '1s'\n"+m.dirsKey("")
+			}
 			description += fmt.Sprintf("[[worker]]\nname = '%s'\n", m.name)
-			configs[m] = catalogs + fmt.Sprintf("[agent]\ndir = '%s'\nsocket = '%s'\ncache_size = '64 MiB'\npeer_listen = '127.0.0.1:%d'\n", m.data(), m.dir()+"/socket", m.port)
+			configs[m] = catalogs + fmt.Sprintf("[agent]\ndir = '%s'\nsocket = '%s'\ncache_size = '%s'\npeer_listen = '127.0.0.1:%d'\n", m.data(), m.dir()+"/socket", memory, m.port) + more
 		}
 	}
 	must(os.WriteFile(r.path("sites.toml"), []byte(description), 0o644))
 	sh("env", "-C", r.dir, r.program, "init", "sites.toml")
 	for m, text := range configs {
+		if !m.inGuest() {
+			text += "[status]\nlisten = '" + m.statusAddress() + "'\n"
+		}
 		must(os.WriteFile(m.config(), []byte("[tls]\nca = 'ca.crt'\ncert = 'machine.crt'\nkey = 'machine.key'\n"+text), 0o644))
 	}
 	sh("find", r.path("deployment"), "-type", "d", "-exec", "chmod", "755", "{}", "+")
@@ -292,12 +348,16 @@ func lastLine(text string) string {
 	return text[strings.LastIndexByte(text, '\n')+1:]
 }
 
+type storeDisk struct{ Dir, State string }
+
 type status struct {
 	Problems []struct{ What string }
 	Head     struct{ Number int64 }
 	Nodes    []struct {
 		Name, Role, State string
 		Newest            int64
+		Witness           bool
+		Disks             []storeDisk
 	}
 	Source struct {
 		Scanned int64 `json:"files_scanned"`
@@ -317,7 +377,9 @@ func (s *site) whole(role string, number int64) error {
 	st, err := s.status()
 	good := 0
 	for _, n := range st.Nodes {
-		if n.Role == role && (n.State == "serving" || slices.Contains([]string{"leader", "follower", "mirror"}, n.State) && n.Newest >= number) {
+		if slices.ContainsFunc(n.Disks, func(d storeDisk) bool { return d.State != "serving" }) {
+			continue
+		} else if n.Role == role && (n.State == "serving" || slices.Contains([]string{"leader", "follower", "mirror"}, n.State) && n.Newest >= number) {
 			good++
 		}
 	}

@@ -25,13 +25,14 @@ type options struct {
 	program, dir, driver, faults string
 	zfsMachine                   string
 	cpus, copies, voterCount     int
-	disks                        int
+	disks, dirs, rackCount       int
+	workerCount, crowd           int
 	seed                         uint64
 	length, longest, delay       time.Duration
 	sites, storeCount, overlap   int
 	combined, tight, keep, leaks bool
 	readOnly, library, sparse    bool
-	plain                        bool
+	plain, caches                bool
 }
 
 // run is one run's machines, record and shared state.
@@ -48,6 +49,8 @@ type run struct {
 	stragglers sync.WaitGroup
 	// queueing is the time that faults add to the link's delay.
 	queueing atomic.Int64
+	// scraped has the last counters of each process that a daemon has had.
+	scraped sync.Map
 }
 
 func main() {
@@ -69,7 +72,7 @@ func main() {
 	flag.StringVar(&o.driver, "driver", "btrfs", "btrfs, follow (btrfs, with the site's snapshots), directory or zfs")
 	flag.StringVar(&o.zfsMachine, "zfs-machine", "", "for zfs, the directory that scripts/zfs-machine prints")
 	flag.IntVar(&o.cpus, "cpus", 1, "for zfs, the emulated machine's; more can crash it under QEMU 7.2")
-	flag.StringVar(&o.faults, "faults", "usual", "usual, none, or kinds with commas: "+strings.Join(faultNames(true), ","))
+	flag.StringVar(&o.faults, "faults", "usual", "usual, of-racks, of-workers, none, or kinds with commas: "+strings.Join(faultNames(true), ","))
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "fixes the tree and the choices, but not the timing")
 	flag.DurationVar(&o.length, "for", 5*time.Minute, "how long the load and faults last")
 	flag.DurationVar(&o.longest, "longest", 25*time.Second, "the most that a fault lasts; the mean is a quarter of it")
@@ -78,6 +81,11 @@ func main() {
 	flag.IntVar(&o.sites, "sites", 1, "destinations: 1 or 2")
 	flag.IntVar(&o.storeCount, "stores", 3, "separate stores at each destination")
 	flag.IntVar(&o.disks, "disks", 1, "separate stores on each machine; leave at least three machines")
+	flag.IntVar(&o.dirs, "dirs", 0, "disks of each store, beside that of its node.dir")
+	flag.IntVar(&o.rackCount, "racks", 0, "that the stores' machines are dealt to: none, or at least three")
+	flag.IntVar(&o.workerCount, "workers", 3, "at each destination: at least three")
+	flag.BoolVar(&o.caches, "caches", false, "give each worker but the first a cache on two disks, and little memory")
+	flag.IntVar(&o.crowd, "crowd", 0, "add bursts of that many jobs that load one program, and training on all workers")
 	flag.IntVar(&o.copies, "copies", 2, "of hydrated blocks; with 1, hydrated-stays isn't checked")
 	flag.BoolVar(&o.tight, "tight", false, "make the stores so small that they evict, and that some evacuations don't fit")
 	flag.IntVar(&o.overlap, "overlap", 2, "faults at once")
@@ -168,6 +176,7 @@ func (r *run) all() {
 	} else {
 		r.readWholeTrees()
 	}
+	r.recordCounters()
 	r.rec.add(event{Kind: "end"})
 	r.lastWords()
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -26,7 +25,7 @@ func (f *strike) retire(m *machine) {
 	if gone {
 		f.take(m)
 		f.stopAll(kill)
-		must(os.RemoveAll(m.data()))
+		m.wipe()
 		f.startAll()
 		f.healed()
 	}
@@ -50,7 +49,7 @@ func (f *strike) retireDead() {
 	f.take(dead...)
 	f.stopAll(kill)
 	for _, m := range dead {
-		must(os.RemoveAll(m.data()))
+		m.wipe()
 	}
 	// Other faults may wait for these machines, while they hold some that this needs.
 	f.rec.add(event{Kind: "try", Site: f.name, Name: strings.Join(args, " "), Start: now()}.ended(asker.ask(time.Minute, 0, nil, args...)))

@@ -83,7 +83,8 @@ func (f *strike) offline() {
 	w := pick(f.rng, f.workers)
 	f.take(f.source, w)
 	f.stopAll(kill)
-	w.start() // Its cache is empty.
+	w.eraseCache()
+	w.start()
 	f.readOffline(w, 90*time.Second)
 	f.source.start()
 }

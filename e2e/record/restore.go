@@ -29,8 +29,8 @@ func (f *strike) restoreSite() {
 	f.rec.add(e.ended(nil))
 	f.restores.Add(1)
 	for _, m := range f.nodes {
-		sh("rm", "-rf", m.data())
-		sh("mv", backup+m.name, m.data())
+		m.wipe()
+		m.putBack(backup)
 	}
 	f.startLost(f.nodes)
 	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())

@@ -18,10 +18,11 @@ type moment struct {
 // trouble is what has a fault at a moment, or is being mended.
 type trouble struct {
 	machines                 map[string]bool
-	hosts                    map[string]bool // of stores
+	hosts                    map[string]bool // of stores, or their racks
 	voters, stores           int
 	mostVoters               bool
 	halfOfStores, mostStores bool
+	mostWitnesses            bool // may be among those
 }
 
 func (j *judge) troubleAt(at moment) trouble {
@@ -54,6 +55,7 @@ func (j *judge) troubleAt(at moment) trouble {
 	t.voters, voters = count("voter")
 	t.stores, stores = count("store")
 	t.mostVoters, t.halfOfStores, t.mostStores = 2*t.voters > voters, t.stores > 0 && 2*t.stores >= stores, 2*t.stores > stores
+	t.mostWitnesses = t.mostStores || 2*t.stores > maxWitnesses && len(t.hosts) > 1
 	j.troubles[at] = t
 	return t
 }
@@ -68,8 +70,11 @@ func (j *judge) regrouping(at moment) bool {
 	return false
 }
 
-// lacksStores reports whether most stores have a fault, or half have had one since most voters or stores did.
+// lacksStores reports whether most witnesses may have a fault, or half of the stores have had one since most voters or stores did.
 func (j *judge) lacksStores(at moment) bool {
+	if j.troubleAt(at).mostWitnesses {
+		return true
+	}
 	for ; j.troubleAt(at).halfOfStores; at.second-- {
 		if t := j.troubleAt(at); t.mostStores || t.mostVoters {
 			return true

@@ -79,6 +79,9 @@ func (t *tree) fill() {
 			}
 		}
 	}
+	if t.crowd > 0 {
+		t.install()
+	}
 	must(os.Mkdir(filepath.Join(t.live, wideDir), 0o755))
 	for i := 0; i < 2000 && t.driver != "zfs"; i++ { // Emulation is too slow for them.
 		t.toggleLink()
@@ -172,6 +175,9 @@ func (t *tree) keepChanging(ctx context.Context) {
 		for range 1 + int(t.rng.Float64()*t.rng.Float64()*most) {
 			t.use(t.change)
 		}
+		if t.crowd > 0 {
+			t.use(t.update)
+		}
 		t.use(t.publish)
 	}
 }
@@ -260,7 +266,9 @@ func (t *tree) writeSparse(path string) {
 func (t *tree) change() {
 	var files, dirs []string
 	must(filepath.WalkDir(t.live, func(path string, d fs.DirEntry, err error) error {
-		if err == nil && d.IsDir() && path != t.live {
+		if path == filepath.Join(t.live, programDir) {
+			return fs.SkipDir
+		} else if err == nil && d.IsDir() && path != t.live {
 			dirs = append(dirs, path)
 		} else if err == nil && d.Type().IsRegular() {
 			files = append(files, path)
