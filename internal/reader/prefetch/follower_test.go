@@ -425,3 +425,15 @@ func TestOtherPartsOfALibraryMakeNoFollowerLeaveItsList(t *testing.T) {
 	}
 	assert.False(t, s.reportDue())
 }
+
+func TestAFollowerThatSkipsAListsLastBlockStillOffersToLead(t *testing.T) {
+	const length = 100
+	s := join(t, length, true)
+	for i := 2; i <= length; i += 2 {
+		s.Read(small(i), start)
+	}
+	s.Waits()
+	s.Waited(small(length), maxCredit+time.Second, false)
+	require.True(t, s.reportDue())
+	assert.EqualValues(t, length, s.Report(start).Cursor)
+}

@@ -72,8 +72,15 @@ func (c *coldShare) most(now time.Time) bool {
 // lost reports whether a view that is no front should look for a list.
 func (f *Follower) lost() bool {
 	w := &f.window
-	atEnd := f.list == 0 || w.cursor == w.end && w.complete && (!w.live || f.credit < 0)
+	atEnd := f.list == 0 || w.cursor == w.end && w.complete && (!w.live || f.credit < 0) || f.skipsToEnd()
 	return len(f.path) > 0 && atEnd && f.backOff == 0 && !f.reports.offered || len(f.path)-f.waiting >= list.Strays<<f.backOff
+}
+
+// skipsToEnd reports whether a view has tired of waiting for its front, and lacks only the list's
+// last few blocks, which it will leave out as it has others.
+func (f *Follower) skipsToEnd() bool {
+	w := &f.window
+	return w.live && w.complete && f.credit < 0 && w.end-w.cursor < nearEnd && (w.end-w.cursor)*list.Reach <= int64(w.skipped(f.seen))*nearEnd
 }
 
 // NextReport returns when the next report is due, if one is to come without further reads.
@@ -96,6 +103,9 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	if !r.front {
 		f.path = slices.Delete(f.path, 0, max(len(f.path)-list.MaxPath, 0))
 		r.skipped = f.window.skipped(f.seen)
+		if f.skipsToEnd() {
+			f.window.cursor = f.window.end
+		}
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
