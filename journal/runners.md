@@ -50,18 +50,45 @@ The reader on quiet, five mounts unless stated, one or two runs each. CPU is one
 | Agent and runner bound to 6 cores; 4 | 1.7, 1.8; 3.7, 3.2 | 5.0; 4.7 |
 | A front on hydrated files: no runner; a runner; that with polling | 5.9; 3.9; 3.9 | 5.3; 9.9; 9.3 |
 
-None of the last five rows' bindings or pollings was kept. By the profile, waking threads and the device's lock take about twice what zstd does.
+No bound on workers, binding or polling was kept. By the profile, waking threads and the device's lock take about twice what zstd does.
 
-- **Fewer threads cost more CPU**, since each request then wakes a halted core. We had guessed the opposite, and gave up threads until a tenth of the cores idled. Again then took 3.8 to 4.3 s.
-- **Changed files** cost that run 0.8 s: eight cold reads in turn, until a fill had earned its price. The names show all of them at once, so the view now fetches those as it maps the list.
+- **Fewer threads cost more CPU**, since each request then wakes a halted core. We had guessed the opposite.
+- **Changed files** cost Again 0.8 to 1.7 s: eight or more cold reads in turn, until a fill had earned its price. The view now fetches them all as it maps the list, and waits 0.4 to 0.9 s.
 - **Listing short directories** in place of lookups took 43,700 lookups to 25,700.
 - **Habits.** A front's runner left it one failed lookup a file, and its pass after the fill took 3.4 s. The view now learns what the job tries before most of its files, such as the name with
-  another ending, and the runner tries the same. That fits the burst and Perl. It gains a Python front nothing, since Python lists directories.
+  another ending, and the runner tries the same. A first run took 4.8 and 5.1 s, against 6.4 without. **That gain rests on the burst's regular lookups.** Perl's should fit too, untimed.
+  A Python front gains nothing, since it lists directories.
 - **Code.** Importing PyTorch touches 500 blocks of libraries in a row, which a list dropped as the job's own data. The job made 1,050 requests and 114 calls to stores beside its runner. ELF files now have no limit,
   and it makes 57 requests. A rule by names (`.so`) came first, and missed programs such as `cc1plus`.
 - **`procfs.Stat`**, 20 times a second, was 8.5% of agents' CPU on full cores. We now parse the few lines ourselves, and look less often while cores stay full.
 
 `import torch, datasets`, hydrated, on four cores of a shared machine: 3.3 to 3.4 s without a runner and 2.9 with, against 2.1 locally. With the last three changes, 2.7 to 2.8 against 2.3.
+
+## The bursts
+
+Job p99 on quiet, every run. Again had 20,000 other reads between its bursts, and not a million.
+
+| | 5 mounts, first | Again | 60 mounts |
+|---|---|---|---|
+| No runners | 17.2, 9.3, 8.6 | 7.1, 8.0, 7.2 | 16.4, 16.4, 15.5 |
+| The first runners | 7.2, 7.8, 6.9 | 3.8, 3.8, 4.3 | |
+| With the changes above, on a starved host with untouched memory | 13.1 | | 41.5 |
+| Those, starting only with a fifth of the cores spare | 4.8, 5.1 | 3.6, 3.6, 3.7 | 21.3, 21.1 |
+| **And once stopped, only when a fifth has been spare on average** | 5.3, 5.2 | 4.2, 4.3 | 24.1, 16.4 |
+| That with eight threads whatever the load | 5.0 | 3.7 | |
+| Target | 4 | 1.5 | No worse |
+
+Three more runs on the starved host printed only their traces, and were as slow. The 17.2 and the 24.1 were a machine's first burst, and its cores waited 31 s for the host's. In the latter, runners
+read a fifth of the bytes, and in the 16.4 a hundredth. So **that runners cost 60 mounts nothing is not shown**. A wider window of packs gained nothing.
+
+**Idle cores aren't spare in a crowd that waits for its front.** Runners took each such moment, their jobs caught up and waited again, and the front starved. That cost 150 CPU-seconds. The rule that stops this costs Again 0.6 s.
+
+**The roofline** for Again is the cores. Agents, runners and readers take 40 CPU-seconds, and the site and its diff about 30 more meanwhile: 2.2 s of the machine, after 0.5 s to join, list and start the stream.
+A mount's 7 s are far over the floor of 2.85. What is left to save is requests: `NOTIFY_STORE` for the reads, and a cheaper codec. In a first run the region is in memory at 2.4 s, the runner
+has been over it at 3.4, and the front ends at 4.5.
+
+**A latent stall.** A follower offered to lead only at the very end of its list. One that skips each second file gets there only if a report ends with a file that it reads. With a runner none did,
+and `crowd/cold-front-holds-hydrated-reads.sh` took 32 s for 1.4. A view that skips now offers from near the end.
 
 ## Names
 
