@@ -9,8 +9,8 @@ NEW=$FARSNAP FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive d25255d | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build d25255d"
 echo secret >"$W/live/other"
 image 1 && show 1 1
-# A loop device can be remounted for writing only if it began so.
-hide 1 && must mount -o loop "$W/1.img" "$COPIES/1" && must mount -o remount,ro "$COPIES/1"
+# A loop device can be remounted for writing only if it began so, and `mount` would use the first image's again.
+hide 1 && must cp "$W/1.img" "$W/writable.img" && must mount -o loop "$W/writable.img" "$COPIES/1" && must mount -o remount,ro "$COPIES/1"
 small_up --source "directory:$COPIES/*"
 must on worker-0 pin job >/dev/null
 image 2 && show 2 2
