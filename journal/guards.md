@@ -20,7 +20,7 @@ the guard for every named user, and one other, with every set of the named group
 | The same, where a third user owns the top | 24 to 25 | 26 to 30 (the same code) |
 
 **What still asks the agent.** No ACL binds the top's owner, so it is exact only if they are root, the mounter, or sure to get in, as the closed directory's owner is. Nor can one ACL
-ask for two groups at once. And an ACL that the top has is never replaced, though it needs no help if it already says as much as the guard.
+ask for two groups at once, or name much over 500 ids: the kernel has a page for it, and with 600 users each got `E2BIG`. And an ACL that the top has is never replaced, though it needs no help if it already says as much as the guard.
 Admitting the owner by the machine's user database would cover the first case, but is a wider door than before.
 
 **Cost.** `getfacl` and `ls -l` show the ACL on the top, since the kernel answers them from the same cache, and `cp -a` of the top gives it to the copy. A stranger can now `stat` the top,

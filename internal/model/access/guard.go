@@ -9,8 +9,12 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// maxCases bounds the combinations of a user and groups that Guard.ACL tries.
-const maxCases = 1 << 14
+const (
+	// maxCases bounds the combinations of a user and groups that Guard.ACL tries.
+	maxCases = 1 << 14
+	// maxACLBytes is the page that Linux has for an ACL on a FUSE mount.
+	maxACLBytes = 4096
+)
 
 // Guard stands for the directories above a view's top, which the kernel never sees.
 type Guard struct {
@@ -25,7 +29,7 @@ func (g *Guard) Admits(u User) bool { return u.UID == g.Mounter || u.mayPass(tre
 // ACL returns a value of ACLXattr with which the kernel gives each user just those of the top's
 // permissions that the guard leaves them. It is empty if the top's own already do that.
 //
-// One ACL can't always say so much: it can't ask for two groups at once, or refuse the owner.
+// One ACL can't always say so much: it can't ask for two groups at once, refuse the owner, or name much over 500 ids.
 // Nor does it replace one that the top has. Then exact is false, and the caller must use Admits.
 // To tell, it tries each user that is named anywhere, and one who isn't, with each set of the named groups.
 func (g *Guard) ACL(top *tree.Attr) (value string, exact bool) {
@@ -82,7 +86,10 @@ func (g *Guard) ACL(top *tree.Attr) (value string, exact bool) {
 			return "", false
 		}
 	}
-	return a.encode(mode, top.GID), true
+	if value = a.encode(mode, top.GID); len(value) > maxACLBytes {
+		return "", false
+	}
+	return value, true
 }
 
 // nobody is an id that no user or group can have.

@@ -98,6 +98,26 @@ func TestAGuardAdmitsJustThoseWhomTheSourceWould(t *testing.T) {
 	}
 }
 
+// The kernel has one page for an ACL, and refuses everybody if that is longer.
+func TestAGuardMayNameHundredsOfUsers(t *testing.T) {
+	const first = 10_000
+	for _, users := range []uint32{506, 507, 2000} {
+		above := withACL(dirOf(0o750, 0, staff), first, 5, lab, 0)
+		const afterFirst = 4 + 2*8
+		value := []byte(above.Xattrs[0].Value[:afterFirst])
+		for uid := uint32(first + 1); uid < first+users; uid++ {
+			value = binary.LittleEndian.AppendUint64(value, uint64(uid)<<32|5<<16|2)
+		}
+		above.Xattrs[0].Value = string(value) + above.Xattrs[0].Value[afterFirst:]
+		_, fd := guarded(t, dirOf(0o755, 0, 0), &access.Guard{Above: tree.Way{above}})
+		for uid, want := range map[uint32]error{first: nil, first + users - 1: nil, first + users: unix.EACCES} {
+			actAs(t, access.User{UID: uid}, func() {
+				assert.Equal(t, want, unix.Fstatat(fd, "file", new(unix.Stat_t), 0), "user %d of %d", uid-first, users)
+			})
+		}
+	}
+}
+
 func TestTheKernelChecksUsualGuardsByItself(t *testing.T) {
 	for name, c := range map[string]struct{ above, top tree.Entry }{
 		"a group's":               {dirOf(0o750, 0, staff), dirOf(0o755, 0, 0)},
