@@ -44,17 +44,20 @@ type contents struct {
 	names  [][]byte // of each segment, packed as followers get them
 	newest uint64   // as in pb.FollowReply
 	named  bool     // some of its blocks are, unlike those of format 1
+
+	allowance list.Allowance
 }
 
 // add appends reads as new segments.
 func (c *contents) add(reads []read) {
-	start, bytes := 0, 0
+	var steps []list.Step
+	bytes := 0
 	for i, r := range reads {
-		c.blocks, bytes = append(c.blocks, r.ID), bytes+r.Len()
+		c.blocks, steps, bytes = append(c.blocks, r.ID), append(steps, c.allowance.Fit(r.Step)), bytes+r.Len()
 		c.newest, c.named = max(c.newest, r.Stub.Version.Number), c.named || r.Path != ""
-		if end := i + 1; bytes >= list.SegmentBytes || end-start == list.SegmentBlocks || end == len(reads) {
-			c.ends, c.names = append(c.ends, len(c.blocks)), append(c.names, packNames(reads[start:end]))
-			start, bytes = end, 0
+		if bytes >= list.SegmentBytes || len(steps) == list.SegmentBlocks || i+1 == len(reads) {
+			c.ends, c.names = append(c.ends, len(c.blocks)), append(c.names, list.PackSteps(steps))
+			steps, bytes = steps[:0], 0
 		}
 	}
 }

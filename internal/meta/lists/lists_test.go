@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -217,6 +218,32 @@ func TestOnlyFollowedListsOutliveARestart(t *testing.T) {
 	names, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	assert.Len(t, names, 1)
+}
+
+// Long paths that differ little pack into almost nothing, so the room for lists doesn't bound what they take unpacked.
+func TestAListOfLongLookupsIsBoundedAndOutlivesARestart(t *testing.T) {
+	dir, before, deep := t.TempDir(), New(nil), strings.Repeat("d/", 500)
+	front, order := newReader(t, before, "first", 5), files(100, 3000)
+	for piece := range slices.Chunk(order, 100) {
+		var steps []list.Step
+		for _, id := range piece {
+			steps = append(steps, list.Step{Path: fmt.Sprint(deep, id.Stub.Ino), Looks: slices.Repeat([]list.Look{{Path: deep + "x"}}, list.MaxLooks)})
+		}
+		front.Names = list.PackSteps(steps)
+		front.read(piece)
+	}
+	follow(t, before, &pb.FollowRequest{List: front.List, Proved: true})
+	require.NoError(t, before.save(dir, time.Now(), true))
+
+	after := New(nil)
+	require.NoError(t, after.load(dir))
+	reads, bytes := after.lists.lists[front.List].reads(), 0
+	require.Len(t, reads, len(order))
+	for _, r := range reads {
+		require.Equal(t, fmt.Sprint(deep, r.Stub.Ino), r.Path)
+		bytes += len(r.Looks) * len(deep)
+	}
+	assert.InDelta(t, 30<<20, bytes, 2<<20)
 }
 
 // home is a client of one service, which can be replaced.

@@ -19,6 +19,8 @@ const (
 	MaxPathBytes = 1024
 	// maxStepsBytes bounds what packed steps may cost their reader.
 	maxStepsBytes = 128 << 20
+	// maxLooksBytes is the part of that which looks may take. Each costs lookBytes beside its path.
+	maxLooksBytes, lookBytes = 32 << 20, 24
 	// MaxLength is where a list ends. The program's next blocks start another.
 	MaxLength = 1 << 18
 )
@@ -39,6 +41,23 @@ type Look struct {
 
 // Alias is a mark that stays the same when another file takes the name.
 func (s Step) Alias() Mark { return Mark(xxh3.HashStringSeed(s.Path, uint64(s.Block))) }
+
+// Allowance bounds what the steps of a list or a report take unpacked, which may be a thousand
+// times their packed size. The zero value has given none.
+type Allowance struct{ looks, paths int }
+
+// Fit returns as much of the next step as there is room for.
+func (a *Allowance) Fit(s Step) Step {
+	for _, look := range s.Looks {
+		a.looks += lookBytes + len(look.Path)
+	}
+	if a.paths += len(s.Path); a.paths > maxStepsBytes-maxLooksBytes {
+		return Step{}
+	} else if a.looks > maxLooksBytes {
+		s.Looks = nil
+	}
+	return s
+}
 
 // Packed steps are records, compressed with DEFLATE. A record has a kind, the number of bytes to
 // take off the end of the path before, both as varints, and the bytes to add, which end with a NUL.

@@ -80,6 +80,7 @@ func (t *trail) noteOf(id block.ID) note {
 func (v *View) namesOf(packed []byte) []byte {
 	ids, _ := block.UnpackIDs(packed) // The policy has packed them.
 	steps, dirs := make([]list.Step, len(ids)), map[tree.Ino]string{v.root.Ino: string(v.pin.Subtree)}
+	var allowance list.Allowance
 	for i, id := range ids {
 		n, step := v.trail.noteOf(id), &steps[i]
 		if n.file.Name == "" {
@@ -93,6 +94,7 @@ func (v *View) namesOf(packed []byte) []byte {
 				step.Looks = append(step.Looks, list.Look{Path: name, Listed: l.Name == ""})
 			}
 		}
+		*step = allowance.Fit(*step)
 	}
 	v.trail.habits.learn(steps)
 	return list.PackSteps(steps)
