@@ -31,6 +31,7 @@ only files of up to 1 MiB, or its list would have blocks that nobody reads.
 | The user is that of a thread which is reading | It suits a `mount` that others read, and a restart, and adds nothing to the agent's record. A watch needs the right to list, so a runner reads only where its user may list |
 | It enters by a file handle on the master mount | It keeps no user's mount busy. A `mount`'s master shows only an anchor, so no path would do |
 | It stays in the agent's cgroup | In the job's it would count against limits on memory and tasks, and keep a container's cgroup from being removed |
+| Only its effective id is the user's | With the real id too, its 14 threads counted against `ulimit -u`, and a job with 8 to spare failed to fork. Its user could also stop it, and it then outlived a killed agent for good |
 | It ends if a call takes 2 to 4 s | A job that waits behind its lookup can't be killed while the agent is paused |
 | Its requests are refused only while the thread is still its own, or gone | Ids are reused, and a job must never get the refusal |
 
@@ -95,6 +96,9 @@ and `crowd/cold-front-holds-hydrated-reads.sh` took 32 s for 1.4. A view that sk
 Each path is coded against the one before, and a segment's are deflated: 216 KB for the burst's 20,900 blocks and 20,200 failed lookups. Only a view that has a runner fetches them.
 zstd gave 242 KB, and its pooled coders have channels that broke the simulator's tests.
 
+The room for lists counted only packed bytes. A job that tried 62 names of 1 KB before each of 8,000 files made a list of 0.5 MB, which took its catalog node from 52 MiB to 595 and
+couldn't be loaded again. A full list would have taken 17 GB. So a list, and a report, keeps only its first 32 MiB of lookups.
+
 To outlive an update, a follower could translate the names itself. But packs would still have the old blocks, so every worker would ask the stores for the new. Instead the home node, which has the tree,
 *renews* the list once when a report matches it by names with newer contents. Feeds then work unchanged, for the Go client too. Lists of format 1 gain their names, but no failed lookups, in the same way.
 
@@ -104,4 +108,5 @@ To outlive an update, a follower could translate the names itself. But packs wou
 - An overlay asks for an xattr of each file, so a `--writable` job still makes one request a file. A runner would have to go through the layer, and let go before that ends.
   We believe that Linux before 6.7 doesn't report reads through an overlay, so there such a view has no runner. Only 7.3 was run.
 - A renewed list whose new files are cold is left like an evicted one. With look-ahead its names could hydrate just those.
+- A runner can't end while a paused agent has read one of its requests. A job that waits behind that lookup is as unkillable as one whose own request was read, until the agent resumes or dies.
 - Files that a runner has read stay silent after its agent restarts, or after 30 s without news.

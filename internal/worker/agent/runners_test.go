@@ -19,7 +19,6 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/lab"
-	"farsnap/internal/lab/labtest"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/view"
@@ -238,9 +237,13 @@ func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
 	p.read(t, rest[:len(rest)-10]...)
 	assert.LessOrEqual(t, r.unreadModules(t), 10)
 	for _, pid := range r.runners() {
-		assert.Contains(t, labtest.Output(t, exec.Command("cat", fmt.Sprintf("/proc/%d/status", pid))), "Uid:\t4001\t4001\t4001\t4001")
+		if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); err == nil { // On a machine that stalls, it gives up.
+			assert.Contains(t, string(status), "Uid:\t0\t4001\t0\t4001", "the real user's limit on processes counts its threads")
+			assert.Contains(t, string(status), "CapEff:\t0000000000000000")
+		}
 		assert.Error(t, as(alice, exec.Command("cat", fmt.Sprintf("/proc/%d/maps", pid))).Run())
-		require.NoError(t, as(alice, exec.Command("kill", "-9", fmt.Sprint(pid))).Run())
+		assert.Error(t, as(alice, exec.Command("kill", "-STOP", fmt.Sprint(pid))).Run(), "it would then outlive its agent")
+		_ = unix.Kill(pid, unix.SIGKILL)
 	}
 	p.read(t, rest[len(rest)-10:]...)
 	r.end(t, p)

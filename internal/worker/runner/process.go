@@ -73,13 +73,15 @@ func enter(spec Spec) error {
 }
 
 // become gives the process the user's rights. The user can't look into it, since it knows names that others have read.
+// Its real id stays root's. Otherwise its threads would count against the job's RLIMIT_NPROC, and the
+// user could stop it, after which it would notice neither a stall nor the agent's end.
 func become(user access.User) error {
 	var groups []int
 	for _, gid := range user.GIDs {
 		groups = append(groups, int(gid))
 	}
 	return os.NewSyscallError("become the job's user", cmp.Or(syscall.Setgroups(groups), syscall.Setgid(groups[len(groups)-1]),
-		syscall.Setuid(int(user.UID)), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)))
+		syscall.Seteuid(int(user.UID)), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)))
 }
 
 // watchShare returns in how many directories a runner may read, so that root keeps half of its inotify watches.
