@@ -41,6 +41,13 @@ type candidate struct {
 	newcomer    int
 }
 
+// How ill a candidate is.
+const (
+	unheard = iota + 1
+	lostVoter
+	failingOther
+)
+
 // chooseVoters returns the stores that should be the witnesses, in order. They are well, and as far from each
 // other and from the catalog nodes as the site allows. Among equals, those that vote already stay.
 func chooseVoters(site *pb.Site, custody *pb.Custody, stores standings) (names []string) {
@@ -54,16 +61,28 @@ func chooseVoters(site *pb.Site, custody *pb.Custody, stores standings) (names [
 		machines[best.Machine]++
 		chosen, left = append(chosen, best), slices.DeleteFunc(left, func(c candidate) bool { return c.Name == best.Name })
 	}
-	if len(racks) >= 3 {
-		chosen = withoutHalfInOne(chosen, func(c candidate) string { return c.Rack }, racks)
-	} else if len(machines) >= 3 {
-		chosen = withoutHalfInOne(chosen, func(c candidate) string { return c.Machine }, machines)
+	rack, machine := func(c candidate) string { return c.Rack }, func(c candidate) string { return c.Machine }
+	if canLoseOne(chosen, rack) {
+		chosen = withoutHalfInOne(chosen, rack, racks)
+	} else if canLoseOne(chosen, machine) {
+		chosen = withoutHalfInOne(chosen, machine, machines)
 	}
 	for _, c := range chosen {
 		names = append(names, c.Name)
 	}
 	slices.Sort(names)
 	return names
+}
+
+// canLoseOne reports whether three places are up. With fewer, one of them is needed however the seats are shared.
+func canLoseOne(chosen []candidate, placeOf func(candidate) string) bool {
+	up := map[string]bool{}
+	for _, c := range chosen {
+		if c.ill < lostVoter {
+			up[placeOf(c)] = true
+		}
+	}
+	return len(up) >= 3
 }
 
 // withoutHalfInOne drops the last choices of a place whose loss would leave no majority. Three on three racks beat five of which three share one.
@@ -95,12 +114,12 @@ func candidates(site *pb.Site, custody *pb.Custody, stores standings) (all []can
 		}
 		switch s, votes := stores[m.Name], c.newcomer == 0; {
 		case votes && s.lost:
-			c.ill = 2
+			c.ill = lostVoter
 		case votes:
 		case s.failing:
-			c.ill = 3
+			c.ill = failingOther
 		case !s.heard:
-			c.ill = 1
+			c.ill = unheard
 		}
 		if !m.Retiring {
 			all = append(all, c)

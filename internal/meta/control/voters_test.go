@@ -30,6 +30,8 @@ func TestWhichStoresAreWitnesses(t *testing.T) {
 		{why: "a restart changes nothing", stores: "-a1 -b1 -c1 -d1 -e1 -f1", voters: "-b1 -c1 -d1 -e1 -f1", failing: "-c1", want: "-b1 -c1 -d1 -e1 -f1"},
 		{why: "a lost one is replaced", stores: "-a1 -b1 -c1 -d1 -e1 -f1", voters: "-b1 -c1 -d1 -e1 -f1", lost: "-c1", want: "-a1 -b1 -d1 -e1 -f1"},
 		{why: "but not by another", stores: "-a1 -b1 -c1 -d1 -e1 -f1", voters: "-b1 -c1 -d1 -e1 -f1", lost: "-a1 -c1", want: "-b1 -c1 -d1 -e1 -f1"},
+		{why: "a lost rack is not one of three", stores: "Aa1 Ab1 Ac1 Bd1 Ce1", voters: "Aa1 Bd1 Ce1", lost: "Bd1", want: "Aa1 Ab1 Ac1 Bd1 Ce1"},
+		{why: "nor is a lost machine", stores: "-a1 -a2 -a3 -b1 -c1", voters: "-a1 -b1 -c1", lost: "-b1", want: "-a1 -a2 -a3 -b1 -c1"},
 	} {
 		site, stores := &pb.Site{Catalogs: []*pb.Member{{Name: "node", Address: "host0:1"}}}, standings{}
 		for name := range strings.FieldsSeq(c.stores) {
