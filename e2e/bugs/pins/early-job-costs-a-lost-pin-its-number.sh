@@ -17,13 +17,14 @@ fill "$DATA/f" && publish 1002
 each start source catalog-0
 control && sleep 10
 LIMIT=40 snap >/dev/null # A source that knows of the site waits for its stores.
+applied=$?
 background view early 1
 early=$!
 sleep 3
 each resume worker-0 store-0 store-1
 wait $early || bug "the new job got no view: $(problems catalog-0)"
 # Until the second snapshot is applied, the first is still the head.
-copy=$(is worker-1 '[.. | .snapshot?.uuid? // empty] | length > 1 and (unique | length == 1)' pins && echo 1001 || echo 1002)
+copy=$([ $applied != 0 ] && is worker-1 '[.. | .snapshot?.uuid? // empty] | length > 1 and (unique | length == 1)' pins && echo 1001 || echo 1002)
 reads "$W/early/f" "$W/truth/$copy/f" 60 || bug "the new job's read gave: $WHY"
 reads "$W/job/f" "$W/truth/1001/f" 60 || bug "nobody ended the pin, and its read gave: $WHY"
 held "both pins read"

@@ -122,8 +122,15 @@ func TestAChangeWritesLittleOfALargeCopy(t *testing.T) {
 		require.LessOrEqual(t, s.stored.Recent.size(), maxRecent)
 	}
 	require.True(t, turns[1] && turns[2], "the log is rewritten before it has grown far")
-	require.NoError(t, os.Truncate(logPath(dir, s.stored.Log.Turn), int64(s.stored.Log.Bytes-1)))
+	path := logPath(dir, s.stored.Log.Turn)
+	log, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(err, os.Truncate(path, int64(s.stored.Log.Bytes-1))))
 	require.Nil(t, open(t, dir).stored.Header, "half a copy is none")
+	log[s.stored.Log.Bytes/2]++
+	require.NoError(t, os.WriteFile(path, log, 0o600))
+	require.Nil(t, open(t, dir).stored.Header, "nor is one with another log")
+	require.NoError(t, os.Remove(path))
+	require.Nil(t, open(t, dir).stored.Header, "or without its log")
 }
 
 func TestACopyOfFormat1MayBeFromABackup(t *testing.T) {
