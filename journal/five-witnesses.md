@@ -32,3 +32,15 @@ A frozen witness is noticed only at the next change.
 
 The `rack` burst, with 25 mounts, 10 stores and 500,000 files on 3 cores, had no wrong answer. Its p99 was 7.1 and 16.0 s, and the plain burst's 15.4 and 10.1 s. That is noise, so **the target of 3 s is
 yet to be measured**. The shared set crossed 1.001 and 1.020 times, most likely because some fresh blocks had no second copy yet. In `lab check`, which waits for those copies, all read again with the link cut.
+
+## Second reading
+
+By somebody who wrote none of it.
+
+**Found and fixed.** With racks of 3, 1 and 1 stores there are three witnesses. A lost rack still counted as one of the three, so its witness was never replaced, and the loss of the other lone store
+stopped names with most stores up. Only places that are up count now: `pins/lone-racks-witness-is-never-replaced.sh`. A new leader goes back to three for 10 s, until it too has found the store lost.
+
+**Faults on real processes.** Sites of 7, 8 and 9 stores made and ended 4,300 names, while witnesses were killed and replaced, and 15 leaders killed or frozen. 29 times everything was killed, and the catalog
+nodes were restored (14), wiped (9) or only restarted. The stale stores came back first, one at a time. The first answer never lacked a confirmed pin, had an ended one, or gave an older snapshot.
+
+**Left.** While the leader takes in a large copy, `status` says that the witnesses don't answer. With 40,000 pins, names waited 20 s.

@@ -48,7 +48,7 @@ The source rescues a pin that had left a broken hold, and knew those by name. A 
 ## Left
 
 - Once a minute the leader still reads all renewals and ended pins, to find those that are due.
-- Each new head still rewrites every evacuated pin.
+- Each new head still rewrites every evacuated pin. Each label of evacuated blocks lists all their pins' ids, which for 100,000 is 3.7 MB.
 - The source keeps the names past the first 100 only in memory.
 - Merging a burst's transactions would share their comparisons, which are a third of the time of applying.
 
