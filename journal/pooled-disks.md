@@ -55,3 +55,5 @@ The figures are bytes from the site over bytes read, in epochs one to three.
 - A worker that finishes early closes its view, and its share then comes from the stores.
 - A file that is popular enough for a feed comes by that, and not from the pool.
 - No run had more than five workers on a pin, or a real network. With a thousand, most calls would need a new connection, since idle ones close after 5 s.
+- **A program that starts once the pool has begun takes three times as long.** A cold burst of five mounts, with look-ahead and a round trip of 2 ms on four busy cores, took 14.3 s twice with `--pool-after 1s`,
+  4.1 and 4.7 s with the default, and 4.1 and 5.2 s with no disks. Agents and stores each used 19 CPU-s, against 5 to 8. The likely cause is a signature for each small file of a fill, but nobody has profiled it.

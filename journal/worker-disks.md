@@ -61,3 +61,19 @@ A larger comparison was lost to the overloaded host.
   the change of goroutine, which Linux's AIO could spare.
 - If `verify` finds that a store had wrong bytes, the operator must erase the workers' caches. A number in the site's state, in every key, could do that.
 - A hung disk was tested by delaying the agent's system calls, and not with a real device.
+
+## Second reading
+
+Somebody who wrote none of this tried it on real processes.
+
+| Found | Change |
+|---|---|
+| A page of a block's frame passed for the same page of its plain contents, so a misdirected write gave wrong bytes | The form is in each sum |
+| A disk that was mounted late, or a renamed folder, left contents where no erasing reached them | A running agent empties the folder that it leaves |
+| Erasing reported success for a disk that wasn't mounted | A missing folder is an error |
+| A pipe with the folder's name hung the erasing, since `os.OpenRoot` opens anything | The path ends in a slash |
+| A directory's owner could give a folder of root's that name, and so have its `*.pages` and `cache.json` deleted | Only the cache's own names are deleted, and a foreign folder is refused |
+| With a frozen disk, no agent can follow one that ends | [Open](bugs/hung-cache-keeps-the-next-agent-out.md) |
+
+No byte was wrong after a restore or a rebuild of both sites gave snapshot numbers again, on btrfs or from a `directory` source. Nor was any in 58 GB that four workers read, three of them pooled,
+while readers, agents and stores were killed or paused, and caches damaged, erased or overwritten with each other's.
