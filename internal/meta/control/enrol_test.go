@@ -15,18 +15,24 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
+// silentAddress is that of a store which never answers, so the leader seldom calls it again.
+func silentAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.Addr().String()
+}
+
 func TestWaitingStoresAreEnrolledAtOnceAndRefusedAlone(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer silent.Close()
+	address := silentAddress(t)
 	var calls []enrolment
 	for i := range wire.MaxStores + 1 {
 		// An answer that nobody takes holds the node up, so it can't have begun a second transaction.
-		calls = append(calls, enrolment{&pb.Member{Name: fmt.Sprint("store-", i), Address: silent.Addr().String()}, make(chan error)})
+		calls = append(calls, enrolment{&pb.Member{Name: fmt.Sprint("store-", i), Address: address}, make(chan error)})
 	}
-	calls = append(calls, enrolment{&pb.Member{Name: "store-0", Address: silent.Addr().String(), Rack: "moved"}, make(chan error)})
+	calls = append(calls, enrolment{&pb.Member{Name: "store-0", Address: address, Rack: "moved"}, make(chan error)})
 	var site *pb.Site
 	var answers []error
 	require.NoError(t, settle(func() error {

@@ -76,12 +76,17 @@ func TestAMirrorIsListedOnceAndNeverAsAVoter(t *testing.T) {
 func TestNoMoreStoresEnrolThanTheSourceServes(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
-	for i := range wire.MaxStores {
-		n.enrol(fmt.Sprint("s", i), "127.0.0.1:1")
+	address, clients := silentAddress(t), make([]pb.ControlClient, wire.MaxStores)
+	for i := range clients {
+		clients[i] = n.asStore(fmt.Sprint("s", i))
 	}
-	_, err := retry(n.c.ctx, n.asStore("extra").Enrol, &pb.Member{Name: "extra", Address: "127.0.0.1:1"})
+	inParallel(t, len(clients), 16, func(i int) error {
+		_, err := retry(n.c.ctx, clients[i].Enrol, &pb.Member{Name: fmt.Sprint("s", i), Address: address})
+		return err
+	})
+	_, err := retry(n.c.ctx, n.asStore("extra").Enrol, &pb.Member{Name: "extra", Address: address})
 	requireRefusal(t, err, codes.ResourceExhausted, "256 stores")
-	require.Len(t, n.enrol("s0", "127.0.0.1:2").Stores, 256, "a member may still move")
+	require.Len(t, n.enrol("s0", silentAddress(t)).Stores, 256, "a member may still move")
 }
 
 func TestStoresEnrolAndRetire(t *testing.T) {
