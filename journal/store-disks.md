@@ -40,3 +40,9 @@ aged, and its files were in memory. Times are CPU, from one run each on busy cor
 
 Adding or removing a directory takes a restart. Disks of different sizes get equal parts. A disk whose every `stat` hangs can be replaced only once those calls have failed.
 The scrub passes over the segments that fell due while the store was down, until their next turn.
+
+## Second reading
+
+- **A config without `dirs` started an empty store.** With that line gone from both stores' configs, `status` and `doctor` saw nothing wrong, and all 30 evacuated files gave `EIO`. A mistyped directory is the same case.
+  Disks are ranked by their paths, so both copies of a block usually lie under the same name. Only `node.dir` was checked for blocks left behind; now each directory of the last run is.
+- **A disk that came back cost the evacuated share for good**, since the disks that had stood in kept their labels. After two short outages on each store, 63 MB counted as 99. The scrub now drops such twins (`Set.DropTwins`).

@@ -81,3 +81,33 @@ func TestAnOnlyCopyOnAFailedDiskIsNotCalledGoneUntilThatIsReplaced(t *testing.T)
 	replace()
 	assert.NotEmpty(t, (<-outcomes).Gone)
 }
+
+func TestADiskThatReturnsTakesNoMoreOfTheEvacuatedShare(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2)
+	n, ids := r.nodes[0], files(60, 20000)
+	n.giveDisks(3)
+	r.settle()
+	r.evacuate(ids, r.pin())
+	r.settle()
+
+	replace, dir := n.loseDisk(1), n.cfg.Node.Store.Dirs[1]
+	r.eventually("the other disks to stand in", func() bool { return r.labels() == 2*len(ids) })
+	n.kill()
+	replace()
+	require.NoError(t, os.Rename(dir+".lost", dir))
+	n.start()
+	r.eventually("each block to be on one disk", func() bool {
+		var count int
+		for g := range n.disk.Groups() {
+			count += int(n.disk.Digest(g).Count)
+		}
+		return count == len(ids)
+	})
+	r.settle()
+	assert.Equal(t, "serving", n.Report().Disks[1].State)
+	assert.InEpsilon(t, r.nodes[1].disk.Stats().Kept, n.disk.Stats().Kept, 0.02)
+	assert.Empty(t, n.disk.Remove(ids))
+	r.nodes[1].wipe()
+	n.mustServe(t, ids)
+}

@@ -362,6 +362,7 @@ func pinSetOf(reply *pb.PinsReply) pinSet {
 func (s *Store) scrubKept(ctx context.Context) {
 	for last := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
 		if s.scrubbed.Load() != s.disk.Stats().Doubts || time.Since(last) > s.timing.scrub {
+			s.disk.DropTwins(ctx)
 			_ = s.verify(ctx, s.disk.WalkKept, nil, func(*pb.StoreAudit) error { return nil })
 			s.scrubbed.Store(s.disk.Stats().Doubts)
 			last = time.Now()

@@ -55,10 +55,10 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 		role, capacity := pki.Catalog, config.Size(0)
 		if n.Store != nil {
 			role, capacity = pki.Store, n.Store.Capacity
+			r.disks(n)
 		}
 		if n.Store != nil && len(n.Store.Dirs) > 0 {
 			capacity = 0
-			r.disks(n)
 		}
 		r.directory("node.dir", n.Dir, capacity)
 		r.port(ctx, id, "node.listen", n.Listen, role)

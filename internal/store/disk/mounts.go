@@ -1,15 +1,18 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,6 +50,10 @@ func (m *mounts) note(dir string) {
 		return
 	}
 	m.byDir[dir] = now
+	m.saveLocked()
+}
+
+func (m *mounts) saveLocked() {
 	if err := durable.Save(m.path, mountsFormat, m.byDir); err != nil {
 		slog.Warn("can't record where a disk is mounted; check node.dir", "error", err)
 	}
@@ -100,11 +107,35 @@ func (m *mounts) checkDir(files vfs.FS, dir string) error {
 	return readAnySegment(files, filepath.Join(dir, Subdir), names)
 }
 
-// CheckNoneLeftOut fails if node.dir has blocks, which may be evacuated ones, and isn't among the dirs.
+// CheckNoneLeftOut fails if the dirs lack node.dir, or one of the last run, that has blocks. Those may be
+// evacuated ones, and one slip in a template would take all their copies. A disk that fails or hangs may be left out.
 func CheckNoneLeftOut(nodeDir string, dirs []string) error {
-	old := filepath.Join(nodeDir, Subdir)
+	m, err := loadMounts(nodeDir)
+	if err != nil {
+		return err
+	} else if len(dirs) == 0 {
+		dirs = []string{nodeDir}
+	}
+	earlier := slices.DeleteFunc(append(slices.Collect(maps.Keys(m.byDir)), nodeDir), func(dir string) bool { return slices.Contains(dirs, dir) })
+	results, late := make(chan error, len(earlier)), time.After(stallLimit)
+	for _, dir := range earlier {
+		go func() { results <- checkUnneeded(dir, dirs) }()
+	}
+	for i := 0; i < len(earlier) && err == nil; i++ {
+		select {
+		case err = <-results:
+		case <-late:
+			return nil
+		}
+	}
+	return err
+}
+
+func checkUnneeded(earlier string, dirs []string) error {
+	old := filepath.Join(earlier, Subdir)
 	names, _ := vfs.Default.List(old)
-	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }) || slices.Contains(dirs, nodeDir) {
+	hasBlocks := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) })
+	if readable := hasBlocks && readAnySegment(vfs.Default, old, names) == nil; !readable {
 		return nil
 	}
 	own, _ := os.Stat(old)
@@ -113,5 +144,18 @@ func CheckNoneLeftOut(nodeDir string, dirs []string) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s has blocks, and node.store.dirs leaves it out; add %q to dirs, or move that directory into one of them", old, nodeDir)
+	return fmt.Errorf("%s has blocks, and node.store.dirs leaves it out; add %q to dirs, or move that directory into one of them; to give its blocks up, unmount or rename it", old, earlier)
+}
+
+// adoptDirs forgets the other dirs, whose disks may be mounted again later.
+func adoptDirs(nodeDir string, dirs []string) (*mounts, error) {
+	m, err := loadMounts(nodeDir)
+	if err := cmp.Or(err, CheckNoneLeftOut(nodeDir, dirs)); err != nil {
+		return nil, err
+	}
+	before := len(m.byDir)
+	if maps.DeleteFunc(m.byDir, func(dir, _ string) bool { return !slices.Contains(dirs, dir) }); len(m.byDir) < before {
+		m.saveLocked()
+	}
+	return m, nil
 }

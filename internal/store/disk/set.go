@@ -29,6 +29,9 @@ type Set struct {
 
 // OpenAlone returns a Set of the one disk that the rest of the node is on. It isn't replaced while it is open.
 func OpenAlone(nodeDir string, opts Options) (*Set, error) {
+	if _, err := adoptDirs(nodeDir, nil); err != nil {
+		return nil, err
+	}
 	d, err := Open(opts.FS.PathJoin(nodeDir, Subdir), opts)
 	if err != nil {
 		return nil, err
@@ -45,8 +48,8 @@ func alone(d *Disk) *Set {
 // OpenSet divides the capacity equally among the dirs. It goes on without those that fail or
 // hang, and takes each in once it works or has been replaced.
 func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
-	mounts, err := loadMounts(nodeDir)
-	if err := cmp.Or(err, CheckNoneLeftOut(nodeDir, dirs)); err != nil {
+	mounts, err := adoptDirs(nodeDir, dirs)
+	if err != nil {
 		return nil, err
 	}
 	opts.Capacity /= int64(len(dirs))

@@ -186,6 +186,8 @@ func TestWritesAndLabelsGoRoundADiskThatTakesNone(t *testing.T) {
 	_, err = s.Label("pin", ids, Terms{})
 	require.NoError(t, err)
 	assert.Equal(t, kept, s.Stats().Kept)
+	require.NoError(t, s.Close())
+	require.NoError(t, os.RemoveAll(s.dirs[0]))
 	s.dirs = s.dirs[1:]
 	s.reopen()
 	assert.Empty(t, s.Remove(ids))
@@ -244,4 +246,24 @@ func TestADiskThatIsNotMountedIsNotTakenForANewOne(t *testing.T) {
 
 func (s *Set) Release(claim Claim) error {
 	return s.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { return ids, nil })
+}
+
+func TestADiskWithBlocksIsNotLeftOutByMistake(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 3, MinCapacity)
+	ids, all := s.fill(scattered(90, 3000)), s.dirs
+	require.NoError(t, s.Close())
+	_, err := OpenAlone(s.node, s.opts)
+	require.ErrorContains(t, err, "leaves it out")
+	_, err = OpenSet(s.node, []string{all[0] + "x", all[1], all[2]}, s.opts)
+	require.ErrorContains(t, err, filepath.Join(all[0], Subdir)+" has blocks")
+	s.reopen()
+	assert.Empty(t, s.unreadable(ids))
+
+	require.NoError(t, s.Close())
+	require.NoError(t, os.Rename(all[0], all[0]+".away"))
+	s.dirs = all[1:]
+	s.reopen()
+	require.NoError(t, os.Rename(all[0]+".away", all[0]))
+	s.reopen() // A disk that was removed may be mounted again at the next boot.
 }

@@ -44,6 +44,14 @@ func (b *bay) label(claim Claim, ids []block.ID, terms Terms) (missing []block.I
 	return ask(b, forWrites, func(d *Disk) ([]block.ID, error) { return d.Label(claim, ids, terms) })
 }
 
+// readLabel returns nil if the label has gone.
+func (b *bay) readLabel(name string) (*label, error) {
+	return ask(b, forReads, func(d *Disk) (l *label, err error) {
+		err = d.view(func(x *index) error { l = x.label(name); return nil })
+		return l, err
+	})
+}
+
 // without changes ids.
 func without(ids, unwanted []block.ID) []block.ID {
 	set := make(map[block.ID]bool, len(unwanted))
@@ -165,10 +173,7 @@ func (s *Set) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.I
 	}
 	slices.SortFunc(files, func(a, b labelOn) int { return cmp.Compare(a.serial, b.serial) })
 	for _, f := range files[min(skip, len(files)):] {
-		l, err := ask(f.bay, forReads, func(d *Disk) (l *label, err error) {
-			err = d.view(func(x *index) error { l = x.label(f.name); return nil })
-			return l, err
-		})
+		l, err := f.bay.readLabel(f.name)
 		if err == nil && l != nil {
 			surplus, stop := fn(slices.Clone(l.ids))
 			if stop != nil {
