@@ -46,3 +46,5 @@ The scrub passes over the segments that fell due while the store was down, until
 - **A config without `dirs` started an empty store.** With that line gone from both stores' configs, `status` and `doctor` saw nothing wrong, and all 30 evacuated files gave `EIO`. A mistyped directory is the same case.
   Disks are ranked by their paths, so both copies of a block usually lie under the same name. Only `node.dir` was checked for blocks left behind; now each directory of the last run is.
 - **A disk that came back cost the evacuated share for good**, since the disks that had stood in kept their labels. After two short outages on each store, 63 MB counted as 99. The scrub now drops such twins (`Set.DropTwins`).
+- **Giving `dirs` to a store with the same `capacity` evicted at once**, beside an empty disk: 276 of 524 MB crossed the link again. A disk that is over its part now keeps what the others leave unused.
+  That alone still lost 84 MB in an upgrade, since moved blocks filled the new disk. So copies count the lent room as taken.

@@ -91,11 +91,13 @@ func TestADiskThatReturnsTakesNoMoreOfTheEvacuatedShare(t *testing.T) {
 	r.evacuate(ids, r.pin())
 	r.settle()
 
-	replace, dir := n.loseDisk(1), n.cfg.Node.Store.Dirs[1]
+	dir := n.cfg.Node.Store.Dirs[1]
+	n.kill()
+	require.NoError(t, errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+	n.start()
 	r.eventually("the other disks to stand in", func() bool { return r.labels() == 2*len(ids) })
 	n.kill()
-	replace()
-	require.NoError(t, os.Rename(dir+".lost", dir))
+	require.NoError(t, errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)))
 	n.start()
 	r.eventually("each block to be on one disk", func() bool {
 		var count int

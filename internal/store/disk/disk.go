@@ -61,7 +61,8 @@ type Options struct {
 	// Scrub is how often every frame is checked. Zero is never.
 	Scrub time.Duration
 
-	promptRows int // unless zero, in place of the constant
+	promptRows int          // unless zero, in place of the constant
+	lent       func() int64 // unless nil, what the store's other disks leave of their parts
 }
 
 // Disk is a directory of frames, with a bounded size.

@@ -72,8 +72,14 @@ func (d *Disk) survey(refused bool) {
 	if kept := d.claims.bytes.Load(); d.claims.charged() > d.keptLimit() {
 		least = kept + kept/4 + other + max(d.opts.Capacity/4, MinCapacity/2)
 	}
+	// A disk whose part has shrunk, since others were added, keeps what it had and the usual slack until those fill.
+	if found := d.space.found; d.borrows() {
+		least = max(least, min(found+other+found/16+3*d.space.segmentSize, d.opts.Capacity+d.opts.lent()))
+	}
 	d.space.survey(other, free, least)
 }
+
+func (d *Disk) borrows() bool { return d.opts.lent != nil && d.space.found > d.opts.Capacity }
 
 // saveSegments marks sealed segments as indexed, with their state.
 func (d *Disk) saveSegments() {

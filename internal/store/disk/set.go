@@ -55,9 +55,11 @@ func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
 	opts.Capacity /= int64(len(dirs))
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Set{cancel: cancel}
-	for _, dir := range dirs {
-		b := newBay(dir, opts, mounts, &s.changes)
-		s.bays = append(s.bays, b)
+	for i, dir := range dirs {
+		opts.lent = func() int64 { return s.unusedBeside(i) }
+		s.bays = append(s.bays, newBay(dir, opts, mounts, &s.changes))
+	}
+	for _, b := range s.bays {
 		s.running.Go(func() { b.watch(ctx) })
 		go b.tend(ctx)
 	}
@@ -77,6 +79,21 @@ func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
 		return nil, errors.Join(failures, s.Close())
 	}
 	return s, nil
+}
+
+// unusedBeside returns what all disks but one leave of their parts.
+func (s *Set) unusedBeside(one int) (bytes int64) {
+	for i, b := range s.bays {
+		if i == one {
+			continue
+		}
+		bytes += b.opts.Capacity
+		if d := b.state.Load().disk; d != nil {
+			used, _ := d.space.figures()
+			bytes -= used
+		}
+	}
+	return bytes
 }
 
 // Close doesn't wait for a disk that hangs.

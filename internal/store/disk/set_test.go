@@ -267,3 +267,26 @@ func TestADiskWithBlocksIsNotLeftOutByMistake(t *testing.T) {
 	require.NoError(t, os.Rename(all[0]+".away", all[0]))
 	s.reopen() // A disk that was removed may be mounted again at the next boot.
 }
+
+func TestADiskKeepsMoreThanItsPartWhileTheOthersLeaveRoom(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 1, 4*MinCapacity)
+	ids := s.fill(scattered(90, block.Size))
+	s.dirs = append(s.dirs, filepath.Join(s.node, "added"))
+	s.reopen()
+	old := s.bays[0].disk(forReads)
+	old.survey(false)
+	_, pressed := old.space.victim(0, false)
+	assert.False(t, pressed)
+	ids = append(ids, s.fill(scattered(10, block.Size))...)
+	for written := make(chan error, 1); s.PutMoved(frameOf(scattered(1, block.Size)[0]), 0, Spare, func(err error) { written <- err }); {
+		require.NoError(t, <-written)
+	}
+	assert.LessOrEqual(t, s.Stats().Used, s.opts.Capacity, "copies are worth no eviction")
+	assert.Empty(t, s.unreadable(ids))
+
+	for range 60 {
+		s.fill(scattered(1, block.Size))
+	}
+	eventually(t, "the store to keep to its capacity", func() bool { return s.Stats().Used <= s.opts.Capacity })
+}

@@ -176,7 +176,17 @@ func (s *Set) putIfRoom(frame block.Frame, job uint32, p Priority, over func(*Di
 	d := s.first(frame.ID(), func(d *Disk) bool {
 		return (failing || d.WriteFailure() == nil) && d.space.hasSpare(saltSize+int64(len(frame))-over(d))
 	})
-	return d != nil && d.putIfRoom(frame, job, p, over(d), done)
+	return d != nil && !slices.ContainsFunc(s.bays, (*bay).needsAllLent) && d.putIfRoom(frame, job, p, over(d), done)
+}
+
+// needsAllLent reports whether the disk is over its part, and would soon evict if the others took more.
+func (b *bay) needsAllLent() bool {
+	d := b.disk(forWrites)
+	if d == nil || !d.borrows() {
+		return false
+	}
+	used, _ := d.space.figures()
+	return used > d.opts.Capacity && used+4*d.space.segmentSize > d.opts.Capacity+d.opts.lent()
 }
 
 // Replace stores a frame in place of one that passes its checksum but has the wrong

@@ -13,6 +13,7 @@ import (
 type space struct {
 	capacity    int64
 	segmentSize int64
+	found       int64         // the segments' bytes at Open
 	wake        chan struct{} // tells the evictor to look
 	someUnread  atomic.Bool
 	regrouping  atomic.Bool // see Set.Grouped
@@ -52,6 +53,7 @@ func (s *space) adopt(segments []*segment) {
 	for _, seg := range segments {
 		s.bySalt.Store(seg.salt, seg)
 		s.pooled[seg.pool] += seg.size
+		s.found += seg.size
 		s.next = max(s.next, seg.number+1)
 	}
 }
