@@ -144,6 +144,7 @@ func (f *Follower) Read(id block.ID, now time.Time) (first, listed bool) {
 	default:
 		f.release(now)
 		f.path = append(f.path, id)
+		f.skipToEnd()
 	}
 	return true, false
 }
@@ -186,7 +187,7 @@ func (f *Follower) Listed(id block.ID) bool { return f.window.has(list.MarkOf(id
 // bring a block that isn't in the cache. Zero means that it should ask a store.
 func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 	w := &f.window
-	if s := w.segmentOf(list.MarkOf(id)); s != nil && s.landed {
+	if s := w.segmentOf(list.MarkOf(id)); s != nil && (s.landed || id.Stub.Size <= smallFile && f.overtakes()) {
 		return 0
 	} else if s != nil {
 		return packWait + max(f.lastPack.Sub(began), 0)
@@ -238,6 +239,7 @@ func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 		s.landed = true // Its other blocks aren't waited for.
 	} else if f.window.live && f.window.end-f.window.cursor < nearEnd {
 		f.credit = max(f.credit-waited/f.slowness, -maxCredit)
+		f.skipToEnd()
 	}
 }
 
