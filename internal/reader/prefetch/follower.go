@@ -187,7 +187,7 @@ func (f *Follower) Listed(id block.ID) bool { return f.window.has(list.MarkOf(id
 // bring a block that isn't in the cache. Zero means that it should ask a store.
 func (f *Follower) WaitLimit(id block.ID, began time.Time) time.Duration {
 	w := &f.window
-	if s := w.segmentOf(list.MarkOf(id)); s != nil && (s.landed || id.Stub.Size <= smallFile && f.overtakes()) {
+	if s := w.segmentOf(list.MarkOf(id)); s != nil && s.landed {
 		return 0
 	} else if s != nil {
 		return packWait + max(f.lastPack.Sub(began), 0)
