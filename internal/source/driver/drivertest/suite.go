@@ -135,16 +135,16 @@ func holds(h *Harness) {
 }
 
 // requireGone checks that nothing comes from the middle one of three snapshots,
-// and that the others work. If the driver still has a record of it, that may give the exact changes since.
+// and that the others work. If the driver still has a record of it, that gives the exact changes since.
 func (h *Harness) requireGone(s []*Taken, recorded bool) {
 	ctx := h.t.Context()
 	require.ErrorIs(h.t, h.Read(s[1], h.someFile(s[1])), driver.ErrGone)
 	require.ErrorIs(h.t, h.Driver.Scan(ctx, s[1].UUID, discard), driver.ErrGone)
 	require.ErrorIs(h.t, h.Driver.Changes(ctx, s[0].UUID, s[1].UUID, discard), driver.ErrGone)
-	if err := h.Driver.Changes(ctx, s[1].UUID, s[2].UUID, discard); err == nil && recorded {
+	if recorded {
 		h.Changes(s[1], s[2])
 	} else {
-		require.ErrorIs(h.t, err, driver.ErrGone)
+		require.ErrorIs(h.t, h.Driver.Changes(ctx, s[1].UUID, s[2].UUID, discard), driver.ErrGone)
 	}
 	h.RequireHeld(s[0], s[2])
 	h.Changes(s[0], s[2])
