@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/client"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/lab/synthetic"
+	"farsnap/internal/model/block"
 )
 
 func TestALoaderTakesLittleMoreThanItsShard(t *testing.T) {
@@ -31,6 +33,27 @@ func TestALoaderTakesLittleMoreThanItsShard(t *testing.T) {
 	assert.Positive(t, stats.Prefetch.Region.ReadBytes, "what the budget allows is still prefetched")
 }
 
+// longestSavedList returns the bytes of its blocks.
+func (s *site) longestSavedList() (most int64) {
+	files, _ := filepath.Glob(filepath.Join(s.Data("catalog-0"), "lists", "*.json"))
+	for _, file := range files {
+		var saved struct {
+			User          uint32
+			Created       time.Time
+			Blocks, Names []byte
+		}
+		assert.NoError(s.t, durable.Load(file, 2, &saved))
+		ids, err := block.UnpackIDs(saved.Blocks)
+		assert.NoError(s.t, err)
+		var bytes int64
+		for _, id := range ids {
+			bytes += int64(id.Len())
+		}
+		most = max(most, bytes)
+	}
+	return most
+}
+
 func TestAReadingListOutlivesARestart(t *testing.T) {
 	s := up(t, 250_000)
 	run := func(options client.Options) client.Stats {
@@ -39,11 +62,9 @@ func TestAReadingListOutlivesARestart(t *testing.T) {
 		return fsys.Stats()
 	}
 	run(client.Options{LookAhead: true})
-	run(client.Options{})
-	require.Eventually(t, func() bool {
-		saved, _ := filepath.Glob(filepath.Join(s.Data("catalog-0"), "lists", "*.json"))
-		return len(saved) > 0
-	}, time.Minute, 10*time.Millisecond)
+	read := run(client.Options{}).ReadBytes
+	// A slow front reports seldom, so its list may first be saved without its end.
+	require.Eventually(t, func() bool { return s.longestSavedList() > read/100*95 }, time.Minute, 10*time.Millisecond)
 	require.NoError(t, s.Kill("catalog-0"))
 	require.NoError(t, s.Start(t.Context(), "catalog-0"))
 	stats := run(client.Options{})
