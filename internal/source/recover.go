@@ -215,7 +215,7 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	s.backup.Stop()
 	s.noteDropped()
 	s.mu.Update(func() {
-		s.history, s.loop.afresh, s.loop.looked = nil, 0, false
+		s.history, s.loop.afresh, s.loop.young, s.loop.looked = nil, 0, false, false
 		for _, c := range s.contacts {
 			c.inStep = false
 		}

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/publish"
 )
@@ -31,6 +33,21 @@ func (s *daemon) hearSeenLocked(seen uint64) {
 	}
 }
 
+func (s *daemon) beganEmptyLocked() bool { return s.loop.afresh > 0 || s.loop.young }
+
+// noteYoungLocked lets a later run's takeFunc tell a catalog that began empty from an old one,
+// until a site that has stores has a head, and they have shown no higher number.
+func (s *daemon) noteYoungLocked(req *pb.SyncRequest) {
+	_, follows := s.driver.(driver.Reholder)
+	settled := req.Complete && req.NewestPin.GetStores() > 0 && req.Head.GetNumber() > 0
+	unproven := s.ledger.Highest == 0 || s.loop.seen > s.history.Newest().Number || s.ledger.Young && !settled
+	if young := follows && s.beganEmptyLocked() && unproven; young != s.ledger.Young {
+		book := proto.CloneOf(s.ledger)
+		book.Young = young
+		_ = s.commitLocked(book) // The status shows a failure, and the next call tries again.
+	}
+}
+
 // reusedLocked reports whether the source has started a catalog afresh with a number that
 // was taken, and has offered none of it yet.
 func (s *daemon) reusedLocked() bool {
@@ -48,7 +65,7 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	defer s.mu.Unlock()
 	newest := s.history.Newest().Number
 	isLast := s.sheltered.made && newest > 0 && newest >= max(s.loop.taken, s.ledger.Highest, s.sheltered.number)
-	if ok && s.loop.afresh > 0 && newest < s.loop.seen || outdated && isLast {
+	if ok && s.beganEmptyLocked() && newest < s.loop.seen || outdated && isLast {
 		return repeater.TakeAgain
 	}
 	return s.driver.Take

@@ -50,6 +50,7 @@ type loopState struct {
 	taken         uint64 // the highest number that the catalog and the ledger may lack, which the next must pass
 	seen          uint64 // the highest that a destination's witnesses have shown
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
+	young         bool   // the ledger said so at the start, and the catalog is still that one
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
 
 	gap       uint64             // the first of the gaps, as last seen

@@ -134,6 +134,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 		return err
 	}
 	s.original, s.highestBefore = ledger.IsOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
+	s.loop.young = s.ledger.Young && s.original
 	if err := CheckCatalogCopy(s.cfg); err != nil {
 		return refuse(err)
 	}

@@ -165,6 +165,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t re
 		return &pb.SyncReply{Lend: true}
 	}
 	s.hearSeenLocked(req.Seen)
+	s.noteYoungLocked(req)
 	s.hearLocked(name, c, req, t)
 	d := cmp.Or(s.ledger.Destinations[name], &pb.DestinationLedger{})
 	if s.noteOfferLocked(d.Offer.Tree()) != nil { // The status shows that, and the next call tries again.

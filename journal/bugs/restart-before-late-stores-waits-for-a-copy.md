@@ -1,6 +1,6 @@
 # A `directory` source that restarts before late stores answer waits for a new copy
 
-*Replaced by [second-place](../second-place.md).*
+*Replaced by [second-place](../second-place.md), and then [partly brought back](#it-came-back).*
 
 **Found by** a tester, in what [an earlier fix](both-catalogs-lost-waits-for-a-new-copy.md) left. A source with no copy of its catalog lost `source.dir` together with the catalog node. It made its first offer and was restarted,
 and then the stores started. No job started until the site made another copy.
@@ -14,3 +14,9 @@ and then the stores started. No job started until the site made another copy.
 **What failed.** At first the run forgot too, when the file went. A store enrols a moment before it says what it has seen, so the script still failed at times.
 
 **Tests.** `TestADirectorySourceRemembersThatItsCatalogIsNew`, `TestABackupOfAWorkingSourceDoesNotPassForNew`, and `e2e/bugs/remaining/restart-before-late-stores-waits-for-a-copy.sh`.
+
+## It came back
+
+The second place replaced the file, but says nothing once it is lost too. The script went on passing only because its agent ran on and told the source of 2 before the offer. Under load the agent was late. With the agent stopped too, it failed every time.
+
+The flag is now `young` in the ledger, and ends as the file did. It counts only in the original ledger, so that no backup passes for new. After a reboot in that time, jobs therefore still wait for the next copy.

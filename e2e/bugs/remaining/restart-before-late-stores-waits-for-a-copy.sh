@@ -11,6 +11,7 @@ small_up --source "directory:$W/read-only/*"
 fill "$DATA/f" && publish 1002
 must snap >/dev/null
 
+must lab kill worker-0 # Its agent too has seen 2.
 must lab kill store-0
 must lab kill store-1
 must lab wipe source
@@ -23,6 +24,7 @@ must within 40 offered
 control || { must lab kill source && must lab start source; }
 must lab start store-0
 must lab start store-1
+must lab start worker-0
 starts() { LIMIT=40 on worker-0 run --at "$W/at" -- cmp "$W/at/f" "$DATA/f"; }
 starts && held "a job started"
 publish 1003 && must on source snapshot >/dev/null

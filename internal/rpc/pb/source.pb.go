@@ -1522,6 +1522,7 @@ type SourceLedger struct {
 	Broken        [][]byte `protobuf:"bytes,3,rep,name=broken,proto3" json:"broken,omitempty"`
 	Identity      string   `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"` // of the file, which no copy of it has
 	Spared        []*Need  `protobuf:"bytes,5,rep,name=spared,proto3" json:"spared,omitempty"`     // for each of `broken`, the pins that had been evacuated from it
+	Young         bool     `protobuf:"varint,7,opt,name=young,proto3" json:"young,omitempty"`      // the catalog began empty, and no site's stores have yet shown its numbers to be free
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,6 +1590,13 @@ func (x *SourceLedger) GetSpared() []*Need {
 		return x.Spared
 	}
 	return nil
+}
+
+func (x *SourceLedger) GetYoung() bool {
+	if x != nil {
+		return x.Young
+	}
+	return false
 }
 
 type DestinationLedger struct {
@@ -1869,13 +1877,14 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xbc\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xd2\x02\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v2.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
 	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12(\n" +
-	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v2.NeedR\x06spared\x1a^\n" +
+	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v2.NeedR\x06spared\x12\x14\n" +
+	"\x05young\x18\a \x01(\bR\x05young\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xf7\x03\n" +
