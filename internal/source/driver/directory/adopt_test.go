@@ -183,9 +183,26 @@ func TestHolesAreNotCompared(t *testing.T) {
 	require.Less(t, bytesRead(t)-before, int64(100<<20))
 }
 
-// Opening each directory from the top would take a thousand million calls.
+// withCPULimit is a timeout that other load on the machine doesn't use up.
+func withCPULimit(t *testing.T, limit time.Duration) context.Context {
+	used := func() time.Duration {
+		var now unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // Linux always has this clock.
+		return time.Duration(now.Nano())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	end := used() + limit
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && used() < end {
+			time.Sleep(poll)
+		}
+	}()
+	return ctx
+}
+
+// Opening each directory from the top would take a thousand million calls. It runs alone, since it counts the process's CPU time.
 func TestADeepTreeIsWalkedInTime(t *testing.T) {
-	t.Parallel()
 	const depth = 30_000
 	s := newSite(t, btrfstest.New(t, 2<<30).Mount)
 	h := drivertest.New(t, s.subject(""))
@@ -203,9 +220,7 @@ func TestADeepTreeIsWalkedInTime(t *testing.T) {
 	}
 	require.NoError(t, unix.Close(fd))
 	s.shell("publish snaps/.new; mv snaps/.new snaps/1")
-	ctx, cancel := context.WithTimeout(t.Context(), hang)
-	defer cancel()
-	taken, err := h.Driver.Take(ctx)
+	taken, err := h.Driver.Take(withCPULimit(t, hang))
 	require.NoError(t, err)
 	require.Len(t, h.Scan(&drivertest.Taken{Snapshot: taken}), 3*depth+1)
 }
