@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs variants of the burst on this machine with 60 mounts, 5M files and caches of 1 GiB,
+# Runs variants of the burst on this machine with $MOUNTS mounts (60), 5M files and caches of 1 GiB,
 # and prints a line for each. It needs root and jq.
 #
 #   bench/variants.sh LAB 'plain mixed again checkpoint faults rack shard real-1 real-20' [FLAG...]
@@ -14,7 +14,7 @@ trap 'if mountpoint -q "$scratch/btrfs"; then umount "$scratch/btrfs"; fi; rm -r
 
 status=0
 for variant in $variants; do
-  flags=(--variant "$variant" --files 5M --workers 60 --mounts 60 --look-ahead)
+  flags=(--variant "$variant" --files 5M --workers "${MOUNTS:-60}" --mounts "${MOUNTS:-60}" --look-ahead)
   case $variant in
   shard) flags=(--variant shard --files 1M --workers 5 --mounts 5) ;;
   real-*)

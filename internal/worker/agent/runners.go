@@ -2,6 +2,7 @@ package agent
 
 import (
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,13 @@ func (m *mounted) unheard() bool {
 	return err != nil || table.LayersOver(m.id) != nil
 }
 
+// crowded reports whether the machine has more views than cores. Those then idle only while the jobs wait
+// for their bytes, and a runner would take what the jobs are about to need.
+func crowded() bool {
+	table, _ := mounts.Read() // After an error it is empty.
+	return table.CountViews() > runtime.NumCPU()
+}
+
 // guide gives a view runners. Each works as the user who is reading, which on a `mount` needn't be the mounter.
 func (rs *runners) guide(m *mounted) {
 	if rs == nil {
@@ -67,6 +75,10 @@ func (rs *runners) guide(m *mounted) {
 	var failed time.Time
 	m.view.Guide(func() view.Runner {
 		if time.Since(failed) < runnerRetry || !rs.cores.Worth() || m.unheard() {
+			return nil
+		}
+		if !rs.cores.Always && crowded() {
+			failed = time.Now()
 			return nil
 		}
 		user, known := m.fs.Reader()
