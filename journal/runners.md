@@ -84,6 +84,19 @@ read a fifth of the bytes, and in the 16.4 a hundredth. So **that runners cost 6
 
 **Idle cores aren't spare in a crowd that waits for its front.** Runners took each such moment, their jobs caught up and waited again, and the front starved. That cost 150 CPU-seconds. The rule that stops this costs Again 0.6 s.
 
+**That rule wasn't enough.** Beside c593eaaa on quiet, 60 mounts took 19.8, 19.5 and 15.9 s against 16.4, 18.8 and 16.4, with a CPU-second more for each mount in the slow runs.
+So a machine with more views than cores now sends no runner, even if most of those views are idle. With that, in turn after a warm-up:
+
+| | c593eaaa | Now |
+|---|---|---|
+| 60 mounts | 16.9, 15.4, 16.7, 17.0 | 18.0, 16.6, 15.0, 14.6 |
+| There, CPU-s of an agent and reader | 6.0, 5.4, 5.7, 6.0 | 6.2, 5.7, 5.3, 5.4 |
+| 5 mounts, first | 8.2, 8.5, 8.5, 8.0 | 5.5, 5.0, 4.7, 5.2 |
+| Again | 7.1, 6.6, 6.5, 7.1 | 4.1, 4.2, 3.7, 3.9 |
+| There, CPU-s | 5.5, 5.2, 5.2, 5.6 | 8.5, 7.6, 7.6, 7.8 |
+
+Machines with 6 to 32 views on 32 cores weren't timed.
+
 **The roofline** for Again is the cores. Agents, runners and readers take 40 CPU-seconds, and the site and its diff about 30 more meanwhile: 2.2 s of the machine, after 0.5 s to join, list and start the stream.
 A mount's 7 s are far over the floor of 2.85. What is left to save is requests: `NOTIFY_STORE` for the reads, and a cheaper codec. In a first run the region is in memory at 2.4 s, the runner
 has been over it at 3.4, and the front ends at 4.5.

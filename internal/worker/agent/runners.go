@@ -17,7 +17,7 @@ import (
 const (
 	// Earlier kernels don't tell of reads through an overlay, so a writable job's list would lack what its runner has read.
 	overlayNewsKernel = 6_007
-	// runnerRetry follows a runner that couldn't start.
+	// runnerRetry follows a runner that couldn't start, or a crowded machine.
 	runnerRetry = time.Minute
 )
 
