@@ -16,6 +16,7 @@ func (s *daemon) noteRestore() {
 	if s.original {
 		return
 	}
+	s.endYouthLocked()
 	for _, name := range s.destinationsLocked() {
 		s.ledger = ledger.Amend(s.ledger, name, func(d *pb.DestinationLedger) { d.HighestAtRestore = cmp.Or(d.HighestAtRestore, s.highestBefore) })
 	}

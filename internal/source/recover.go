@@ -215,7 +215,11 @@ func (s *daemon) dropCatalog(drop func() error) error {
 	s.backup.Stop()
 	s.noteDropped()
 	s.mu.Update(func() {
-		s.history, s.loop.afresh, s.loop.young, s.loop.looked = nil, 0, false, false
+		s.history, s.loop.afresh, s.loop.looked = nil, 0, false
+		if s.ledger.Young || s.loop.young {
+			s.endYouthLocked()
+			_ = s.commitLocked(s.ledger) // The status shows a failure.
+		}
 		for _, c := range s.contacts {
 			c.inStep = false
 		}

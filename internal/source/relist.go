@@ -48,6 +48,12 @@ func (s *daemon) noteYoungLocked(req *pb.SyncRequest) {
 	}
 }
 
+// endYouthLocked is for a catalog that may no longer be the one that began empty. The ledger's next write keeps it.
+func (s *daemon) endYouthLocked() {
+	s.ledger = proto.CloneOf(s.ledger)
+	s.ledger.Young, s.loop.young = false, false
+}
+
 // reusedLocked reports whether the source has started a catalog afresh with a number that
 // was taken, and has offered none of it yet.
 func (s *daemon) reusedLocked() bool {
