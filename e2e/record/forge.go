@@ -149,11 +149,6 @@ var rareForgeries = []struct {
 			e.Backup = e.End + time.Hour.Milliseconds()
 		}
 	}},
-	{"earlier pins claimed", "claims", func(e *event) { // The backups had the later one.
-		if e.Kind == "restore" {
-			e.Backup = e.End + time.Hour.Milliseconds()
-		}
-	}},
 	{"names made after a restore", "claims", func(e *event) { e.Afresh = false }},
 	{"views refused after a restore", "jobs-start", func(e *event) {
 		if e.Kind == "restore" {

@@ -72,7 +72,6 @@ func judgeRecord(record []event) *judge {
 	j := &judge{kinds: map[string][]event{}, views: map[int64]event{}, truths: map[int64]*event{},
 		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}, first: map[string]string{}, troubles: map[moment]trouble{}}
 	for _, e := range record {
-		e = j.revive(e)
 		j.kinds[e.Kind] = append(j.kinds[e.Kind], e)
 		switch e.Kind {
 		case "view":
@@ -501,7 +500,7 @@ func (j *judge) checkListings() {
 				if j.counts["pins listed as unclaimed"]++; !j.mayBeUnclaimed(pin.Lease, e) {
 					j.fail("claims", e, "%s lists %s as unclaimed", e.Who, pin.Lease)
 				}
-			} else if listed && unpinned && unpin.Err == "" && unpin.End < e.Start && !j.livesAgain(pin, e) {
+			} else if listed && unpinned && unpin.Err == "" && unpin.End < e.Start {
 				j.fail("true-pins", e, "%s lists %s, which had ended", e.Who, pin.Lease)
 			} else if !listed && !j.mayHaveEnded(pin.Lease, e.End) && !j.mayBeUnknown(pin.Lease, e) && (pin.Name != "" || !j.during(pin.Start, e.End, pin.Site+"-", "lose-catalogs", "lose-majority", "retire-dead", "lose-both", "lose-catalogs-and-store", "restore-site")) {
 				j.fail("true-pins", e, "%s leaves out %s", e.Who, pin.Lease)

@@ -105,41 +105,6 @@ func (j *judge) unreadPins(hurt event) (names []string) {
 	return names
 }
 
-// revived follows the id of a lease whose claim brought back an earlier pin of its name.
-const revived = " revived"
-
-// revive follows a name to its earlier pin, if the backups are from before the present one and the owner has claimed what they had.
-// What comes after that claim belongs to a lease of its own, and is judged against that pin.
-func (j *judge) revive(e event) event {
-	if own := j.leases[e.Lease]["pin"]; e.Kind == "claim" && e.Err == "" && e.PinID != own.PinID && j.leases[e.Lease+revived] == nil {
-		for _, old := range j.kinds["pin"] {
-			if old.PinID == e.PinID && old.Name == e.Name && slices.ContainsFunc(j.kinds["restore"], func(r event) bool {
-				return r.Site == e.Site && old.Start <= r.Backup && r.Backup <= own.End && own.Start <= r.End
-			}) {
-				if i := slices.IndexFunc(j.kinds["view"], func(v event) bool { return v.Lease == old.Lease }); i >= 0 {
-					old.Subtree = j.kinds["view"][i].Subtree
-				}
-				j.counts["earlier pins claimed"]++
-				j.leases[e.Lease+revived] = map[string]event{"pin": old, "anchor": old, "claim": e} // No lapse is excused.
-			}
-		}
-	}
-	if l := j.leases[e.Lease+revived]; l != nil && l["claim"].Start <= e.Start {
-		e.Lease, e.Subtree = e.Lease+revived, l["pin"].Subtree
-	}
-	return e
-}
-
-// livesAgain reports whether an ended pin may have been revived, and not ended again, at the time of a call.
-func (j *judge) livesAgain(pin, call event) bool {
-	for _, l := range j.leases {
-		if unpin, ended := l["unpin"]; l["claim"].PinID == pin.PinID && l["claim"].Start <= call.End && (!ended || call.Start <= unpin.End) {
-			return true
-		}
-	}
-	return false
-}
-
 // checkClaims has each claim return the very pin that was made, unless the backups lack it.
 // For a pin lifetime after a restore, no name may be made without its owner's word.
 func (j *judge) checkClaims() {
