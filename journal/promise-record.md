@@ -408,3 +408,63 @@ Each record was forged in 21 to 25 ways, and the judge caught all. These runs, a
 - Racks, the mending of an earlier release's placement, `kept_for`, a full second place, disk images and `dismiss`.
 - Slurm, shells, writable layers, nested subvolumes, closed folders, certificates, formats and upgrades.
 - Bytes on the link, storms, starvation, scale, bounds on memory, and outages of hours.
+
+## With racks, caches and runners
+
+A tester who wrote none of farsnap compared the manual with the record's checks again. Its three workers had no disks, its stores one disk and no rack, and no job loaded a program.
+
+| The manual now promises | What the record does about it |
+|---|---|
+| A worker's disk costs only time, if it is damaged, full, lost or stalled | `-caches`, and five faults of those disks. Only the one that kills the agent excuses a wait |
+| So does a slow or dead worker of a pool | All workers read one file at random under one name, with `kill-peers` and `pause-peers` |
+| So does a runner, which has only its user's rights | `-crowd` and `kill-runners`. A guest loads the same program, and must be denied its closed directory |
+| A list serves later snapshots, with its failed lookups | The program's files are rewritten, and names that it looks for come and go |
+| A rack, or one disk of a store, can be lost without needing the source | `lose-rack` and `lose-disk`. The last reads go without the source, the caches and each rack in turn |
+| `status` names a dead disk, and the store takes a new one in | `true-status` and `recovers` |
+| There are five witnesses at most, and no rack has half | `witnesses-apart`. One rack that is down excuses no wait |
+| Relayed listings, recoded packs and parts of blocks change no answer | More stores than catalog nodes, files that compress, and small random reads |
+
+### The new checks can fail
+
+Beside five new forgeries, two programs were spoilt on purpose, and run with seed 180004. The first had the first four bugs.
+
+| The bug | Broke |
+|---|---|
+| The cache doesn't check its pages | `right-bytes`, 566 times |
+| Stores ignore `node.rack` | `hydrated-stays` 7 times, `no-stall` and `pinned-stays` |
+| A failed disk shows as serving | `true-status`, 19 times |
+| Anyone may enter any directory | `users-apart` 152 times, and `one-snapshot` |
+| Seven witnesses | `witnesses-apart` |
+
+Ignoring racks didn't break `witnesses-apart`, since any five of six stores on three racks are far enough apart.
+
+### While the code was changing
+
+Two or three runs shared four cores.
+
+| Seed | Program | Site and faults | Faults | Checked calls | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|---|
+| 180001 | 7753cefa | The old record | 43 | 19,782 | 21 | Passed |
+| 180002 | 7753cefa | Workers' faults | 9 | 26,510 | 30 | Passed |
+| 180003 | f12439c6 | Workers' and racks' faults | 52 | 137,205 | 19 | Passed |
+| 180005 | 6e5160ad | `directory`, those and the usual | 49 | 34,517 | 6 | Passed |
+| 180006 | 6e5160ad, with coverage | Bursts of 30 | 14 | 45,753 | 30 | Passed |
+| 180007 | d26c704b | 8 stores on 4 racks, retirements, both catalogs lost | 25 | 38,600 | 7 | Passed |
+| 180008 | d26c704b | Killed agents and runners, lost disks, sparse files | 45 | 42,391 | 24 | Passed |
+| 180009 | 6452c76a | Full stores with two disks, with `no-leak` | 45 | 30,566 | 20 | Passed |
+| 180010 | 6452c76a | Restores and broken holds | 27 | 26,701 | 3 | Broke `claims` and four more, by the judge's mistake |
+| 180011 | ec3480f1, with joints from 8 followers | Workers' faults, racks down | 18 | 54,252 | 30 | Passed |
+| 180012 | 4c9ce78b | Takeovers | 19 | 15,475 | | **Broke `recovers`** |
+| 180013 | 4c9ce78b | 7 stores on 4 racks, long faults of racks and voters | 22 | 4,734 | 0 | No pass: nothing broke, but faults excused every forged stall |
+
+Three parts have no metric, so Go's coverage counted them. Seed 180006 had 287 parts of blocks, 72 frames sealed with LZ4, 29 relayed listings and no joint.
+Seed 180011, whose crowds were lowered to 3 and 8 for that reason, had 313, 695, 56 and 184.
+
+**Seed 180010.** The backups had an earlier pin of a name, and the present one was made after them. `pin --claim` gave the earlier, as the manual says, and the judge compared its views with the later one's
+snapshot and subtree. It now compares them with the pin that was claimed, if the backups lie between the two. The same record then passes, and a forgery with later backups is caught.
+
+**Seed 180012.** No answer was wrong, and nothing hung. But each read of a file that a takeover had lost took 1.0 s to give `EIO`, with all nodes up. Two jobs that go on after errors
+were still at the program's 240 files when the two minutes ended. The likely cause is that `Store.search` sleeps 62.5 ms for each store that it has asked, after every round. That is 250 ms with five stores,
+and would grow with the site. c593eaaa has the same sleep.
+
+`no-stall` gained one excuse: with over five stores, three in several racks may be most witnesses, so pins may wait.
