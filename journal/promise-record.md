@@ -444,15 +444,15 @@ Two or three runs shared four cores.
 
 | Seed | Program | Site and faults | Faults | Checked calls | Forged stalls caught, of 30 | Result |
 |---|---|---|---|---|---|---|
-| 180001 | 7753cefa | The old record | 43 | 19,782 | 21 | Passed |
+| 180001 | 7753cefa | The old record | 46 | 19,782 | 21 | Passed |
 | 180002 | 7753cefa | Workers' faults | 9 | 26,510 | 30 | Passed |
 | 180003 | f12439c6 | Workers' and racks' faults | 52 | 137,205 | 19 | Passed |
-| 180005 | 6e5160ad | `directory`, those and the usual | 49 | 34,517 | 6 | Passed |
+| 180005 | 6e5160ad | `directory`, those and the usual | 63 | 34,517 | 6 | Passed |
 | 180006 | 6e5160ad, with coverage | Bursts of 30 | 14 | 45,753 | 30 | Passed |
 | 180007 | d26c704b | 8 stores on 4 racks, retirements, both catalogs lost | 25 | 38,600 | 7 | Passed |
 | 180008 | d26c704b | Killed agents and runners, lost disks, sparse files | 45 | 42,391 | 24 | Passed |
 | 180009 | 6452c76a | Full stores with two disks, with `no-leak` | 45 | 30,566 | 20 | Passed |
-| 180010 | 6452c76a | Restores and broken holds | 27 | 26,701 | 3 | Broke `claims` and four more, by the judge's mistake |
+| 180010 | 6452c76a | Restores and broken holds | 27 | 26,701 | 3 | **Broke `claims`** and four more |
 | 180011 | ec3480f1, with joints from 8 followers | Workers' faults, racks down | 18 | 54,252 | 30 | Passed |
 | 180012 | 4c9ce78b | Takeovers | 19 | 15,475 | | **Broke `recovers`** |
 | 180013 | 4c9ce78b | 7 stores on 4 racks, long faults of racks and voters | 22 | 4,734 | 0 | No pass: nothing broke, but faults excused every forged stall |
@@ -460,11 +460,45 @@ Two or three runs shared four cores.
 Three parts have no metric, so Go's coverage counted them. Seed 180006 had 287 parts of blocks, 72 frames sealed with LZ4, 29 relayed listings and no joint.
 Seed 180011, whose crowds were lowered to 3 and 8 for that reason, had 313, 695, 56 and 184.
 
-**Seed 180010.** The backups had an earlier pin of a name, and the present one was made after them. `pin --claim` gave the earlier, as the manual says, and the judge compared its views with the later one's
-snapshot and subtree. It now compares them with the pin that was claimed, if the backups lie between the two. The same record then passes, and a forgery with later backups is caught.
+**Seed 180010.** The backups had an earlier pin of a name, and the present one was made after them. `pin --claim` gave the earlier, so one name showed snapshot 31 and then 4.
+The tester took that for the judge's mistake, and had it compare such views with the claimed pin (4c9ce78b). A second reader found that this excused too much, such as a pin that had ended before every backup.
+The judge is strict again (6aa43733), and the fault is open.
 
 **Seed 180012.** No answer was wrong, and nothing hung. But each read of a file that a takeover had lost took 1.0 s to give `EIO`, with all nodes up. Two jobs that go on after errors
 were still at the program's 240 files when the two minutes ended. The likely cause is that `Store.search` sleeps 62.5 ms for each store that it has asked, after every round. That is 250 ms with five stores,
 and would grow with the site. c593eaaa has the same sleep.
 
 `no-stall` gained one excuse: with over five stores, three in several racks may be most witnesses, so pins may wait.
+
+### On the last program
+
+| Seed | Program | Faults | Checked calls | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|
+| 180003 | db0982e9 | 44 | 122,839 | 27 | Passed |
+| 180005 | db0982e9 | 64 | 38,953 | 5 | Passed |
+| 180009 | db0982e9 | 46 | 25,070 | 20 | Passed, with `no-leak` |
+| 180012 | db0982e9 | 19 | 10,819 | | **Broke `no-stall` and `recovers`** |
+| 180014 | 6aa43733, with one more fix of the source | 21 | 23,784 | 24 | Passed |
+
+The first three had the lenient judge, which differs only after a claim, and they made none. Seed 180010 didn't run again, since nothing was fixed for it.
+
+In seed 180003, workers read 866 MB from their disks and 256 MB from pools, and passed on 39 MB of feeds. 186 reads of a cache failed, as did 92 calls to a pool. 66 of 193 runners were killed or stopped, and repair asked about 85,411 blocks.
+
+**Seed 180012** broke in a second way. After the source's directory and all catalog nodes were restored, reads of lost files waited up to 165 s, with all nodes up, and then gave `EIO` together.
+For 161 s of that, one store logged that it had "yet to hear of the last change" to the list of stores (`checkRoster`). Why it heard so late isn't known.
+
+| Seed | Options, beside `-caches -sparse=false`, and `-leaks=false` for all but 180009 |
+|---|---|
+| 180003 | `-for 4m -overlap 3 -delay 30ms -stores 6 -racks 3 -dirs 2 -workers 5 -crowd 24 -faults of-workers,of-racks,of-racks,lose-disk,link-cut` |
+| 180005 | `-for 4m -overlap 4 -driver directory -stores 6 -racks 3 -dirs 2 -workers 4 -crowd 8 -faults usual,of-workers,of-racks,of-racks,lose-catalogs,lose-both,lose-catalogs-and-store` |
+| 180009 | `-for 3m -overlap 3 -library -stores 4 -dirs 2 -tight -crowd 4 -faults full-disk,full-disk,stalled-disk,no-files,lose-disk,lose-disk,evict,power,flip-bits,kill,link-cut,damaged-cache` |
+| 180010 | `-for 3m -stores 6 -racks 3 -crowd 4 -faults restore-site,restore-site,takeover,break,lose-catalogs,kill-peers,cache-power,kill-rack` |
+| 180012 | `-for 150s -stores 5 -crowd 4 -faults takeover,takeover,takeover,lose-both,cache-power,kill-peers` |
+| 180014 | `-for 100s -overlap 3 -driver directory -stores 6 -racks 3 -dirs 2 -crowd 4 -faults lose-source,lose-both,unmount,kill,of-racks,damaged-cache` |
+
+These runs didn't check:
+
+- Disks whose reads hang, since a frozen file system stops only writes. Nor a worker that lies to its pool.
+- Joints at their real crowd of 128, many pins, adding or removing a store's disk, and the upgrade from c593eaaa.
+- Any bound under 20 s, such as a pool's half second, or on what a worker sends.
+- ZFS, a second destination, Slurm and writable layers.
