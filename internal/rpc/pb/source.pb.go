@@ -44,6 +44,7 @@ type SyncRequest struct {
 	CatalogSet    *CatalogSet `protobuf:"bytes,70,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the caller's; an earlier release sends none
 	Unwitnessed   bool        `protobuf:"varint,80,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                // too few stores know of the head yet, so a restore could still undo it
 	Epoch         int64       `protobuf:"varint,71,opt,name=epoch,proto3" json:"epoch,omitempty"`                            // the same for a deposed leader and the next, but not for two copies of a site
+	Taker         string      `protobuf:"bytes,90,opt,name=taker,proto3" json:"taker,omitempty"`                             // of a source of several machines, the one that the caller means
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +196,13 @@ func (x *SyncRequest) GetEpoch() int64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *SyncRequest) GetTaker() string {
+	if x != nil {
+		return x.Taker
+	}
+	return ""
 }
 
 // PinMark identifies a pin. A destination that lacks it was restored from before it.
@@ -1163,23 +1171,24 @@ type SourceReport struct {
 	IntervalMillis int64                  `protobuf:"varint,3,opt,name=interval_millis,json=intervalMillis,proto3" json:"interval_millis,omitempty"`
 	Destinations   []*DestinationReport   `protobuf:"bytes,4,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	// Since the daemon started. They rise while a fold runs.
-	FilesScanned     int64       `protobuf:"varint,5,opt,name=files_scanned,json=filesScanned,proto3" json:"files_scanned,omitempty"` // by full scans
-	ChangesRead      int64       `protobuf:"varint,6,opt,name=changes_read,json=changesRead,proto3" json:"changes_read,omitempty"`
-	LastScan         *FoldReport `protobuf:"bytes,7,opt,name=last_scan,json=lastScan,proto3" json:"last_scan,omitempty"`
-	LastFold         *FoldReport `protobuf:"bytes,8,opt,name=last_fold,json=lastFold,proto3" json:"last_fold,omitempty"` // of changes
-	HeldSnapshots    int64       `protobuf:"varint,9,opt,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
-	HeldBytes        int64       `protobuf:"varint,10,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"` // -1 if the file system doesn't say
-	FreeBytes        int64       `protobuf:"varint,11,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	TotalBytes       int64       `protobuf:"varint,12,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	HoldBudgetBytes  int64       `protobuf:"varint,13,opt,name=hold_budget_bytes,json=holdBudgetBytes,proto3" json:"hold_budget_bytes,omitempty"`
-	FreeFloorBytes   int64       `protobuf:"varint,14,opt,name=free_floor_bytes,json=freeFloorBytes,proto3" json:"free_floor_bytes,omitempty"`
-	SecondsUntilFull int64       `protobuf:"varint,15,opt,name=seconds_until_full,json=secondsUntilFull,proto3" json:"seconds_until_full,omitempty"` // at the last hour's rate; -1 if it isn't filling
-	Link             *LinkReport `protobuf:"bytes,16,opt,name=link,proto3" json:"link,omitempty"`
-	Notes            []string    `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"` // the driver's
-	Problems         []*Problem  `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
-	Holds            []*Hold     `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`                                       // oldest first
-	TreePath         []byte      `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
-	CatalogCopied    bool        `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
+	FilesScanned     int64            `protobuf:"varint,5,opt,name=files_scanned,json=filesScanned,proto3" json:"files_scanned,omitempty"` // by full scans
+	ChangesRead      int64            `protobuf:"varint,6,opt,name=changes_read,json=changesRead,proto3" json:"changes_read,omitempty"`
+	LastScan         *FoldReport      `protobuf:"bytes,7,opt,name=last_scan,json=lastScan,proto3" json:"last_scan,omitempty"`
+	LastFold         *FoldReport      `protobuf:"bytes,8,opt,name=last_fold,json=lastFold,proto3" json:"last_fold,omitempty"` // of changes
+	HeldSnapshots    int64            `protobuf:"varint,9,opt,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
+	HeldBytes        int64            `protobuf:"varint,10,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"` // -1 if the file system doesn't say
+	FreeBytes        int64            `protobuf:"varint,11,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	TotalBytes       int64            `protobuf:"varint,12,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	HoldBudgetBytes  int64            `protobuf:"varint,13,opt,name=hold_budget_bytes,json=holdBudgetBytes,proto3" json:"hold_budget_bytes,omitempty"`
+	FreeFloorBytes   int64            `protobuf:"varint,14,opt,name=free_floor_bytes,json=freeFloorBytes,proto3" json:"free_floor_bytes,omitempty"`
+	SecondsUntilFull int64            `protobuf:"varint,15,opt,name=seconds_until_full,json=secondsUntilFull,proto3" json:"seconds_until_full,omitempty"` // at the last hour's rate; -1 if it isn't filling
+	Link             *LinkReport      `protobuf:"bytes,16,opt,name=link,proto3" json:"link,omitempty"`
+	Notes            []string         `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"` // the driver's
+	Problems         []*Problem       `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
+	Holds            []*Hold          `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`                                       // oldest first
+	TreePath         []byte           `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
+	CatalogCopied    bool             `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
+	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                                 // none for a single source
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1359,6 +1368,13 @@ func (x *SourceReport) GetCatalogCopied() bool {
 		return x.CatalogCopied
 	}
 	return false
+}
+
+func (x *SourceReport) GetMachines() []*MachineReport {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
 }
 
 type FoldReport struct {
@@ -1738,7 +1754,7 @@ var File_farsnap_v2_source_proto protoreflect.FileDescriptor
 const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\"\xe2\x04\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\x1a\x19farsnap/v2/machines.proto\"\xf8\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
@@ -1759,7 +1775,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12 \n" +
 	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
-	"\x05epoch\x18G \x01(\x03R\x05epochJ\x04\b\x0f\x10\x10J\x04\b<\x10=J\x04\b=\x10>\"\x85\x01\n" +
+	"\x05epoch\x18G \x01(\x03R\x05epoch\x12\x14\n" +
+	"\x05taker\x18Z \x01(\tR\x05takerJ\x04\b\x0f\x10\x10J\x04\b<\x10=J\x04\b=\x10>\"\x85\x01\n" +
 	"\aPinMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
@@ -1838,7 +1855,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"2\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
-	"\tname_pins\x18\x01 \x01(\bR\bnamePins\"\xdf\x06\n" +
+	"\tname_pins\x18\x01 \x01(\bR\bnamePins\"\x96\a\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1864,7 +1881,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12&\n" +
 	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
-	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\"\x84\x01\n" +
+	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
+	"\bmachines\x18Z \x03(\v2\x19.farsnap.v2.MachineReportR\bmachines\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
@@ -1954,7 +1972,8 @@ var file_farsnap_v2_source_proto_goTypes = []any{
 	(*Problem)(nil),             // 23: farsnap.v2.Problem
 	(*CatalogSet)(nil),          // 24: farsnap.v2.CatalogSet
 	(*LinkReport)(nil),          // 25: farsnap.v2.LinkReport
-	(*Empty)(nil),               // 26: farsnap.v2.Empty
+	(*MachineReport)(nil),       // 26: farsnap.v2.MachineReport
+	(*Empty)(nil),               // 27: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
 	22, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
@@ -1981,42 +2000,43 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	25, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
 	23, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
 	13, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	22, // 24: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	22, // 25: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	23, // 26: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	21, // 27: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	2,  // 28: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	22, // 29: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	22, // 30: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	2,  // 31: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	22, // 32: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	1,  // 33: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	24, // 34: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	5,  // 35: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
-	19, // 36: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	0,  // 37: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	4,  // 38: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
-	7,  // 39: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	14, // 40: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
-	8,  // 41: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	26, // 42: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	11, // 43: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	10, // 44: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	10, // 45: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	6,  // 46: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	26, // 47: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
-	7,  // 48: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	15, // 49: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	9,  // 50: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	12, // 51: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	12, // 52: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	12, // 53: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	26, // 54: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	46, // [46:55] is the sub-list for method output_type
-	37, // [37:46] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 24: farsnap.v2.SourceReport.machines:type_name -> farsnap.v2.MachineReport
+	22, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	22, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	23, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	21, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	2,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	22, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	22, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	22, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	24, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	5,  // 36: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
+	19, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 38: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	4,  // 39: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
+	7,  // 40: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	14, // 41: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
+	8,  // 42: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	27, // 43: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	11, // 44: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	10, // 45: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	10, // 46: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	6,  // 47: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	27, // 48: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
+	7,  // 49: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	15, // 50: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	9,  // 51: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	12, // 52: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	12, // 53: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	12, // 54: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	27, // 55: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	47, // [47:56] is the sub-list for method output_type
+	38, // [38:47] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }
@@ -2027,6 +2047,7 @@ func file_farsnap_v2_source_proto_init() {
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_link_proto_init()
 	file_farsnap_v2_control_proto_init()
+	file_farsnap_v2_machines_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
