@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/lru"
+	"farsnap/internal/model/glob"
 	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/mounts"
 )
@@ -79,10 +80,10 @@ func (l *locator) locate(path string) (view, within string) {
 	if filepath.IsAbs(path) {
 		at = "/"
 	}
-	for names := split(path); at != "" && len(l.mounts) > 0; names = names[1:] {
+	for names := glob.Split(path); at != "" && len(l.mounts) > 0; names = names[1:] {
 		// Once in a view, the rest is for the agent, which knows globs and permissions.
 		if m, inside, found := l.mountOf(at); found && (len(names) == 0 || names[0] != "..") {
-			return m.view, strings.Join(append(split(m.root+"/"+inside), names...), "/") + lastSlash(path)
+			return m.view, strings.Join(append(glob.Split(m.root+"/"+inside), names...), "/") + glob.LastSlash(path)
 		}
 		var next string
 		if len(names) > 0 {
@@ -90,7 +91,7 @@ func (l *locator) locate(path string) (view, within string) {
 		}
 		if next == "" {
 			if view, inTree := l.viewBelow(at); view != "" {
-				return view, "/" + strings.Join(append(split(inTree), names...), "/") + lastSlash(path)
+				return view, "/" + strings.Join(append(glob.Split(inTree), names...), "/") + glob.LastSlash(path)
 			}
 			break
 		}

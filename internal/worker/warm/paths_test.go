@@ -4,16 +4,15 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/bmatcuk/doublestar/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/glob"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
@@ -38,7 +37,7 @@ func TestOnlyWholeNamesOfTheSourcesPathAreCut(t *testing.T) {
 	for path, want := range map[string][]string{"/tank/data/envs/torch": {"envs", "torch"}, "//tank/data//envs/": {"envs"}, "/tank/data": nil} {
 		within, found, _ := top.cut(path)
 		assert.True(t, found, path)
-		assert.Equal(t, want, append([]string(nil), split(within)...), path)
+		assert.Equal(t, want, append([]string(nil), glob.Split(within)...), path)
 	}
 	for _, path := range []string{"/tank/database/a", "/tank", "tank/data/envs", "/envs"} {
 		_, found, _ := top.cut(path)
@@ -76,30 +75,6 @@ func TestAFileWithSeveralNamesCountsOnce(t *testing.T) {
 	for _, ino := range inodes {
 		assert.False(t, s.add(ino), ino)
 	}
-}
-
-func TestBracesMatchAsTheLibraryHasThem(t *testing.T) {
-	names := []string{"", "a", "b", "ab", "abd", "acd", "a,b", "{", "}", ",", "a{b", "x.tar", "x.tgz"}
-	for _, glob := range []string{"{a,b}", "a{,b,{b,c}d}", "*.{tar,tgz}", `a\{b`, `{a\,b,x}`, "[{]", "{[,],a}", "{a}{b}", "{}"} {
-		require.True(t, isPattern(glob), glob)
-		p, err := parsePattern(glob)
-		require.NoError(t, err)
-		for _, name := range names {
-			want := doublestar.MatchUnvalidated(glob, name)
-			if glob == "{[,],a}" { // The library cuts at a comma within a class.
-				want = name == "," || name == "a"
-			}
-			assert.Equal(t, want, p.matches(t.Context(), name), "%q on %q", glob, name)
-		}
-	}
-}
-
-func TestNoGlobTakesExponentialTime(t *testing.T) {
-	_, err := parsePattern(strings.Repeat("{,}", 40) + "b")
-	require.ErrorContains(t, err, "choices")
-	p, err := parsePattern(strings.Repeat("*{a}", 40) + "b")
-	require.NoError(t, err)
-	assert.False(t, p.matches(t.Context(), strings.Repeat("a", 255)))
 }
 
 func TestAPathAboveAJobsSubtreeMeansTheJobsView(t *testing.T) {

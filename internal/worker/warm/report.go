@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/model/glob"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -68,7 +69,7 @@ func (t *tally) update(change func(*Report)) {
 
 func (t *tally) deny(why error) {
 	t.update(func(r *Report) {
-		if errors.Is(why, errGap) {
+		if errors.Is(why, glob.ErrGap) {
 			r.Nested++
 		} else {
 			r.Denied++

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
+	"farsnap/internal/model/glob"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
@@ -57,7 +58,7 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 		switch target := targets[i]; {
 		case err == nil:
 			good = append(good, part[i])
-		case target.Line > 0 && errors.As(err, new(*deadEnd)):
+		case target.Line > 0 && errors.As(err, new(*glob.DeadEnd)):
 			totals.badLine(fmt.Sprintf("line %d of the list: %.300q: %v", target.Line, target.Path, err))
 		default:
 			return nil, fmt.Errorf("%.300q: %w", target.Path, err)
@@ -70,18 +71,18 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 // where the source has the tree.
 func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarget) (selection, error) {
 	if len(target.Verbatim) > 0 {
-		if s, err := t.selectOne(ctx, v, &pb.WarmTarget{View: target.View, Path: target.Verbatim}); !errors.As(err, new(*deadEnd)) {
+		if s, err := t.selectOne(ctx, v, &pb.WarmTarget{View: target.View, Path: target.Verbatim}); !errors.As(err, new(*glob.DeadEnd)) {
 			return s, err
 		}
 	}
 	path := string(target.Path)
 	if len(path) > unix.PathMax {
-		return selection{}, &deadEnd{fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)}
+		return selection{}, &glob.DeadEnd{Why: fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)}
 	}
 	if target.View != "" && !strings.HasPrefix(path, "/") {
 		return t.selectInView(ctx, v, path)
 	}
-	if target.View != "" || len(split(path)) == 0 {
+	if target.View != "" || len(glob.Split(path)) == 0 {
 		return t.selectInTree(ctx, v, path)
 	}
 	within, atSource, err := t.sourcePath.cut(path)
@@ -89,52 +90,52 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 		return selection{}, err
 	}
 	fromTop, err := t.selectInTree(ctx, v, path)
-	if !atSource || slices.Equal(split(within), split(path)) {
+	if !atSource || slices.Equal(glob.Split(within), glob.Split(path)) {
 		return fromTop, err
 	}
-	switch asAtSource, sourceErr := t.selectInTree(ctx, v, within+lastSlash(path)); {
-	case t.SourcePath != "" && sourceErr == nil, errors.As(err, new(*deadEnd)):
+	switch asAtSource, sourceErr := t.selectInTree(ctx, v, within+glob.LastSlash(path)); {
+	case t.SourcePath != "" && sourceErr == nil, errors.As(err, new(*glob.DeadEnd)):
 		return asAtSource, sourceErr
-	case errors.As(sourceErr, new(*deadEnd)):
+	case errors.As(sourceErr, new(*glob.DeadEnd)):
 		return fromTop, err
 	case err != nil || sourceErr != nil:
 		return selection{}, cmp.Or(err, sourceErr)
 	}
-	return selection{}, &deadEnd{errors.New("it names one thing as the source has it, and another from the top of the tree; " +
+	return selection{}, &glob.DeadEnd{Why: errors.New("it names one thing as the source has it, and another from the top of the tree; " +
 		"give --source-path for the first, or leave out the leading slash for the second")}
 }
 
 func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (selection, error) {
 	within, err := withinPin(path, v.Pin())
 	if err != nil {
-		return selection{}, &deadEnd{err}
+		return selection{}, &glob.DeadEnd{Why: err}
 	}
-	return t.selectInView(ctx, v, within+lastSlash(path))
+	return t.selectInView(ctx, v, within+glob.LastSlash(path))
 }
 
 func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (selection, error) {
 	s := selection{view: v, path: path}
 	errFound := errors.New("found")
-	m := matcher{view: v, may: t.May, denied: func(error) {}, unfollowed: func(int64) {}, sourcePath: t.sourcePath}
-	m.found = func(at *chain) error {
-		if e := &at.Entry; e.IsRegular() && !m.globbed {
+	m := glob.Matcher{Tree: viewTree{v, t.sourcePath}, May: t.May, Denied: func(error) {}, Unfollowed: func(int64) {}}
+	m.Found = func(at *glob.Chain) error {
+		if e := &at.Entry; e.IsRegular() && !m.Globbed {
 			if !t.May(&e.Attr, access.Read) {
-				return errDenied
+				return glob.ErrDenied
 			}
 			s.file = new(fileOf(&e.Attr))
 		}
-		if e := &at.Entry; e.IsDir() && !m.globbed {
-			return cmp.Or(checkList(t.May, &e.Attr), errFound)
+		if e := &at.Entry; e.IsDir() && !m.Globbed {
+			return cmp.Or(glob.CheckList(t.May, &e.Attr), errFound)
 		}
 		return errFound
 	}
-	switch err := m.run(ctx, s.path); {
+	switch err := m.Run(ctx, s.path); {
 	case errors.Is(err, errFound):
 		return s, nil
 	case err == nil:
-		return s, &deadEnd{fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())}
-	case errors.As(err, new(badPattern)):
-		return s, &deadEnd{err}
+		return s, &glob.DeadEnd{Why: fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())}
+	case errors.As(err, new(glob.BadPattern)):
+		return s, &glob.DeadEnd{Why: err}
 	default:
 		return s, err
 	}
@@ -143,7 +144,7 @@ func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (sel
 // withinPin turns a path within the tree into one from the top of the pin's subtree.
 // A directory above the subtree stands for all of it.
 func withinPin(path string, pin *pb.Pin) (string, error) {
-	names, top := split(path), split(string(pin.Subtree))
+	names, top := glob.Split(path), glob.Split(string(pin.Subtree))
 	shared := min(len(names), len(top))
 	if !slices.Equal(names[:shared], top[:shared]) {
 		return "", fmt.Errorf("pin %q shows only %q; give a path that starts so", pin.Name, "/"+string(pin.Subtree))

@@ -3,13 +3,13 @@ package warm
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/glob"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -43,9 +43,6 @@ func (s sourcePath) cut(path string) (within string, found bool, err error) {
 		return "", false, nil
 	}
 	at, err := s()
-	names, top := split(path), split(at)
-	if at == "" || len(names) < len(top) || !slices.Equal(names[:len(top)], top) {
-		return "", false, err
-	}
-	return strings.Join(names[len(top):], "/"), true, nil
+	within, found = glob.Cut(path, at)
+	return within, found, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/glob"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
 )
@@ -92,8 +93,8 @@ type contents struct{ files, links atomic.Int64 }
 // walkPath follows the symbolic links below a directory only if they are all that it has.
 // In others they may lead to far more than the user meant.
 func (w *walker) walkPath(ctx context.Context, s selection) error {
-	m := matcher{view: s.view, may: w.may, denied: w.denied, sourcePath: w.sourcePath, unfollowed: w.unfollowed}
-	m.found = func(at *chain) error {
+	m := glob.Matcher{Tree: viewTree{s.view, w.sourcePath}, May: w.may, Denied: w.denied, Unfollowed: w.unfollowed}
+	m.Found = func(at *glob.Chain) error {
 		var below, linked contents
 		if err := w.walkFrom(ctx, s.view, &at.Attr, &below); err != nil || w.unfollowed == nil || below.links.Load() == 0 {
 			return err
@@ -103,21 +104,21 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 			return nil
 		}
 		ends, followed := m, int64(0)
-		ends.unfollowed = func(int64) {} // They are counted below.
-		ends.found = func(end *chain) error {
+		ends.Unfollowed = func(int64) {} // They are counted below.
+		ends.Found = func(end *glob.Chain) error {
 			followed++
 			return w.walkFrom(ctx, s.view, &end.Attr, &linked)
 		}
-		err := ends.matchBelow(ctx, at, nil)
+		err := ends.Below(ctx, at)
 		w.unfollowed(max(below.links.Load()-followed, 0) + linked.links.Load())
 		return err
 	}
-	return m.run(ctx, s.path)
+	return m.Run(ctx, s.path)
 }
 
 func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr, sum *contents) error {
 	s := view.Sweeper{
-		Enter: func(dir *tree.Attr) bool { return checkList(w.may, dir) == nil },
+		Enter: func(dir *tree.Attr) bool { return glob.CheckList(w.may, dir) == nil },
 		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files, sum)) },
 	}
 	if top.IsDir() && s.Enter(top) {
@@ -131,13 +132,13 @@ func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file
 	for e := range all {
 		switch {
 		case e.IsCovered():
-			w.denied(errGap)
+			w.denied(glob.ErrGap)
 		case e.IsRegular() && w.may(e, access.Read):
 			files = append(files, fileOf(e))
 		case e.IsRegular():
-			w.denied(errDenied)
+			w.denied(glob.ErrDenied)
 		case e.IsDir():
-			if why := checkList(w.may, e); why != nil {
+			if why := glob.CheckList(w.may, e); why != nil {
 				w.denied(why)
 			}
 		case e.IsSymlink():
