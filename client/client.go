@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,6 +57,8 @@ type Options struct {
 	Pin string
 	// Subtree shows only that directory.
 	Subtree string
+	// Subtrees are more such directories. If there are several in all, each keeps its path from the top of the tree.
+	Subtrees []string
 	// LookAhead also fetches the neighbours of files that the program waits for.
 	LookAhead bool
 	// ReadTimeout, unless zero, bounds each wait for a listing or for contents.
@@ -94,6 +97,13 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 	if options.CacheSize < 0 || options.ReadTimeout < 0 || options.MaxAge < 0 {
 		return nil, errors.New("client.Options has a negative CacheSize, ReadTimeout or MaxAge; leave it zero for the default")
 	}
+	subtrees := options.Subtrees
+	if options.Subtree != "" {
+		subtrees = append([]string{options.Subtree}, subtrees...)
+	}
+	if strings.Contains(strings.Join(subtrees, ""), "\x00") {
+		return nil, errors.New("client.Options has a subtree with a NUL, which no path has")
+	}
 	cfg, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
@@ -110,7 +120,7 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		return nil, err
 	}
 	f.lease, err = f.leases.Acquire(ctx, lease.Request{
-		Name: options.Pin, Subtree: options.Subtree, Owner: lease.OwnerOf(uint32(os.Getuid())), MaxAge: options.MaxAge,
+		Name: options.Pin, Subtree: string(tree.JoinSubtrees(subtrees...)), Owner: lease.OwnerOf(uint32(os.Getuid())), MaxAge: options.MaxAge,
 	})
 	if err == nil {
 		host := view.NewHost(f.site, cmp.Or(options.CacheSize, defaultCacheSize))

@@ -98,7 +98,13 @@ func TestPassesFSTest(t *testing.T) {
 	require.Greater(t, len(bestFiles), 10)
 	sub, _ := s.open(client.Options{Subtree: best})
 	require.NoError(t, fstest.TestFS(sub, bestFiles...))
-	_, err := fsys.Open("../x")
+	nested, _ := s.open(client.Options{Subtree: best, Subtrees: []string{best + "/", synthetic.SharedSet}})
+	shown, err := fs.ReadDir(nested, ".")
+	require.NoError(t, err)
+	assert.Len(t, shown, 1, "only the way to the subtrees")
+	_, err = fs.Stat(nested, best+"/"+bestFiles[0])
+	require.NoError(t, err)
+	_, err = fsys.Open("../x")
 	assert.ErrorIs(t, err, fs.ErrInvalid)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 )
@@ -45,14 +46,14 @@ func init() {
 func viewFlags(cmd *cobra.Command) func(path string) *pb.ViewRequest {
 	flags := cmd.Flags()
 	pin := flags.String("pin", "", "join your pin of this `name`, or make it, so that all workers of a job see one tree; @USER/NAME joins a shared one")
-	subtree := flags.String("subtree", "", "show only this `directory` of the tree; fixed when the pin is made")
+	subtrees := flags.StringArray("subtree", nil, "show only this `directory` of the tree; if given several times, each keeps its path")
 	lookAhead := flags.Bool("look-ahead", false, "fetch files near those that the job opens, before it asks")
 	var readTimeout config.Duration
 	flags.Var(&readTimeout, "read-timeout", "fail a read after waiting this long, and leave failed reads to the program; 0s waits for ever")
 	maxAge := maxAgeFlag(cmd)
 	return func(path string) *pb.ViewRequest {
 		return &pb.ViewRequest{
-			Pin: *pin, Subtree: []byte(*subtree), LookAhead: *lookAhead, ReadTimeoutNanos: int64(readTimeout), Path: []byte(path),
+			Pin: *pin, Subtree: []byte(tree.JoinSubtrees(*subtrees...)), LookAhead: *lookAhead, ReadTimeoutNanos: int64(readTimeout), Path: []byte(path),
 			MaxAgeNanos: int64(*maxAge),
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 )
@@ -25,7 +26,7 @@ the newest snapshot with --afresh.`,
 		Example: "  farsnap pin job-42 --subtree projects/vision",
 		Args:    cobra.ExactArgs(1),
 	}
-	subtree := cmd.Flags().String("subtree", "", "pin only this `directory` of the tree")
+	subtrees := cmd.Flags().StringArray("subtree", nil, "pin only this `directory` of the tree; may be given several times")
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
 	claim := cmd.Flags().Bool("claim", false, "take back a pin that a restore has left unclaimed, and make none")
 	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin")
@@ -37,7 +38,7 @@ the newest snapshot with --afresh.`,
 			return err
 		}
 		defer sayIfWaiting(cmd)()
-		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(*subtree), MaxAgeNanos: int64(*maxAge), Claim: *claim, DespiteRestore: *afresh}
+		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(tree.JoinSubtrees(*subtrees...)), MaxAgeNanos: int64(*maxAge), Claim: *claim, DespiteRestore: *afresh}
 		if *share {
 			request.Sharing = pb.Sharing_SHARING_SHARED
 		} else if cmd.Flags().Changed("share") {

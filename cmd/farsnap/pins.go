@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -53,6 +54,8 @@ func printPins(w io.Writer, pins []agent.PinReport) {
 		subtree := strconv.Quote("/" + p.Subtree)
 		if p.SubtreeHidden {
 			subtree = "(hidden)"
+		} else if p.Subtrees != nil {
+			subtree = tree.JoinSubtrees(p.Subtrees...).Quoted()
 		}
 		state := "live"
 		if p.Unclaimed {

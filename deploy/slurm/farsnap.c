@@ -139,11 +139,30 @@ static int take_writable(const char *dir)
 	return setenv(variables[WRITABLE], path, 1);
 }
 
+/* The variable has one on each line. Those of the command line replace all of a script's. */
+static int take_subtree(const char *dir)
+{
+	int typed = on_command_line(dir);
+	char **list = &given[typed][SUBTREE];
+
+	if (!*dir || strchr(dir, '\n')) {
+		slurm_error("farsnap: --farsnap-subtree is empty or has a line break; check the variable that it comes from");
+		return -1;
+	}
+	if (!*list && given[0][SUBTREE] && strcmp(given[0][SUBTREE], dir))
+		slurm_info("farsnap: --farsnap-subtree is \"%s\", in place of the script's \"%s\"", dir, given[0][SUBTREE]);
+	if (asprintf(list, "%s%s%s", *list ?: "", *list ? "\n" : "", dir) < 0)
+		return -1;
+	return setenv(variables[SUBTREE], *list, 1);
+}
+
 static int take_flag(int which, const char *value, int remote)
 {
 	if (remote)
 		return 0;
 	forget_replayed_flags(); /* An earlier component's would beat this one's #SBATCH line too. */
+	if (which == SUBTREE)
+		return take_subtree(value);
 	if (which == WRITABLE)
 		return take_writable(value ?: KEEP_NOTHING);
 	if (which == LOOK_AHEAD || which == WRITABLE_REBASE)
@@ -153,7 +172,7 @@ static int take_flag(int which, const char *value, int remote)
 
 static struct spank_option flags[FLAGS] = {
 	{ "farsnap-pin", "NAME", "Run on the snapshot of this farsnap pin.", 1, PIN, take_flag },
-	{ "farsnap-subtree", "DIR", "Show and pin only this directory of the tree.", 1, SUBTREE, take_flag },
+	{ "farsnap-subtree", "DIR", "Show and pin only this directory of the tree. May be given several times.", 1, SUBTREE, take_flag },
 	{ "farsnap-look-ahead", NULL, "Fetch small files before the job opens them.", 0, LOOK_AHEAD, take_flag },
 	{ "farsnap-max-age", "DURATION", "Refuse a snapshot that is older than this, such as 30m.", 1, MAX_AGE, take_flag },
 	{ "farsnap-writable", "DIR", "Let the job write over its view. DIR keeps the writes.", 2, WRITABLE, take_flag },

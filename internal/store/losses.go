@@ -108,9 +108,18 @@ func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt m
 
 // pinHas reports whether the pin's views show that version of the file, with data in the block.
 func (s *Store) pinHas(ctx context.Context, pin *pb.Pin, id block.ID) (bool, error) {
+	for _, subtree := range pin.Subtrees().Paths() {
+		if has, err := s.subtreeHas(ctx, pin, subtree, id); has || err != nil {
+			return has, err
+		}
+	}
+	return false, nil
+}
+
+func (s *Store) subtreeHas(ctx context.Context, pin *pb.Pin, subtree string, id block.ID) (bool, error) {
 	catalog, snapshot := s.site.Catalog(), pb.FromVersion(pin.Snapshot.Tree().Version())
 	var top tree.Entry
-	for name := range strings.SplitSeq(strings.TrimSuffix(path.Join("/", string(pin.Subtree)), "/"), "/") { // The root's name is empty.
+	for name := range strings.SplitSeq(strings.TrimSuffix(path.Join("/", subtree), "/"), "/") { // The root's name is empty.
 		reply, err := catalog.Lookup(ctx, &pb.LookupRequest{Snapshot: snapshot, Dir: uint64(top.Ino), Name: []byte(name)})
 		if !reply.GetFound() {
 			return false, err

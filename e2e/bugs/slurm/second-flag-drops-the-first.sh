@@ -12,17 +12,24 @@ other=$(control && echo a || echo b)
 job='find $AT -type f -printf "%f\n"'
 printf '#!/bin/sh\n#SBATCH --farsnap-subtree=a\n%s\n' "$job" >"$OUT/once"
 printf '#!/bin/sh\n#SBATCH --farsnap-subtree=a\n#SBATCH --farsnap-subtree %s\n%s\n' "$other" "$job" >"$OUT/twice"
+wanted=$(control && echo first || echo first second)
+# try COMMAND...: its job must see the files of both subtrees.
 try() {
-	if ada "$@" >"$W/said" 2>&1; then
-		control || bug "$* dropped a subtree"
-	else
-		! control && grep -q 'got "a" and "b"' "$W/said" || broken "$*: $(cat "$W/said")"
-	fi
+	local said
+	said=$(ada "$@" 2>"$W/said") || broken "$*: $(cat "$W/said")"
+	[ "$1" != sbatch ] || said=$(log "$said")
+	[ "$(sort <<<"$said" | xargs)" = "$wanted" ] || bug "$* dropped a subtree, and showed: $said"
 }
-try srun --farsnap-subtree=a --farsnap-subtree "$other" true
-try salloc --farsnap-subtree a --farsnap-subtree="$other" true
-try sbatch --farsnap-subtree=a --farsnap-subtree="$other" --wrap true
-try sbatch twice
+batch=(sbatch --parsable --wait --output=%A.log)
+try srun --farsnap-subtree=a --farsnap-subtree "$other" sh -c "$job"
+try salloc --farsnap-subtree a --farsnap-subtree="$other" srun sh -c "$job"
+try "${batch[@]}" --farsnap-subtree=a --farsnap-subtree="$other" --wrap "$job"
+try "${batch[@]}" twice
+if ada sbatch --farsnap-pin=a --farsnap-pin="$other" --wrap true >"$W/said" 2>&1; then
+	control || bug "sbatch dropped a pin's name"
+else
+	! control && grep -q 'got "a" and "b"' "$W/said" || broken "two pins: $(cat "$W/said")"
+fi
 
 id=$(ada sbatch --parsable --wait --output=%A.log --farsnap-subtree=b once 2>"$W/said") || bug "the command line can't override a script: $(cat "$W/said")"
 [ "$(log "$id")" = second ] || bug "the command line's subtree showed: $(log "$id")"

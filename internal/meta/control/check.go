@@ -3,21 +3,18 @@ package control
 import (
 	"cmp"
 	"regexp"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
 
-// With these limits, pb.PinsAtOnce pins fit in one message.
-const (
-	maxSubtreeBytes = 1024
-	maxOwnerBytes   = 320
-)
+// With this limit and tree.MaxSubtreesBytes, pb.PinsAtOnce pins fit in one message.
+const maxOwnerBytes = 320
 
 // Names are safe to paste into a shell, as the remedies in errors have users do.
 var (
@@ -44,14 +41,11 @@ func checkName(name string) error {
 }
 
 func checkPin(id, name string, subtree []byte, owner *pb.Owner) error {
-	unclean := func(part string) bool {
-		return part == "" || part == "." || part == ".." || strings.Contains(part, "\x00")
-	}
-	switch {
-	case len(subtree) > maxSubtreeBytes:
-		return invalid("a subtree's path may have %d bytes, and this one has %d; pin a directory above it", maxSubtreeBytes, len(subtree))
-	case len(subtree) > 0 && slices.ContainsFunc(strings.Split(string(subtree), "/"), unclean):
-		return invalid("%q is not a subtree; give a path from the top of the tree, like \"projects/atlas\", without . or ..", subtree)
+	switch clean, err := tree.Subtrees(subtree).Clean(); {
+	case err != nil:
+		return invalid("%v", err)
+	case clean != tree.Subtrees(subtree):
+		return invalid("%.300q is not a subtree; give a path from the top of the tree, like \"projects/atlas\", without . or ..", subtree)
 	case proto.Size(owner) > maxOwnerBytes:
 		return invalid("the owner's user and host names are too long; together they may have %d bytes", maxOwnerBytes-12)
 	case name != "":

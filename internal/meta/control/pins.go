@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -165,10 +165,10 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 	case len(request.Subtree) > 0 && !slices.Equal(request.Subtree, pin.Subtree):
 		shown := "another directory"
 		if privileged {
-			shown = strconv.Quote(cmp.Or(string(pin.Subtree), "."))
+			shown = pin.Subtrees().Quoted()
 		}
-		return false, status.Errorf(codes.FailedPrecondition, "pin %q shows %s, not %q; leave out --subtree to join it, or use another name",
-			pin.Name, shown, request.Subtree)
+		return false, status.Errorf(codes.FailedPrecondition, "pin %q shows %s, not %s; leave out --subtree to join it, or use another name",
+			pin.Name, shown, tree.Subtrees(request.Subtree).Quoted())
 	}
 	if !tied && pin.Id != request.Id { // A repeat gets the first call's answer.
 		if err := checkAge(request, pin.Snapshot, "a pin stays on its snapshot, so use a new name, or allow more"); err != nil {

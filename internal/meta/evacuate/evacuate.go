@@ -75,13 +75,13 @@ type Evacuator struct {
 // route is what the pins of one slice have in common.
 type route struct {
 	snapshot tree.Version
-	subtree  string
+	subtrees tree.Subtrees
 	from, to uint64 // holds
 	uid      uint32 // whose share of the stores it takes
 }
 
 func routeOf(pin *pb.Pin) route {
-	return route{pin.Snapshot.Tree().Version(), string(pin.Subtree), pin.Hold, pin.NextHold, pin.Owner.GetUid()}
+	return route{pin.Snapshot.Tree().Version(), pin.Subtrees(), pin.Hold, pin.NextHold, pin.Owner.GetUid()}
 }
 
 // slice is what some pins can reach.

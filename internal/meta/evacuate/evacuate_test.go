@@ -176,11 +176,12 @@ func lostByMove(top tree.Ino, shown, hold, next *catalogtest.State) map[block.ID
 }
 
 func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
-	var whole, partial, again int // blocks of whole trees, of subtrees, and of pins that had moved before
+	var whole, partial, several, again int // blocks of whole trees, of subtrees, of two at once, and of pins that had moved before
 	for seed := range uint64(20) {
 		e, stores := newEvacuator(t)
 		model, random := catalogtest.New(seed), rand.New(rand.NewPCG(seed, 2))
 		model.Fill("data", 10)
+		model.Fill("env", 10)
 		states := []*catalogtest.State{model.Fold(t, e.Catalog, catalog.Full)}
 		for range 4 {
 			model.Mutate(30)
@@ -200,6 +201,14 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 				}
 			}
 			lost := lostByMove(top, states[shown], states[hold], states[next])
+			if dirs := slices.DeleteFunc(slices.Clone(states[shown].Entries()), func(e tree.Entry) bool { return !e.IsDir() || e.Parent != tree.Root }); i%3 == 1 && len(dirs) > 1 {
+				a, b := dirs[0], dirs[1+random.IntN(len(dirs)-1)]
+				pin.Subtree, top = []byte(tree.JoinSubtrees(a.Name, b.Name)), a.Ino
+				lost = lostByMove(a.Ino, states[shown], states[hold], states[next])
+				second := lostByMove(b.Ino, states[shown], states[hold], states[next])
+				several += min(len(lost), len(second))
+				maps.Copy(lost, second)
+			}
 			pins, want[pin.Id] = append(pins, pin), lost
 			switch {
 			case top != tree.Root:
@@ -222,7 +231,7 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 			require.ElementsMatch(t, slices.Collect(maps.Keys(blocks)), slices.Collect(maps.Keys(stores.kept[id])), "seed %d, pin %s", seed, id)
 		}
 	}
-	assert.Positive(t, min(whole, partial, again), "the histories must reach each kind of pin")
+	assert.Positive(t, min(whole, partial, several, again), "the histories must reach each kind of pin")
 }
 
 // overwritten returns two snapshots, between which every file of a large directory changes.

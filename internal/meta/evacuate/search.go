@@ -102,25 +102,30 @@ func (e *Evacuator) eachFile(ctx context.Context, p *part, fn func(file) error) 
 	return nil
 }
 
-// topOf returns zero if the snapshot lacks the subtree, and so the pins show nothing.
-func (e *Evacuator) topOf(r route) (tree.Ino, error) {
+// subtreesOf leaves out those that the snapshot lacks.
+func (e *Evacuator) subtreesOf(r route) (found []catalog.Subtree, err error) {
 	reader, err := e.Catalog.At(r.snapshot)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer reader.Close()
-	top, err := reader.Resolve(cmp.Or(r.subtree, "."))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+	for _, path := range r.subtrees.Paths() {
+		if top, err := reader.Resolve(cmp.Or(path, ".")); err == nil {
+			found = append(found, catalog.Subtree{Snapshot: r.snapshot, Top: top.Ino})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
-	return top.Ino, err
+	return found, nil
 }
 
 // search gives fn each file with the indexes, in order, of the slices that would lose it.
 // It goes from each hold to the next, and relies on a version living in an unbroken run of
 // snapshots: one that a hold has, an older pin has too, unless it is older still.
 func (e *Evacuator) search(ctx context.Context, all []*slice, fn func(losers []int, f file) error) error {
-	history, subtrees := tree.History(e.Catalog.Snapshots()), make([]catalog.Subtree, len(all))
+	history := tree.History(e.Catalog.Snapshots())
+	var subtrees []catalog.Subtree
+	var sliceOf []int // each subtree
 	var stops tree.History
 	starts := make([]uint64, len(all))
 	for i, s := range all {
@@ -130,11 +135,12 @@ func (e *Evacuator) search(ctx context.Context, all []*slice, fn func(losers []i
 		}
 		starts[i] = from.Number
 		to, hasTo := history.Numbered(s.to)
-		top, err := e.topOf(s.route)
+		its, err := e.subtreesOf(s.route)
 		if err != nil || !hasFrom || !hasTo {
 			return cmp.Or(err, catalog.ErrNoSnapshot)
 		}
-		subtrees[i], stops = catalog.Subtree{Snapshot: s.snapshot, Top: top}, append(stops, from, to)
+		subtrees, stops = append(subtrees, its...), append(stops, from, to)
+		sliceOf = append(sliceOf, slices.Repeat([]int{i}, len(its))...)
 	}
 	stops = stops.With()
 	finder, err := e.Catalog.NewFinder(subtrees)
@@ -146,7 +152,10 @@ func (e *Evacuator) search(ctx context.Context, all []*slice, fn func(losers []i
 		older, newer := stops[i-1], stops[i]
 		err = e.Catalog.ChangedFiles(ctx, older, newer, func(changed tree.Entry) error {
 			found, err := finder.Find(changed.Ino, changed.Version.Number)
-			found = slices.DeleteFunc(found, func(i int) bool { return starts[i] > older.Number || newer.Number > all[i].to })
+			for n, subtree := range found {
+				found[n] = sliceOf[subtree]
+			}
+			found = slices.DeleteFunc(slices.Compact(found), func(i int) bool { return starts[i] > older.Number || newer.Number > all[i].to })
 			if err != nil || len(found) == 0 {
 				return err
 			}

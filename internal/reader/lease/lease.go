@@ -11,10 +11,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/user"
-	"path"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
@@ -106,7 +105,7 @@ func (m *Manager) Finish(done func()) {
 // Request says which pin to join or make.
 type Request struct {
 	Name    string // NAME or @USER/NAME; empty for a pin that ends with its lease
-	Subtree string // a path within the tree
+	Subtree string // a tree.Subtrees, which may be several
 	Owner   *pb.Owner
 	Afresh  bool   // a name that has ended may start again
 	Job     string // a scheduler's job, which gets only the pin that it first got
@@ -141,12 +140,13 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(strings.Split(r.Subtree, "/"), "..") { // After a symbolic link, dropping it would name another directory.
-		return nil, fmt.Errorf("%.300q is not a subtree; give a path from the top of the tree, without \"..\"", r.Subtree)
+	subtrees, err := tree.Subtrees(r.Subtree).Clean()
+	if err != nil {
+		return nil, err
 	}
 	floor := m.highWater.get()
 	request := &pb.PinRequest{
-		Id: uuid.NewString(), Name: name, Subtree: []byte(strings.TrimPrefix(path.Clean("/"+r.Subtree), "/")),
+		Id: uuid.NewString(), Name: name, Subtree: []byte(subtrees),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
 		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell, Shown: m.highWater.shown().named(name),
 		Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix,

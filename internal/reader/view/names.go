@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -36,6 +37,12 @@ func (v *View) child(ctx context.Context, dir tree.Ino, name string) (tree.Entry
 }
 
 func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.Entry, err error) {
+	if ways, err := v.waysIn(ctx, dir); ways != nil || err != nil {
+		if i, found := findName(ways, name); found {
+			return ways[i], nil
+		}
+		return e, cmp.Or(err, fs.ErrNotExist)
+	}
 	key, p := v.host.pages.around(dirKey{v.version, dir}, name)
 	if p == nil && key.After != "" && !v.earnsPage(dir) {
 		return v.lookupRemote(ctx, dir, name)
@@ -86,13 +93,6 @@ func (v *View) askStat(ctx context.Context, ino tree.Ino) (*pb.EntryReply, error
 	return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino)})
 }
 
-// StatInView is Stat for one of the inode's entries below the view's top. It costs more for a file with many names.
-func (v *View) StatInView(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
-	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) {
-		return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino), Within: uint64(v.root.Ino)})
-	})
-}
-
 func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryReply, error)) (tree.Entry, error) {
 	var reply *pb.EntryReply
 	if err := v.wait(ctx, lease.ForListing, func(ctx context.Context) (err error) {
@@ -124,8 +124,16 @@ func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield 
 }
 
 func (v *View) readDir(ctx context.Context, dir tree.Ino, offset int64, detail tree.Detail, yield func(*tree.Entry) bool) error {
-	at := v.host.pages.seek(dirKey{v.version, dir}, offset)
 	var e tree.Entry
+	if ways, err := v.waysIn(ctx, dir); ways != nil || err != nil {
+		for _, e = range ways[min(max(offset, 0), int64(len(ways))):] {
+			if v.walk.saw(&e); !yield(&e) {
+				break
+			}
+		}
+		return err
+	}
+	at := v.host.pages.seek(dirKey{v.version, dir}, offset)
 	for {
 		p, err := v.page(ctx, tree.PageStart{Dir: dir, After: at.after}, detail, true)
 		if err != nil {

@@ -189,6 +189,9 @@ func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
 
 // within returns the path in the view of one in the tree.
 func (m mapper) within(path string) (string, bool) {
+	if m.view.several {
+		return path, m.view.pin.Subtrees().Contain(path)
+	}
 	switch top := string(m.view.pin.Subtree); top {
 	case path:
 		return ".", true

@@ -31,6 +31,11 @@ type Sweeper struct {
 // Sweep visits every file below a directory, in no order. Unlike Walk it keeps several
 // calls under way, and caches nothing.
 func (v *View) Sweep(ctx context.Context, dir tree.Ino, s Sweeper) (err error) {
+	if ways, err := v.waysIn(ctx, dir); err != nil {
+		return err
+	} else if ways != nil {
+		return v.sweepWays(ctx, ways, s)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -55,6 +60,19 @@ func (v *View) Sweep(ctx context.Context, dir tree.Ino, s Sweeper) (err error) {
 		}
 	}
 	return err
+}
+
+func (v *View) sweepWays(ctx context.Context, ways []tree.Entry, s Sweeper) error {
+	for _, way := range ways {
+		err := s.Visit(slices.Values([]*tree.Attr{&way.Attr}))
+		if err == nil && s.Enter(&way.Attr) {
+			err = v.Sweep(ctx, way.Ino, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sweepFrom makes one call. It visits the pages that were asked for or that those lead

@@ -79,7 +79,7 @@ func (t *trail) noteOf(id block.ID) note {
 // namesOf returns the names for a report's path.
 func (v *View) namesOf(packed []byte) []byte {
 	ids, _ := block.UnpackIDs(packed) // The policy has packed them.
-	steps, dirs := make([]list.Step, len(ids)), map[tree.Ino]string{v.root.Ino: string(v.pin.Subtree)}
+	steps, dirs := make([]list.Step, len(ids)), map[tree.Ino]string{v.root.Ino: v.pin.Subtrees().Top()}
 	var allowance list.Allowance
 	for i, id := range ids {
 		n, step := v.trail.noteOf(id), &steps[i]

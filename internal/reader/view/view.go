@@ -13,12 +13,10 @@ package view
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"path"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -116,6 +114,8 @@ type View struct {
 	version tree.Version
 	options Options
 	root    tree.Entry
+	several bool                    // subtrees
+	outline atomic.Pointer[outline] // of those
 
 	// ctx ends on Close, or with ErrStale when the pin does. Prefetches run under it.
 	ctx        context.Context
@@ -140,13 +140,13 @@ type View struct {
 // untimed marks the context of Open's own lookups.
 type untimed struct{}
 
-// Open shows the snapshot, or the subtree of it, that the lease pins. Like the wait
+// Open shows the snapshot, or the subtrees of it, that the lease pins. Like the wait
 // for a pin, it isn't bounded by the read timeout.
 func (h *Host) Open(ctx context.Context, l Lease, options Options) (*View, error) {
-	return h.Enter(ctx, l, options, func(string, *tree.Entry) error { return nil })
+	return h.Enter(ctx, l, options, passAll)
 }
 
-// Enter is Open that first calls pass with each directory above the view's top, and its path in
+// Enter is Open that first calls pass with each directory above the view's subtrees, and its path in
 // the tree, and fails if that does. A made-up one without a path stands for those above the tree.
 func (h *Host) Enter(ctx context.Context, l Lease, options Options, pass func(path string, dir *tree.Entry) error) (*View, error) {
 	v := h.newView(l, options)
@@ -168,23 +168,17 @@ func (v *View) descend(ctx context.Context, pass func(string, *tree.Entry) error
 		dir.SetWays(nil)
 		err = pass("", &above)
 	}
-	subtree, at := string(v.pin.Subtree), "/"
-	if err != nil || subtree == "" {
+	switch {
+	case err != nil || len(v.pin.Subtree) == 0:
+		return dir, err
+	case v.several:
+		return dir, v.drawOutline(ctx, dir, pass)
+	}
+	dirs, err := v.walkTo(ctx, dir, string(v.pin.Subtree), pass)
+	if err != nil {
 		return dir, err
 	}
-	for name := range strings.SplitSeq(subtree, "/") {
-		if err := pass(at, &dir); err != nil {
-			return dir, err
-		}
-		if dir, err = v.lookupRemote(ctx, dir.Ino, name); errors.Is(err, fs.ErrNotExist) || err == nil && !dir.IsDir() {
-			err = lease.Useless{Err: fmt.Errorf("snapshot %d has no directory %q; give a path within the tree, without symbolic links", v.version.Number, subtree)}
-		}
-		if err != nil {
-			break
-		}
-		at = path.Join(at, name)
-	}
-	return dir, err
+	return dirs[len(dirs)-1], nil
 }
 
 func (v *View) setRoot(root tree.Entry) {
@@ -205,6 +199,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 	pin := l.Pin()
 	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.AccountOf(options.User), stats: &counters{}, version: pin.Snapshot.Tree().Version(), options: options}
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
+	v.several = pin.Subtrees().Several()
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.memory.Capacity()), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}

@@ -23,8 +23,8 @@ const (
 
 type ViewRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Pin              string                 `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"` // a name to join or make; empty for a pin that ends with the view
-	Subtree          []byte                 `protobuf:"bytes,2,opt,name=subtree,proto3" json:"subtree,omitempty"`
+	Pin              string                 `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`         // a name to join or make; empty for a pin that ends with the view
+	Subtree          []byte                 `protobuf:"bytes,2,opt,name=subtree,proto3" json:"subtree,omitempty"` // a tree.Subtrees, which may be several
 	LookAhead        bool                   `protobuf:"varint,3,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	ReadTimeoutNanos int64                  `protobuf:"varint,4,opt,name=read_timeout_nanos,json=readTimeoutNanos,proto3" json:"read_timeout_nanos,omitempty"`
 	Path             []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                                             // where the view will show, for reports only

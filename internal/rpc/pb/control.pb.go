@@ -77,7 +77,7 @@ type Pin struct {
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`     // unique for ever
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty for a pin that ends with its view
 	Snapshot    *Snapshot              `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Subtree     []byte                 `protobuf:"bytes,4,opt,name=subtree,proto3" json:"subtree,omitempty"` // a clean relative path; empty for the whole tree
+	Subtree     []byte                 `protobuf:"bytes,4,opt,name=subtree,proto3" json:"subtree,omitempty"` // a clean tree.Subtrees: relative paths with a NUL between two; empty for the whole tree
 	Owner       *Owner                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	CreatedUnix int64                  `protobuf:"varint,6,opt,name=created_unix,json=createdUnix,proto3" json:"created_unix,omitempty"`
 	IdleSeconds int64                  `protobuf:"varint,7,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"` // at least this long since the last renewal, less the site's downtime

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"farsnap/internal/model/tree"
 )
 
 // Each user has their own pin names. NAME means the caller's, and the full name
@@ -61,6 +63,9 @@ func cutUID(name, prefix string) (uid uint32, rest string, found bool) {
 func (p *Pin) SiteWide() bool {
 	return p.Sharing == Sharing_SHARING_UNSET && p.Name != "" && !strings.HasPrefix(p.Name, SlurmPrefix)
 }
+
+// Subtrees returns the directories that the pin shows.
+func (p *Pin) Subtrees() tree.Subtrees { return tree.Subtrees(p.GetSubtree()) }
 
 // Shared reports whether every user may join the pin.
 func (p *Pin) Shared() bool { return p.Sharing == Sharing_SHARING_SHARED }

@@ -26,7 +26,8 @@ func (p *pinner) enter(ctx context.Context, caller *local.Caller, l *lease.Lease
 		which := "a directory"
 		switch {
 		case userOf(caller).May(&dir.Attr, access.Search):
-			if !access.OpenToAll(&dir.Attr, access.Search) {
+			inView := path != "" && l.Pin().Subtrees().Several() // so the kernel guards it
+			if !inView && !access.OpenToAll(&dir.Attr, access.Search) {
 				o.above = append(o.above, pb.FromEntry(dir))
 			}
 			return nil

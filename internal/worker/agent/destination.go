@@ -66,28 +66,32 @@ type PinReport struct {
 		UUID   uuid.UUID `json:"uuid"`
 		Taken  time.Time `json:"taken"`
 	} `json:"snapshot"`
-	Subtree       string `json:"subtree"`
-	SubtreeHidden bool   `json:"subtree_hidden,omitzero"` // it has one, which only its owner and root are told
-	Shared        bool   `json:"shared"`
-	UID           uint32 `json:"uid"`
-	User          string `json:"user"`
-	Host          string `json:"host"`
-	AgeSeconds    int64  `json:"age_seconds"`
-	IdleSeconds   int64  `json:"idle_seconds"` // since the last renewal
-	Hold          uint64 `json:"hold"`
-	Unclaimed     bool   `json:"unclaimed,omitzero"` // it is from before a restore, and nobody can join it
-	Overdue       bool   `json:"overdue,omitzero"`   // it lapses once a worker calls, or its room is needed
+	Subtree       string   `json:"subtree"`
+	Subtrees      []string `json:"subtrees,omitempty"`      // if it has several; Subtree is then empty
+	SubtreeHidden bool     `json:"subtree_hidden,omitzero"` // it has one, which only its owner and root are told
+	Shared        bool     `json:"shared"`
+	UID           uint32   `json:"uid"`
+	User          string   `json:"user"`
+	Host          string   `json:"host"`
+	AgeSeconds    int64    `json:"age_seconds"`
+	IdleSeconds   int64    `json:"idle_seconds"` // since the last renewal
+	Hold          uint64   `json:"hold"`
+	Unclaimed     bool     `json:"unclaimed,omitzero"` // it is from before a restore, and nobody can join it
+	Overdue       bool     `json:"overdue,omitzero"`   // it lapses once a worker calls, or its room is needed
 }
 
 // ReportPin converts a pin, which may be nil.
 func ReportPin(pin *pb.Pin) PinReport {
 	owner, snapshot := pin.GetOwner(), pin.GetSnapshot().Tree()
 	r := PinReport{
-		ID: pin.GetId(), Name: pin.GetName(), Subtree: string(pin.GetSubtree()), SubtreeHidden: pin.GetSubtreeHidden(), Shared: pin != nil && pin.Shared(),
+		ID: pin.GetId(), Name: pin.GetName(), Subtree: pin.Subtrees().Top(), SubtreeHidden: pin.GetSubtreeHidden(), Shared: pin != nil && pin.Shared(),
 		UID: owner.GetUid(), User: owner.GetUser(), Host: owner.GetHost(),
 		AgeSeconds: max(time.Now().Unix()-pin.GetCreatedUnix(), 0), IdleSeconds: pin.GetIdleSeconds(), Hold: pin.GetHold(),
 		Unclaimed: pin.GetUnclaimed(), Overdue: pin.GetOverdue(),
 	}
 	r.Snapshot.Number, r.Snapshot.UUID, r.Snapshot.Taken = snapshot.Number, snapshot.UUID, snapshot.Taken.UTC()
+	if pin.Subtrees().Several() {
+		r.Subtrees = pin.Subtrees().Paths()
+	}
 	return r
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"farsnap/internal/base/config"
@@ -15,11 +16,12 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// scratchWithin returns the scratch directories below subtree, relative to it.
-func scratchWithin(all []config.Scratch, subtree string) (within []config.Scratch) {
-	top := strings.TrimSuffix("/"+subtree, "/") + "/"
+// scratchWithin returns the scratch directories in the subtrees, relative to their view's top.
+func scratchWithin(all []config.Scratch, subtrees tree.Subtrees) (within []config.Scratch) {
+	top := strings.TrimSuffix("/"+subtrees.Top(), "/") + "/"
 	for _, s := range all {
-		if relative, below := strings.CutPrefix(path.Clean("/"+s.Path), top); below && relative != "" {
+		at := path.Clean("/" + s.Path)
+		if relative, below := strings.CutPrefix(at, top); below && relative != "" && subtrees.Contain(at[1:]) {
 			within = append(within, config.Scratch{Path: relative, From: s.From})
 		}
 	}
@@ -27,9 +29,10 @@ func scratchWithin(all []config.Scratch, subtree string) (within []config.Scratc
 }
 
 // checkOutsideScratch refuses a subtree that a scratch directory would hide altogether.
-func checkOutsideScratch(all []config.Scratch, subtree string) error {
+func checkOutsideScratch(all []config.Scratch, subtrees tree.Subtrees) error {
 	for _, s := range all {
-		if at := path.Clean("/" + s.Path); subtree != "" && strings.HasPrefix("/"+subtree+"/", at+"/") {
+		at := path.Clean("/" + s.Path)
+		if subtrees != "" && slices.ContainsFunc(subtrees.Paths(), func(p string) bool { return strings.HasPrefix("/"+p+"/", at+"/") }) {
 			return lease.Closed{Err: fmt.Errorf("on this worker the scratch directory %q hides the subtree; use %q itself, or a subtree above it", s.Path, s.From)}
 		}
 	}

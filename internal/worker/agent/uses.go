@@ -117,9 +117,9 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	var m *mounted
 	var ways []tree.Entry
 	u.behind = l.Behind()
-	subtree := string(l.Pin().Subtree)
-	if err = checkOutsideScratch(a.scratch, subtree); err == nil {
-		ways, u.lacking, err = waysTo(ctx, v, scratchWithin(a.scratch, subtree))
+	subtrees := l.Pin().Subtrees()
+	if err = checkOutsideScratch(a.scratch, subtrees); err == nil {
+		ways, u.lacking, err = waysTo(ctx, v, scratchWithin(a.scratch, subtrees))
 	}
 	if err == nil {
 		m, err = a.addUse(u, o, options, ways)
@@ -161,7 +161,7 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, r *pb.ViewReq
 	if err != nil {
 		return err
 	}
-	tree, err := mounts.Copy(ctx, top, scratchWithin(a.scratch, string(m.Pin.Subtree)), dir == nil && caller.UID != 0)
+	tree, err := mounts.Copy(ctx, top, scratchWithin(a.scratch, m.Pin.Subtrees()), dir == nil && caller.UID != 0)
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,7 @@ var (
 // it waits, and may keep neither that context nor an entry.
 type View interface {
 	Root() tree.Entry
+	Pruned() bool
 	Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error)
 	Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error)
 	StatInView(ctx context.Context, ino tree.Ino) (tree.Entry, error)

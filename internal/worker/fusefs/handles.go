@@ -40,6 +40,10 @@ func (f *FS) checkInView(c *call, node uint64) error {
 	if f.node(tree.Ino(node)) != node {
 		return fs.ErrNotExist // A directory has only one node.
 	}
+	if node != topNode && f.view.Pruned() {
+		_, err := f.view.StatInView(c, tree.Ino(node))
+		return err
+	}
 	for ; node != topNode && f.root.Ino != tree.Root; node = f.node(c.entry.Parent) {
 		if node == fuse.FUSE_ROOT_ID {
 			return fs.ErrNotExist

@@ -110,6 +110,8 @@ func (v *fakeView) Stat(_ context.Context, ino tree.Ino) (tree.Entry, error) {
 	return v.entries[ino], nil
 }
 
+func (*fakeView) Pruned() bool { return false }
+
 // StatInView takes an inode's last entry for the one in the view.
 func (v *fakeView) StatInView(_ context.Context, ino tree.Ino) (tree.Entry, error) {
 	for _, e := range slices.Backward(v.entries) {

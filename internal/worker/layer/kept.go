@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
 )
 
 // The names that are ours in a kept directory. All else there is the job's files, at their paths in the view.
@@ -130,8 +131,8 @@ func (k kept) saveManifest() error { return durable.Save(manifestFile, format, k
 func (k kept) checkBase(base Base, rebase bool) error {
 	switch {
 	case !bytes.Equal(k.Base.Subtree, base.Subtree):
-		return fmt.Errorf("it was kept over the subtree %q, and this job has %q; give that subtree, or another directory",
-			"/"+string(k.Base.Subtree), "/"+string(base.Subtree))
+		return fmt.Errorf("it was kept over the subtree %s, and this job has %s; give that subtree, or another directory",
+			tree.Subtrees(k.Base.Subtree).Quoted(), tree.Subtrees(base.Subtree).Quoted())
 	case k.Base.Snapshot != base.Snapshot && !rebase:
 		return fmt.Errorf("it was kept over snapshot %d, and this job has snapshot %d; give a pin of the first, another directory, "+
 			"or --writable-rebase (--farsnap-writable-rebase in Slurm) to lay it over this one", k.Base.Number, base.Number)

@@ -1,7 +1,6 @@
 package slurm
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,8 +8,8 @@ import (
 	"io"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +17,7 @@ import (
 	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -84,7 +84,7 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	}
 	defer tree.Close()
 	pin := grant.View.Pin
-	top := filepath.Join(options.At, string(pin.Subtree))
+	top := filepath.Join(options.At, pin.Subtrees().Top())
 	if err := show(tree, options.At, top); err != nil {
 		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
 	}
@@ -139,7 +139,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
 			s.job, r.pinName(), asked, pinVariable)
 	}
-	if asked := s.env[subtreeVariable]; asked != "" && !sameSubtree([]byte(asked), r.Subtree, options.At) {
+	if asked := s.env[subtreeVariable]; asked != "" && !sameSubtrees(asked, string(r.Subtree), options.At) {
 		return nil, nil, fmt.Errorf("job %s wasn't submitted with the subtree %.300q that this step asks for; leave out --farsnap-subtree, and unset %s",
 			s.job, asked, subtreeVariable)
 	}
@@ -158,7 +158,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 	// start it again, since that would be a second tree.
 	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own
 	request := &pb.ViewRequest{
-		Pin: r.pinName(), Subtree: withinTree(r.Subtree, options.At), ReadTimeoutNanos: int64(options.ReadTimeout),
+		Pin: r.pinName(), Subtree: []byte(subtreesOf(string(r.Subtree), options.At)), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
 		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge), FirstUseUnix: firstUse,
 	}
@@ -195,19 +195,24 @@ func (s *step) checkAge(snapshot *pb.Snapshot, limit time.Duration) error {
 	return nil
 }
 
-func sameSubtree(a, b []byte, at string) bool {
-	return path.Clean("/"+string(withinTree(a, at))) == path.Clean("/"+string(withinTree(b, at)))
+func sameSubtrees(a, b, at string) bool {
+	first, firstErr := subtreesOf(a, at).Clean()
+	second, secondErr := subtreesOf(b, at).Clean()
+	return a == b || firstErr == nil && secondErr == nil && first == second
 }
 
-// withinTree takes a subtree from the top of the tree, or by the path that jobs see it at.
-func withinTree(subtree []byte, at string) []byte {
-	switch rest, found := bytes.CutPrefix(subtree, []byte(filepath.Clean(at))); {
-	case found && len(rest) == 0:
-		return []byte("/") // An empty subtree would join a pin of any.
-	case found && rest[0] == '/':
-		return rest
+// subtreesOf reads the plug-in's list, which has one on each line: from the top of the tree, or by the path that jobs see it at.
+func subtreesOf(lines, at string) tree.Subtrees {
+	paths := strings.Split(lines, "\n")
+	for i, path := range paths {
+		switch rest, found := strings.CutPrefix(path, filepath.Clean(at)); {
+		case found && rest == "":
+			paths[i] = "/" // An empty subtree would join a pin of any.
+		case found && rest[0] == '/':
+			paths[i] = rest
+		}
 	}
-	return subtree
+	return tree.JoinSubtrees(paths...)
 }
 
 // samePin reports whether two names, however they are written, mean one pin to a user.

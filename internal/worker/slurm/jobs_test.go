@@ -151,6 +151,12 @@ func TestFlagsAndUsers(t *testing.T) {
 		refused(t, r.as(t, alice, "srun", "--farsnap-subtree=private/inner", "true"), "may not enter")
 		refused(t, r.as(t, alice, "salloc", "-Q", "srun", "--farsnap-subtree=project", "true"), "wasn't submitted with the subtree")
 	})
+	t.Run("several subtrees", func(t *testing.T) {
+		script := `echo $FARSNAP_SUBTREES $(ls $DATA $DATA/private | grep -v :); cat $DATA/project/version $DATA/private/inner/version`
+		assert.Equal(t, "private/inner project private project inner\n"+r.newest()+"\n"+r.newest(),
+			ok(t, r.as(t, bob, "salloc", "-Q", "--farsnap-subtree=project", "--farsnap-subtree", r.at+"/private/inner", "srun", "sh", "-c", script)))
+		refused(t, r.as(t, alice, "srun", "--farsnap-subtree=project", "--farsnap-subtree=private/inner", "true"), "may not enter")
+	})
 	t.Run("a shared pin", func(t *testing.T) {
 		tree := r.newest()
 		ok(t, r.as(t, bob, "farsnap", "pin", "--share", "common"))

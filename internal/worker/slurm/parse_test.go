@@ -70,7 +70,7 @@ func TestAPrologKnowsTheSubmissionWithAnyPlugIn(t *testing.T) {
 }
 
 func TestTheTopOfTheTreeIsASubtreeThatWasAskedFor(t *testing.T) {
-	for given, want := range map[string]string{"": "", "/data": "/", "/data/": "/", "/data/a": "/a", "/database": "/database"} {
-		assert.Equal(t, want, string(withinTree([]byte(given), "/data/")), given)
+	for given, want := range map[string]string{"": "", "/data": "/", "/data/": "/", "/data/a": "/a", "/database": "/database", "/data/a\nb": "/a\x00b"} {
+		assert.Equal(t, want, string(subtreesOf(given, "/data/")), given)
 	}
 }

@@ -144,7 +144,7 @@ func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (sel
 // withinPin turns a path within the tree into one from the top of the pin's subtree.
 // A directory above the subtree stands for all of it.
 func withinPin(path string, pin *pb.Pin) (string, error) {
-	names, top := glob.Split(path), glob.Split(string(pin.Subtree))
+	names, top := glob.Split(path), glob.Split(pin.Subtrees().Top())
 	shared := min(len(names), len(top))
 	if !slices.Equal(names[:shared], top[:shared]) {
 		return "", fmt.Errorf("pin %q shows only %q; give a path that starts so", pin.Name, "/"+string(pin.Subtree))

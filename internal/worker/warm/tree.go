@@ -36,7 +36,7 @@ func (v viewTree) List(ctx context.Context, dir tree.Ino, each func(*tree.Entry)
 
 func (v viewTree) Absolute(target string) (within string, found bool, err error) {
 	if within, found, err = v.sourcePath.cut(target); found {
-		within, found = glob.Cut(within, "/"+string(v.Pin().Subtree))
+		within, found = glob.Cut(within, "/"+v.Pin().Subtrees().Top())
 	}
 	return within, found, err
 }
