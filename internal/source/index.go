@@ -7,17 +7,19 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/sent"
 	"farsnap/internal/source/serve"
 )
 
 // index is a catalog as a serve.Index.
 type index struct {
-	catalog *catalog.Catalog
-	wake    func() // the snapshot loop, which drops a damaged catalog
+	catalog   *catalog.Catalog
+	wake      func() // the snapshot loop, which drops a damaged catalog
+	audiences *sent.Audiences
 }
 
 func (s *daemon) indexOf(c *catalog.Catalog) serve.Index {
-	return index{c, func() { s.mu.Update(func() {}) }}
+	return index{c, func() { s.mu.Update(func() {}) }, &sent.Audiences{}}
 }
 
 func (x index) Find(snapshot tree.Snapshot, stub tree.Stub, use func(tree.Link, driver.Ref) error) error {
@@ -34,7 +36,10 @@ func (x index) Find(snapshot tree.Snapshot, stub tree.Stub, use func(tree.Link, 
 	} else if err != nil {
 		return err
 	}
-	return use(entry.Link, driver.Ref{ID: entry.FileID, Ctime: entry.Ctime, Blocks: entry.Blocks, Path: func() (string, error) { return r.Path(stub.Ino) }})
+	return use(entry.Link, driver.Ref{
+		ID: entry.FileID, Ctime: entry.Ctime, Blocks: entry.Blocks, Audience: x.audiences.Of(r, &entry),
+		Path: func() (string, error) { return r.Path(stub.Ino) },
+	})
 }
 
 func (x index) Path(snapshot tree.Snapshot, link tree.Link) string {

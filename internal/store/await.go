@@ -78,6 +78,8 @@ func (c *call) collect() error {
 			c.out.Fields().PulledWireBytes += int64(a.pulled)
 		}
 		switch {
+		case c.arriving && a.err != nil:
+			c.lack(a.id)
 		case errors.Is(a.err, link.ErrGone):
 			c.out.Fields().Gone = a.id.Append(c.out.Fields().Gone)
 			if c.withFrames && !a.id.IsMap() { // Most files need none kept.
@@ -92,7 +94,9 @@ func (c *call) collect() error {
 		case a.frame != nil:
 			c.out.Add(mem.SliceBuffer(a.frame), len(arrived)-i)
 		default:
-			if found, _ := c.answer(a.id, len(arrived)-i); !found {
+			if found, _ := c.answer(a.id, len(arrived)-i); !found && c.arriving {
+				c.lack(a.id)
+			} else if !found {
 				c.miss(a.id)
 			}
 		}

@@ -27,6 +27,7 @@ type call struct {
 	withFrames   bool
 	part         block.Part // that will do of a hydrated block
 	hydratedOnly bool
+	arriving     bool                  // it waits for fetches that are under way all the same
 	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
 	ungrouped    bool                  // that one doesn't place by groups
@@ -76,6 +77,10 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 	}()
 	unfit, refused := c.unfit(), false
 	for i, id := range ids {
+		if c.arriving && c.joinArriving(id) {
+			c.out.Fields().ColdBytes += int64(id.Len())
+			continue
+		}
 		var found, slow bool
 		if c.hydratedOnly || unfit != nil || !c.s.flights.landing(id) {
 			found, slow = c.answer(id, len(ids)-i)

@@ -65,6 +65,7 @@ type flight struct {
 	needed  bool // on this disk, whichever other store has it
 
 	fetch   *link.Fetch
+	misses  int // referrals that led nowhere
 	pulls   []*pull
 	refusal error // the source's answer, while other stores are yet to give theirs
 	search  searchTimer

@@ -27,6 +27,8 @@ const (
 	fetchedBytes
 	fetchedWireBytes
 	reusedBytes
+	matchedBytes
+	unmatchedBytes
 	peerBytes
 	servedBytes
 	evictedBytes
@@ -43,6 +45,8 @@ var counters = [countKinds]prometheus.Counter{
 	fetchedBytes:     counter("fetched_bytes_total", "Contents fetched from the source, before compression."),
 	fetchedWireBytes: counter("fetched_wire_bytes_total", "Frames fetched from the source."),
 	reusedBytes:      counter("reused_bytes_total", "Contents taken from another version of their file, on the source's word."),
+	matchedBytes:     counter("matched_bytes_total", "Contents taken from an identical file, on the source's word."),
+	unmatchedBytes:   counter("unmatched_bytes_total", "Contents asked for again, since the identical file was no longer at the site."),
 	peerBytes:        counter("peer_bytes_total", "Frames received from other stores."),
 	servedBytes:      counter("served_bytes_total", "Frames sent to readers."),
 	evictedBytes:     counter("evicted_bytes_total", "Frames evicted to make room."),

@@ -12,7 +12,6 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/wire"
 )
 
 // A block that an append or a patch left alone needn't cross the link again. The store reads
@@ -85,22 +84,14 @@ func (s *Store) fetchOrReuse(flights []*flight, class pb.Class) {
 		}
 	}
 	s.fetch(nil, plain...)
-	timeout := peerTimeout
-	if class == pb.Class_CLASS_WAITED {
-		timeout = s.timing.reuseLate
-	}
 	for file, flights := range byFile {
-		s.spawn(func() { s.reuse(flights, s.otherVersions(file), timeout) })
+		s.spawn(func() { s.reuse(flights, s.otherVersions(file), class == pb.Class_CLASS_WAITED) })
 	}
 }
 
 // reuse fetches each flight of one file as soon as it has a candidate, and then the rest without.
-func (s *Store) reuse(flights []*flight, versions []tree.Stub, timeout time.Duration) {
+func (s *Store) reuse(flights []*flight, versions []tree.Stub, waited bool) {
 	defer s.fetch(nil, flights...)
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	silence := time.AfterFunc(timeout, cancel)
-	defer silence.Stop()
 	for _, version := range versions {
 		var ids []block.ID
 		byID := map[block.ID]*flight{}
@@ -109,16 +100,15 @@ func (s *Store) reuse(flights []*flight, versions []tree.Stub, timeout time.Dura
 				ids, byID[id] = append(ids, id), f
 			}
 		}
-		// After an error the blocks cross the link.
-		_, _ = s.site.Read(ctx, site.Ask{HydratedOnly: true}, ids, func(frame block.Frame) {
-			silence.Reset(timeout)
-			scratch := wire.Buffers().Get(block.ScratchSize)
-			defer wire.Buffers().Put(scratch)
+		inTime := s.readAtSite(site.Ask{HydratedOnly: true}, ids, waited, func(frame block.Frame) {
 			f := byID[frame.ID()]
-			if candidate, err := frame.CandidateFor(f.id, *scratch); err == nil {
+			if candidate := candidateFor(f.id, frame); candidate != nil {
 				s.fetch(candidate, f)
 			}
 		})
+		if !inTime {
+			return
+		}
 	}
 }
 

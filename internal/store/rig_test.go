@@ -59,6 +59,9 @@ var noise = sync.OnceValue(func() []byte {
 var edits sync.Map
 
 func contents(id block.ID) []byte {
+	if c, ok := copied.Load(id.Stub.Ino); ok {
+		id.Stub.Ino = c.(copyOf).original
+	}
 	value, _ := edits.Load(id)
 	edit, _ := value.(int64)
 	return noise()[(int64(id.Stub.Ino)*7919+id.Index*104729+edit)%(3<<20):][:id.Len()]

@@ -32,7 +32,7 @@ type pull struct {
 //  1. If a store before this one in the block's order is up, forward the request to it, so that
 //     there is one fetch. The order is the same everywhere, so forwarding can't form a cycle.
 //  2. Ask the stores that are likely to hold a copy for what they have.
-//  3. Unless its map shows zeros, fetch it from the source, or reuse another version's. If the source
+//  3. Unless its map shows zeros, fetch it from the source, or reuse another version's or a copy's. If the source
 //     refuses or can't be reached, search does the rest.
 //
 // A step that is slow goes on beside the next, and the first frame lands.
@@ -82,18 +82,27 @@ func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 	defer s.flights.mu.Unlock()
 	for _, f := range flights {
 		if f.fetch == nil && !f.decided.Load() {
-			f.fetch = s.link.FetchUnless(candidate, f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
-			for _, job := range f.also {
-				f.fetch.Share(job)
-			}
+			s.fetchLocked(f, link.Terms{Candidate: candidate, Referable: true})
 		}
+	}
+}
+
+func (s *Store) fetchLocked(f *flight, terms link.Terms) {
+	f.fetch = s.link.FetchUnless(terms, f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
+	for _, job := range f.also {
+		f.fetch.Share(job)
 	}
 }
 
 func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	s.flights.mu.Lock()
 	s.flights.noteAnswerLocked(silentTicks * s.timing.tick)
-	if err != nil {
+	if errors.Is(err, link.ErrReferred) {
+		referral, class := f.fetch.Referral(), f.class
+		s.flights.mu.Unlock()
+		s.refer(f, referral, class)
+		return
+	} else if err != nil {
 		f.refusal, f.search = err, searchTimer{}
 		mapping := errors.Is(err, link.ErrGone) && mayHaveMap(f.id)
 		f.mapping = mapping

@@ -84,6 +84,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 		return stream.SendMsg(r)
 	})
 	c.withFrames, c.hydratedOnly, c.checked = withFrames, request.HydratedOnly, request.Checked && !withFrames
+	c.arriving = request.Arriving && request.HydratedOnly
 	if !request.Signed { // Workers pass on what is signed, so that must be whole.
 		c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
 	}

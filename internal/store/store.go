@@ -38,7 +38,7 @@ type timing struct {
 	// second copies are made again. Copies wait out a reboot.
 	keptLost, copiesLost time.Duration
 	copyLate             time.Duration // after which a fresh block's readers go on without its second copy
-	reuseLate            time.Duration // after which a fetch that a reader is blocked on goes on without another version's block
+	reuseLate            time.Duration // after which a fetch that a reader is blocked on goes on without another version's block, or a copy's
 	linkLost             time.Duration // after which others fetch for a store that doesn't reach the source
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
@@ -84,6 +84,7 @@ type Store struct {
 	recheck   *recheck
 	flights   flights
 	versions  versionCache
+	referrals referrals
 	copies    chan freshBlock // fetched from the source, and not yet offered to others
 	gathering sync.Mutex      // for taking from copies
 	uncopied  atomic.Int64    // blocks in copies, or taken from it and still being sent

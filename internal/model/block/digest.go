@@ -1,24 +1,25 @@
 package block
 
 import (
-	"crypto/sha256"
+	"bytes"
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/blake3"
 	"github.com/zeebo/xxh3"
 )
 
 // DigestSize is the length of a Digest.
-const DigestSize = sha256.Size
+const DigestSize = 32
 
 // Digest proves that two blocks have the same contents. A Sum wouldn't: inode numbers
 // pass between users, and one who could forge a match would read or replace another's bytes.
 type Digest [DigestSize]byte
 
 // DigestOf hashes a block's contents.
-func DigestOf(data []byte) Digest { return sha256.Sum256(data) }
+func DigestOf(data []byte) Digest { return blake3.Sum256(data) }
 
-// Candidate is what a block may hold, going by another version of its file. It is no
+// Candidate is what a block may hold, going by another version or a copy of its file. It is no
 // Frame until the source has found the same digest.
 type Candidate struct {
 	Digest Digest
@@ -39,3 +40,6 @@ func (f Frame) CandidateFor(id ID, scratch []byte) (*Candidate, error) {
 
 // Confirmed returns the frame of a candidate that the source has confirmed.
 func (c *Candidate) Confirmed() Frame { return c.frame }
+
+// IsZeros reports whether a block's contents are all zeros.
+func IsZeros(data []byte) bool { return bytes.Equal(data, zeros[:len(data)]) }

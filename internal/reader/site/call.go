@@ -44,7 +44,7 @@ func (c *call) run() error {
 		defer c.to.reading.Add(-1)
 	}
 	request := &pb.BlockRequest{Ids: block.PackIDs(c.ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.ask.HydratedOnly}
-	request.Signed = c.ask.Signed != nil
+	request.Signed, request.Arriving = c.ask.Signed != nil, c.ask.Arriving
 	request.PartSkip, request.PartLength = int32(c.ask.Part.Skip), int32(c.ask.Part.Length)
 	if c.second {
 		request.Job, request.HydratedOnly = "", true

@@ -20,6 +20,8 @@ type Ask struct {
 	Job   string
 	// HydratedOnly fetches nothing, and reports what is lacking as Missing.
 	HydratedOnly bool
+	// Arriving, with HydratedOnly, waits for the blocks that are being fetched already.
+	Arriving bool
 	// Signed, if set, is lent each frame of a Read after deliver, with a store's proof of it.
 	Signed func(frame block.Frame, proof []byte)
 	// Part, unless zero, lets a store send just that of each block, in a partial frame.

@@ -167,9 +167,11 @@ type LinkAsk struct {
 	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
 	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`          // block.PackIDs, one for each ticket
-	Also          bool                   `protobuf:"varint,5,opt,name=also,proto3" json:"also,omitempty"`       // without `ids`: the tickets keep their places, and get one more in this account's queue
-	Digests       []byte                 `protobuf:"bytes,20,opt,name=digests,proto3" json:"digests,omitempty"` // none, or for each id the block.Digest of what the store could use in its place
+	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`               // block.PackIDs, one for each ticket
+	Also          bool                   `protobuf:"varint,5,opt,name=also,proto3" json:"also,omitempty"`            // without `ids`: the tickets keep their places, and get one more in this account's queue
+	Digests       []byte                 `protobuf:"bytes,20,opt,name=digests,proto3" json:"digests,omitempty"`      // none, or for each id the block.Digest of what the store could use in its place
+	Referable     bool                   `protobuf:"varint,30,opt,name=referable,proto3" json:"referable,omitempty"` // a referral will do
+	Missed        []byte                 `protobuf:"bytes,31,opt,name=missed,proto3" json:"missed,omitempty"`        // none, or for each id the block to which it was referred in vain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,20 @@ func (x *LinkAsk) GetDigests() []byte {
 	return nil
 }
 
+func (x *LinkAsk) GetReferable() bool {
+	if x != nil {
+		return x.Referable
+	}
+	return false
+}
+
+func (x *LinkAsk) GetMissed() []byte {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
 // LinkReceipt acknowledges the oldest unacknowledged batch of its call. The
 // first acknowledges nothing, and joins the call to a session.
 type LinkReceipt struct {
@@ -304,12 +320,14 @@ func (x *LinkReceipt) GetExpress() bool {
 type LinkReplies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tickets       []uint64               `protobuf:"varint,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`            // one for each of `tickets`
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`        // no held snapshot has the block
-	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"`    // the source's disk keeps giving an error
-	Same          []uint64               `protobuf:"varint,20,rep,packed,name=same,proto3" json:"same,omitempty"`       // the block has the digest that came with the request
-	Padding       []byte                 `protobuf:"bytes,21,opt,name=padding,proto3" json:"padding,omitempty"`         // to measure the link; it is ignored
-	Doubted       []uint64               `protobuf:"varint,22,rep,packed,name=doubted,proto3" json:"doubted,omitempty"` // no answer yet: the source can't tell whether it has the block, and goes on trying
+	Frames        [][]byte               `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`              // one for each of `tickets`
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`          // no held snapshot has the block
+	Failed        []uint64               `protobuf:"varint,4,rep,packed,name=failed,proto3" json:"failed,omitempty"`      // the source's disk keeps giving an error
+	Same          []uint64               `protobuf:"varint,20,rep,packed,name=same,proto3" json:"same,omitempty"`         // the block has the digest that came with the request
+	Padding       []byte                 `protobuf:"bytes,21,opt,name=padding,proto3" json:"padding,omitempty"`           // to measure the link; it is ignored
+	Doubted       []uint64               `protobuf:"varint,22,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`   // no answer yet: the source can't tell whether it has the block, and goes on trying
+	Referred      []uint64               `protobuf:"varint,30,rep,packed,name=referred,proto3" json:"referred,omitempty"` // the destination has been sent the same bytes as another block
+	Referrals     []byte                 `protobuf:"bytes,31,opt,name=referrals,proto3" json:"referrals,omitempty"`       // a block.Referral for each of `referred`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +407,20 @@ func (x *LinkReplies) GetPadding() []byte {
 func (x *LinkReplies) GetDoubted() []uint64 {
 	if x != nil {
 		return x.Doubted
+	}
+	return nil
+}
+
+func (x *LinkReplies) GetReferred() []uint64 {
+	if x != nil {
+		return x.Referred
+	}
+	return nil
+}
+
+func (x *LinkReplies) GetReferrals() []byte {
+	if x != nil {
+		return x.Referrals
 	}
 	return nil
 }
@@ -688,17 +720,19 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\aoverdue\x18\a \x03(\x04R\aoverdue\"&\n" +
 	"\n" +
 	"LinkStalls\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x04R\atickets\"\xa6\x01\n" +
+	"\atickets\x18\x01 \x03(\x04R\atickets\"\xdc\x01\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04also\x18\x05 \x01(\bR\x04also\x12\x18\n" +
-	"\adigests\x18\x14 \x01(\fR\adigests\"A\n" +
+	"\adigests\x18\x14 \x01(\fR\adigests\x12\x1c\n" +
+	"\treferable\x18\x1e \x01(\bR\treferable\x12\x16\n" +
+	"\x06missed\x18\x1f \x01(\fR\x06missed\"A\n" +
 	"\vLinkReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
-	"\aexpress\x18\x02 \x01(\bR\aexpress\"\xb3\x01\n" +
+	"\aexpress\x18\x02 \x01(\bR\aexpress\"\xed\x01\n" +
 	"\vLinkReplies\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06frames\x18\x02 \x03(\fR\x06frames\x12\x12\n" +
@@ -706,7 +740,9 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\x06failed\x18\x04 \x03(\x04R\x06failed\x12\x12\n" +
 	"\x04same\x18\x14 \x03(\x04R\x04same\x12\x18\n" +
 	"\apadding\x18\x15 \x01(\fR\apadding\x12\x18\n" +
-	"\adoubted\x18\x16 \x03(\x04R\adoubted\"\xab\x02\n" +
+	"\adoubted\x18\x16 \x03(\x04R\adoubted\x12\x1a\n" +
+	"\breferred\x18\x1e \x03(\x04R\breferred\x12\x1c\n" +
+	"\treferrals\x18\x1f \x01(\fR\treferrals\"\xab\x02\n" +
 	"\n" +
 	"LinkLimits\x126\n" +
 	"\x15link_bytes_per_second\x18\x01 \x01(\x03H\x00R\x12linkBytesPerSecond\x88\x01\x01\x126\n" +

@@ -206,6 +206,7 @@ type BlockRequest struct {
 	Checked      bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
 	Down         []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
 	Groups       bool                   `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                                // the caller is a store that places blocks by groups
+	Arriving     bool                   `protobuf:"varint,35,opt,name=arriving,proto3" json:"arriving,omitempty"`                            // with hydrated_only: wait for the blocks that the source has been asked for already
 	Signed       bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
 	// Read: the block.Part that will do of each block. A store may send the whole frame all the same.
 	PartSkip      int32 `protobuf:"varint,14,opt,name=part_skip,json=partSkip,proto3" json:"part_skip,omitempty"`
@@ -296,6 +297,13 @@ func (x *BlockRequest) GetDown() []string {
 func (x *BlockRequest) GetGroups() bool {
 	if x != nil {
 		return x.Groups
+	}
+	return false
+}
+
+func (x *BlockRequest) GetArriving() bool {
+	if x != nil {
+		return x.Arriving
 	}
 	return false
 }
@@ -1317,7 +1325,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\rR\x05parts\":\n" +
 	"\fDigestsReply\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\rR\x06counts\x12\x12\n" +
-	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xb2\x02\n" +
+	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xce\x02\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x10\n" +
@@ -1326,7 +1334,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
 	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
-	"\x06groups\x18- \x01(\bR\x06groups\x12\x16\n" +
+	"\x06groups\x18- \x01(\bR\x06groups\x12\x1a\n" +
+	"\barriving\x18# \x01(\bR\barriving\x12\x16\n" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
 	"\vpart_length\x18\x0f \x01(\x05R\n" +

@@ -21,6 +21,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 )
 
@@ -87,6 +88,8 @@ type Ref struct {
 	// Path works out one of the file's paths in that snapshot, relative to its
 	// top, for file systems that can't open by id.
 	Path func() (string, error)
+	// Audience is for the link, and of no use to a driver.
+	Audience access.Audience
 }
 
 // Reader reads one file of one snapshot, from any number of goroutines.

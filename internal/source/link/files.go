@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
@@ -45,7 +46,7 @@ func newFiles(open func(context.Context, tree.Stub) (driver.Reader, error)) *fil
 
 // read fills p with a block. Only open can say that a version is gone: the
 // snapshot that a file was opened in may go while another has the same bytes.
-func (fs *files) read(ctx context.Context, id block.ID, p []byte) error {
+func (fs *files) read(ctx context.Context, id block.ID, p []byte) (audience access.Audience, _ error) {
 	for tries := 1; ; tries++ {
 		f := fs.acquire(id.Stub)
 		f.once.Do(func() { f.reader, f.err = fs.open(ctx, id.Stub) })
@@ -53,15 +54,17 @@ func (fs *files) read(ctx context.Context, id block.ID, p []byte) error {
 		if err == nil {
 			err = readBlock(f.reader, id, p)
 		}
-		if err != nil {
+		if known, ok := f.reader.(Audienced); ok && err == nil {
+			audience = known.Audience()
+		} else if err != nil {
 			fs.forget(id.Stub, f)
 		}
 		fs.release(f)
 		switch released := errors.Is(err, driver.ErrGone); {
 		case err == nil || f.err != nil || !released && tries > 1:
-			return err
+			return audience, err
 		case tries == maxReopens:
-			return fmt.Errorf("%w: it opens, but differs from its snapshot at every read", driver.ErrUnreadable)
+			return audience, fmt.Errorf("%w: it opens, but differs from its snapshot at every read", driver.ErrUnreadable)
 		}
 	}
 }

@@ -218,12 +218,14 @@ func TestAReadOutlivesTheSnapshotThatItsFileWasOpenedIn(t *testing.T) {
 		if i == 2 {
 			d.releases.Add(1)
 		}
-		require.NoError(t, fs.read(t.Context(), id, p))
+		_, err := fs.read(t.Context(), id, p)
+		require.NoError(t, err)
 		assert.True(t, slices.Equal(contents(id), p))
 	}
 	assert.EqualValues(t, 2, d.opened.Load())
 	for ino := range 2 * maxCachedFiles {
-		require.NoError(t, fs.read(t.Context(), blockOf(noise, ino, block.Size+1, 1), p[:1]))
+		_, err := fs.read(t.Context(), blockOf(noise, ino, block.Size+1, 1), p[:1])
+		require.NoError(t, err)
 	}
 	assert.EqualValues(t, maxCachedFiles, d.open.Load())
 	fs.closeAll()
@@ -238,7 +240,7 @@ func TestOnlyOpenSaysThatAVersionIsGone(t *testing.T) {
 			d.releases.Store(min(d.opened.Load(), releases))
 			return reader, err
 		})
-		err := fs.read(t.Context(), blockOf(noise, 1, 1, 0), []byte{0})
+		_, err := fs.read(t.Context(), blockOf(noise, 1, 1, 0), []byte{0})
 		assert.NotErrorIs(t, err, driver.ErrGone)
 		assert.Equal(t, releases < maxReopens, err == nil)
 		assert.Zero(t, d.open.Load())

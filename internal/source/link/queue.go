@@ -86,12 +86,12 @@ type request struct {
 	session *session
 	ticket  uint64
 	id      block.ID
-	digest  *block.Digest // of what the store has already, if anything
-	job     *account
-	owner   owner
-	urgent  bool // it ranks above streams, on its owner's allowance
-	aside   bool // it is being read without a slot
-	trial   bool // that read began after another of its file had hung
+	terms
+	job    *account
+	owner  owner
+	urgent bool // it ranks above streams, on its owner's allowance
+	aside  bool // it is being read without a slot
+	trial  bool // that read began after another of its file had hung
 	// places lists this and the requests that hold the same ticket's place in others' queues.
 	// The first to be served ends them all.
 	places *[]*request
@@ -232,7 +232,7 @@ func (s *Server) alsoLocked(r *request, class pb.Class, o owner, now time.Time) 
 		r.places = &[]*request{r}
 	}
 	if r.postponed == nil && len(*r.places) <= pb.MaxAlso && s.queued < maxQueued/2 {
-		other := &request{session: r.session, ticket: r.ticket, id: r.id, digest: r.digest, cost: r.cost, places: r.places}
+		other := &request{session: r.session, ticket: r.ticket, id: r.id, terms: r.terms, cost: r.cost, places: r.places}
 		*r.places = append(*r.places, other)
 		s.placeLocked(other, class, o, now)
 	}

@@ -22,10 +22,12 @@ func (s *Server) read(r *request) reply {
 	pool := wire.Buffers()
 	buffer := pool.Get(block.HeaderSize + r.id.Len())
 	data := (*buffer)[block.HeaderSize:]
-	err := s.files.read(s.ctx, r.id, data)
-	if err == nil && r.digest != nil && block.DigestOf(data) == *r.digest {
-		pool.Put(buffer)
-		return reply{ticket: r.ticket, err: errSame}
+	audience, err := s.files.read(s.ctx, r.id, data)
+	if err == nil {
+		if answer, ok := s.spare(r, data, audience); ok {
+			pool.Put(buffer)
+			return answer
+		}
 	}
 	if err == nil && looksRandom(data) {
 		*buffer = block.Seal((*buffer)[:0], r.id, data, block.Plain)

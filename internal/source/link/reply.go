@@ -19,14 +19,18 @@ const framesField = 2
 // errSame stands in for a frame whose contents the store has already.
 var errSame = errors.New("the block has the request's digest")
 
+// errReferred stands in for one whose contents the destination has been sent as another block.
+var errReferred = errors.New("the block is a copy")
+
 // errPadding stands in for a batch's worth of bytes that answer no ticket.
 var errPadding = errors.New("padding")
 
 // reply is the answer to one ticket.
 type reply struct {
-	ticket uint64
-	frame  mem.Buffer
-	err    error
+	ticket   uint64
+	frame    mem.Buffer
+	err      error
+	referral *block.Referral // with errReferred
 }
 
 // size counts an error as a header, so that a flood of them also fills the window.
@@ -35,6 +39,8 @@ func (r reply) size() int64 {
 		return 0 // Nothing is sent.
 	} else if errors.Is(r.err, errPadding) {
 		return batchSize
+	} else if errors.Is(r.err, errReferred) {
+		return block.ReferralSize
 	} else if r.err != nil {
 		return block.HeaderSize
 	}
@@ -60,6 +66,8 @@ func (rs replies) Buffers() mem.BufferSlice {
 			_, _ = rand.Read(rest.Padding) // A tunnel may compress. It never fails.
 		case errors.Is(r.err, errSame):
 			rest.Same = append(rest.Same, r.ticket)
+		case errors.Is(r.err, errReferred):
+			rest.Referred, rest.Referrals = append(rest.Referred, r.ticket), r.referral.Append(rest.Referrals)
 		case errors.Is(r.err, errDoubt):
 			rest.Doubted = append(rest.Doubted, r.ticket)
 		default:

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,9 +54,10 @@ type account struct {
 	name, user          string
 	raw, wire           int64
 	queued, queuedBytes int64
-	sorted              time.Time // when a turn of the job last came to a stream's block that had queued long
-	sortedBlock         block.ID  // the block that last took such a turn, until the turn is given back
-	sortedTo            uint64    // the session that it went to
+	sorted              time.Time     // when a turn of the job last came to a stream's block that had queued long
+	sortedBlock         block.ID      // the block that last took such a turn, until the turn is given back
+	sortedTo            uint64        // the session that it went to
+	outright            *atomic.Int32 // see sentAfterMiss; it needs no lock
 
 	// As of the last measurement.
 	measuredRaw, measuredWire int64
@@ -83,7 +85,7 @@ func (l *ledger) job(o owner) *account {
 		o = owner{job: otherJobs}
 	}
 	if l.jobs[o] == nil {
-		l.jobs[o] = &account{name: o.job, user: o.user}
+		l.jobs[o] = &account{name: o.job, user: o.user, outright: new(atomic.Int32)}
 	}
 	l.jobs[o].active = l.measured
 	return l.jobs[o]

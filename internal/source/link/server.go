@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/sent"
 )
 
 const (
@@ -33,6 +34,7 @@ type Server struct {
 	PathOf func(tree.Stub) string
 
 	files       *files
+	sent        *sent.Memory
 	cores       block.Cores
 	ctx         context.Context // ends with Run
 	cancel      context.CancelFunc
@@ -84,7 +86,7 @@ type service struct {
 // on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads+maxAside),
+		files: newFiles(open), sent: sent.NewMemory(), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads+maxAside),
 		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey][]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack, minWindow), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},

@@ -142,8 +142,9 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 	}
 	for _, ask := range batch.Asks {
 		ids, err := block.UnpackIDs(ask.Ids)
-		digestsFit := len(ask.Digests) == 0 || len(ask.Digests) == len(ids)*block.DigestSize
-		if err != nil || !digestsFit || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != pb.BlockClass(ask.Class) {
+		missed, missedErr := block.UnpackIDs(ask.Missed)
+		termsFit := (len(ask.Digests) == 0 || len(ask.Digests) == len(ids)*block.DigestSize) && (len(missed) == 0 || len(missed) == len(ids))
+		if err != nil || missedErr != nil || !termsFit || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != pb.BlockClass(ask.Class) {
 			return status.Error(codes.InvalidArgument, "malformed request for blocks; run the same release at both sites")
 		}
 		if len(se.requests)+len(ids) > pb.BlockClasses*pb.MaxAsked || s.queued+len(ids) > maxQueued {
@@ -160,10 +161,7 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 				s.withdrawLocked(r)
 			}
 			if len(ids) > 0 {
-				r = &request{session: se, ticket: ticket, id: ids[i], cost: int64(block.HeaderSize + ids[i].Len())}
-				if len(ask.Digests) > 0 {
-					r.digest = (*block.Digest)(ask.Digests[i*block.DigestSize:])
-				}
+				r = &request{session: se, ticket: ticket, id: ids[i], cost: int64(block.HeaderSize + ids[i].Len()), terms: termsOf(ask, missed, i)}
 			}
 			if r != nil {
 				s.enqueueBlockLocked(r, ask.Class, o, now)

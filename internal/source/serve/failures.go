@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/printable"
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -56,7 +57,11 @@ type watchedReader struct {
 	stub     tree.Stub
 	snapshot tree.Snapshot
 	link     tree.Link
+	audience access.Audience
 }
+
+// Audience implements link.Audienced.
+func (r *watchedReader) Audience() access.Audience { return r.audience }
 
 func (r *watchedReader) Data(offset int64) tree.Range { return driver.Data(r.Reader, offset) }
 

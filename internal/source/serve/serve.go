@@ -120,7 +120,7 @@ func (f *Files) openIn(ctx context.Context, index Index, snapshot tree.Snapshot,
 			// Asking might hang. The cause isn't wrapped, since it says nothing of this file.
 			return fmt.Errorf("snapshot %d can't be seen: %s", snapshot.Number, doubt.Error())
 		}
-		watched.link = link
+		watched.link, watched.audience = link, ref.Audience
 		if watched.Reader, err = f.Driver.Open(ctx, snapshot.UUID, ref); err != nil {
 			return &readFailure{snapshot: snapshot, link: link, offset: opening, err: err}
 		}

@@ -62,10 +62,10 @@ type Fetch struct {
 	id     block.ID
 	ticket uint64
 	done   func(block.Frame, error)
-	// candidate, if there is one, is the answer when the source has the same digest.
-	candidate *block.Candidate
-	// wireBytes is set before done is called.
+	terms  Terms
+	// These two are set before done is called.
 	wireBytes int
+	referral  *block.Referral
 	doubted   atomic.Bool
 
 	// client.mu guards the rest.
@@ -164,12 +164,22 @@ func (c *Client) Close() error {
 // is its to keep, or with ErrGone or ErrSourceRead. Calls come from several
 // goroutines with no lock held. While they block, the source sends this store less.
 func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
-	return c.FetchUnless(nil, id, class, job, done)
+	return c.FetchUnless(Terms{}, id, class, job, done)
 }
 
-// FetchUnless is Fetch, but if the candidate is right, done gets that and nothing is sent.
-func (c *Client) FetchUnless(candidate *block.Candidate, id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
-	f := &Fetch{client: c, id: id, done: done, candidate: candidate, class: pb.BlockClass(class), job: pb.LinkName(job)}
+// Terms say what will do in place of a frame from the source.
+type Terms struct {
+	// Candidate, if there is one, is the answer when the source has the same digest.
+	Candidate *block.Candidate
+	// Referable lets the fetch end with ErrReferred.
+	Referable bool
+	// Missed is the block to which an earlier fetch was referred in vain.
+	Missed *block.ID
+}
+
+// FetchUnless is Fetch, but sends nothing if the terms can be met without.
+func (c *Client) FetchUnless(terms Terms, id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
+	f := &Fetch{client: c, id: id, done: done, terms: terms, class: pb.BlockClass(class), job: pb.LinkName(job)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tickets++
@@ -181,6 +191,9 @@ func (c *Client) FetchUnless(candidate *block.Candidate, id block.ID, class pb.C
 // WireBytes returns what the frame took on the link, once done has been called with it.
 // That is zero for a candidate.
 func (f *Fetch) WireBytes() int { return f.wireBytes }
+
+// Referral returns the source's answer, once done has been called with ErrReferred.
+func (f *Fetch) Referral() block.Referral { return *f.referral }
 
 // Doubted reports whether the source has tried the block, and said that it can't tell whether it has it.
 func (f *Fetch) Doubted() bool { return f.doubted.Load() }
@@ -265,13 +278,15 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		job       string
 		promotion bool
 		digests   bool
+		referable bool
+		missed    bool
 		also      bool
 	}
 	groups, room := map[group]*pb.LinkAsk{}, maxBatch
 	add := func(f *Fetch, key group) *pb.LinkAsk {
 		ask := groups[key]
 		if ask == nil {
-			ask = &pb.LinkAsk{Class: key.class, Account: key.job, Also: key.also}
+			ask = &pb.LinkAsk{Class: key.class, Account: key.job, Also: key.also, Referable: key.referable}
 			groups[key], batch.Asks = ask, append(batch.Asks, ask)
 		}
 		ask.Tickets = append(ask.Tickets, f.ticket)
@@ -282,10 +297,13 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		for _, job := range f.also {
 			c.shared = append(c.shared, sharing{f, job})
 		}
-		ask := add(f, group{class: f.class, job: f.job, digests: f.candidate != nil})
+		ask := add(f, group{class: f.class, job: f.job, digests: f.terms.Candidate != nil, referable: f.terms.Referable, missed: f.terms.Missed != nil})
 		ask.Ids = f.id.Append(ask.Ids)
-		if f.candidate != nil {
-			ask.Digests = append(ask.Digests, f.candidate.Digest[:]...)
+		if f.terms.Candidate != nil {
+			ask.Digests = append(ask.Digests, f.terms.Candidate.Digest[:]...)
+		}
+		if f.terms.Missed != nil {
+			ask.Missed = f.terms.Missed.Append(ask.Missed)
 		}
 	}
 	o := &c.overdue

@@ -154,6 +154,10 @@ func (c *Client) deliver(batch *pb.LinkReplies) error {
 			return fmt.Errorf("%w from the source", block.ErrDamaged)
 		}
 	}
+	referrals, err := block.UnpackReferrals(batch.Referrals)
+	if err != nil || len(referrals) != len(batch.Referred) {
+		return fmt.Errorf("%w: a referral from the source", block.ErrDamaged)
+	}
 	fetches, err := c.claim(batch)
 	for i, f := range fetches {
 		switch {
@@ -166,9 +170,12 @@ func (c *Client) deliver(batch *pb.LinkReplies) error {
 				f.done(frames[i], nil)
 			}
 		case i < len(batch.Frames)+len(batch.Same):
-			f.done(f.candidate.Confirmed(), nil)
+			f.done(f.terms.Candidate.Confirmed(), nil)
 		case i < len(batch.Frames)+len(batch.Same)+len(batch.Gone):
 			f.done(nil, ErrGone)
+		case i >= len(fetches)-len(referrals):
+			f.referral = &referrals[i-(len(fetches)-len(referrals))]
+			f.done(nil, ErrReferred)
 		default:
 			f.done(nil, ErrSourceRead)
 		}
@@ -186,7 +193,7 @@ func (c *Client) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
 		}
 	}
 	for _, ticket := range batch.Same {
-		if f := c.asked[ticket]; f != nil && f.candidate == nil {
+		if f := c.asked[ticket]; f != nil && f.terms.Candidate == nil {
 			return nil, fmt.Errorf("%w: the source confirmed no digest for %v", block.ErrDamaged, f.id)
 		}
 	}
@@ -195,7 +202,7 @@ func (c *Client) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
 			f.doubted.Store(true)
 		}
 	}
-	tickets := slices.Concat(batch.Tickets, batch.Same, batch.Gone, batch.Failed)
+	tickets := slices.Concat(batch.Tickets, batch.Same, batch.Gone, batch.Failed, batch.Referred)
 	fetches := make([]*Fetch, len(tickets))
 	for i, ticket := range tickets {
 		if fetches[i] = c.asked[ticket]; fetches[i] != nil {

@@ -14,6 +14,7 @@ import (
 var (
 	ErrGone       = errors.New("the source no longer holds this version of the file")
 	ErrSourceRead = errors.New("the source could not read the file; see its log")
+	ErrReferred   = errors.New("the source has sent the same bytes before")
 )
 
 var sessionsLost = promauto.NewCounter(prometheus.CounterOpts{
