@@ -26,14 +26,15 @@ func (r *run) asked(ctx context.Context) map[string]Asked {
 		if kind := lab.KindOf(name); kind != "catalog" && kind != "store" {
 			continue
 		}
-		if a, err := readAsked(ctx, r.cluster.StatusURL(name)+"metrics"); err == nil {
+		if a, err := ReadAsked(ctx, r.cluster.StatusURL(name)+"metrics"); err == nil {
 			all[name] = a
 		}
 	}
 	return all
 }
 
-func readAsked(ctx context.Context, url string) (Asked, error) {
+// ReadAsked returns a node's totals, from the address of its metrics.
+func ReadAsked(ctx context.Context, url string) (Asked, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	a := Asked{Calls: map[string]int64{}}
@@ -60,19 +61,28 @@ func readAsked(ctx context.Context, url string) (Asked, error) {
 
 // askedBetween sums over the nodes that answered the second time.
 func askedBetween(before, after map[string]Asked) Asked {
-	sum := Asked{Calls: map[string]int64{}}
+	var sum Asked
 	for name, a := range after {
-		sum.Connections += max(a.Connections-before[name].Connections, 0) // It may have restarted.
-		for method, n := range a.Calls {
-			if n -= before[name].Calls[method]; n > 0 {
-				sum.Calls[method] += n
-			}
-		}
+		sum.AddGrowth(before[name], a)
 	}
 	return sum
 }
 
-func (a Asked) allCalls() (sum int64) {
+// AddGrowth adds what one node was asked between two readings.
+func (a *Asked) AddGrowth(before, after Asked) {
+	if a.Calls == nil {
+		a.Calls = map[string]int64{}
+	}
+	a.Connections += max(after.Connections-before.Connections, 0) // It may have restarted.
+	for method, n := range after.Calls {
+		if n -= before.Calls[method]; n > 0 {
+			a.Calls[method] += n
+		}
+	}
+}
+
+// AllCalls adds up the methods.
+func (a *Asked) AllCalls() (sum int64) {
 	for _, n := range a.Calls {
 		sum += n
 	}

@@ -147,7 +147,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	row(w, "WAN", "%s to the destination, %s back", size(r.ToDestination), size(r.ToSource))
 	if r.Asked.Connections > 0 {
-		row(w, "The nodes served", "%d calls, on %d new connections", r.Asked.allCalls(), r.Asked.Connections)
+		row(w, "The nodes served", "%d calls, on %d new connections", r.Asked.AllCalls(), r.Asked.Connections)
 	}
 	if r.SharedDistinct > 0 {
 		row(w, "Shared set", "%s sent, %.3f times the distinct bytes", size(r.SharedBytes), r.SharedRatio)

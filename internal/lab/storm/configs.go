@@ -1,7 +1,9 @@
 package storm
 
 import (
+	"cmp"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,6 +28,9 @@ func (m *machine) names() (names []string) {
 	case source:
 		return []string{lab.Source}
 	case worker:
+		if m.Clients > 0 {
+			return nil
+		}
 		first, count := m.workersOn(m.Index)
 		for i := range count {
 			names = append(names, burst.WorkerName(first+i))
@@ -73,7 +78,13 @@ func (m *machine) config(name string, i int) table {
 	if m.emulatesLink() {
 		site["source"] = m.address(m.Source, linkPort)
 	}
-	return table{"destination": site, "node": node}
+	return table{"destination": site, "node": node, "status": table{"listen": m.statusAddress()}}
+}
+
+// statusAddress is where this machine's node has its metrics, for this machine alone.
+func (m *machine) statusAddress() string {
+	host, port, _ := net.SplitHostPort(m.listen(statusPort))
+	return net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
 }
 
 // writeConfigs issues this machine's certificates, and writes its configs.
@@ -94,20 +105,21 @@ func (m *machine) writeConfigs(settings []string) error {
 	if err != nil {
 		return err
 	}
-	for i, name := range m.names() {
+	names := m.names()
+	if m.role == worker {
+		names = append(names, siteConfig)
+	}
+	for i, name := range names {
 		cfg := m.config(name, i)
+		if name == siteConfig {
+			delete(cfg, "agent")
+		}
 		overlay(cfg, extra)
 		if cfg["tls"], err = ca.Issue(certs, name, pki.Role(m.role)); err != nil {
 			return err
 		}
 		if err := m.writeConfig(name, cfg); err != nil {
 			return err
-		}
-		if m.role == worker && i == 0 {
-			delete(cfg, "agent")
-			if err := m.writeConfig(siteConfig, cfg); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

@@ -44,6 +44,7 @@ type machine struct {
 type result struct {
 	Workers *workload.Result `json:",omitempty"`
 	Usage   burst.Usages
+	Asked   burst.Asked `json:",omitzero"` // a node's
 	Samples []Sample
 	Touched float64
 	// Problems spoil the run, and Notes don't.
@@ -195,7 +196,7 @@ func (m *machine) start(ctx context.Context) error {
 	if _, err := m.member.pass(ctx, arrival{Step: stopped}); err != nil {
 		return err
 	}
-	restarts := m.cluster.PID(m.names()[0]) == 0
+	restarts := m.role == source && m.cluster.PID(m.names()[0]) == 0
 	if m.role != worker {
 		if err := m.cluster.Start(ctx, lab.All); err != nil {
 			return err
@@ -210,7 +211,7 @@ func (m *machine) start(ctx context.Context) error {
 	limited, cancel := context.WithTimeoutCause(ctx, m.Wait, errors.New("the site doesn't serve"))
 	defer cancel()
 	serves := arrival{Step: siteServes, Head: m.head}
-	if m.role == source && restarts {
+	if restarts {
 		serves.Head, err = burst.AwaitSource(limited, m.cluster, m.head)
 	} else if m.role == catalog && m.rank == 0 {
 		stores := slices.DeleteFunc(up.Present, func(machine int) bool { return !slices.Contains(m.Stores, machine) })
@@ -238,6 +239,9 @@ func (m *machine) group(plan workload.Plan) (*workload.Group, error) {
 	team.First, team.Count = m.workersOn(m.Index)
 	for _, name := range m.names() {
 		team.Configs = append(team.Configs, m.cluster.Config(name))
+	}
+	if m.Clients > 0 {
+		team.Configs, team.MountDir, team.CacheSize = []string{team.SiteConfig}, "", m.CacheSize
 	}
 	return team.Group()
 }
@@ -267,7 +271,7 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 	if err != nil {
 		return err
 	}
-	before, err := m.sent(ctx)
+	before, err := m.count(ctx)
 	if err != nil {
 		return err
 	}
@@ -309,12 +313,13 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 	if err = errors.Join(err, endFaults()); err != nil {
 		return err
 	}
-	after, sentErr := m.sent(ctx)
+	after, countErr := m.count(ctx)
 	r.LinkBytes, r.Shared = after.since(before)
+	r.Asked.AddGrowth(before.asked, after.asked)
 	if m.role == source && workErr != nil {
 		r.Problems, workErr = append(r.Problems, workErr.Error()), nil
 	}
-	if err := errors.Join(workErr, profileErr, sentErr); err != nil {
+	if err := errors.Join(workErr, profileErr, countErr); err != nil {
 		r.Notes = append(r.Notes, fmt.Sprintf("%.300s", err))
 	}
 	m.troubled = m.troubled || len(r.Problems) > 0 || r.Workers != nil && r.Workers.Err() != nil
@@ -354,16 +359,22 @@ func (m *machine) shipDiff(ctx context.Context, start time.Time) (*workload.Seco
 	return new(workload.Seconds(time.Since(start).Seconds())), nil
 }
 
-// sent is what the source has sent since it started.
-type sent struct {
+// counts are what the source has sent since it started, or what a node has been asked.
+type counts struct {
+	asked  burst.Asked
 	status lab.Status
 	shared synthetic.Traffic
 }
 
-// sent returns zero on the other machines.
-func (m *machine) sent(ctx context.Context) (s sent, err error) {
-	if m.role != source {
+func (m *machine) count(ctx context.Context) (s counts, err error) {
+	switch m.role {
+	case worker:
 		return s, nil
+	case catalog, store:
+		if m.cluster.PID(m.names()[0]) != 0 {
+			s.asked, err = burst.ReadAsked(ctx, "http://"+m.statusAddress()+"/metrics")
+		}
+		return s, err
 	}
 	if s.status, err = m.Program.Status(ctx, m.ownConfig()); err != nil {
 		return s, err
@@ -372,7 +383,7 @@ func (m *machine) sent(ctx context.Context) (s sent, err error) {
 	return s, err
 }
 
-func (s sent) since(before sent) (byClass map[string]int64, shared synthetic.Traffic) {
+func (s counts) since(before counts) (byClass map[string]int64, shared synthetic.Traffic) {
 	byClass = map[string]int64{}
 	for name, class := range s.status.Link.Classes {
 		byClass[name] = class.WireBytes - before.status.Link.Classes[name].WireBytes

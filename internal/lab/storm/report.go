@@ -35,6 +35,7 @@ type Report struct {
 	LinkBytes   map[string]int64   `json:"link_bytes"` // by class
 	SharedRatio float64            `json:"shared_sent_over_distinct,omitzero"`
 	WorkerCPU   float64            `json:"agent_and_reader_cpu_seconds"`
+	EachWorker  map[string]Work    `json:"site_work_for_each_worker"` // by role
 	Killed      *burst.Killed      `json:"killed,omitempty"`
 	Earlier     []*workload.Report `json:"earlier_rounds,omitempty"`
 	Floor       *Floor             `json:"floor"`
@@ -44,6 +45,15 @@ type Report struct {
 	Machines []Machine `json:"machines"`
 	// Slowest has all workers that weren't lost, the slowest first.
 	Slowest []Worker `json:"slowest_workers"`
+}
+
+// Work is what the daemons of a role did during the burst, divided by the workers.
+type Work struct {
+	CPUSeconds  float64            `json:"cpu_seconds"`
+	Calls       float64            `json:"calls"`
+	ByMethod    map[string]float64 `json:"calls_by_method"`
+	Connections float64            `json:"connections"` // that they accepted
+	SentBytes   int64              `json:"sent_bytes"`  // by their machines
 }
 
 // Phase is a step of the run itself.
@@ -88,13 +98,16 @@ func (w Worker) took() float64 {
 func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[int]arrival) (_ *Report, err error) {
 	r := &Report{Program: string(c.Program), Peers: c.Peers}
 	var results []workload.Result
-	used := burst.Usages{}
+	used, asked := burst.Usages{}, map[string]*burst.Asked{source: {}, catalog: {}, store: {}}
 	for _, machine := range c.all() {
 		host, own := c.host(machine), arrivals[machine].Result
 		role, _ := c.roleOf(machine)
 		if own == nil {
 			r.Problems = append(r.Problems, fmt.Sprintf("%s, a %s, is missing: %s", host, role, c.barrier.gone[machine]))
 			lost := workload.Result{Plan: plan, Start: start, Kind: workload.Mounts, Stopped: math.Inf(1)}
+			if c.Clients > 0 {
+				lost.Kind = workload.Library
+			}
 			first, count := c.workersOn(machine)
 			for i := range count {
 				lost.Workers = append(lost.Workers, workload.WorkerResult{Worker: first + i, Lost: true})
@@ -106,6 +119,9 @@ func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[in
 			results = append(results, *own.Workers)
 		}
 		maps.Copy(used, own.Usage)
+		if role != worker {
+			asked[role].AddGrowth(burst.Asked{}, own.Asked)
+		}
 		r.add(host, role, own)
 	}
 	if r.Report, err = workload.Merge(results); err != nil {
@@ -113,6 +129,10 @@ func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[in
 	}
 	used.AddTo(r.Usage)
 	r.WorkerCPU = burst.WorkerCPU(r.Report)
+	r.EachWorker = map[string]Work{}
+	for role, a := range asked {
+		r.EachWorker[role] = r.workOf(role, a)
+	}
 	slices.SortStableFunc(r.Slowest, func(a, b Worker) int { return cmp.Compare(b.took(), a.took()) })
 	for i := range r.Timeline {
 		for _, w := range r.Slowest {
@@ -122,6 +142,37 @@ func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[in
 		}
 	}
 	return r, nil
+}
+
+func (r *Report) workOf(role string, asked *burst.Asked) Work {
+	workers := float64(r.Plan.Workers)
+	w := Work{
+		CPUSeconds: r.Usage[role].CPUSeconds / workers, Calls: float64(asked.AllCalls()) / workers,
+		ByMethod: map[string]float64{}, Connections: float64(asked.Connections) / workers,
+	}
+	for method, n := range asked.Calls {
+		w.ByMethod[method] = float64(n) / workers
+	}
+	for _, second := range r.Timeline {
+		w.SentBytes += second.Roles[role].Out
+	}
+	w.SentBytes /= int64(workers)
+	return w
+}
+
+func (w Work) String() string {
+	text := fmt.Sprintf("%.1f ms of CPU, %s sent", w.CPUSeconds*1e3, workload.Bytes(w.SentBytes))
+	if w.Calls == 0 { // The source's aren't counted.
+		return text
+	}
+	methods := slices.SortedFunc(maps.Keys(w.ByMethod), func(a, b string) int {
+		return cmp.Or(cmp.Compare(w.ByMethod[b], w.ByMethod[a]), cmp.Compare(a, b))
+	})
+	methods = methods[:min(len(methods), named)]
+	for i, method := range methods {
+		methods[i] = fmt.Sprintf("%s %.1f", method, w.ByMethod[method])
+	}
+	return fmt.Sprintf("%s, %.1f connections, %.1f calls (%s)", text, w.Connections, w.Calls, strings.Join(methods, ", "))
 }
 
 func (r *Report) add(host, role string, own *result) {
@@ -183,7 +234,12 @@ func (r *Report) Print(w io.Writer) {
 	r.Report.Print(w)
 	row, rate := workload.Row, func(n float64) string { return workload.Bytes(int64(n)) + "/s" }
 	row(w, "Program", "%s; peer_listen: %v", r.Program, r.Peers)
-	row(w, "An agent and reader", "%.2f CPU seconds", r.WorkerCPU)
+	if r.Mounts > 0 {
+		row(w, "An agent and reader", "%.2f CPU seconds", r.WorkerCPU)
+	}
+	for _, role := range []string{source, catalog, store} {
+		row(w, "A worker costs "+role, "%v", r.EachWorker[role])
+	}
 	var classes []string
 	for _, name := range slices.Sorted(maps.Keys(r.LinkBytes)) {
 		classes = append(classes, name+" "+workload.Bytes(r.LinkBytes[name]))

@@ -11,6 +11,7 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ type Options struct {
 	Source                    int
 	Catalogs, Stores, Workers Machines
 	Mounts                    int // on each worker machine
+	Clients                   int // library clients on each, in place of the mounts
 
 	// Plan needs no DiffSnapshot. Zero Workers means all the mounts.
 	Plan          workload.Plan
@@ -74,6 +76,7 @@ const (
 	linkPort
 	barrierPort
 	floorPort
+	statusPort
 	firstPeerPort
 )
 
@@ -158,8 +161,11 @@ func (o *Options) workersOn(machine int) (first, count int) {
 	if role != worker {
 		return 0, 0
 	}
-	return i * o.Mounts, min(o.Mounts, o.Plan.Workers-i*o.Mounts)
+	each := o.workersEach()
+	return i * each, min(each, o.Plan.Workers-i*each)
 }
+
+func (o *Options) workersEach() int { return cmp.Or(o.Clients, o.Mounts) }
 
 func (o *Options) host(machine int) string { return o.Prefix + strconv.Itoa(machine) }
 
@@ -183,7 +189,7 @@ func (o *Options) check() error {
 	if o.SeedOnly {
 		o.Stores, o.Workers, o.Plan.Workers = nil, nil, 1
 	} else if o.Plan.Workers == 0 {
-		o.Plan.Workers = len(o.Workers) * o.Mounts
+		o.Plan.Workers = len(o.Workers) * o.workersEach()
 	}
 	switch all := o.all(); {
 	case len(slices.Compact(slices.Sorted(slices.Values(all)))) != len(all):
@@ -192,11 +198,15 @@ func (o *Options) check() error {
 		return errors.New("--wait must be a second or more, and --timeout above zero; leave them out for the defaults")
 	case o.Mounts < 1 || o.Port < 1 || o.Mounts > 65535-firstPeerPort-o.Port:
 		return errors.New("a worker machine needs at least one mount, and a port for each; check --mounts and --port")
+	case o.Clients < 0:
+		return errors.New("--clients can't be negative; leave it out for mounts")
 	case o.SeedOnly:
+	case o.Clients > 0 && o.Plan.Variant.HasFaults():
+		return errors.New("the faults hit agents, so they need mounts; leave out --clients")
 	case len(o.Stores) == 0 || len(o.Workers) == 0:
 		return errors.New("a burst needs stores and workers; give --stores and --worker-machines")
-	case o.Plan.Workers > len(o.Workers)*o.Mounts:
-		return fmt.Errorf("%d workers don't fit %d machines of %d mounts; lower --workers", o.Plan.Workers, len(o.Workers), o.Mounts)
+	case o.Plan.Workers > len(o.Workers)*o.workersEach():
+		return fmt.Errorf("%d workers don't fit %d machines of %d; lower --workers", o.Plan.Workers, len(o.Workers), o.workersEach())
 	case o.Plan.Variant == workload.Real:
 		return errors.New("the real variant runs on one machine only; use `farsnap lab burst`")
 	case len(o.Stores) < o.Plan.Variant.Racks():
@@ -207,7 +217,7 @@ func (o *Options) check() error {
 	if _, err := o.Plan.Model(); err != nil {
 		return err
 	}
-	o.Workers = o.Workers[:min(len(o.Workers), (o.Plan.Workers+o.Mounts-1)/o.Mounts)]
+	o.Workers = o.Workers[:min(len(o.Workers), (o.Plan.Workers+o.workersEach()-1)/o.workersEach())]
 	_, err := parseSettings(o.Settings)
 	return err
 }

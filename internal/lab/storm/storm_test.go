@@ -116,6 +116,19 @@ func TestEachRunStartsAlikeWithoutASecondSeed(t *testing.T) {
 	require.GreaterOrEqual(t, second.SharedRatio, 1.0, "the stores were empty")
 }
 
+func TestLibraryClientsShowWhatEachCostsTheSite(t *testing.T) {
+	o := options(t)
+	o.Clients, o.Plan.Workers, o.Plan.Variant = 8, 15, workload.Crowd
+	r, errs := play(t, o, nil)
+	require.Empty(t, errs)
+	require.Equal(t, []int{15, 0}, []int{r.Clients, r.Mounts})
+	require.GreaterOrEqual(t, r.EachWorker[catalog].ByMethod["Control/Pin"], 1.0)
+	for _, role := range []string{catalog, store} {
+		require.GreaterOrEqual(t, r.EachWorker[role].Connections, 1.0, "each has its own")
+		require.Positive(t, r.EachWorker[role].CPUSeconds)
+	}
+}
+
 func TestFaults(t *testing.T) {
 	testenv.NeedFUSE(t)
 	o := options(t)

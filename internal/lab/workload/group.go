@@ -142,6 +142,9 @@ func (c *Group) truthOf(v *View) (_ *truth, err error) {
 		}
 	}
 	fresh := &truth{tree: tree, reads: sync.OnceValue(tree.SharedReads)}
+	if c.plan.Variant == Crowd {
+		fresh.reads = sync.OnceValue(func() []synthetic.SharedRead { return ofLargestPackage(tree.SharedReads()) })
+	}
 	fresh.checkpoint = sync.OnceValue(func() file { return c.plan.checkpoint(tree) })
 	for program := range fresh.programs {
 		fresh.programs[program] = sync.OnceValue(func() []synthetic.SharedRead { return tree.ProgramReads(program) })

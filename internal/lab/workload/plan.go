@@ -21,6 +21,8 @@
 //	            slowed tenfold. Jobs that lose a worker aren't timed.
 //	epochs      Once ready, each job reads the start of its slice three times, with 8 threads a worker,
 //	            and deals the files out anew each time. The page cache keeps none of them.
+//	crowd       Workers read only the largest package, a tenth of the shared set, and stop once
+//	            ready. So many fit a machine, and each does the same work at any number.
 //	checkpoint  Every worker maps and reads one incompressible file of 1 GB.
 //	real        Every worker imports numpy, scipy, pandas, scikit-learn and matplotlib.
 //	shard       Each worker reads a random 1/32 of a hydrated slice's small files. The figure

@@ -31,6 +31,7 @@ const (
 	Rack       Variant = "rack"       // one rack of five is lost at the peak
 	Shard      Variant = "shard"      // each worker reads its shuffled part of one data set
 	Epochs     Variant = "epochs"     // once ready, each job reads its slice three times
+	Crowd      Variant = "crowd"      // little work for each worker, and the same at any number
 
 	otherReads Variant = "other-reads" // between the bursts of Again
 	firstEpoch Variant = "first-epoch" // before Shard: the workers read the whole data set
@@ -58,8 +59,8 @@ func (v *Variant) Set(name string) error {
 	if name == "plain" {
 		name = ""
 	}
-	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Rack, Shard, Epochs}, Variant(name)) {
-		return errors.New("choose plain, mixed, again, real, checkpoint, faults, rack, shard or epochs")
+	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Rack, Shard, Crowd, Epochs}, Variant(name)) {
+		return errors.New("choose plain, mixed, again, real, checkpoint, faults, rack, crowd, shard or epochs")
 	}
 	*v = Variant(name)
 	return nil
@@ -73,7 +74,7 @@ func (*Variant) Type() string { return "name" }
 // HasSteps reports whether the workers take the plain burst's steps, beside a diff.
 // Otherwise they join a pin, do one thing, and are ready when it is done.
 func (v Variant) HasSteps() bool {
-	return slices.Contains([]Variant{Plain, Mixed, Again, Faults, Rack, Epochs}, v)
+	return slices.Contains([]Variant{Plain, Mixed, Again, Faults, Rack, Crowd, Epochs}, v)
 }
 
 // HasFaults reports whether nodes and workers fail at the peak.

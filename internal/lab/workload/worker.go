@@ -137,6 +137,9 @@ func (w *worker) work(ctx context.Context) error {
 	if shard != nil {
 		return w.load(ctx, check, large[0], shard.shuffled())
 	}
+	if c.plan.Variant == Crowd {
+		return w.load(ctx, check, large[0], nil)
+	}
 	if c.plan.Variant == Epochs {
 		if err := w.load(ctx, check, large[0], nil); err != nil {
 			return err
