@@ -99,6 +99,7 @@ Each file here records one design decision: the problem, the options with their 
 | [joints](joints.md) | A large crowd gets each pack as one zstd stream; why a follower's CPU didn't fall |
 | [turns](turns.md) | On full cores, some jobs are served at a lower priority |
 | [starved-crowds](starved-crowds.md) | Timeouts stretch when most nodes lag, so that overload adds little work |
+| [ten-thousand](ten-thousand.md) | Whether the work of a site for each worker stays level up to 10,000 |
 | [trails](trails.md) | A map from each file to the next. *Replaced by reading-lists* |
 | [relays](relays.md), [fan-out](fan-out.md) | Relays among stores, and neighbours among workers. *Replaced by feeds and route* |
 
