@@ -145,7 +145,7 @@ func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[in
 }
 
 func (r *Report) workOf(role string, asked *burst.Asked) Work {
-	workers := float64(r.Plan.Workers)
+	workers := float64(r.Workers)
 	w := Work{
 		CPUSeconds: r.Usage[role].CPUSeconds / workers, Calls: float64(asked.AllCalls()) / workers,
 		ByMethod: map[string]float64{}, Connections: float64(asked.Connections) / workers,
