@@ -112,3 +112,25 @@ that lost a name but no head, with the link cut. The rules in `handback.go` deci
 
 `TestOnlyJobsThatHadNoViewStartAfterAWipe` failed now and then, waiting for a refusal. In the log of one such run, the old pin was back after the wipe and its job ran on it, which is a right answer.
 By the code, a renewal of the sweep's that is under way at the wipe is sent again, with its pins. The test now stops the sweep for the wipe, and asserts what it did before.
+
+## A claim says which pin
+
+[Seed 180010](promise-record.md) showed one name with snapshot 31 and then 4: the backup had an earlier pin of it, and `pin --claim NAME` took whatever had the name. All three kinds of claim had that gap.
+
+| Who claims | The gap | Now |
+|---|---|---|
+| The owner | Gave only the name (`claim-revives-an-earlier-pin`) | Gives the snapshot and subtree, or the pin's id. That is compared even if the pin is claimed already |
+| A Slurm job | Got any pin with its id's name, which an earlier job with that id may have left | Must be tied to that pin's id |
+| An agent | Renews by id, but may have missed the pin's end (`stale-agent-claims-an-earlier-pin`). Workers that had the later pin reported it, and the site ignored that since the name was taken | That report leaves the earlier pin unclaimed until its owner chooses it. The agent's own views go on |
+
+| Rejected | Why |
+|---|---|
+| Only the pin's id | Few people keep it, so they would copy it from the restored list, which proves nothing. The snapshot is in `pin`'s output and every job's environment |
+| The snapshot in the refusal's command | Likewise |
+| Ending the earlier pin at a worker's report | After a restore that nobody saw, the earlier may be the rightful one. Doubt releases no hold |
+| No name opens on an agent's word | It would close what remains, but every running job's next step would be refused after a restore, which works in c593eaaa |
+
+**What remains.** An agent missed the end, and no worker that had the later pin has called. The site then gets the same bytes and messages as if the later pin had never been, so a job that asks by name alone,
+on a worker that never had it, gets the earlier tree. One that must rule that out runs `pin NAME --claim SNAPSHOT` before each step.
+
+`e2e/record` and `lab check` now claim by id. The record's judge is unchanged.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -21,14 +22,19 @@ has ended starts afresh. A live one stays on its snapshot.
 Each user has their own names. After --share, others can join with --pin @USER/NAME.
 
 After a restore that the stores can't vouch for, the destination doesn't know which names
-were made or ended since the backup. Take a pin back with --claim, or start the name on
-the newest snapshot with --afresh.`,
+were made or ended since the backup. Take a pin back with --claim and the snapshot that
+its jobs last had, or start the name on the newest snapshot with --afresh.`,
 		Example: "  farsnap pin job-42 --subtree projects/vision",
-		Args:    cobra.ExactArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if claim := cmd.Flag("claim"); claim.Changed && (len(args) == 0 || claim.Value.String() == "") {
+				return errors.New("a claim needs both the name and the snapshot that its jobs last had: `farsnap pin NAME --claim SNAPSHOT`")
+			}
+			return cobra.ExactArgs(1)(cmd, args)
+		},
 	}
 	subtrees := cmd.Flags().StringArray("subtree", nil, "pin only this `directory` of the tree; may be given several times")
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
-	claim := cmd.Flags().Bool("claim", false, "take back a pin that a restore has left unclaimed, and make none")
+	claim := cmd.Flags().String("claim", "", "after a restore, take the pin back if it has this `snapshot` (number or UUID) and --subtree, or this id")
 	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin")
 	cmd.MarkFlagsMutuallyExclusive("claim", "afresh")
 	maxAge, report := maxAgeFlag(cmd), reports(cmd)

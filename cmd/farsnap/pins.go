@@ -68,8 +68,8 @@ func printPins(w io.Writer, pins []agent.PinReport) {
 	}
 	table.Flush()
 	if unclaimed {
-		fmt.Fprintln(w, "\nUnclaimed pins are from before a restore. Take one back with `farsnap pin --claim NAME`,\n"+
-			"or start its name on the newest snapshot with `farsnap pin --afresh NAME`.")
+		fmt.Fprintln(w, "\nUnclaimed pins are from before a restore. If one has the snapshot that its jobs last had, take it back with\n"+
+			"`farsnap pin NAME --claim SNAPSHOT`. Or start its name on the newest snapshot with `farsnap pin --afresh NAME`.")
 	}
 }
 

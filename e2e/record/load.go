@@ -29,6 +29,7 @@ var views atomic.Int64
 // lease is one life of a pin's name.
 type lease struct {
 	id, name, subtree string
+	pinID             string // a named one's, by which it is claimed
 	unused            bool   // no earlier lease had the name
 	restores          int64  // the site's, when it was made or last claimed
 	anchor            func() // ends the idle mount that renews it
@@ -192,6 +193,9 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) boo
 		return err
 	})
 	e.PinID, e.Number, e.UUID = pin.ID, pin.Snapshot.Number, pin.Snapshot.UUID
+	if kind == "pin" {
+		l.pinID = pin.ID
+	}
 	err = cmp.Or(err, refusal)
 	s.rec.add(e.ended(err))
 	return err == nil

@@ -40,7 +40,7 @@ func (f *strike) restoreSite() {
 // claim takes a pin back if its site has been restored, and reports whether it is still there.
 func (s *site) claim(rng *rand.Rand, l *lease) bool {
 	if restores := s.restores.Load(); restores != l.restores {
-		if !s.change(rng, "claim", l, "pin", "--json", "--claim", l.name) {
+		if !s.change(rng, "claim", l, "pin", "--json", l.name, "--claim", l.pinID) {
 			return false
 		}
 		l.restores = restores

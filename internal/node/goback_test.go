@@ -145,7 +145,7 @@ func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
 
 			_, err = c.site.Control().Renew(c.ctx, &pb.RenewRequest{Pins: []*pb.Pin{made.Pin}})
 			require.NoError(t, err)
-			c.jobFor(&pb.PinRequest{Name: long.name, Claim: true})
+			c.jobFor(&pb.PinRequest{Name: long.name, Claim: long.snapshot.UUID.String(), Subtree: []byte("env")})
 			for _, j := range []*job{late, long, fresh} {
 				j.readAll()
 			}

@@ -106,7 +106,7 @@ func (r *rig) reclaimPins(ctx context.Context) error {
 	pins, err := lease.List(ctx, r.site.Control())
 	for _, pin := range pins {
 		if pin.Unclaimed {
-			_, failed := r.site.Control().Pin(ctx, &pb.PinRequest{Id: uuid.NewString(), Name: pin.Name, Owner: pin.Owner, Claim: true})
+			_, failed := r.site.Control().Pin(ctx, &pb.PinRequest{Id: uuid.NewString(), Name: pin.Name, Owner: pin.Owner, Claim: pin.Id})
 			if status.Code(failed) != codes.NotFound { // Its client may have ended it meanwhile.
 				err = errors.Join(err, failed)
 			}

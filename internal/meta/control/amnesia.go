@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -153,7 +151,7 @@ func knownSince(pin *pb.Pin, revision int64) bool { return max(pin.Revision, pin
 
 // isUnclaimed is false of a pin without a name, which only its own agent can ask for anyway.
 func isUnclaimed(pin *pb.Pin, amnesia *pb.Amnesia) bool {
-	return pin.Name != "" && !knownSince(pin, amnesia.GetEpoch())
+	return pin.Name != "" && (!knownSince(pin, amnesia.GetEpoch()) || isOutdated(pin))
 }
 
 // madeOnItsOwnersWord reports that a pin was made knowing that its name might have a lost one.
@@ -170,28 +168,12 @@ func applyAmnesia(pin *pb.Pin, amnesia *pb.Amnesia) {
 	}
 }
 
-// claimFor comes before a request joins a pin, and fails if that must stay unclaimed. A Slurm job
-// that asks for its own pin speaks for its owner, since no other job can have started that name afresh.
-func claimFor(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest, privileged bool) error {
-	if applyAmnesia(pin, getAmnesia(tx)); !pin.Unclaimed {
-		return nil
-	}
-	if own, _ := pb.SplitJob(request.Job); !privileged || !request.Claim && own != pin.Name {
-		return status.Errorf(codes.FailedPrecondition, "pin %q "+pb.IsUnclaimed+": the destination was restored, and can't tell whether it had ended; "+
-			"its owner can keep snapshot %d with `farsnap pin --claim %[1]s`, or take the newest with `farsnap pin --afresh %[1]s`",
-			pin.Name, pin.Snapshot.GetNumber())
-	}
-	pin.Unclaimed, pin.Claimed = false, revision(tx)
-	addPin(tx, pin, lastOfName(tx, pin) == pin.Id)
-	return nil
-}
-
 func (n *Node) amnesiaProblems(tx *quorum.Tx, unclaimed []*pb.Pin) (problems []*pb.Problem) {
 	if len(unclaimed) > 0 {
 		problems = append(problems, &pb.Problem{
 			What: fmt.Sprintf("%d pins from before a restore are unclaimed, such as %q of user %q; nobody can join them, and they keep their holds until they lapse",
 				len(unclaimed), unclaimed[0].Name, unclaimed[0].Owner.GetUser()),
-			Remedy: "`farsnap pins` lists them; their owners or root can run `farsnap pin --claim NAME`, or `farsnap unpin NAME`",
+			Remedy: "`farsnap pins` lists them; their owners or root can run `farsnap pin NAME --claim SNAPSHOT`, or `farsnap unpin NAME`",
 		})
 	}
 	if getAmnesia(tx).GetNamesUnknown() {

@@ -84,12 +84,12 @@ func TestAfterARestoreOfEverythingAPinMustBeClaimed(t *testing.T) {
 
 	n.requireRefused(&pb.PinRequest{Name: "ended"}, "is unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "ended", Afresh: true}, "is unclaimed")
-	n.requireRefused(&pb.PinRequest{Name: "@1001/claimed", Owner: bob, Claim: true}, "is unclaimed")
+	n.requireRefused(&pb.PinRequest{Name: "@1001/claimed", Owner: bob, Claim: "1"}, "is unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "@1001/claimed", Owner: bob, DespiteRestore: true}, "is unclaimed")
-	n.requireRefused(&pb.PinRequest{Name: "never", Claim: true}, "left to claim")
+	n.requireRefused(&pb.PinRequest{Name: "never", Claim: "1"}, "left to claim")
 	require.EqualValues(t, 2, n.granted(&pb.PinRequest{Name: "ended", Afresh: true, DespiteRestore: true}).Snapshot.Number)
 	require.Equal(t, pins[job].Id, n.granted(&pb.PinRequest{Name: job, Job: job}).Id)
-	n.granted(&pb.PinRequest{Name: "claimed", Claim: true})
+	n.granted(&pb.PinRequest{Name: "claimed", Claim: "1"})
 	for _, name := range []string{"viewed", "claimed"} {
 		require.Equal(t, pins[name].Id, n.granted(&pb.PinRequest{Name: name, Afresh: true, DespiteRestore: true}).Id)
 		n.requireRefused(&pb.PinRequest{Name: "@1001/" + name, Owner: bob}, "isn't shared")
@@ -270,7 +270,7 @@ func TestALossBeginsOnlyOneAmnesia(t *testing.T) {
 			putStoreBack()
 			n.c.start(n)
 			require.Equal(t, []string{"nightly"}, remind(lost.Revision))
-			n.granted(&pb.PinRequest{Name: "nightly", Claim: true})
+			n.granted(&pb.PinRequest{Name: "nightly", Claim: "1"})
 			n.tell(&pb.DismissRequest{Names: true})
 			fresh := n.pin("fresh")
 

@@ -64,7 +64,7 @@ func TestFrozen(t *testing.T) {
 				Unclaimed: true,
 			}), "%v", pin)
 			require.Greater(t, state.Revision, pin.Revision)
-			require.Equal(t, "live-id", n.granted(&pb.PinRequest{Name: "live", Claim: true}).Id)
+			require.Equal(t, "live-id", n.granted(&pb.PinRequest{Name: "live", Claim: "live-id"}).Id)
 			n.requireRefused(&pb.PinRequest{Name: "new"}, pb.NamesUnknown)
 			n.tell(&pb.DismissRequest{Names: true})
 			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may have begun on it, so he gets neither it nor another tree.

@@ -173,8 +173,8 @@ func (n *Node) putBackAll(ctx context.Context, from *testimony) error {
 // pin with a better claim has is left to its agents, and a pin that loses its name here lapses.
 func (t *testimony) putBack(tx *quorum.Tx, pin *pb.Pin) (lost bool) {
 	if live := getPin(tx, pin.Id); live != nil {
-		if pin.Claimed > live.Claimed && t.prevails(tx) {
-			live.Claimed = pin.Claimed
+		if (pin.Claimed > live.Claimed || pin.LaterLost > live.LaterLost) && t.prevails(tx) {
+			live.Claimed, live.Chosen, live.LaterLost = max(live.Claimed, pin.Claimed), max(live.Chosen, pin.Chosen), max(live.LaterLost, pin.LaterLost)
 			tx.Put(pinPrefix+live.Id, live)
 		}
 		if pin.Changed > live.Changed && (t.prevails(tx) || !pin.Shared()) {
@@ -262,6 +262,7 @@ func takeBack(tx *quorum.Tx, pin *pb.Pin) {
 		pin.Sharing = pb.Sharing_SHARING_PRIVATE
 	}
 	pin.Changed, pin.Claimed = handedBack, revision(tx)
+	outdate(pin, getNamed(tx, nameKey(pin.Owner.GetUid(), pin.Name)).Lost)
 	rival := getPin(tx, lastOfName(tx, pin))
 	if rival == nil {
 		addPin(tx, pin, true)

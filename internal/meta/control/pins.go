@@ -30,7 +30,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	if err := checkPinRequest(request); err != nil {
 		return nil, err
 	}
-	onlyJoins := request.JoinOnly && !request.Claim && request.Job == "" && request.Sharing == pb.Sharing_SHARING_UNSET
+	onlyJoins := request.JoinOnly && request.Claim == "" && request.Job == "" && request.Sharing == pb.Sharing_SHARING_UNSET
 	if storeOf(ctx) != "" && request.Name != "" && !onlyJoins {
 		return nil, errStore
 	}
@@ -103,7 +103,7 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 		return nil, nil
 	case pin != nil:
 		return pin, nil
-	case request.Claim:
+	case request.Claim != "":
 		return nil, status.Errorf(codes.NotFound, "no pin named %q is left to claim; see `farsnap pins`, "+
 			"or start the name on the newest snapshot with `farsnap pin --afresh %s`", request.Name, name)
 	case !mayMake:

@@ -25,12 +25,16 @@ func (n *Node) hearShown(ctx context.Context, shown []*pb.Pin) error {
 	}); err != nil {
 		return err
 	}
-	return inBatches(ctx, n, lost, func(tx *quorum.Tx, pin *pb.Pin) {
+	err := inBatches(ctx, n, lost, func(tx *quorum.Tx, pin *pb.Pin) {
 		// One from before a wipe can't be told from another site's, so it ends no pin.
 		if isOwn(tx, pin) || lastOfName(tx, pin) == "" {
 			closeLostName(tx, pin)
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return inBatches(ctx, n, lost, outdateEarlier)
 }
 
 // closeLostName takes the name of a pin that the state lacks for ended, so that its job gets an error

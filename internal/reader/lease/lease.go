@@ -116,8 +116,9 @@ type Request struct {
 	MaxAge   time.Duration // of the snapshot; zero for any
 
 	// These matter only after a restore: see pb.PinRequest.
-	Claim, DespiteRestore bool
-	FirstUseUnix          int64
+	Claim          string
+	DespiteRestore bool
+	FirstUseUnix   int64
 }
 
 // ErrTooOld reports a snapshot that is older than Request.MaxAge.

@@ -34,7 +34,7 @@ type ViewRequest struct {
 	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`             // for Pin
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
-	Claim            bool                   `protobuf:"varint,61,opt,name=claim,proto3" json:"claim,omitempty"`                                         // likewise
+	Claim            string                 `protobuf:"bytes,64,opt,name=claim,proto3" json:"claim,omitempty"`                                          // likewise
 	DespiteRestore   bool                   `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // likewise
 	FirstUseUnix     int64                  `protobuf:"varint,63,opt,name=first_use_unix,json=firstUseUnix,proto3" json:"first_use_unix,omitempty"`     // likewise
 	unknownFields    protoimpl.UnknownFields
@@ -148,11 +148,11 @@ func (x *ViewRequest) GetMaxAgeNanos() int64 {
 	return 0
 }
 
-func (x *ViewRequest) GetClaim() bool {
+func (x *ViewRequest) GetClaim() string {
 	if x != nil {
 		return x.Claim
 	}
-	return false
+	return ""
 }
 
 func (x *ViewRequest) GetDespiteRestore() bool {
@@ -806,7 +806,7 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v2.WritableR\bwritable\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
-	"\x05claim\x18= \x01(\bR\x05claim\x12'\n" +
+	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
 	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"Z\n" +
 	"\bBorrower\x12\x10\n" +

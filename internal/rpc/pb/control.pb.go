@@ -111,7 +111,11 @@ type Pin struct {
 	Claimed   int64 `protobuf:"varint,40,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Unclaimed bool  `protobuf:"varint,41,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"` // only in a list of pins: see Amnesia
 	// It has gone unrenewed for its lifetime, but no worker has called since all catalog nodes restarted.
-	Overdue       bool `protobuf:"varint,42,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,42,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// The revision of a later pin of this name, which a worker has had and a restore has lost.
+	// Unless `chosen` is past that, the pin is unclaimed whatever its agents say.
+	LaterLost     int64 `protobuf:"varint,43,opt,name=later_lost,json=laterLost,proto3" json:"later_lost,omitempty"`
+	Chosen        int64 `protobuf:"varint,44,opt,name=chosen,proto3" json:"chosen,omitempty"` // when its owner last claimed it, on the scale of `revision`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +339,20 @@ func (x *Pin) GetOverdue() bool {
 	return false
 }
 
+func (x *Pin) GetLaterLost() int64 {
+	if x != nil {
+		return x.LaterLost
+	}
+	return 0
+}
+
+func (x *Pin) GetChosen() int64 {
+	if x != nil {
+		return x.Chosen
+	}
+	return 0
+}
+
 // Moves is a range of the numbers of moves.
 type Moves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -471,9 +489,9 @@ type PinRequest struct {
 	MaxAgeNanos int64  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
 	Shown       []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"` // as in RenewRequest, but only under this name
 	// These three matter only after an Amnesia.
-	Claim          bool  `protobuf:"varint,61,opt,name=claim,proto3" json:"claim,omitempty"`                                         // the owner's word that an unclaimed pin is still theirs
-	DespiteRestore bool  `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // the owner's word that the name may get a new tree
-	FirstUseUnix   int64 `protobuf:"varint,63,opt,name=first_use_unix,json=firstUseUnix,proto3" json:"first_use_unix,omitempty"`     // unless zero, nobody had a view under this name before then
+	Claim          string `protobuf:"bytes,64,opt,name=claim,proto3" json:"claim,omitempty"`                                          // the owner's word that the name still means this pin: see Pin.IsMeantBy
+	DespiteRestore bool   `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // the owner's word that the name may get a new tree
+	FirstUseUnix   int64  `protobuf:"varint,63,opt,name=first_use_unix,json=firstUseUnix,proto3" json:"first_use_unix,omitempty"`     // unless zero, nobody had a view under this name before then
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -599,11 +617,11 @@ func (x *PinRequest) GetShown() []*Pin {
 	return nil
 }
 
-func (x *PinRequest) GetClaim() bool {
+func (x *PinRequest) GetClaim() string {
 	if x != nil {
 		return x.Claim
 	}
-	return false
+	return ""
 }
 
 func (x *PinRequest) GetDespiteRestore() bool {
@@ -2291,6 +2309,7 @@ type NamedPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // the pin's
+	Lost          *Pin                   `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`          // the revision and site of the name's latest pin that a worker has had, and a restore has lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2356,13 @@ func (x *NamedPin) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *NamedPin) GetLost() *Pin {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // SpentNames is one shard of an owner's ended names that have no NamedPin any more.
@@ -2629,7 +2655,7 @@ var File_farsnap_v2_control_proto protoreflect.FileDescriptor
 const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/control.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\x8d\x06\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xc4\x06\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2659,7 +2685,10 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\x12\x18\n" +
 	"\aclaimed\x18( \x01(\x03R\aclaimed\x12\x1c\n" +
 	"\tunclaimed\x18) \x01(\bR\tunclaimed\x12\x18\n" +
-	"\aoverdue\x18* \x01(\bR\aoverdue\"1\n" +
+	"\aoverdue\x18* \x01(\bR\aoverdue\x12\x1d\n" +
+	"\n" +
+	"later_lost\x18+ \x01(\x03R\tlaterLost\x12\x16\n" +
+	"\x06chosen\x18, \x01(\x03R\x06chosen\"1\n" +
 	"\x05Moves\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\"A\n" +
@@ -2682,7 +2711,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v2.NameStateR\x04seen\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12%\n" +
 	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\x12\x14\n" +
-	"\x05claim\x18= \x01(\bR\x05claim\x12'\n" +
+	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
 	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"3\n" +
 	"\vFindRequest\x12\x12\n" +
@@ -2816,10 +2845,11 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\rCatalogHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state\"6\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\"[\n" +
 	"\bNamedPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"8\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12#\n" +
+	"\x04lost\x18\x03 \x01(\v2\x0f.farsnap.v2.PinR\x04lost\"8\n" +
 	"\n" +
 	"SpentNames\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x12\n" +
@@ -2954,45 +2984,46 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	29, // 29: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
 	37, // 30: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
 	38, // 31: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	4,  // 32: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	11, // 33: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	13, // 34: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	5,  // 35: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	15, // 36: farsnap.v2.Control.Pins:input_type -> farsnap.v2.PinsRequest
-	39, // 37: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	18, // 38: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	19, // 39: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	39, // 40: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	39, // 41: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
-	39, // 42: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
-	25, // 43: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	25, // 44: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	26, // 45: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	27, // 46: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	23, // 47: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
-	39, // 48: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	7,  // 49: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	12, // 50: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	14, // 51: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	6,  // 52: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	16, // 53: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	17, // 54: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	39, // 55: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	20, // 56: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	22, // 57: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	21, // 58: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
-	22, // 59: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
-	22, // 60: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	39, // 61: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	39, // 62: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	39, // 63: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	39, // 64: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
-	9,  // 65: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	49, // [49:66] is the sub-list for method output_type
-	32, // [32:49] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	1,  // 32: farsnap.v2.NamedPin.lost:type_name -> farsnap.v2.Pin
+	4,  // 33: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	11, // 34: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	13, // 35: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	5,  // 36: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	15, // 37: farsnap.v2.Control.Pins:input_type -> farsnap.v2.PinsRequest
+	39, // 38: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	18, // 39: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	19, // 40: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	39, // 41: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	39, // 42: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
+	39, // 43: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
+	25, // 44: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	25, // 45: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	26, // 46: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	27, // 47: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	23, // 48: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
+	39, // 49: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 50: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	12, // 51: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	14, // 52: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 53: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	16, // 54: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	17, // 55: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	39, // 56: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	20, // 57: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	22, // 58: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	21, // 59: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
+	22, // 60: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
+	22, // 61: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	39, // 62: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	39, // 63: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	39, // 64: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	39, // 65: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
+	9,  // 66: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	50, // [50:67] is the sub-list for method output_type
+	33, // [33:50] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_control_proto_init() }

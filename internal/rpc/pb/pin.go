@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -75,6 +76,14 @@ func (p *Pin) IsNamed(full string, caller uint32) bool {
 	uid, name := SplitName(full, caller)
 	owner, _ := SplitName(p.Name, p.Owner.GetUid())
 	return name == p.Name && uid == owner
+}
+
+// IsMeantBy reports whether a claim is for this pin. It gives the pin's id, or else its tree: the
+// snapshot's number or UUID, with the subtree. A name isn't enough, since an earlier pin may have had it.
+func (p *Pin) IsMeantBy(claim string, subtree []byte) bool {
+	snapshot := p.Snapshot.Tree()
+	sameSnapshot := claim == strconv.FormatUint(snapshot.Number, 10) || strings.EqualFold(claim, snapshot.UUID.String())
+	return claim == p.Id || sameSnapshot && bytes.Equal(subtree, p.Subtree)
 }
 
 // NameFor returns the shortest name that means this pin to a caller.

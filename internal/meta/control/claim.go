@@ -1,0 +1,83 @@
+package control
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/meta/quorum"
+	"farsnap/internal/rpc/pb"
+)
+
+// A backup's pin may be an earlier one of its name, so every claim says which pin it means. An owner gives
+// its id or its tree, a Slurm job is tied to its id, and an agent renews it by its id. But an agent may have
+// missed the pin's end. So its word opens no name of which some worker has had a later pin.
+
+// claimFor comes before a request joins a pin, and fails if that must stay unclaimed.
+func claimFor(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest, privileged bool) error {
+	applyAmnesia(pin, getAmnesia(tx))
+	switch own, _ := pb.SplitJob(request.Job); {
+	case request.Claim != "" && !privileged && !pin.Unclaimed:
+		return status.Errorf(codes.PermissionDenied, "pin %q belongs to %q; only that user or root can claim it", pin.Name, pin.Owner.GetUser())
+	case request.Claim != "" && privileged:
+		if !pin.IsMeantBy(request.Claim, request.Subtree) {
+			return errAnotherPin(pin, request)
+		}
+		pin.Chosen = revision(tx)
+	case !pin.Unclaimed:
+		return nil
+	case !privileged || own != pin.Name || tieOf(tx, request.Job) != pin.Id: // A job speaks only for its own name.
+		return errUnclaimed(pin)
+	}
+	pin.Unclaimed, pin.Claimed = false, revision(tx)
+	addPin(tx, pin, lastOfName(tx, pin) == pin.Id)
+	return nil
+}
+
+// errUnclaimed leaves the snapshot out of its command, since one that is pasted would prove nothing.
+func errUnclaimed(pin *pb.Pin) error {
+	why := "can't tell whether it had ended"
+	if isOutdated(pin) {
+		why = "has lost a later pin of that name"
+	}
+	return status.Errorf(codes.FailedPrecondition, "pin %q "+pb.IsUnclaimed+": the destination was restored, and %s; "+
+		"its owner can run `farsnap pin %[1]s --claim SNAPSHOT`, with the snapshot that its jobs last had, or take the newest with `farsnap pin --afresh %[1]s`",
+		pin.Name, why)
+}
+
+func errAnotherPin(pin *pb.Pin, request *pb.PinRequest) error {
+	return status.Errorf(codes.FailedPrecondition, "the claim is for snapshot %.80q and subtree %q, but the pin %q that the destination has was made at %s, on snapshot %d and subtree %q; "+
+		"check --claim and --subtree, and if a restore has lost your pin, start the name on the newest snapshot with `farsnap pin --afresh %[3]s`",
+		request.Claim, "/"+string(request.Subtree), pin.Name, time.Unix(pin.CreatedUnix, 0).UTC().Format(time.RFC3339),
+		pin.Snapshot.GetNumber(), "/"+string(pin.Subtree))
+}
+
+// isOutdated reports that a pin's name has had a later pin, and that its owner hasn't chosen this one since.
+func isOutdated(pin *pb.Pin) bool { return pin.LaterLost > pin.Chosen }
+
+// outdate notes in a pin that a lost one of its name is later, and reports whether that is news.
+func outdate(pin, lost *pb.Pin) bool {
+	if lost.GetRevision() <= max(pin.Revision, pin.LaterLost) || !sameOrigin(pin, lost) {
+		return false
+	}
+	pin.LaterLost = lost.Revision
+	return true
+}
+
+// outdateEarlier takes a worker's word that it has had a pin which the state lacks. The name
+// keeps a note of it, for an earlier pin that an agent has yet to hand back.
+func outdateEarlier(tx *quorum.Tx, lost *pb.Pin) {
+	key := nameKey(lost.Owner.GetUid(), lost.Name)
+	last := getNamed(tx, key)
+	if last.Id == "" || getPin(tx, lost.Id) != nil || hasEnded(tx, lost.Id, lost.Revision) {
+		return
+	}
+	if live := getPin(tx, last.Id); live != nil && outdate(live, lost) {
+		tx.Put(pinPrefix+live.Id, live)
+	}
+	if lost.Revision > max(last.Revision, last.Lost.GetRevision()) {
+		last.Lost = &pb.Pin{Revision: lost.Revision, Site: lost.Site}
+		putNamed(tx, key, last)
+	}
+}
