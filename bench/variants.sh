@@ -2,7 +2,7 @@
 # Runs variants of the burst on this machine with $MOUNTS mounts (60), 5M files and caches of 1 GiB,
 # and prints a line for each. It needs root and jq.
 #
-#   bench/variants.sh LAB 'plain mixed again checkpoint faults rack shard real-1 real-20' [FLAG...]
+#   bench/variants.sh LAB 'plain mixed similar again checkpoint faults rack shard real-1 real-20' [FLAG...]
 #
 # LAB is this checkout's binary. The flags go to `lab burst`, such as --program OTHER.
 # The real variants need btrfs-progs, and a Python environment at $PYTHON_ENV.
@@ -34,6 +34,7 @@ for variant in $variants; do
       + " before \(.earlier_rounds[0].job_ready_p99_seconds | r) local \(.local_disk_seconds | r) diff \(.diff_applied_seconds | r)"
       + " cpu \(.agent_and_reader_cpu_seconds | r) reader \(.processes.mounts.cpu_seconds / .mounts | r)"
       + " in/read \(if .read_bytes > 0 then .processes.agent.input_bytes / .read_bytes else null end | r) read_mb \(.read_bytes / .mounts / 1e6 | round)"
+      + (if .environments then " environments \(.environments) sent \(.shared_sent_over_one_environment | r)" else "" end)
       + " wrong \(.wrong) failed \(.failed_workers) lost \(.lost_workers // 0)"' ||
     { tail -n 2 "$scratch/log"; status=1; }
 done

@@ -138,7 +138,7 @@ func planFlags(flags *pflag.FlagSet, plan *workload.Plan) {
 // variantFlags returns what fills in the default diff, once the flags are read.
 func variantFlags(flags *pflag.FlagSet, plan *workload.Plan) (setDiff func()) {
 	flags.Var((*count)(&plan.Diff), "diff", "files that change in the snapshot shipped meanwhile; 0 ships none (default 6% of the files)")
-	flags.Var(&plan.Variant, "variant", "mixed, again, real, checkpoint, faults, rack, shard or epochs (default: the plain burst)")
+	flags.Var(&plan.Variant, "variant", "mixed, similar, again, real, checkpoint, faults, rack, shard or epochs (default: the plain burst)")
 	flags.Uint64Var(&plan.Draw, "draw", 0, "another `number` gives the jobs other slices and files of the same namespace")
 	plan.CheckpointSize, plan.OtherReads, plan.EpochSize = 1e9, 1e6, 4e9
 	flags.Var((*config.Size)(&plan.EpochSize), "epoch-size", "how much of its slice each job of the epochs variant reads")

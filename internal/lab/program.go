@@ -64,7 +64,8 @@ type Status struct {
 	}
 	Link struct {
 		Classes map[string]struct {
-			WireBytes int64 `json:"wire_bytes"`
+			WireBytes     int64 `json:"wire_bytes"`
+			ReferredBytes int64 `json:"referred_bytes"`
 		}
 	}
 	Nodes []struct {

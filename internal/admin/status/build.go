@@ -90,7 +90,7 @@ func (r *Report) addSource(s *pb.SourceReport, age time.Duration) {
 
 func (r *Report) addLink(l *pb.LinkReport) {
 	use := func(u *pb.LinkUse) Use {
-		return Use{BytesPerSecond: u.WireBytesPerSecond, WireBytes: u.WireBytes, RawBytes: u.RawBytes, QueuedBytes: u.QueuedBytes}
+		return Use{BytesPerSecond: u.WireBytesPerSecond, WireBytes: u.WireBytes, RawBytes: u.RawBytes, ReferredBytes: u.ReferredBytes, QueuedBytes: u.QueuedBytes}
 	}
 	r.Link = &Link{
 		BytesPerSecond: l.GetBytesPerSecond(), CapBytesPerSecond: l.GetLimits().GetLinkBytesPerSecond(),

@@ -112,6 +112,7 @@ type Link struct {
 type Use struct {
 	BytesPerSecond int64 `json:"bytes_per_second"`
 	WireBytes      int64 `json:"wire_bytes"`
+	ReferredBytes  int64 `json:"referred_bytes"`
 	RawBytes       int64 `json:"raw_bytes"`
 	QueuedBytes    int64 `json:"queued_bytes"`
 }

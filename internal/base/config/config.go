@@ -93,6 +93,8 @@ type Synthetic struct {
 	Changes []int64 `toml:"changes,omitempty"`
 	// Appends makes a write in place add to a file's end, and leave its other bytes.
 	Appends bool `toml:"appends,omitempty"`
+	// Similar adds the environments of the burst's variant of that name.
+	Similar bool `toml:"similar,omitempty"`
 	// Guarded puts the tree below a directory that only root and the source's group may enter.
 	Guarded bool `toml:"guarded,omitempty"`
 }

@@ -143,7 +143,7 @@ func (r *run) check() (err error) {
 		return errors.New("the real variant needs a Python environment and a source; give --env and --btrfs")
 	case variant == workload.Again && (r.written() || r.Kill):
 		return errors.New("the again variant needs a synthetic source and a whole site; leave out --btrfs and --kill")
-	case r.Cluster != "" && (variant == workload.Again || variant.HasFaults()):
+	case r.Cluster != "" && (variant == workload.Again || variant == workload.Similar || variant.HasFaults()):
 		return fmt.Errorf("the %s variant needs a lab of its own; leave out --cluster", variant)
 	case r.Mounts > 0:
 		if err := CanMount(); err != nil {

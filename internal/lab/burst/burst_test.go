@@ -161,6 +161,10 @@ func TestVariants(t *testing.T) {
 			require.Positive(t, r.SiteRatio)
 			require.Positive(t, r.Prefetch.ReadAhead.ReadBytes+r.Prefetch.FileFeed.ReadBytes)
 		},
+		"similar --workers 30 --mounts 2 --look-ahead": func(t *testing.T, r burst.Report) {
+			require.Positive(t, r.OverOne)
+			require.True(t, r.Environments == 1 || r.SharedRatio < 1, "%d environments were sent %v times", r.Environments, r.SharedRatio)
+		},
 		"again --workers 10 --mounts 10 --look-ahead --other-reads 500 --program " + program: func(t *testing.T, r burst.Report) {
 			// One job waits for the diff, and the other's pin races with it.
 			require.Contains(t, []map[uint64]int{{3: 1, 4: 1}, {4: 2}}, r.JobsBySnapshot)

@@ -32,6 +32,9 @@ type Report struct {
 	SharedBytes    int64   `json:"shared_bytes_sent,omitzero"`
 	SharedDistinct int64   `json:"shared_distinct_bytes_sent,omitzero"`
 	SharedRatio    float64 `json:"shared_sent_over_distinct,omitzero"`
+	// Environments is how many the Similar variant read, and OverOne what it sent over what it read of one, on average.
+	Environments int     `json:"environments,omitzero"`
+	OverOne      float64 `json:"shared_sent_over_one_environment,omitzero"`
 
 	// WorkerCPU is what one agent and its reader took, on average.
 	WorkerCPU float64 `json:"agent_and_reader_cpu_seconds,omitzero"`
@@ -76,9 +79,9 @@ func since(start time.Time) *workload.Seconds {
 
 // counts are a lab's running totals.
 type counts struct {
-	toDestination, toSource, tree, changes int64
-	shared                                 synthetic.Traffic
-	asked                                  map[string]Asked
+	toDestination, toSource, tree, changes, referred int64
+	shared                                           synthetic.Traffic
+	asked                                            map[string]Asked
 }
 
 func (r *run) count(ctx context.Context) (c counts, err error) {
@@ -93,6 +96,9 @@ func (r *run) count(ctx context.Context) (c counts, err error) {
 	c = counts{
 		toDestination: link.BytesToDestination, toSource: link.BytesToSource,
 		tree: status.Link.Classes["tree"].WireBytes, changes: status.Source.ChangesRead, asked: r.asked(ctx),
+	}
+	for _, class := range status.Link.Classes {
+		c.referred += class.ReferredBytes
 	}
 	if r.Lab.Synthetic != nil {
 		c.shared, err = synthetic.ReadTraffic(filepath.Join(r.cluster.Data(lab.Source), "driver"))
@@ -119,10 +125,14 @@ func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 	}
 	out.ToDestination, out.ToSource = after.toDestination-before.toDestination, after.toSource-before.toSource
 	out.DiffBytes, out.DiffFiles = after.tree-before.tree, after.changes-before.changes
-	out.SharedBytes, out.SharedDistinct = after.shared.Bytes-before.shared.Bytes, after.shared.Distinct-before.shared.Distinct
+	out.SharedBytes, out.SharedDistinct = after.shared.Bytes-before.shared.Bytes-(after.referred-before.referred), after.shared.Distinct-before.shared.Distinct
 	out.Asked = askedBetween(before.asked, after.asked)
 	if out.SharedDistinct > 0 {
 		out.SharedRatio = float64(out.SharedBytes) / float64(out.SharedDistinct)
+	}
+	if r.Plan.Variant == workload.Similar {
+		out.Environments = r.Plan.Environments()
+		out.OverOne = out.SharedRatio * float64(out.Environments)
 	}
 	return nil
 }
@@ -151,6 +161,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.SharedDistinct > 0 {
 		row(w, "Shared set", "%s sent, %.3f times the distinct bytes", size(r.SharedBytes), r.SharedRatio)
+	}
+	if r.OverOne > 0 {
+		row(w, "Environments", "%d, sent as %.2f times one", r.Environments, r.OverOne)
 	}
 	if r.Killed != nil {
 		row(w, "Killed", "%v", r.Killed)

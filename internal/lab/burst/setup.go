@@ -147,7 +147,7 @@ func (r *run) createLab(ctx context.Context) (err error) {
 	r.Lab.Workers, r.Lab.AgentCache, r.Lab.Interval = r.Mounts, r.CacheSize, never
 	r.Lab.Cuttable = r.Fault.NeedsCgroup()
 	if !r.written() {
-		r.Lab.Synthetic = &config.Synthetic{Files: r.Plan.Files, Seed: r.Plan.Seed, Changes: Changes(r.Plan), Guarded: r.Guarded}
+		r.Lab.Synthetic = &config.Synthetic{Files: r.Plan.Files, Seed: r.Plan.Seed, Changes: Changes(r.Plan), Guarded: r.Guarded, Similar: r.Plan.Variant == workload.Similar}
 	} else if err := r.writeTree(ctx); err != nil {
 		return err
 	}

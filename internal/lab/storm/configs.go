@@ -12,6 +12,7 @@ import (
 
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/burst"
+	"farsnap/internal/lab/workload"
 	"farsnap/internal/rpc/pki"
 )
 
@@ -52,10 +53,11 @@ func (m *machine) config(name string, i int) table {
 	dir := m.cluster.Data(name)
 	switch m.role {
 	case source: // Every run begins with a restart.
-		return table{"source": table{
-			"listen": m.listen(daemonPort), "dir": dir, "interval": "1000h",
-			"synthetic": table{"files": m.Plan.Files, "seed": m.Plan.Seed, "changes": append([]int64{0}, burst.Changes(m.Plan)...)},
-		}}
+		tree := table{"files": m.Plan.Files, "seed": m.Plan.Seed, "changes": append([]int64{0}, burst.Changes(m.Plan)...)}
+		if m.Plan.Variant == workload.Similar {
+			tree["similar"] = true
+		}
+		return table{"source": table{"listen": m.listen(daemonPort), "dir": dir, "interval": "1000h", "synthetic": tree}}
 	case worker:
 		agent := table{"dir": dir, "socket": filepath.Join(dir, "agent.sock"), "cache_size": m.CacheSize}
 		if m.Peers {

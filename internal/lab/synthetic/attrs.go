@@ -118,7 +118,11 @@ func (t Tree) setFile(e *Entry, h *home, c *cell, i int) {
 		e.Size, e.text = bigSize, i == 1
 	case sharedArea:
 		e.wide = t.wide
-		e.Size = sharedSizes.at((float64(t.sharedRank(c.number, i)/2) + 0.5) / float64(t.sharedCells))
+		pair := t.sharedRank(c.number, i) / 2
+		if e.Size = t.sharedSize(pair); h.env > 0 && (t.differs[pair] || n.born > 0 || n.written > 0 && !t.spec.Appends) {
+			fixed = hash(fixed, h.env)
+			e.key = hash(^fixed, n.written)
+		}
 	case dataArea:
 		quantile, oddity := fraction(fixed), hash(fixed, -1)
 		if c.number == h.firstCell && i == 0 {
@@ -152,5 +156,5 @@ func (t Tree) setFile(e *Entry, h *home, c *cell, i int) {
 // sharedRank orders the shared set's files by size. Jobs read the even ranks, so
 // those have the stated sizes whatever the seed, and so have the unread ones.
 func (m *Model) sharedRank(cell int64, inode int) int64 {
-	return m.sharedRanks.forward(2*cell + int64(inode%2))
+	return m.sharedRanks.forward(cell%m.sharedCells*2 + int64(inode%2))
 }

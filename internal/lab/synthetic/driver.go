@@ -39,7 +39,7 @@ var _ driver.Driver = (*Driver)(nil)
 // Open returns a driver that keeps its holds in stateDir. Without cfg.Changes,
 // each snapshot changes 1% of the files.
 func Open(cfg config.Synthetic, stateDir string) (*Driver, error) {
-	model, err := New(Spec{Files: cfg.Files, Seed: cfg.Seed, Appends: cfg.Appends})
+	model, err := New(Spec{Files: cfg.Files, Seed: cfg.Seed, Appends: cfg.Appends, Similar: cfg.Similar})
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +169,7 @@ func (r *reader) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	n, err := r.file.ReadAt(p, offset)
 	if r.shared {
-		r.driver.shared.count(r.file.contents, offset, n)
+		r.driver.shared.count(&r.file, offset, n)
 	}
 	return n, err
 }

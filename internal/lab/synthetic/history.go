@@ -159,7 +159,7 @@ type cell struct {
 }
 
 func (t Tree) cell(a *area, number int64) cell {
-	c := cell{number: number, key: hash(a.key, number)}
+	c := cell{number: number, key: hash(a.key, number-a.env*t.sharedCells)}
 	start := pick(c.key, starts)
 	if a.kind == bigArea || a.kind == sharedArea && states[start][1].slots == 0 {
 		start = 0 // these begin with two distinct files

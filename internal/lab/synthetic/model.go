@@ -13,6 +13,7 @@
 //	scratch/tmpN         flat directories of 260,000 to 600,000 files, which no job lists
 //	env                  20,000 shared files of 700 MB, among as many that aren't read; 4 KB at
 //	                     p50 and 347 KB at p99, compressing 2.8 to 1; it shrinks below 5M files
+//	env-2 to env-30      with Spec.Similar: other owners' copies of env, in which 13% of the bytes differ
 //	big                  two files of 8 GB, one random and one text
 //
 // Outside env and big, 80% of files are near 4 KB, 17% near 150 KB, 2.8% near 10 MB and 0.2%
@@ -64,6 +65,8 @@ type Spec struct {
 	MaxSize int64
 	// Appends makes a write in place add to a file's end, and leave its other bytes.
 	Appends bool
+	// Similar gives each program its own environment, in place of as many of the slices' files.
+	Similar bool
 }
 
 // Slice is the input of one job.
@@ -83,6 +86,7 @@ type Model struct {
 	cells, dirs int64
 	sharedCells int64 // the first cells
 	sharedRanks shuffle
+	differs     []bool  // by half a rank: each environment has its own bytes in those files
 	turns       shuffle // from an event's place in its round to a cell, or to cells + a directory
 	windows     shuffle // see ino
 }
@@ -105,6 +109,7 @@ type area struct {
 	children   []*area
 	uid, gid   uint32
 	fanout     int64
+	env        int64 // which environment it is part of
 
 	firstCell, cells int64
 	firstDir, dirs   int64
@@ -121,6 +126,11 @@ func New(spec Spec) (*Model, error) {
 	m := &Model{spec: spec, key: hash(hash(spec.Seed, 0), spec.Files)}
 	root := m.add(nil, "", dataArea, 0, nil)
 	m.addSharedSet(root)
+	if spec.Similar && spec.Files < minSimilarFiles {
+		return nil, fmt.Errorf("%d files are too few for %d environments; have at least %d", spec.Files, Programs, minSimilarFiles)
+	} else if spec.Similar {
+		m.addEnvironments(root)
+	}
 	if spec.Files >= bigFromFiles {
 		m.add(root, path.Dir(BigText), bigArea, 1, nil)
 	}
@@ -139,7 +149,10 @@ func New(spec Spec) (*Model, error) {
 func (m *Model) Slices() []Slice { return m.slices }
 
 func (m *Model) add(parent *area, name string, kind areaKind, cells int64, r ring) *area {
-	key := hash(m.key, len(m.areas))
+	return m.addWithKey(hash(m.key, len(m.areas)), parent, name, kind, cells, r)
+}
+
+func (m *Model) addWithKey(key uint64, parent *area, name string, kind areaKind, cells int64, r ring) *area {
 	a := &area{
 		kind: kind, key: key, name: name, path: ".", parent: parent, fanout: 3 + int64(key%10),
 		firstCell: m.cells, cells: cells, firstDir: m.dirs, dirs: 1, ring: r,

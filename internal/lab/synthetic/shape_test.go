@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -239,4 +240,31 @@ func TestAppendsLeaveTheOtherBytes(t *testing.T) {
 		}
 	}
 	require.Greater(t, grown, 100)
+}
+
+func TestSimilarEnvironments(t *testing.T) {
+	m := newModel(t, Spec{Files: 500_000, Seed: 3, Similar: true})
+	a, b := m.At(0).ProgramReads(0), m.At(0).ProgramReads(Programs-1)
+	first := map[string]*Entry{}
+	for _, read := range a {
+		first[strings.TrimPrefix(read.Path, "env/")] = read.File
+	}
+	var all, same float64
+	for _, read := range b {
+		other := first[strings.TrimPrefix(read.Path, "env-30/")]
+		require.Equal(t, other.Size, read.File.Size)
+		require.NotEqual(t, other.UID, read.File.UID)
+		require.NotEqual(t, other.Ino, read.File.Ino)
+		if all += float64(other.Size); other.contents == read.File.contents {
+			same += float64(other.Size)
+		}
+	}
+	assert.InDelta(t, 0.87, same/all, 0.001)
+
+	later := m.At(Clock(0).After(100_000))
+	for _, read := range later.ProgramReads(7)[:200] {
+		if read.File != nil {
+			require.Equal(t, read.File.contents, lookup(t, later, read.Path).contents)
+		}
+	}
 }

@@ -26,12 +26,17 @@ type SharedRead struct {
 // all jobs read them. Every tree of a model has the same files in the same order,
 // under their paths in that tree. The order is made of short runs from one
 // directory, shuffled over the whole set.
-func (t Tree) SharedReads() []SharedRead { return slices.Concat(t.sharedRuns()...) }
+func (t Tree) SharedReads() []SharedRead { return slices.Concat(t.sharedRuns(0)...) }
 
 // ProgramReads is SharedReads for one of several programs. They begin alike, and
-// then each takes the remaining runs in an order of its own.
+// then each takes the remaining runs in an order of its own. With Spec.Similar
+// each reads its own environment.
 func (t Tree) ProgramReads(program int) []SharedRead {
-	runs := t.sharedRuns()
+	var env int64
+	if t.spec.Similar {
+		env = int64(program)
+	}
+	runs := t.sharedRuns(env)
 	own := runs
 	for common := int64(0); common < t.sharedCells*commonPercent/100; own = own[1:] {
 		common += int64(len(own[0]))
@@ -40,10 +45,10 @@ func (t Tree) ProgramReads(program int) []SharedRead {
 	return slices.Concat(runs...)
 }
 
-func (t Tree) sharedRuns() [][]SharedRead {
+func (t Tree) sharedRuns(env int64) [][]SharedRead {
 	random := rand.New(rand.NewPCG(t.key, 0))
 	var runs [][]SharedRead
-	for number := int64(0); number < t.sharedCells; {
+	for number := env * t.sharedCells; number < (env+1)*t.sharedCells; {
 		h := newHome(t.dirOfCell(number))
 		var reads []SharedRead
 		for ; number < h.high; number++ {

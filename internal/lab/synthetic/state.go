@@ -31,6 +31,7 @@ type state struct {
 	Held  []held `json:"held"`  // oldest first
 
 	Appends bool `json:"appends,omitempty"`
+	Similar bool `json:"similar,omitempty"`
 	// WideText is decided once, since a file's bytes must not change unless the file does.
 	WideText bool `json:"wide_text,omitempty"`
 }
@@ -45,15 +46,15 @@ func (d *Driver) load(dir string) error {
 	d.path = filepath.Join(dir, stateFile)
 	s := &d.state
 	if err := durable.Load(d.path, stateFormat, s); errors.Is(err, fs.ErrNotExist) {
-		*s = state{Files: spec.Files, Seed: spec.Seed, Appends: spec.Appends, WideText: d.model.At(0).wide}
+		*s = state{Files: spec.Files, Seed: spec.Seed, Appends: spec.Appends, Similar: spec.Similar, WideText: d.model.At(0).wide}
 		return os.MkdirAll(dir, 0o700)
 	} else if err != nil {
 		return err
 	}
 	if s.Files != spec.Files || s.Seed != spec.Seed {
 		return fmt.Errorf("%s is for %d files and seed %d; put those back in the config, or use a new directory", d.path, s.Files, s.Seed)
-	} else if s.Appends != spec.Appends {
-		return fmt.Errorf("%s is for appends = %v; put that back in the config, or use a new directory", d.path, s.Appends)
+	} else if s.Appends != spec.Appends || s.Similar != spec.Similar {
+		return fmt.Errorf("%s is for appends = %v and similar = %v; put those back in the config, or use a new directory", d.path, s.Appends, s.Similar)
 	}
 	return nil
 }

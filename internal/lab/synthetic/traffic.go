@@ -11,12 +11,12 @@ const (
 	trafficFile = "shared-reads"
 	// trafficLine has a fixed length, so that each one replaces the last.
 	trafficLine = "format 1 bytes %19d distinct %19d\n"
-	// maxTracked bounds the reads that are remembered: about 20 whole shared sets.
-	maxTracked = 1 << 20
+	// maxTracked bounds the reads that are remembered: about 40 whole shared sets.
+	maxTracked = 1 << 21
 )
 
 // Traffic is how much of the shared set a source has read since it started. The
-// source keeps no contents, so it is also what it has sent, before compression.
+// source keeps no contents, so it is also what it has sent or referred to, before compression.
 type Traffic struct {
 	Bytes    int64
 	Distinct int64 // without reads that repeated an earlier one
@@ -51,11 +51,11 @@ func (m *meter) open(stateDir string) (err error) {
 	return m.show()
 }
 
-func (m *meter) count(c contents, offset int64, n int) {
+func (m *meter) count(file *Entry, offset int64, n int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.Bytes += int64(n)
-	read := hash(c.key, offset)
+	read := hash(file.key+uint64(file.Ino), offset)
 	if _, seen := m.seen[read]; !seen {
 		if len(m.seen) == maxTracked {
 			clear(m.seen)

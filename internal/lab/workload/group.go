@@ -64,7 +64,7 @@ type Group struct {
 	site   Site
 	model  *synthetic.Model
 	slices []synthetic.Slice
-	// programs has each job's program in the Mixed variant.
+	// programs has each job's program in the Mixed and Similar variants.
 	programs []int
 	// printed is what the Real variant's script prints on the local disk, in local.
 	printed []byte
@@ -110,8 +110,8 @@ func (c *Group) prepare() (err error) {
 		c.printed, c.local, err = c.plan.runLocally()
 	case Checkpoint:
 		first.checkpoint()
-	case Mixed:
-		c.programs = c.plan.ranks(c.plan.random(1<<63), mixedPrograms)
+	case Mixed, Similar:
+		c.programs = c.plan.programs()
 		for _, w := range c.workers {
 			first.programs[c.programs[w.number/jobWorkers]]()
 		}
@@ -200,7 +200,7 @@ func (c *Group) Run(ctx context.Context, start time.Time) (Result, error) {
 // thread for it, and its monitor polls at that pace. A C program pays for neither.
 func (c *Group) tuneRuntime() (undo func()) {
 	threads := c.plan.Threads
-	if c.plan.Variant == Mixed || c.plan.Variant == Epochs {
+	if c.plan.Variant.hasPrograms() || c.plan.Variant == Epochs {
 		threads = max(threads, mixedThreads, epochThreads)
 	}
 	const spare, most = 4, 512

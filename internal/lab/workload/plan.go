@@ -14,6 +14,8 @@
 //
 //	mixed       30 programs of uneven popularity share their first 40%, and every third has
 //	            8 threads. Once ready, every other job reads 4,096 small files at random.
+//	similar     Mixed, but each program reads its own copy of the environment, which has
+//	            another owner, and 87% of the others' bytes.
 //	again       The burst that counts follows an earlier one, a million other small reads,
 //	            and a restart of all daemons.
 //	faults      A quarter of the way in, a store, the leading catalog node and the agent
@@ -33,6 +35,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 
@@ -96,7 +99,7 @@ func (p Plan) Model() (*synthetic.Model, error) {
 	case p.MaxSize != 0 && p.MaxSize <= readyBytes:
 		return nil, errors.New("workers need files of more than 4 MiB; allow a larger size")
 	}
-	return synthetic.New(synthetic.Spec{Files: p.Files, Seed: p.Seed, MaxSize: p.MaxSize, Appends: p.Appends})
+	return synthetic.New(synthetic.Spec{Files: p.Files, Seed: p.Seed, MaxSize: p.MaxSize, Appends: p.Appends, Similar: p.Variant == Similar})
 }
 
 // Jobs returns the number of jobs.
@@ -126,6 +129,17 @@ func (p Plan) slices(m *synthetic.Model) []synthetic.Slice {
 		chosen[job] = all[byPopularity[k]]
 	}
 	return chosen
+}
+
+// programs returns each job's program.
+func (p Plan) programs() []int { return p.ranks(p.random(1<<63), mixedPrograms) }
+
+// Environments returns how many the jobs read.
+func (p Plan) Environments() int {
+	if p.Variant != Similar {
+		return 1
+	}
+	return len(slices.Compact(slices.Sorted(slices.Values(p.programs()))))
 }
 
 func (p Plan) random(stream uint64) *rand.Rand {

@@ -24,6 +24,7 @@ type Variant string
 const (
 	Plain      Variant = ""
 	Mixed      Variant = "mixed"      // several programs, and loaders beside the streams
+	Similar    Variant = "similar"    // Mixed, but each program has its own copy of the environment
 	Again      Variant = "again"      // a second burst, after other reads and a restart
 	Real       Variant = "real"       // imports from a real Python environment
 	Checkpoint Variant = "checkpoint" // all workers map one large file
@@ -38,7 +39,7 @@ const (
 )
 
 const (
-	mixedPrograms = 30
+	mixedPrograms = synthetic.Programs
 	mixedThreads  = 8
 	// shardFiles is the most small files that a loader of the Mixed variant reads:
 	// four minutes' worth, if each takes a round trip of 60 ms.
@@ -59,8 +60,8 @@ func (v *Variant) Set(name string) error {
 	if name == "plain" {
 		name = ""
 	}
-	if !slices.Contains([]Variant{Plain, Mixed, Again, Real, Checkpoint, Faults, Rack, Shard, Crowd, Epochs}, Variant(name)) {
-		return errors.New("choose plain, mixed, again, real, checkpoint, faults, rack, crowd, shard or epochs")
+	if !slices.Contains([]Variant{Plain, Mixed, Similar, Again, Real, Checkpoint, Faults, Rack, Shard, Crowd, Epochs}, Variant(name)) {
+		return errors.New("choose plain, mixed, similar, again, real, checkpoint, faults, rack, crowd, shard or epochs")
 	}
 	*v = Variant(name)
 	return nil
@@ -74,8 +75,10 @@ func (*Variant) Type() string { return "name" }
 // HasSteps reports whether the workers take the plain burst's steps, beside a diff.
 // Otherwise they join a pin, do one thing, and are ready when it is done.
 func (v Variant) HasSteps() bool {
-	return slices.Contains([]Variant{Plain, Mixed, Again, Faults, Rack, Crowd, Epochs}, v)
+	return slices.Contains([]Variant{Plain, Mixed, Similar, Again, Faults, Rack, Crowd, Epochs}, v)
 }
+
+func (v Variant) hasPrograms() bool { return v == Mixed || v == Similar }
 
 // HasFaults reports whether nodes and workers fail at the peak.
 func (v Variant) HasFaults() bool { return v == Faults || v == Rack }

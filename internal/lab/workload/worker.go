@@ -114,7 +114,7 @@ func (w *worker) work(ctx context.Context) error {
 	}
 	reads, threads := truth.reads, c.plan.Threads
 	var shard *sample
-	if c.plan.Variant == Mixed {
+	if c.plan.Variant.hasPrograms() {
 		program := c.programs[job]
 		reads = truth.programs[program]
 		if program%3 == 1 {

@@ -620,7 +620,8 @@ type LinkUse struct {
 	WireBytesPerSecond int64                  `protobuf:"varint,4,opt,name=wire_bytes_per_second,json=wireBytesPerSecond,proto3" json:"wire_bytes_per_second,omitempty"`
 	QueuedRequests     int64                  `protobuf:"varint,5,opt,name=queued_requests,json=queuedRequests,proto3" json:"queued_requests,omitempty"`
 	QueuedBytes        int64                  `protobuf:"varint,6,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
-	Uid                string                 `protobuf:"bytes,20,opt,name=uid,proto3" json:"uid,omitempty"` // of a job's user, as in Pin.Account
+	ReferredBytes      int64                  `protobuf:"varint,30,opt,name=referred_bytes,json=referredBytes,proto3" json:"referred_bytes,omitempty"` // of the copies that were answered with a referral; not among raw_bytes
+	Uid                string                 `protobuf:"bytes,20,opt,name=uid,proto3" json:"uid,omitempty"`                                           // of a job's user, as in Pin.Account
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -697,6 +698,13 @@ func (x *LinkUse) GetQueuedBytes() int64 {
 	return 0
 }
 
+func (x *LinkUse) GetReferredBytes() int64 {
+	if x != nil {
+		return x.ReferredBytes
+	}
+	return 0
+}
+
 func (x *LinkUse) GetUid() string {
 	if x != nil {
 		return x.Uid
@@ -766,7 +774,7 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\t \x01(\x03R\vwindowBytes\x12&\n" +
 	"\x0fin_flight_bytes\x18\n" +
 	" \x01(\x03R\rinFlightBytes\x122\n" +
-	"\x15oldest_waiting_millis\x18\v \x01(\x03R\x13oldestWaitingMillis\"\xea\x01\n" +
+	"\x15oldest_waiting_millis\x18\v \x01(\x03R\x13oldestWaitingMillis\"\x91\x02\n" +
 	"\aLinkUse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\traw_bytes\x18\x02 \x01(\x03R\brawBytes\x12\x1d\n" +
@@ -774,7 +782,8 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x121\n" +
 	"\x15wire_bytes_per_second\x18\x04 \x01(\x03R\x12wireBytesPerSecond\x12'\n" +
 	"\x0fqueued_requests\x18\x05 \x01(\x03R\x0equeuedRequests\x12!\n" +
-	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12\x10\n" +
+	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12%\n" +
+	"\x0ereferred_bytes\x18\x1e \x01(\x03R\rreferredBytes\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb7\x01\n" +
 	"\x04Link\x127\n" +
 	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x16.farsnap.v2.LinkStalls(\x010\x01\x12=\n" +

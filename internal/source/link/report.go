@@ -52,7 +52,7 @@ func gauge(name, help string) prometheus.Gauge {
 // account is one class's or job's use of the link.
 type account struct {
 	name, user          string
-	raw, wire           int64
+	raw, wire, referred int64
 	queued, queuedBytes int64
 	sorted              time.Time     // when a turn of the job last came to a stream's block that had queued long
 	sortedBlock         block.ID      // the block that last took such a turn, until the turn is given back
@@ -110,6 +110,12 @@ func (l *ledger) sent(r *request, raw, wire int64) {
 	}
 }
 
+func (l *ledger) referred(r *request, wire int64) {
+	l.sent(r, 0, wire)
+	l.classes[r.class].referred += int64(r.id.Len())
+	r.job.referred += int64(r.id.Len())
+}
+
 // rate returns the bytes a second that were sent before the last measurement.
 func (l *ledger) rate() (sum int64) {
 	for _, class := range l.classes {
@@ -130,7 +136,7 @@ func (a *account) measure(now time.Time, elapsed time.Duration, bytes *prometheu
 func (a *account) use() *pb.LinkUse {
 	return &pb.LinkUse{
 		Name: a.name, Uid: a.user, RawBytes: a.raw, WireBytes: a.wire, WireBytesPerSecond: a.rate,
-		QueuedRequests: a.queued, QueuedBytes: a.queuedBytes,
+		QueuedRequests: a.queued, QueuedBytes: a.queuedBytes, ReferredBytes: a.referred,
 	}
 }
 

@@ -158,7 +158,7 @@ func (s *Server) settleLocked(r *request, answer reply) {
 	if answer.err == nil {
 		s.ledger.sent(r, int64(r.id.Len()), answer.size())
 	} else if errors.Is(answer.err, errReferred) {
-		s.ledger.sent(r, 0, answer.size())
+		s.ledger.referred(r, answer.size())
 	}
 	silent := errors.Is(answer.err, errStillDoubt)
 	if silent || errors.Is(answer.err, errDoubt) {
