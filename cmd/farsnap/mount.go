@@ -65,11 +65,11 @@ func maxAgeFlag(cmd *cobra.Command) *config.Duration {
 	return &maxAge
 }
 
-// sayIfWaiting gives each cause of a long silence once, until done is called.
+// sayIfWaiting gives each cause of a long silence, and again whenever that has grown four times as long, until done is called.
 func sayIfWaiting(cmd *cobra.Command) (done func()) {
 	ctx, done := context.WithCancel(cmd.Context())
 	go func() {
-		for said := map[string]bool{}; monitor.Sleep(ctx, 5*time.Second); {
+		for began, said := time.Now(), map[string]time.Duration{}; monitor.Sleep(ctx, 5*time.Second); {
 			why := "`farsnap status` may say why"
 			if cfg, err := loadConfig(); err == nil && cfg.Agent != nil {
 				if agent.Restarting(cfg) { // The command soon goes on, or fails and says so.
@@ -77,9 +77,9 @@ func sayIfWaiting(cmd *cobra.Command) (done func()) {
 				}
 				why = agent.WhyWaiting(ctx, cfg)
 			}
-			if ctx.Err() == nil && !said[why] {
-				said[why] = true
-				cmd.PrintErrln("farsnap: still waiting for the destination:", why)
+			if waited := time.Since(began).Round(5 * time.Second); ctx.Err() == nil && waited >= 4*said[why] {
+				said[why] = waited
+				cmd.PrintErrf("farsnap: still waiting for the destination: %s (%v so far)\n", why, waited)
 			}
 		}
 	}()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +23,9 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 	at := cmd.Flags().String("at", "", "the `directory` at which the view shows")
 	_ = cmd.MarkFlagRequired("at")
 	cmd.Flags().SetInterspersed(false)
-	request, writable := viewFlags(cmd), writableFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		j, err := prepareJob(cmd, request(*at), writable)
+	request, prepare := viewFlags(cmd), jobFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		j, err := prepare(request(*at))
 		if err != nil {
 			return err
 		}
@@ -33,16 +34,31 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 	root.AddCommand(cmd)
 }
 
-func prepareJob(cmd *cobra.Command, request *pb.ViewRequest, writable func(*pb.ViewRequest) error) (*job.Job, error) {
-	if err := writable(request); err != nil {
-		return nil, err
+// jobFlags gives cmd the flags of `run` and `shell` that `mount` lacks, and returns what gets a job its view.
+func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
+	writable := writableFlags(cmd)
+	recordPath := cmd.Flags().String("record", "", "at the end, list the files that were read in this `file`, for warm --from")
+	return func(request *pb.ViewRequest) (*job.Job, error) {
+		if err := writable(request); err != nil {
+			return nil, err
+		}
+		cfg, err := loadConfig()
+		if err != nil {
+			return nil, err
+		}
+		var record *os.File
+		if request.Record = cmd.Flags().Changed("record"); request.Record {
+			if record, err = job.OpenRecord(*recordPath); err != nil {
+				return nil, err
+			}
+		}
+		defer sayIfWaiting(cmd)()
+		j, err := job.Prepare(cmd.Context(), cfg, request)
+		if err == nil {
+			j.Record = record
+		}
+		return j, err
 	}
-	cfg, err := loadConfig()
-	if err != nil {
-		return nil, err
-	}
-	defer sayIfWaiting(cmd)()
-	return job.Prepare(cmd.Context(), cfg, request)
 }
 
 // jobEnd ends the program as its command ended.

@@ -22,7 +22,7 @@ outlives the shell, so a job that is given that name runs on the very same tree.
 		Args:    cobra.NoArgs,
 	}
 	at := cmd.Flags().String("at", "", "the `directory` at which the view shows (default: a temporary one)")
-	request, writable := viewFlags(cmd), writableFlags(cmd)
+	request, prepare := viewFlags(cmd), jobFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var j *job.Job
 		if *at == "" {
@@ -39,7 +39,7 @@ outlives the shell, so a job that is given that name runs on the very same tree.
 		if r.Shell = true; r.Pin == "" {
 			r.Pin, r.FirstUseUnix = "shell-"+uuid.NewString()[24:], pb.JustNow
 		}
-		if j, err = prepareJob(cmd, r, writable); err != nil {
+		if j, err = prepare(r); err != nil {
 			return err
 		}
 		cmd.PrintErrf("farsnap: snapshot %d is at %q, pinned as %q\n", j.Grant().View.Pin.Snapshot.GetNumber(), r.Path, r.Pin)

@@ -537,16 +537,14 @@ int slurm_spank_task_init(spank_t sp, int, char **)
  * After a step's last task here, the job's writes are copied out, while that can still fail the job.
  * A step that was killed leaves it to the epilog, since Slurm drains a node on which one is slow to end.
  */
-static void save_writes(spank_t sp, int argc, char **argv)
+static void save_writes(spank_t sp, int last, int argc, char **argv)
 {
-	static uint32_t ended, killed;
-	uint32_t tasks = 0;
+	static uint32_t killed;
 	int status = 0;
 
-	spank_get_item(sp, S_JOB_LOCAL_TASK_COUNT, &tasks);
 	spank_get_item(sp, S_TASK_EXIT_STATUS, &status);
 	killed += WIFSIGNALED(status);
-	if (++ended < tasks || killed || !keeps_writes || *failure)
+	if (!last || killed || !keeps_writes || *failure)
 		return;
 	run(sp, "save", argc, argv);
 	log_failure();
@@ -556,18 +554,24 @@ static void save_writes(spank_t sp, int argc, char **argv)
 
 /*
  * Slurm has yet to report the task's status. The watcher takes a look, and answers with
- * a NUL, or with the reason why it has ended the job.
+ * a NUL, or with the reason why it has ended the job. After the last task on the step's first
+ * node, a word on why the step was slow may follow the NUL.
  */
 int slurm_spank_task_exit(spank_t sp, int argc, char **argv)
 {
+	static uint32_t ended;
+	uint32_t tasks = 0, node = 0;
 	char reason[1024] = "";
 
-	send(watch, "", 1, MSG_NOSIGNAL);
+	spank_get_item(sp, S_JOB_LOCAL_TASK_COUNT, &tasks);
+	spank_get_item(sp, S_JOB_NODEID, &node);
+	send(watch, ++ended == tasks && !node ? "\1" : "", 1, MSG_NOSIGNAL);
 	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason) {
 		fail_job();
 		slurm_error("farsnap: %s", reason);
 	} else {
-		save_writes(sp, argc, argv);
+		dprintf(STDERR_FILENO, "%s", reason + 1);
+		save_writes(sp, ended >= tasks, argc, argv);
 	}
 	return 0;
 }

@@ -95,6 +95,11 @@ var (
 	}
 )
 
+// IsOutage reports whether a cause from Stall is that something has failed.
+func IsOutage(cause *pb.Problem) bool {
+	return cause != nil && cause.What != slowCatalog.What && cause.What != slowContents.What
+}
+
 // stall takes nil for all leases.
 func (m *Manager) stall(l *Lease) *pb.Problem {
 	var longest [len(waitsOf)]time.Duration
@@ -127,8 +132,8 @@ func (m *Manager) logStalls() {
 	var logged *pb.Problem
 	for m.mu.Await(m.ctx, func() bool { return len(m.slow) > 0 || logged != nil }) && monitor.Sleep(m.ctx, time.Second) {
 		cause := m.stall(nil)
-		if cause == slowCatalog || cause == slowContents {
-			continue // Nothing has failed.
+		if cause != nil && !IsOutage(cause) {
+			continue
 		}
 		if cause != nil && cause != logged {
 			slog.Warn("reads are waiting", "why", cause.What)

@@ -37,6 +37,8 @@ type Stats struct {
 	PoolBytes int64 `json:"pool_bytes"`
 	// ListWait is the time that reads waited for a reading list and its feed, added up.
 	ListWait time.Duration `json:"list_wait_nanos"`
+	// Waited is the time in which any call was waiting, by its cause.
+	Waited Waited `json:"waited"`
 	// Prefetch has what each kind of prefetch brought into memory.
 	Prefetch PrefetchStats `json:"prefetch"`
 }
@@ -78,6 +80,7 @@ type counters struct {
 	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos, runnerOpened atomic.Int64
 
 	site, disk, pool supplied
+	clock            waitClock
 
 	readAhead, fileFeed, list, region, runner memory.Tally
 }
@@ -98,6 +101,7 @@ func (v *View) Stats() Stats {
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
 		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
+		Waited:   v.stats.clock.read(time.Duration(v.stats.coldNanos.Load())),
 		ListWait: time.Duration(v.stats.listNanos.Load()),
 		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.runner)},
 	}

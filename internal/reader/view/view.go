@@ -252,6 +252,10 @@ func (v *View) cancelOnceOver(cancel context.CancelCauseFunc) (stop func() bool)
 // wait runs a call to the destination within the view's limits, and says which
 // of them cut it short.
 func (v *View) wait(ctx context.Context, what lease.Wait, call func(context.Context) error) error {
+	if ctx != v.ctx { // Nobody waits for the view's own work.
+		v.stats.clock.count(what, 1)
+		defer v.stats.clock.count(what, -1)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if timeout := v.options.ReadTimeout; timeout > 0 && ctx.Value(untimed{}) == nil {

@@ -32,6 +32,7 @@ type ViewRequest struct {
 	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                                     // for Borrow, by root only: whom to take for the caller
 	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                               // for Mount: a UUID by which a repeated call finds the mount that it has made
 	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
+	Record           bool                   `protobuf:"varint,16,opt,name=record,proto3" json:"record,omitempty"`                                       // for Borrow: note which files are read
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`             // for Pin
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
 	Claim            string                 `protobuf:"bytes,64,opt,name=claim,proto3" json:"claim,omitempty"`                                          // likewise
@@ -132,6 +133,13 @@ func (x *ViewRequest) GetWritable() *Writable {
 		return x.Writable
 	}
 	return nil
+}
+
+func (x *ViewRequest) GetRecord() bool {
+	if x != nil {
+		return x.Record
+	}
+	return false
 }
 
 func (x *ViewRequest) GetSharing() Sharing {
@@ -247,6 +255,7 @@ type ViewGrant struct {
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
 	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
 	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`       // the id of the writable layer, if one was asked for
+	Records       bool     `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`  // as was asked
 	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // for the user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -317,6 +326,13 @@ func (x *ViewGrant) GetLayer() string {
 	return ""
 }
 
+func (x *ViewGrant) GetRecords() bool {
+	if x != nil {
+		return x.Records
+	}
+	return false
+}
+
 func (x *ViewGrant) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
@@ -368,6 +384,58 @@ func (x *ReturnRequest) GetUse() string {
 	return ""
 }
 
+type ReadsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`        // from the top of the tree
+	Nameless      int64                  `protobuf:"varint,2,opt,name=nameless,proto3" json:"nameless,omitempty"` // files that are left out, since no name of theirs was found that the user may see
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadsReply) Reset() {
+	*x = ReadsReply{}
+	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadsReply) ProtoMessage() {}
+
+func (x *ReadsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadsReply.ProtoReflect.Descriptor instead.
+func (*ReadsReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadsReply) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ReadsReply) GetNameless() int64 {
+	if x != nil {
+		return x.Nameless
+	}
+	return 0
+}
+
 type FailedReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
@@ -378,7 +446,7 @@ type FailedReadRequest struct {
 
 func (x *FailedReadRequest) Reset() {
 	*x = FailedReadRequest{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +458,7 @@ func (x *FailedReadRequest) String() string {
 func (*FailedReadRequest) ProtoMessage() {}
 
 func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +471,7 @@ func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadRequest.ProtoReflect.Descriptor instead.
 func (*FailedReadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FailedReadRequest) GetUse() string {
@@ -429,7 +497,7 @@ type FailedReadReply struct {
 
 func (x *FailedReadReply) Reset() {
 	*x = FailedReadReply{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +509,7 @@ func (x *FailedReadReply) String() string {
 func (*FailedReadReply) ProtoMessage() {}
 
 func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +522,7 @@ func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadReply.ProtoReflect.Descriptor instead.
 func (*FailedReadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FailedReadReply) GetWhat() string {
@@ -480,7 +548,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +560,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +573,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -577,7 +645,7 @@ type DiskCache struct {
 
 func (x *DiskCache) Reset() {
 	*x = DiskCache{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +657,7 @@ func (x *DiskCache) String() string {
 func (*DiskCache) ProtoMessage() {}
 
 func (x *DiskCache) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +670,7 @@ func (x *DiskCache) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCache.ProtoReflect.Descriptor instead.
 func (*DiskCache) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskCache) GetUsedBytes() int64 {
@@ -648,7 +716,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +728,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +741,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -731,7 +799,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_farsnap_v2_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +811,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v2_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +824,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -792,7 +860,7 @@ var File_farsnap_v2_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/agent.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xde\x03\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xf6\x03\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -803,7 +871,8 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12\x10\n" +
 	"\x03use\x18\b \x01(\tR\x03use\x120\n" +
-	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v2.WritableR\bwritable\x12-\n" +
+	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v2.WritableR\bwritable\x12\x16\n" +
+	"\x06record\x18\x10 \x01(\bR\x06record\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
 	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
@@ -813,16 +882,21 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
-	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xc2\x01\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xdc\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v2.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x14\n" +
-	"\x05layer\x18\x0f \x01(\tR\x05layer\x12\x1a\n" +
+	"\x05layer\x18\x0f \x01(\tR\x05layer\x12\x18\n" +
+	"\arecords\x18\x10 \x01(\bR\arecords\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\"9\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\">\n" +
+	"\n" +
+	"ReadsReply\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1a\n" +
+	"\bnameless\x18\x02 \x01(\x03R\bnameless\"9\n" +
 	"\x11FailedReadRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"%\n" +
@@ -858,7 +932,7 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
-	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\x89\x04\n" +
+	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\xc7\x04\n" +
 	"\x05Agent\x127\n" +
 	"\x05Mount\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x12/\n" +
 	"\aUnmount\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.Empty\x128\n" +
@@ -866,7 +940,8 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x06Return\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x12;\n" +
 	"\aInspect\x12\x19.farsnap.v2.ReturnRequest\x1a\x15.farsnap.v2.AgentView\x12H\n" +
 	"\n" +
-	"FailedRead\x12\x1d.farsnap.v2.FailedReadRequest\x1a\x1b.farsnap.v2.FailedReadReply\x125\n" +
+	"FailedRead\x12\x1d.farsnap.v2.FailedReadRequest\x1a\x1b.farsnap.v2.FailedReadReply\x12<\n" +
+	"\x05Reads\x12\x19.farsnap.v2.ReturnRequest\x1a\x16.farsnap.v2.ReadsReply0\x01\x125\n" +
 	"\x03Pin\x12\x17.farsnap.v2.ViewRequest\x1a\x15.farsnap.v2.ViewGrant\x124\n" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.AgentStatus\x12,\n" +
 	"\x04Stop\x12\x11.farsnap.v2.Empty\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
@@ -883,60 +958,63 @@ func file_farsnap_v2_agent_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_agent_proto_rawDescData
 }
 
-var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v2_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_farsnap_v2_agent_proto_goTypes = []any{
 	(*ViewRequest)(nil),       // 0: farsnap.v2.ViewRequest
 	(*Borrower)(nil),          // 1: farsnap.v2.Borrower
 	(*ViewGrant)(nil),         // 2: farsnap.v2.ViewGrant
 	(*ReturnRequest)(nil),     // 3: farsnap.v2.ReturnRequest
-	(*FailedReadRequest)(nil), // 4: farsnap.v2.FailedReadRequest
-	(*FailedReadReply)(nil),   // 5: farsnap.v2.FailedReadReply
-	(*AgentStatus)(nil),       // 6: farsnap.v2.AgentStatus
-	(*DiskCache)(nil),         // 7: farsnap.v2.DiskCache
-	(*AgentView)(nil),         // 8: farsnap.v2.AgentView
-	(*ViewUse)(nil),           // 9: farsnap.v2.ViewUse
-	(*Writable)(nil),          // 10: farsnap.v2.Writable
-	(Sharing)(0),              // 11: farsnap.v2.Sharing
-	(*Problem)(nil),           // 12: farsnap.v2.Problem
-	(*Pin)(nil),               // 13: farsnap.v2.Pin
-	(*Owner)(nil),             // 14: farsnap.v2.Owner
-	(*Empty)(nil),             // 15: farsnap.v2.Empty
+	(*ReadsReply)(nil),        // 4: farsnap.v2.ReadsReply
+	(*FailedReadRequest)(nil), // 5: farsnap.v2.FailedReadRequest
+	(*FailedReadReply)(nil),   // 6: farsnap.v2.FailedReadReply
+	(*AgentStatus)(nil),       // 7: farsnap.v2.AgentStatus
+	(*DiskCache)(nil),         // 8: farsnap.v2.DiskCache
+	(*AgentView)(nil),         // 9: farsnap.v2.AgentView
+	(*ViewUse)(nil),           // 10: farsnap.v2.ViewUse
+	(*Writable)(nil),          // 11: farsnap.v2.Writable
+	(Sharing)(0),              // 12: farsnap.v2.Sharing
+	(*Problem)(nil),           // 13: farsnap.v2.Problem
+	(*Pin)(nil),               // 14: farsnap.v2.Pin
+	(*Owner)(nil),             // 15: farsnap.v2.Owner
+	(*Empty)(nil),             // 16: farsnap.v2.Empty
 }
 var file_farsnap_v2_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.ViewRequest.borrower:type_name -> farsnap.v2.Borrower
-	10, // 1: farsnap.v2.ViewRequest.writable:type_name -> farsnap.v2.Writable
-	11, // 2: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
-	8,  // 3: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
-	8,  // 4: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
-	12, // 5: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
-	12, // 6: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
-	7,  // 7: farsnap.v2.AgentStatus.disk_cache:type_name -> farsnap.v2.DiskCache
-	12, // 8: farsnap.v2.DiskCache.problems:type_name -> farsnap.v2.Problem
-	13, // 9: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
-	9,  // 10: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
-	12, // 11: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
-	12, // 12: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
-	14, // 13: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
+	11, // 1: farsnap.v2.ViewRequest.writable:type_name -> farsnap.v2.Writable
+	12, // 2: farsnap.v2.ViewRequest.sharing:type_name -> farsnap.v2.Sharing
+	9,  // 3: farsnap.v2.ViewGrant.view:type_name -> farsnap.v2.AgentView
+	9,  // 4: farsnap.v2.AgentStatus.views:type_name -> farsnap.v2.AgentView
+	13, // 5: farsnap.v2.AgentStatus.disk:type_name -> farsnap.v2.Problem
+	13, // 6: farsnap.v2.AgentStatus.waiting:type_name -> farsnap.v2.Problem
+	8,  // 7: farsnap.v2.AgentStatus.disk_cache:type_name -> farsnap.v2.DiskCache
+	13, // 8: farsnap.v2.DiskCache.problems:type_name -> farsnap.v2.Problem
+	14, // 9: farsnap.v2.AgentView.pin:type_name -> farsnap.v2.Pin
+	10, // 10: farsnap.v2.AgentView.uses:type_name -> farsnap.v2.ViewUse
+	13, // 11: farsnap.v2.AgentView.stall:type_name -> farsnap.v2.Problem
+	13, // 12: farsnap.v2.AgentView.failed_reads:type_name -> farsnap.v2.Problem
+	15, // 13: farsnap.v2.ViewUse.owner:type_name -> farsnap.v2.Owner
 	0,  // 14: farsnap.v2.Agent.Mount:input_type -> farsnap.v2.ViewRequest
-	15, // 15: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
+	16, // 15: farsnap.v2.Agent.Unmount:input_type -> farsnap.v2.Empty
 	0,  // 16: farsnap.v2.Agent.Borrow:input_type -> farsnap.v2.ViewRequest
 	3,  // 17: farsnap.v2.Agent.Return:input_type -> farsnap.v2.ReturnRequest
 	3,  // 18: farsnap.v2.Agent.Inspect:input_type -> farsnap.v2.ReturnRequest
-	4,  // 19: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
-	0,  // 20: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
-	15, // 21: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
-	15, // 22: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
-	2,  // 23: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
-	15, // 24: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
-	2,  // 25: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
-	8,  // 26: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
-	8,  // 27: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
-	5,  // 28: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
-	2,  // 29: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
-	6,  // 30: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
-	15, // 31: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
+	5,  // 19: farsnap.v2.Agent.FailedRead:input_type -> farsnap.v2.FailedReadRequest
+	3,  // 20: farsnap.v2.Agent.Reads:input_type -> farsnap.v2.ReturnRequest
+	0,  // 21: farsnap.v2.Agent.Pin:input_type -> farsnap.v2.ViewRequest
+	16, // 22: farsnap.v2.Agent.Status:input_type -> farsnap.v2.Empty
+	16, // 23: farsnap.v2.Agent.Stop:input_type -> farsnap.v2.Empty
+	2,  // 24: farsnap.v2.Agent.Mount:output_type -> farsnap.v2.ViewGrant
+	16, // 25: farsnap.v2.Agent.Unmount:output_type -> farsnap.v2.Empty
+	2,  // 26: farsnap.v2.Agent.Borrow:output_type -> farsnap.v2.ViewGrant
+	9,  // 27: farsnap.v2.Agent.Return:output_type -> farsnap.v2.AgentView
+	9,  // 28: farsnap.v2.Agent.Inspect:output_type -> farsnap.v2.AgentView
+	6,  // 29: farsnap.v2.Agent.FailedRead:output_type -> farsnap.v2.FailedReadReply
+	4,  // 30: farsnap.v2.Agent.Reads:output_type -> farsnap.v2.ReadsReply
+	2,  // 31: farsnap.v2.Agent.Pin:output_type -> farsnap.v2.ViewGrant
+	7,  // 32: farsnap.v2.Agent.Status:output_type -> farsnap.v2.AgentStatus
+	16, // 33: farsnap.v2.Agent.Stop:output_type -> farsnap.v2.Empty
+	24, // [24:34] is the sub-list for method output_type
+	14, // [14:24] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -956,7 +1034,7 @@ func file_farsnap_v2_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_agent_proto_rawDesc), len(file_farsnap_v2_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Agent_Return_FullMethodName     = "/farsnap.v2.Agent/Return"
 	Agent_Inspect_FullMethodName    = "/farsnap.v2.Agent/Inspect"
 	Agent_FailedRead_FullMethodName = "/farsnap.v2.Agent/FailedRead"
+	Agent_Reads_FullMethodName      = "/farsnap.v2.Agent/Reads"
 	Agent_Pin_FullMethodName        = "/farsnap.v2.Agent/Pin"
 	Agent_Status_FullMethodName     = "/farsnap.v2.Agent/Status"
 	Agent_Stop_FullMethodName       = "/farsnap.v2.Agent/Stop"
@@ -52,6 +53,8 @@ type AgentClient interface {
 	Inspect(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (*AgentView, error)
 	// FailedRead describes the first failed read of a job's use, or answers NOT_FOUND once that has ended.
 	FailedRead(ctx context.Context, in *FailedReadRequest, opts ...grpc.CallOption) (*FailedReadReply, error)
+	// Reads lists the files that a use with ViewRequest.record has read.
+	Reads(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadsReply], error)
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AgentStatus, error)
@@ -127,6 +130,25 @@ func (c *agentClient) FailedRead(ctx context.Context, in *FailedReadRequest, opt
 	return out, nil
 }
 
+func (c *agentClient) Reads(ctx context.Context, in *ReturnRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadsReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[0], Agent_Reads_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReturnRequest, ReadsReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_ReadsClient = grpc.ServerStreamingClient[ReadsReply]
+
 func (c *agentClient) Pin(ctx context.Context, in *ViewRequest, opts ...grpc.CallOption) (*ViewGrant, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ViewGrant)
@@ -179,6 +201,8 @@ type AgentServer interface {
 	Inspect(context.Context, *ReturnRequest) (*AgentView, error)
 	// FailedRead describes the first failed read of a job's use, or answers NOT_FOUND once that has ended.
 	FailedRead(context.Context, *FailedReadRequest) (*FailedReadReply, error)
+	// Reads lists the files that a use with ViewRequest.record has read.
+	Reads(*ReturnRequest, grpc.ServerStreamingServer[ReadsReply]) error
 	// Pin makes a named pin, also if the name has ended. It mounts nothing.
 	Pin(context.Context, *ViewRequest) (*ViewGrant, error)
 	Status(context.Context, *Empty) (*AgentStatus, error)
@@ -211,6 +235,9 @@ func (UnimplementedAgentServer) Inspect(context.Context, *ReturnRequest) (*Agent
 }
 func (UnimplementedAgentServer) FailedRead(context.Context, *FailedReadRequest) (*FailedReadReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method FailedRead not implemented")
+}
+func (UnimplementedAgentServer) Reads(*ReturnRequest, grpc.ServerStreamingServer[ReadsReply]) error {
+	return status.Error(codes.Unimplemented, "method Reads not implemented")
 }
 func (UnimplementedAgentServer) Pin(context.Context, *ViewRequest) (*ViewGrant, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
@@ -350,6 +377,17 @@ func _Agent_FailedRead_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_Reads_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReturnRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AgentServer).Reads(m, &grpc.GenericServerStream[ReturnRequest, ReadsReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_ReadsServer = grpc.ServerStreamingServer[ReadsReply]
+
 func _Agent_Pin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ViewRequest)
 	if err := dec(in); err != nil {
@@ -448,6 +486,12 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Agent_Stop_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Reads",
+			Handler:       _Agent_Reads_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "farsnap/v2/agent.proto",
 }

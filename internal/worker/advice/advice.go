@@ -1,4 +1,4 @@
-// Package advice tells a running job why it waits, and what would help.
+// Package advice tells a job why it waits, and what would help.
 package advice
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
@@ -34,10 +35,20 @@ var noAgent = &pb.Problem{
 
 // Watcher advises one job. It isn't safe for concurrent use.
 type Watcher struct {
+	// ForView is how long the job waited for its view, before it started.
+	ForView time.Duration
+
 	out     io.Writer
 	flag    string // that turns look-ahead on
 	started time.Time
 	before  view.Stats // the view may be shared, and older than the job
+
+	last         view.Stats
+	sum, earlier tally                    // in all, and under earlier agents
+	outages      map[string]time.Duration // by cause
+
+	gap, judged time.Duration // between words of progress, and the job's age when one was last due
+	judgedSum   tally
 
 	hinted bool
 	told   map[string]time.Time // by cause
@@ -46,7 +57,11 @@ type Watcher struct {
 
 // NewWatcher takes the view's report from the job's start.
 func NewWatcher(out io.Writer, lookAheadFlag string, first *pb.AgentView) *Watcher {
-	return &Watcher{out: out, flag: lookAheadFlag, started: time.Now(), before: statsOf(first), told: map[string]time.Time{}}
+	stats := statsOf(first)
+	return &Watcher{
+		out: out, flag: lookAheadFlag, started: time.Now(), before: stats, last: stats, gap: firstProgress,
+		told: map[string]time.Time{}, outages: map[string]time.Duration{},
+	}
 }
 
 func statsOf(report *pb.AgentView) (stats view.Stats) {
@@ -54,8 +69,16 @@ func statsOf(report *pb.AgentView) (stats view.Stats) {
 	return stats
 }
 
-// Finish takes the view's counters at the job's end, after Run has returned.
-func (w *Watcher) Finish(last view.Stats) { w.noteCold(last, time.Since(w.started)) }
+// Finish takes the view's counters at the job's end, after Run has returned, and writes any last word to out.
+func (w *Watcher) Finish(out io.Writer, last view.Stats) {
+	w.count(last)
+	w.out = out
+	if line := w.closing(time.Since(w.started)); line != "" {
+		fmt.Fprint(out, line)
+	} else {
+		w.noteCold(last, time.Since(w.started))
+	}
+}
 
 // Run watches until ctx ends, or inspect returns neither a report nor an error.
 func (w *Watcher) Run(ctx context.Context, inspect func(context.Context) (*pb.AgentView, error)) {
@@ -68,9 +91,14 @@ func (w *Watcher) Run(ctx context.Context, inspect func(context.Context) (*pb.Ag
 		case err == nil && report == nil:
 			return
 		case err == nil:
+			if lease.IsOutage(report.Stall) {
+				w.outages[report.Stall.What] += now.Sub(heard)
+			}
 			heard = now
+			w.count(statsOf(report))
 			w.noteStall(report.Stall, now)
-			w.noteCold(statsOf(report), now.Sub(w.started))
+			w.noteCold(w.last, now.Sub(w.started))
+			w.noteProgress(now.Sub(w.started))
 		case now.Sub(heard) >= agentAway:
 			w.noteStall(noAgent, now)
 		}

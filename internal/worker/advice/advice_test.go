@@ -1,8 +1,11 @@
 package advice
 
 import (
+	"context"
+	"encoding/json"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -34,4 +37,50 @@ func TestAStallThatComesAndGoesIsNotRepeatedAtOnce(t *testing.T) {
 	}
 	w.noteStall(down, now.Add(repeatAfter))
 	assert.Regexp(t, "^.*slow.*\n.*no longer.*\n.*down.*\n.*down.*\n$", text.String())
+}
+
+// play runs a job for some time, with the reports that its agent gives at each age.
+func play(t *testing.T, lasts time.Duration, at func(age time.Duration) (view.Stats, *pb.Problem)) (said string) {
+	synctest.Test(t, func(t *testing.T) {
+		var text strings.Builder
+		began := time.Now()
+		inspect := func(context.Context) (*pb.AgentView, error) {
+			stats, stall := at(time.Since(began))
+			encoded, err := json.Marshal(stats)
+			return &pb.AgentView{Stats: encoded, Stall: stall}, err
+		}
+		first, _ := inspect(t.Context())
+		w := NewWatcher(&text, "--look-ahead", first)
+		ctx, cancel := context.WithTimeout(t.Context(), lasts+time.Millisecond)
+		defer cancel()
+		w.Run(ctx, inspect)
+		last, _ := at(lasts)
+		w.Finish(&text, last)
+		said = text.String()
+	})
+	return said
+}
+
+func TestALongWaitHasProgressAndAClosingLine(t *testing.T) {
+	said := play(t, 300*time.Second, func(age time.Duration) (view.Stats, *pb.Problem) {
+		if age > 100*time.Second { // The agent has restarted.
+			age -= 100 * time.Second
+		}
+		return view.Stats{ReadBytes: int64(age.Seconds()) << 20, ColdWaits: int64(age.Seconds()), Waited: view.Waited{Source: age * 8 / 10, Listings: age / 10}}, nil
+	})
+	assert.Equal(t, 4, strings.Count(said, "still waiting"), said)
+	assert.Contains(t, said, "this job waited for 4m30s of its 5m0s: 4m0s for files to cross the link, 30s for listings; --look-ahead")
+}
+
+func TestAJobThatWaitedLittleHearsNothing(t *testing.T) {
+	assert.Empty(t, play(t, time.Hour, func(age time.Duration) (view.Stats, *pb.Problem) {
+		return view.Stats{Waited: view.Waited{Source: time.Hour, Site: age / 20}}, nil // An earlier job waited for the source.
+	}))
+}
+
+func TestAnOutageIsNotBlamedOnTheJob(t *testing.T) {
+	said := play(t, time.Minute, func(age time.Duration) (view.Stats, *pb.Problem) {
+		return view.Stats{Waited: view.Waited{Site: age}}, &pb.Problem{What: "no store answers"}
+	})
+	assert.Contains(t, said, "mostly an outage (no store answers)")
 }

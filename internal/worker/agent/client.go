@@ -125,9 +125,9 @@ func (c *Client) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 	tree := c.socket.Take()
 	if tree == nil {
 		return nil, nil, fmt.Errorf("%w before the view's mount arrived; try again", ErrUnanswered)
-	} else if r.Writable != nil && grant.Layer == "" {
+	} else if r.Writable != nil && grant.Layer == "" || r.Record && !grant.Records {
 		tree.Close()
-		return nil, nil, errors.New("this worker's agent is of a release without --writable; root can restart `farsnap agent`")
+		return nil, nil, errors.New("this worker's agent is of a release without --writable and --record; root can restart `farsnap agent`")
 	}
 	printWarnings(grant)
 	return grant, tree, nil

@@ -120,7 +120,7 @@ func ok(t *testing.T, cmd *exec.Cmd) string {
 }
 
 // waitNotice is what any command says on a machine that is slow enough.
-var waitNotice = regexp.MustCompile(`(?m)^farsnap: still waiting .*\n`)
+var waitNotice = regexp.MustCompile(`(?m)^farsnap: (still waiting|this job waited for) .*\n`)
 
 // refused runs a command that must fail with one line, which contains reason.
 func refused(t *testing.T, cmd *exec.Cmd, reason string) {

@@ -68,7 +68,7 @@ func crowded() bool {
 
 // guide gives a view runners. Each works as the user who is reading, which on a `mount` needn't be the mounter.
 func (rs *runners) guide(m *mounted) {
-	if rs == nil {
+	if rs == nil || m.recorder != nil {
 		return
 	}
 	go rs.cores.Spare() // The job's first read then finds a recent look.

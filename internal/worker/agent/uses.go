@@ -48,6 +48,7 @@ type use struct {
 	news chan struct{}
 
 	behind  string   // as Lease.Behind
+	records bool     // it asks for a recorder
 	layer   string   // the id of its writable layer, for the grant
 	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
@@ -67,7 +68,7 @@ func (u *use) end() {
 // the caller attaches.
 func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, dir *os.File) (_ *pb.ViewGrant, err error) {
 	a.disk.start() // If this call then waits for the disk, the status knows since when.
-	u := &use{ID: cmp.Or(r.Use, uuid.NewString()), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell, ForJob: caller.Job != ""}
+	u := &use{ID: cmp.Or(r.Use, uuid.NewString()), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell, records: r.Record && dir == nil, ForJob: caller.Job != ""}
 	if dir == nil {
 		if u.Process, err = local.FindProcess(caller.PID); err != nil {
 			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
@@ -94,7 +95,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	}
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
-	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer}
+	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, Records: u.records}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
 	}

@@ -27,6 +27,7 @@ type mounted struct {
 	id, master string
 	lease      *lease.Lease
 	view       *view.View
+	recorder   *recorder // nil but for `run --record`
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
 	public     bool       // it is a `mount`
@@ -35,10 +36,11 @@ type mounted struct {
 
 // findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
 // a view's reads are charged to one user, and `umount -f` of a `mount` ends all copies of it.
+// A recorded view is one job's.
 func (a *agent) findLocked(pin *pb.Pin, options view.Options, added *use) *mounted {
-	apart := func(u *use) bool { return u.isMount() || u.Owner.Uid != added.Owner.Uid }
+	apart := func(u *use) bool { return u.isMount() || added.records || u.Owner.Uid != added.Owner.Uid }
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
+		if m.Pin.Id == pin.Id && m.recorder == nil && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
 			return m
 		}
 	}
@@ -78,6 +80,9 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
 	}
 	device, err := mounts.Create(m.master, m.id)
+	if err == nil && u.records {
+		err = m.startRecorder()
+	}
 	if err == nil {
 		err = a.keeper.Keep(m.id, device)
 	}
@@ -93,6 +98,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 	if err != nil {
 		a.keeper.Forget(m.id)
 		device.Close()
+		m.endRecorder()
 		return nil, errors.Join(err, mounts.Destroy(m.master, m.id))
 	}
 	return m, nil
@@ -103,7 +109,11 @@ func (a *agent) newMounted(id string, r record) *mounted {
 }
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
-	m.fs = fusefs.New(m.view, m.Pin.Snapshot.Tree(), a.entries)
+	var served fusefs.View = m.view
+	if m.recorder != nil {
+		m.recorder.View, served = m.view, m.recorder
+	}
+	m.fs = fusefs.New(served, m.Pin.Snapshot.Tree(), a.entries)
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
@@ -155,6 +165,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 	defer a.mu.Unlock()
 	for id, r := range records {
 		m, device := a.newMounted(id, record{}), devices[id]
+		m.recorder = m.openRecorder()
 		if r != nil {
 			m.record, m.lease = *r, a.leases.Resume(r.Pin)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
@@ -221,6 +232,7 @@ func (m *mounted) releasePin() {
 func (m *mounted) removeRecord() {
 	m.saving.Lock()
 	defer m.saving.Unlock()
+	m.endRecorder()
 	_ = os.Remove(m.master + fusefs.WalksSuffix) // Few views have one.
 	_ = os.Remove(ledgerPath(m.id))              // Only older kernels have one.
 	if err := os.Remove(m.master + recordSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -41,6 +41,10 @@ const (
 
 // Job is a command whose view has been granted.
 type Job struct {
+	// Record gets the list of the files that the job has read. The view must have been asked to note them.
+	Record *os.File
+
+	asked time.Time
 	cfg   *config.Config
 	at    string
 	grant *pb.ViewGrant
@@ -80,7 +84,7 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}
 	r.Path = []byte(at)
-	j := &Job{cfg: cfg, at: at, keep: r.Writable.GetKeep(), signals: signals, shell: r.Shell}
+	j := &Job{asked: time.Now(), cfg: cfg, at: at, keep: r.Writable.GetKeep(), signals: signals, shell: r.Shell}
 	// A view whose grant was lost ends with this process too.
 	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
 		if err = c.GiveKept(j.keep); err == nil {
@@ -118,6 +122,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
+	watcher.ForView = time.Since(j.asked)
 	running, stop := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	var failure error
@@ -141,14 +146,14 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	if err == nil && lost {
 		err = fmt.Errorf("%q was removed while the job ran, or the way to it changed, which took its view away; give --at a directory that stays, and run it again", j.at)
 	}
-	err = errors.Join(err, j.endLayer())
+	err = errors.Join(err, j.endLayer(), j.writeRecord())
 
 	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
 	defer cancel()
 	if client, dialErr := agent.Dial(j.cfg); dialErr == nil {
 		defer client.Close()
 		if report, returnErr := client.Return(ctx, j.grant.Use); returnErr == nil {
-			watcher.Finish(report.Stats)
+			watcher.Finish(os.Stderr, report.Stats)
 		}
 	}
 	return status, err

@@ -93,7 +93,7 @@ func TestAStepIsToldWhyItWaits(t *testing.T) {
 	refused(t, r.as(t, alice, "srun", "--farsnap-max-age=soon", "true"), "is not a duration")
 	// The job's pin has been accepted, so its later steps get it at any age.
 	const read = `until cat $DATA/cold >/dev/null 2>&1; do :; done`
-	j := r.submit(t, `srun --farsnap-max-age=1ms echo started; GATE; `+read+`; echo finished`, "--farsnap-max-age=1h")
+	j := r.submit(t, `srun --farsnap-max-age=1ms echo started; GATE; srun sh -c '`+read+`'; echo finished`, "--farsnap-max-age=1h")
 	j.awaitLines("started")
 	for _, node := range nodes { // The advice outlasts the agent that granted the view.
 		require.NoError(t, r.Kill(node))
@@ -104,7 +104,8 @@ func TestAStepIsToldWhyItWaits(t *testing.T) {
 	await(t, "the cause", func() bool {
 		return strings.Contains(j.log(), "farsnap: this job is waiting: the source doesn't answer")
 	})
+	time.Sleep(3 * time.Second) // The wait is then long enough for a closing line.
 	require.NoError(t, r.Start(t.Context(), "source"))
 	j.awaitState("COMPLETED")
-	assert.Contains(t, j.log(), "finished\n")
+	assert.Regexp(t, "farsnap: this job waited for .*\n(?s:.*)finished\n", j.log())
 }

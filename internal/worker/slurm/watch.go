@@ -9,6 +9,8 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,11 +43,30 @@ var watcher = helper.Define("farsnap-watch", func(args []string) error {
 	id, top, socket, use, stats := args[0], args[1], args[2], args[3], args[4]
 	cfg := &config.Config{Agent: &config.Agent{Socket: socket}}
 	signal.Ignore(unix.SIGPIPE)
-	go advice.NewWatcher(os.Stdout, "--farsnap-look-ahead", &pb.AgentView{Stats: []byte(stats)}).Run(context.Background(),
-		func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, cfg, use) })
+	closing := advise(cfg, use, stats)
 	tree := os.NewFile(3, "view")
-	return watch(id, top, tree, os.NewFile(4, "socket"), job.WatchReads(context.Background(), cfg, use, tree))
+	return watch(id, top, tree, os.NewFile(4, "socket"), job.WatchReads(context.Background(), cfg, use, tree), closing)
 })
+
+// advise tells the step why it waits, until closing is called for the last word.
+func advise(cfg *config.Config, use, stats string) (closing func() string) {
+	w := advice.NewWatcher(os.Stdout, "--farsnap-look-ahead", &pb.AgentView{Stats: []byte(stats)})
+	inspect := func(ctx context.Context) (*pb.AgentView, error) { return agent.Inspect(ctx, cfg, use) }
+	running, stop := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() { w.Run(running, inspect) })
+	return func() string {
+		stop()
+		watching.Wait()
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		var word strings.Builder
+		if last, _ := inspect(ctx); last != nil { // The step's end doesn't wait for advice.
+			w.Finish(&word, agent.ViewOf(last).Stats)
+		}
+		return word.String()
+	}
+}
 
 // startWatcher does nothing for a task in a job container: its step has a watcher of the same directory.
 func (s *step) startWatcher(cfg *config.Config, grant *pb.ViewGrant, tree *os.File, top string) error {
@@ -80,7 +101,8 @@ func leaveJobsCgroups(child int) {
 
 // watch returns when the step ends, and so closes the socket. At each task's end the plug-in
 // sends a byte and waits for the answer, so no task that lost its view or a read is reported as a success.
-func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
+// The byte is 1 if the answer should have the closing line after its NUL.
+func watch(id, top string, tree, plugin *os.File, reads *job.Reads, closing func() string) error {
 	awaitLoss, err := job.LossWatcher(tree, top)
 	if err != nil {
 		return err
@@ -88,8 +110,11 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
 	var failure error
 	for failure == nil {
 		asked, stop := context.WithCancelCause(context.Background())
+		var last atomic.Bool
 		go func() {
-			_, err := plugin.Read(make([]byte, 1))
+			question := make([]byte, 1)
+			_, err := plugin.Read(question)
+			last.Store(question[0] == 1)
 			stop(err)
 		}()
 		looking, look := context.WithCancel(reads.Failed)
@@ -106,7 +131,11 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads) error {
 				return nil // The view has ended with its step.
 			}
 		} else {
-			_, _ = plugin.Write([]byte{0}) // If the step has ended, the next read says so.
+			answer := "\x00"
+			if last.Load() {
+				answer += closing()
+			}
+			_, _ = plugin.WriteString(answer) // If the step has ended, the next read says so.
 		}
 	}
 	outcome := "the job has failed, so submit it again unless Slurm requeues it"

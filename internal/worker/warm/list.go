@@ -13,8 +13,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxLine is more than any path, so a NUL-separated list has a NUL in so many bytes.
-const maxLine = 8 << 10
+// maxLine is more than any path, even as Line writes it, so a NUL-separated list has a NUL in so many bytes.
+const maxLine = 20 << 10
 
 var errBareUTF16 = errors.New("it looks like UTF-16 without a byte-order mark; save it as UTF-8")
 
@@ -86,6 +86,8 @@ func (l *list) next() (string, error) {
 		if l.verbatim = path; l.cut {
 			for l.cut && l.scanner.Scan() { //nolint:revive // The rest is only read.
 			}
+		} else if exact, escaped := unescape(strings.TrimSpace(path)); escaped && !l.exact {
+			path, l.verbatim = exact, exact
 		} else if !l.exact {
 			path = unquote(strings.TrimSpace(path))
 		}

@@ -1,0 +1,104 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+
+	"farsnap/internal/model/tree"
+)
+
+// Namer finds the paths of files that are known only by their inode numbers.
+type Namer struct {
+	view  *View
+	enter func(dir *tree.Attr) bool
+	dirs  map[tree.Ino]*namedDir // nil for one that has no path for this user
+}
+
+type namedDir struct {
+	ino   tree.Ino
+	path  string
+	files []tree.Ino
+}
+
+// NewNamer returns one that gives no path through a directory which enter refuses.
+func (v *View) NewNamer(enter func(dir *tree.Attr) bool) *Namer {
+	return &Namer{v, enter, map[tree.Ino]*namedDir{0: nil, v.root.Ino: {ino: v.root.Ino, path: v.pin.Subtrees().Top()}}}
+}
+
+// Add takes a file, and a directory that has it. It reports false if the file has several names, and none was found that the user may see.
+func (n *Namer) Add(ctx context.Context, file, dir tree.Ino) (bool, error) {
+	if added, err := n.addTo(ctx, file, dir); added || err != nil {
+		return added, err
+	}
+	e, err := n.view.StatInView(ctx, file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return n.addTo(ctx, file, e.Parent)
+}
+
+func (n *Namer) addTo(ctx context.Context, file, dir tree.Ino) (bool, error) {
+	d, err := n.find(ctx, dir)
+	if d == nil || !n.view.pin.Subtrees().Contain(d.path) {
+		return false, err
+	}
+	d.files = append(d.files, file)
+	return true, nil
+}
+
+func (n *Namer) find(ctx context.Context, dir tree.Ino) (_ *namedDir, err error) {
+	if d, known := n.dirs[dir]; known {
+		return d, nil
+	}
+	n.dirs[dir] = nil
+	var e tree.Entry
+	if link, seen := n.view.walk.linkOf(dir); seen && link.Name != "" {
+		e, err = n.view.lookup(ctx, link.Parent, link.Name)
+	} else {
+		e, err = n.view.Stat(ctx, dir)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	above, err := n.find(ctx, e.Parent)
+	if above != nil && n.enter(&e.Attr) {
+		n.dirs[dir] = &namedDir{ino: dir, path: path.Join(above.path, e.Name)}
+	}
+	return n.dirs[dir], err
+}
+
+// Paths gives one for each file, from the top of the tree, directory by directory.
+func (n *Namer) Paths(ctx context.Context, yield func(string) error) error {
+	byPath := map[string]*namedDir{}
+	for _, d := range n.dirs {
+		if d != nil && len(d.files) > 0 {
+			byPath[d.path] = d
+		}
+	}
+	for _, at := range slices.Sorted(maps.Keys(byPath)) {
+		sought := map[tree.Ino]bool{}
+		for _, file := range byPath[at].files {
+			sought[file] = true
+		}
+		var failure error
+		err := n.view.readDir(ctx, byPath[at].ino, 0, tree.NamesOnly, func(e *tree.Entry) bool {
+			if sought[e.Ino] {
+				delete(sought, e.Ino)
+				failure = yield(path.Join(at, e.Name))
+			}
+			return failure == nil && len(sought) > 0
+		})
+		if err := errors.Join(err, failure); err != nil {
+			return err
+		}
+	}
+	return nil
+}
