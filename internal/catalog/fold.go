@@ -47,6 +47,7 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(tree.
 		return err
 	}
 	defer records.Close()
+	records.Shrinks = b.mode == Full // Its spill is nearly as large as the catalog.
 	if b.mode == Changes {
 		err = b.sortChanges(ctx, records, fresh, produce)
 	} else {

@@ -46,6 +46,9 @@ func (s *Sorter) Merge(lo, hi []byte, fn func(key, value []byte) error) error {
 	for _, run := range s.runs {
 		start := sort.Search(len(run), func(i int) bool { return run[i].first >= string(lo) })
 		r := &runReader{sorter: s, blocks: run[max(start-1, 0):], packed: &packed}
+		if s.Shrinks {
+			r.spent = spentOf(run, start, hi)
+		}
 		more := r.next()
 		for more && bytes.Compare(r.key, lo) < 0 {
 			more = r.next()
@@ -111,6 +114,7 @@ type runReader struct {
 	plain, rest []byte
 	packed      *[]byte // scratch space, shared within a merge
 	blocks      []block
+	spent       spent
 	sorter      *Sorter
 	err         error
 }
@@ -133,6 +137,7 @@ func (r *runReader) next() bool {
 		if r.plain, r.err = r.sorter.load(r.blocks[0], r.plain, r.packed); r.err != nil {
 			return false
 		}
+		r.spent.note(r.sorter.file, r.blocks[0])
 		r.blocks, r.rest = r.blocks[1:], r.plain
 	}
 	r.key, r.value, r.rest, r.aside = cut(r.rest)

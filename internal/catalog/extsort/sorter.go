@@ -25,6 +25,8 @@ const (
 type Sorter struct {
 	// GiveWay is called between small steps of the work, and may wait.
 	GiveWay func()
+	// Shrinks has each merge give back the disk space of what it has read. Their ranges then mustn't overlap.
+	Shrinks bool
 
 	fs                   vfs.FS
 	path                 string

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +20,7 @@ import (
 // filled returns a finished sorter with many runs, and its keys in order. Keys
 // repeat, and many agree in their first 16 bytes.
 func filled(t *testing.T) (*Sorter, []string) {
-	s, err := New(vfs.NewMem(), "spill", 3, 256<<10)
+	s, err := New(vfs.Default, filepath.Join(t.TempDir(), "spill"), 3, 256<<10)
 	require.NoError(t, err)
 	t.Cleanup(s.Close)
 	random := rand.New(rand.NewPCG(1, 2))
@@ -45,20 +47,33 @@ func filled(t *testing.T) (*Sorter, []string) {
 
 func TestPartsMakeTheSortedWhole(t *testing.T) {
 	s, want := filled(t)
+	requireWhole(t, s, want)
+}
+
+func TestMergesGiveBackTheSpaceOfWhatTheyHaveRead(t *testing.T) {
+	s, want := filled(t)
+	s.Shrinks = true
+	requireWhole(t, s, want)
+	spill, err := os.ReadFile(s.path)
+	require.NoError(t, err)
+	require.Greater(t, bytes.Count(spill, make([]byte, 64))*64, len(spill)/2, "holes read as zeros")
+}
+
+// requireWhole merges the middle part first, so that both of its neighbours would miss what it wrongly freed.
+func requireWhole(t *testing.T, s *Sorter, want []string) {
 	splits := s.Splits(3)
 	require.Len(t, splits, 2)
-	var got []string
-	var lo []byte
-	for _, hi := range append(splits, nil) {
-		require.NoError(t, s.Merge(lo, hi, func(key, value []byte) error {
-			if got = append(got, string(key)); string(value) != "value of "+string(key) {
+	var got [3][]string
+	bounds := [][]byte{nil, splits[0], splits[1], nil}
+	for _, i := range []int{1, 0, 2} {
+		require.NoError(t, s.Merge(bounds[i], bounds[i+1], func(key, value []byte) error {
+			if got[i] = append(got[i], string(key)); string(value) != "value of "+string(key) {
 				return fmt.Errorf("%q has %q", key, value)
 			}
 			return nil
 		}))
-		lo = hi
 	}
-	require.True(t, slices.Equal(want, got))
+	require.True(t, slices.Equal(want, slices.Concat(got[:]...)))
 }
 
 func TestDamagedSpillIsAnError(t *testing.T) {
