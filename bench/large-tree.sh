@@ -4,7 +4,8 @@
 #
 #   bench/large-tree.sh FARSNAP FILES SOURCE_DIR NODE_DIR
 #
-# Each directory needs room for 70 bytes a file.
+# The source needs room for 70 bytes a file, and the node for 90. What the source sets aside for a copy
+# of its catalog, out of the space that is left, is not counted.
 set -euo pipefail
 farsnap=$1 files=$2
 source=$(mktemp -d -p "$3") scratch=$(mktemp -d -p "$4")
@@ -47,8 +48,8 @@ measure() {
       step, $1 - start, who, (now > peak ? now : peak) / files, now / files, memory / 2^20 }' "$scratch/end"
 }
 
-measure scan "$source" source
+measure scan "$source/catalog" source
 measure copy "$lab/data/catalog-0" catalog-0
 "$farsnap" lab link "$lab" stats | jq -c .
-measure change "$source" source
+measure change "$source/catalog" source
 "$farsnap" lab link "$lab" stats | jq -c .
