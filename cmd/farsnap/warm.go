@@ -43,45 +43,59 @@ func init() {
 // the function that does the verb with progress.
 func takesPaths(cmd *cobra.Command, verb pb.WarmVerb) func(args []string) (warm.Report, error) {
 	pin := cmd.Flags().String("pin", "", "use the snapshot of the live pin of this `name` (default: the newest)")
-	from := cmd.Flags().String("from", "", "read paths from this `file`, one to a line or NUL-separated; - is standard input")
-	sourcePath := cmd.Flags().String("source-path", "", "the `directory` at which the source has the tree (default: what the source says)")
-	cmd.Args = func(_ *cobra.Command, args []string) error {
-		switch {
-		case *from == "" && cmd.Flags().Changed("from"):
-			return errors.New("--from is empty; check the variable that it comes from")
-		case len(args) == 0 && *from == "":
-			return errors.New("give at least one path, or a list with --from")
-		}
-		return nil
-	}
+	paths := &pathFlags{}
+	paths.addTo(cmd)
+	cmd.Args = paths.check
 	return func(args []string) (result warm.Report, err error) {
 		cfg, err := loadConfigOnceServed()
 		if err != nil {
 			return result, err
 		}
-		var list io.Reader
-		if *from == "-" {
-			list = cmd.InOrStdin()
-		} else if *from != "" {
-			file, err := os.Open(*from)
-			if err != nil {
-				return result, err
-			}
-			defer file.Close()
-			list = file
-		}
-		targets, err := warm.NewTargets(verb, args, list)
+		targets, done, err := paths.open(cmd, verb, args)
 		if err != nil {
 			return result, err
 		}
-		defer targets.Close()
+		defer done()
 		var meter warm.Meter
 		stop := progress.Show(cmd.ErrOrStderr(), meter.Line)
-		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin, SourcePath: []byte(*sourcePath)}, targets, meter.Note)
+		result, err = agent.Warm(cmd.Context(), cfg, &pb.WarmOrder{Verb: verb, Pin: *pin, SourcePath: []byte(paths.sourcePath)}, targets, meter.Note)
 		stop()
 		for _, warning := range result.Warnings() {
 			cmd.PrintErrln("farsnap:", warning)
 		}
 		return result, err
 	}
+}
+
+// pathFlags are those of every verb that takes paths.
+type pathFlags struct{ from, sourcePath string }
+
+func (p *pathFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.from, "from", "", "read paths from this `file`, one to a line or NUL-separated; - is standard input")
+	cmd.Flags().StringVar(&p.sourcePath, "source-path", "", "the `directory` at which the source has the tree (default: what the source says)")
+}
+
+func (p *pathFlags) check(cmd *cobra.Command, args []string) error {
+	switch {
+	case p.from == "" && cmd.Flags().Changed("from"):
+		return errors.New("--from is empty; check the variable that it comes from")
+	case len(args) == 0 && p.from == "":
+		return errors.New("give at least one path, or a list with --from")
+	}
+	return nil
+}
+
+func (p *pathFlags) open(cmd *cobra.Command, verb pb.WarmVerb, args []string) (_ *warm.Targets, done func(), err error) {
+	var list io.Reader
+	var file *os.File
+	if p.from == "-" {
+		list = cmd.InOrStdin()
+	} else if p.from != "" {
+		if file, err = os.Open(p.from); err != nil {
+			return nil, nil, err
+		}
+		list = file
+	}
+	targets, err := warm.NewTargets(verb, args, list)
+	return targets, func() { targets.Close(); _ = file.Close() }, err
 }

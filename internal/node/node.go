@@ -20,6 +20,7 @@ import (
 	"farsnap/internal/base/timedfs"
 	"farsnap/internal/catalog"
 	"farsnap/internal/meta/control"
+	"farsnap/internal/meta/keep"
 	"farsnap/internal/meta/listing"
 	"farsnap/internal/meta/lists"
 	"farsnap/internal/meta/quorum"
@@ -135,6 +136,12 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			r = replica.NewMirror(cfg, id, server, c, stores)
 		} else if r, err = replica.New(cfg, id, server, c, files, agreed, stores); err != nil {
 			return err
+		}
+		if agreed != nil {
+			rules := &keep.Keeper{Catalog: c, Control: agreed, Stores: store.Keeper{Site: stores}, NextHead: r.NextHead}
+			rules.Register(server)
+			r.AlsoReport(rules.Problems)
+			run = append(run, func(ctx context.Context) error { agreed.Lead(ctx, rules.Lead); return nil })
 		}
 		listing.New(c, cache/2, r.Settled).Register(server)
 		run = append(run, func(ctx context.Context) error { r.Run(ctx); return nil })

@@ -233,6 +233,11 @@ func (c *call) flush() error {
 // obtain hydrates blocks for the store's own purposes, and returns those that
 // can't be had. Send, if there is one, gets the replies.
 func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply) error) (lacking []block.ID, err error) {
+	return s.obtainFor(ctx, pb.StoresAccount, ids, send)
+}
+
+// obtainFor is obtain at another account's cost.
+func (s *Store) obtainFor(ctx context.Context, account string, ids []block.ID, send func(*pb.Reply) error) (lacking []block.ID, err error) {
 	var packed []byte
 	c := s.newCall(pb.Class_CLASS_BACKGROUND, "", func(r *pb.Reply) error {
 		packed = slices.Concat(packed, r.Rest.GetGone(), r.Rest.GetFailed())
@@ -241,7 +246,7 @@ func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply)
 		}
 		return send(r)
 	})
-	c.job, c.own, c.checked = pb.StoresAccount, true, true
+	c.job, c.own, c.checked = account, true, true
 	if err := c.run(ctx, ids); err != nil {
 		return nil, err
 	}

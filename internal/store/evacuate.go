@@ -70,6 +70,7 @@ func (m Move) lines() []string {
 type Shortfall struct {
 	Lost       []block.ID // neither the source nor any store has them
 	Unreadable []block.ID // the source's disk gave an error
+	Astray     bool       // Mark has passed over a store, and must be repeated once that answers
 }
 
 // Keeper is the catalog nodes' end of evacuation.
@@ -126,13 +127,15 @@ func (k Keeper) Release(ctx context.Context) {
 // placer makes one attempt to place kept blocks, each on its holders among the
 // stores that will take it.
 type placer struct {
-	site   *site.Site
-	pins   []string
-	repair bool   // see pb.KeepRequest
-	self   string // the store that repairs
-	holder string // its address
-	stores []*pb.Member
-	ring   place.Ring
+	site    *site.Site
+	pins    []string
+	marking string // unless empty, the account for which the blocks are only marked
+	wanted  int    // copies
+	repair  bool   // see pb.KeepRequest
+	self    string // the store that repairs
+	holder  string // its address
+	stores  []*pb.Member
+	ring    place.Ring
 	// revision is that of the site which lists those stores.
 	revision int64
 
@@ -144,7 +147,7 @@ type placer struct {
 
 func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
 	stores := current.Staying()
-	return &placer{site: s, pins: pins, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}}
+	return &placer{site: s, pins: pins, wanted: keptCopies, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}}
 }
 
 // placement is what became of the blocks that were out of the ordinary.
@@ -183,17 +186,20 @@ func (k *placer) next(id block.ID, p *placing) []int {
 		holders = [keptCopies]int{p.took[0], k.ring.Second(id, p.took[0], p.untried)}
 	}
 	wanted := holders[:k.copies()]
+	if next := wanted[len(p.took)]; k.marking != "" && next >= 0 { // The owner gives the second store its copy.
+		return []int{next}
+	}
 	if slices.Contains(wanted, -1) || !k.repair && k.tooNear(wanted, place.SameMachine) {
 		return nil
 	}
 	return wanted[len(p.took):]
 }
 
-func (k *placer) copies() int { return min(keptCopies, max(len(k.stores), 1)) }
+func (k *placer) copies() int { return min(k.wanted, max(len(k.stores), 1)) }
 
 // tooNear reports whether two stores are only that far apart, though others are further.
 func (k *placer) tooNear(stores []int, distance place.Distance) bool {
-	return k.ring.Widest() > distance && k.ring.Distance(stores[0], stores[1]) == distance
+	return k.marking == "" && k.ring.Widest() > distance && k.ring.Distance(stores[0], stores[1]) == distance
 }
 
 // keepBatch adds to placed under k.mu. It goes on with the other blocks when some find no place.
@@ -216,7 +222,12 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 		shares := map[int][]block.ID{}
 		for id, p := range open {
 			stores := k.next(id, p)
-			if stores == nil {
+			if stores == nil && k.marking != "" && len(p.took) > 0 {
+				k.mu.Lock()
+				placed.astray = true
+				k.mu.Unlock()
+				delete(open, id)
+			} else if stores == nil {
 				shortage = k.shortage()
 				delete(open, id)
 			}
@@ -299,15 +310,13 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 	defer cancel()
 	silence := time.AfterFunc(keepTimeout, cancel)
 	defer silence.Stop()
+	if k.marking != "" { // Its batches are small, and each has a placer of its own.
+		var done func()
+		ctx, done = k.site.StorePeer(k.stores[store].Address).WhileUp(ctx)
+		defer done()
+	}
 	var gone, failed []byte
-	request := &pb.KeepRequest{
-		Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair, Holder: k.holder, Trusting: trusting, Store: k.stores[store].Name,
-		Alone: len(k.stores) == 1, OneMachine: k.ring.Widest() == place.SameMachine,
-	}
-	if k.repair && !trusting {
-		request.Revision = k.revision
-	}
-	stream, err := k.site.Store(k.stores[store].Address).Keep(ctx, request)
+	stream, err := k.open(ctx, store, ids, trusting)
 	if err == nil {
 		err = receive(stream, func(reply *pb.BlockReply) error {
 			silence.Reset(keepTimeout)
@@ -339,4 +348,18 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 		k.silence[store] = err
 	}
 	return short, false, nil
+}
+
+func (k *placer) open(ctx context.Context, store int, ids []block.ID, trusting bool) (pb.Store_KeepClient, error) {
+	if m := k.stores[store]; k.marking != "" {
+		return k.site.Marks(m.Address).Mark(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Job: k.marking, Store: m.Name})
+	}
+	request := &pb.KeepRequest{
+		Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair, Holder: k.holder, Trusting: trusting, Store: k.stores[store].Name,
+		Alone: len(k.stores) == 1, OneMachine: k.ring.Widest() == place.SameMachine,
+	}
+	if k.repair && !trusting {
+		request.Revision = k.revision
+	}
+	return k.site.Store(k.stores[store].Address).Keep(ctx, request)
 }

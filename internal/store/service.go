@@ -33,6 +33,7 @@ func (s *Store) Register(server *wire.Server) {
 	nodes := []pki.Role{pki.Store, pki.Catalog}
 	all := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	s.feeds.Register(server)
+	server.Register(&pb.Marks_ServiceDesc, marksService{s: s}, wire.Access{"Mark": {pki.Catalog}, "State": {pki.Catalog}})
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all,
 		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores, "Digests": stores, "Recheck": stores,
@@ -122,7 +123,7 @@ func (v service) Evict(ctx context.Context, request *pb.BlockRequest) (*pb.Block
 func (v service) Drop(_ context.Context, request *pb.BlockRequest) (*pb.BlockReply, error) {
 	ids, err := pb.RequestedIDs(request.Ids)
 	dropped := &pb.BlockReply{}
-	for _, id := range v.s.disk.Remove(ids) {
+	for _, id := range v.s.disk.Remove(v.s.uncovered(slices.Clone(ids))) {
 		dropped.DoneBytes += int64(id.Len())
 	}
 	for _, id := range ids {

@@ -26,6 +26,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/disk"
 	"farsnap/internal/store/link"
@@ -81,6 +82,7 @@ type Store struct {
 	twin      atomic.Pointer[twin]
 	losses    losses
 	suspects  suspects
+	coverage  coverage
 	recheck   *recheck
 	flights   flights
 	versions  versionCache
@@ -154,7 +156,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.knowsAll.Store(s.known.exists)
 	s.scrubbed.Store(-1)
-	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Scrub: scrubAllEvery * t.scrub}
+	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Covered: s.covered, Scrub: scrubAllEvery * t.scrub}
 	if len(node.Store.Dirs) == 0 {
 		s.disk, err = disk.OpenAlone(node.Dir, options)
 	} else {
@@ -173,6 +175,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		s.site.Close()
 		return nil, errors.Join(err, s.disk.Close())
 	}
+	s.coverage.rules.Store(new(pb.NewRulesClient(s.site)))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.feeds = feed.NewRoot(s.ctx, s.site, feed.NewNetwork(s.site), s.address, packBytes, func(sent int) { s.counts.add(servedBytes, sent) })
 	return s, nil

@@ -60,7 +60,7 @@ func (r *Replica) keepLocked() func(tree.Snapshot) bool {
 	if !known || !r.state.Complete || r.lastSync.lend() {
 		return nil
 	}
-	from, spared := r.state.Head.Number, r.wantedLocked(live).With(r.history.Newest())
+	from, spared := r.state.Head.Number, r.wantedLocked(live).With(r.history.Newest()).With(r.followed...)
 	for _, n := range r.neighbours {
 		if !n.asked {
 			return nil

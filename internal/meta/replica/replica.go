@@ -56,6 +56,7 @@ type Replica struct {
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, stuck trouble.Log
+	others                       []func() []*pb.Problem
 
 	mu         monitor.Monitor
 	history    tree.History   // the catalog's snapshots
@@ -66,6 +67,7 @@ type Replica struct {
 	publishing tree.Snapshot // the offer that the leader is making the head, if any
 	syncWanted time.Time     // when an evacuation last needed the source's word afresh
 	moving     []*pb.Pin     // of the evacuations under way, though some may have ended
+	followed   tree.History  // see NextHead
 	transfers  transfers
 	report     sourceReport
 

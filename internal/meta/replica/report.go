@@ -181,6 +181,9 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 // ownProblemsLocked are those that neighbours repeat.
 func (r *Replica) ownProblemsLocked() []*pb.Problem {
 	problems := append(r.failures.List(), r.id.Problems()...)
+	for _, more := range r.others {
+		problems = append(problems, more()...)
+	}
 	if len(r.history) == 0 && !r.bareSince.IsZero() && time.Since(r.bareSince) > bareLimit {
 		problems = append(problems, &pb.Problem{
 			What:   fmt.Sprintf("catalog node %q has no copy of the tree yet", r.cfg.Node.Name),

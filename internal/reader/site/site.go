@@ -137,6 +137,11 @@ func (s *Site) Store(address string) pb.StoreClient {
 	return pb.NewStoreClient(s.peer(address, pki.Store).conn)
 }
 
+// Marks is Store for the marks of `farsnap keep`.
+func (s *Site) Marks(address string) pb.MarksClient {
+	return pb.NewMarksClient(s.peer(address, pki.Store).conn)
+}
+
 // PingStore makes one round trip to one store.
 func (s *Site) PingStore(ctx context.Context, address string) error {
 	return wire.Ping(ctx, s.peer(address, pki.Store).conn)

@@ -58,6 +58,8 @@ type Options struct {
 	// Displaced is told of each block that was dropped or moved, and so has lost
 	// its Use. It must not call the Disk.
 	Displaced func(block.ID)
+	// Covered returns those of some marked blocks that a rule still covers. Eviction waits for it.
+	Covered func([]block.ID) []block.ID
 	// Scrub is how often every frame is checked. Zero is never.
 	Scrub time.Duration
 
@@ -95,6 +97,7 @@ type Disk struct {
 
 	tidyingPauses   atomic.Int32
 	damaged, doubts atomic.Int64
+	shed            atomic.Int64
 	verified        atomic.Int64          // damaged, as of the last NoteVerified
 	homeless        atomic.Pointer[error] // why the index is in memory, if it is
 	failure         atomic.Pointer[error] // of the last write, if it failed
@@ -196,6 +199,8 @@ type Stats struct {
 	Used, Kept, KeptLimit int64
 	Usable                int64 // the capacity, or less if the file system has less room
 	Evicted               int64 // since Open
+	RuleRoom              int64 // what the rules of `farsnap keep` may count on
+	Shed                  int64 // of the evicted, what such a rule covered
 	Damaged               int64 // frames, labels and indexes found damaged since Open
 	Doubts                int64 // rises whenever a kept frame may have been lost
 	LabelsAdded           int64 // rises whenever Claims gains one
@@ -212,6 +217,7 @@ func (d *Disk) Stats() Stats {
 	s.Unverified = s.Damaged > d.verified.Load()
 	s.Used, s.Evicted = d.space.figures()
 	s.Usable, s.LabelsAdded = d.space.usable(), d.claims.added.Load()
+	s.RuleRoom, s.Shed = ruleRoom(s.Usable, s.Kept), d.shed.Load()
 	if err := cmp.Or(d.failure.Load(), d.homeless.Load()); err != nil {
 		s.Failure = *err
 	}

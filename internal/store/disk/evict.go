@@ -82,7 +82,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	unread = cmp.Or(unread, d.space.whyUnread(seg)) // Rows that aren't in the index would pass for dead.
 	from, size := d.space.describe(seg)
 	residents, bytes := d.judge(seg, rows, from, pressed)
-	for _, to := range []pool{kept, protected, probation} {
+	for _, to := range []pool{kept, marked, protected, probation} {
 		if pressed && bytes[to] >= size-size/8 {
 			if to != probation {
 				d.unshare(residents)
@@ -116,7 +116,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 }
 
 // judge decides where each block goes. Labelled blocks always stay. Under
-// pressure the only others are those that a second job has read, which one job's
+// pressure the only others are those that a rule covers, those that a second job has read, which one job's
 // pass over its slice can't bring about, and those of light jobs among heavy ones.
 func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residents []resident, bytes [pools + 1]int64) {
 	var spared map[uint32]bool
@@ -128,18 +128,24 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			residents = append(residents, resident{id: r.id, at: at})
 		}
 	}
+	covered, shedding := d.covered(residents), pressed && d.space.sheds(seg)
 	for i, isKept := range d.whichKept(idsOf(residents)) {
 		at, to := residents[i].at, from
 		switch {
 		case isKept:
 			to = kept
+		case covered[residents[i].id] && shedding:
+			to = pools
+			d.shed.Add(int64(at.length))
+		case covered[residents[i].id]:
+			to = marked
 		case at.use.Shared:
 			to = protected
 		case spared[at.use.Job]:
 			to = probation
 		case pressed:
 			to = pools
-		case from == kept:
+		case from == kept || from == marked:
 			to = probation
 		}
 		residents[i].to = to
@@ -242,21 +248,32 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 	if s.wanted = s.pressedLocked(); !s.wanted {
 		return s.firstLocked((*segment).mostlyDead), false
 	}
+	in := func(some ...pool) *segment {
+		return s.firstLocked(func(seg *segment) bool { return slices.Contains(some, seg.pool) && seg.size > 0 })
+	}
+	if seg := in(marked); s.overflowLocked(keptBytes) && seg != nil {
+		s.reviewed += seg.size
+		return seg, true
+	}
 	order := []pool{probation, protected}
-	if s.pooled[protected] > (s.ceiling-s.pooled[kept])/2 && !spare {
+	if s.pooled[protected] > s.sharedLimitLocked() && !spare {
 		order = []pool{protected, probation}
 	}
 	if s.pooled[kept] > keptBytes+keptBytes/4+2*s.segmentSize {
 		order = append([]pool{kept}, order...)
 	}
 	for _, p := range order {
-		if seg := s.firstLocked(func(seg *segment) bool { return seg.pool == p && seg.size > 0 }); seg != nil && p == probation {
+		if seg := in(p); seg != nil && p == probation {
+			if older := in(probation, marked); older != seg { // So the rules are asked again once in each lap.
+				return older, true
+			}
 			return s.insteadOfLocked(seg), true
 		} else if seg != nil {
 			return seg, true
 		}
 	}
-	return nil, true
+	s.shedding = true // Only marked blocks are left.
+	return in(marked), true
 }
 
 func (s *space) firstLocked(match func(*segment) bool) *segment {

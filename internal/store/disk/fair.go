@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -53,7 +55,7 @@ func (s *space) forgetIdleLocked() {
 
 // sparedJobs returns the light jobs, if heavy ones have half of probation and so
 // can make room by themselves. Sparing then copies about as much as eviction frees.
-// Second copies, which belong to no job, are neither counted nor spared.
+// Second copies, which belong to no job, are neither counted nor spared. The lightest come first in the budget.
 func (s *space) sparedJobs() map[uint32]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -67,6 +69,7 @@ func (s *space) sparedJobs() map[uint32]bool {
 	}
 	total, sum := s.pooled[probation]-all[0], int64(0)
 	delete(all, 0)
+	s.spared = 0
 	if s.sparing {
 		total -= total / 4 // Heavy jobs stay right at the mark, and each dip would cost the others.
 	}
@@ -77,9 +80,11 @@ func (s *space) sparedJobs() map[uint32]bool {
 	if s.sparing = sum > total/2; !s.sparing {
 		return nil
 	}
-	spared := map[uint32]bool{}
-	for job := range s.lastFetch {
-		spared[job] = heavy[job] == 0
+	spared, limit := map[uint32]bool{}, s.sparedLimitLocked()
+	for _, job := range slices.SortedFunc(maps.Keys(s.lastFetch), func(a, b uint32) int { return cmp.Compare(all[a], all[b]) }) {
+		if spared[job] = heavy[job] == 0 && s.spared+all[job] <= limit; spared[job] {
+			s.spared += all[job]
+		}
 	}
 	return spared
 }

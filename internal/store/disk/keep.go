@@ -12,14 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/share"
 )
 
 const (
-	// keptPercent is the share of the capacity that labels and their frames may fill.
-	keptPercent = 40
-	// userPercent is how much one user may take of the part of that which other users
-	// have left. So there is always room for the next.
-	userPercent = 75
 	// labelFactor is how often a label's bytes are on the disk: in its file, in its copy in
 	// the index, and as keys.
 	labelFactor = 3
@@ -158,7 +154,7 @@ func (d *Disk) shares(claim Claim, terms Terms) (free, forUser int64, err error)
 	var own int64
 	err = d.view(func(x *index) error { own = x.number(userKey(claim.hash())); return nil })
 	own, free = own+labelFactor*d.claims.fileBytesOf(claim), d.evacuationLimit()-d.claims.charged()
-	return free, (own+free)*userPercent/100 - own, err
+	return free, share.Of(own+free) - own, err
 }
 
 func (d *Disk) roomFor(claim Claim, terms Terms) (int64, error) {

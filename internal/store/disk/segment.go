@@ -42,6 +42,7 @@ const (
 	probation pool = iota // all that is new
 	protected             // read by several jobs
 	kept                  // labelled
+	marked                // covered by a rule
 	pools
 )
 

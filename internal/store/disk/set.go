@@ -150,12 +150,13 @@ func (s Stats) Losses() int64 { return s.Damaged + s.Changes }
 
 // counts returns the figures that only rise.
 func (s Stats) counts() Stats {
-	return Stats{Evicted: s.Evicted, Damaged: s.Damaged, Doubts: s.Doubts, LabelsAdded: s.LabelsAdded}
+	return Stats{Evicted: s.Evicted, Shed: s.Shed, Damaged: s.Damaged, Doubts: s.Doubts, LabelsAdded: s.LabelsAdded}
 }
 
 func (s *Stats) add(o Stats) {
 	s.Used, s.Kept, s.KeptLimit, s.Usable = s.Used+o.Used, s.Kept+o.Kept, s.KeptLimit+o.KeptLimit, s.Usable+o.Usable
 	s.Evicted, s.Damaged, s.Doubts, s.LabelsAdded = s.Evicted+o.Evicted, s.Damaged+o.Damaged, s.Doubts+o.Doubts, s.LabelsAdded+o.LabelsAdded
+	s.RuleRoom, s.Shed = s.RuleRoom+o.RuleRoom, s.Shed+o.Shed
 	s.Failure, s.ReadFailure, s.Indexing = cmp.Or(s.Failure, o.Failure), cmp.Or(s.ReadFailure, o.ReadFailure), s.Indexing || o.Indexing
 }
 

@@ -37,6 +37,10 @@ type space struct {
 
 	lastFetch map[uint32]time.Time // by job, for the last lightGrace
 	sparing   bool                 // what sparedJobs last decided
+	spared    int64                // the light jobs' bytes then
+
+	reviewed int64 // bytes of marked segments looked at during an overflow
+	shedding bool  // see overflowLocked
 }
 
 func (s *space) init(capacity int64) {
@@ -73,7 +77,7 @@ func (s *space) poke() {
 }
 
 func (s *space) usedLocked() int64 {
-	return s.pooled[probation] + s.pooled[protected] + s.pooled[kept] + s.other
+	return s.pooled[probation] + s.pooled[protected] + s.pooled[kept] + s.pooled[marked] + s.other
 }
 
 // limitLocked is how far new frames may fill the disk. The rest is for moving

@@ -223,6 +223,9 @@ func (w *writer) append(batch []write) error {
 	w.d.edit(func(x *index) {
 		for i, r := range added {
 			moves[i] = relocation{r.id, x.current(seen[i]), w.seg.locationOf(r, batch[i].use)}
+			if moves[i].from.use.Marked() && w != w.d.carry[w.pool] { // A copy that comes late mustn't undo the mark.
+				moves[i].to.use.Job = markedJob
+			}
 		}
 		x.relocate(moves)
 	})

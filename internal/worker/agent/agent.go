@@ -143,6 +143,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	pb.RegisterAgentServer(server, service{agent: a})
 	pb.RegisterLayersServer(server, layerService{layers: a.layers})
 	pb.RegisterWarmerServer(server, &warmer{agent: a})
+	pb.RegisterKeepingServer(server, keeping{warmer: &warmer{agent: a}})
 	pb.RegisterSurveyorServer(server, &surveyor{site: a.site})
 	defer server.Stop()
 	context.AfterFunc(ctx, server.Stop)

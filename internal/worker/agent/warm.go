@@ -43,12 +43,11 @@ func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
 	if order.Verb == pb.WarmVerb_WARM_VERB_EVICT && caller.UID != 0 {
 		return errors.New("permission denied: the stores are shared by all users, so only root may evict")
 	}
-	stored, _ := w.turns.LoadOrStore(caller.UID, semaphore.NewWeighted(maxWarmsPerUser))
-	turn := stored.(*semaphore.Weighted)
-	if err := turn.Acquire(ctx, 1); err != nil {
+	done, err := w.takeTurn(ctx)
+	if err != nil {
 		return err
 	}
-	defer turn.Release(1)
+	defer done()
 	send := func(r warm.Report) error {
 		report, _ := json.Marshal(r)
 		return stream.Send(&pb.WarmProgress{Report: report})
@@ -61,6 +60,12 @@ func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
 		return part.GetTargets(), err
 	}, func(r warm.Report) { _ = send(r) }) // The stream's end also ends ctx.
 	return errors.Join(err, send(report))
+}
+
+func (w *warmer) takeTurn(ctx context.Context) (done func(), err error) {
+	stored, _ := w.turns.LoadOrStore(local.CallerOf(ctx).UID, semaphore.NewWeighted(maxWarmsPerUser))
+	turn := stored.(*semaphore.Weighted)
+	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
 }
 
 // leaseOf returns the lease of a mounted view, or nil.
@@ -77,14 +82,21 @@ func (a *agent) leaseOf(id string) *lease.Lease {
 func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOrder, leaseOf func(string) *lease.Lease,
 	next func() ([]*pb.WarmTarget, error), progress func(warm.Report),
 ) (warm.Report, error) {
+	task, closeViews := p.warmTask(ctx, caller, order, leaseOf)
+	defer closeViews()
+	task.Next, task.Progress = next, progress
+	return task.Run(ctx)
+}
+
+func (p pinner) warmTask(ctx context.Context, caller *local.Caller, order *pb.WarmOrder, leaseOf func(string) *lease.Lease) (_ *warm.Task, closeViews func()) {
 	p.host = view.NewHost(p.site, warmCacheBytes)
 	var all []opened
-	defer func() {
+	closeViews = func() {
 		for _, o := range all {
 			o.view.Close()
 			_ = o.lease.Release(context.WithoutCancel(ctx)) // It fails only when its context ends.
 		}
-	}()
+	}
 	open := func(ctx context.Context, id string) (_ *view.View, err error) {
 		var o opened
 		if id != "" {
@@ -99,10 +111,7 @@ func (p pinner) warm(ctx context.Context, caller *local.Caller, order *pb.WarmOr
 		}
 		return o.view, err
 	}
-	task := warm.Task{
-		Site: p.site, Verb: order.Verb, Open: open, Next: next, Progress: progress, May: userOf(caller).May, SourcePath: string(order.SourcePath),
-	}
-	return task.Run(ctx)
+	return &warm.Task{Site: p.site, Verb: order.Verb, Open: open, May: userOf(caller).May, SourcePath: string(order.SourcePath)}, closeViews
 }
 
 // openMounted takes a lease of its own, since the mount may end first.
@@ -165,8 +174,13 @@ func (c *Client) warm(ctx context.Context, order *pb.WarmOrder, targets *warm.Ta
 			order = &pb.WarmOrder{Targets: part}
 		}
 	}()
+	return lastReport(ctx, stream.Recv, progress)
+}
+
+// lastReport follows a stream of reports in JSON to its end.
+func lastReport[Report any, Reply interface{ GetReport() []byte }](ctx context.Context, recv func() (Reply, error), progress func(Report)) (r Report, _ error) {
 	for {
-		reply, err := stream.Recv()
+		reply, err := recv()
 		switch {
 		case errors.Is(err, io.EOF):
 			return r, nil
@@ -175,9 +189,11 @@ func (c *Client) warm(ctx context.Context, order *pb.WarmOrder, targets *warm.Ta
 		case err != nil:
 			return r, Plain(err)
 		}
-		if err := json.Unmarshal(reply.Report, &r); err != nil {
+		var next Report
+		if err := json.Unmarshal(reply.GetReport(), &next); err != nil {
 			return r, err
 		}
+		r = next
 		progress(r)
 	}
 }

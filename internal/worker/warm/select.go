@@ -23,9 +23,10 @@ const selectors = 16
 // selection is a target that has been found good. One that names a single file
 // keeps it, so that a long list is looked up only once.
 type selection struct {
-	view *view.View
-	path string // from the view's top
-	file *file
+	view   *view.View
+	path   string // from the view's top
+	file   *file
+	listed bool // it is no argument
 }
 
 // selectAll checks every target, so that a mistake in an argument stops the task before
@@ -35,12 +36,8 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 		return nil, fmt.Errorf("a part of the list has more than %d paths", maxPartTargets)
 	}
 	for _, target := range targets {
-		if t.views[target.View] == nil {
-			v, err := t.Open(ctx, target.View)
-			if err != nil {
-				return nil, err
-			}
-			t.views[target.View] = v
+		if _, err := t.open(ctx, target.View); err != nil {
+			return nil, err
 		}
 	}
 	part, failures := make([]selection, len(targets)), make([]error, len(targets))
@@ -57,6 +54,7 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	for i, err := range failures {
 		switch target := targets[i]; {
 		case err == nil:
+			part[i].listed = target.Line > 0
 			good = append(good, part[i])
 		case target.Line > 0 && errors.As(err, new(*glob.DeadEnd)):
 			totals.badLine(fmt.Sprintf("line %d of the list: %.300q: %v", target.Line, target.Path, err))
@@ -65,6 +63,13 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 		}
 	}
 	return good, nil
+}
+
+func (t *Task) open(ctx context.Context, id string) (_ *view.View, err error) {
+	if t.views[id] == nil {
+		t.views[id], err = t.Open(ctx, id)
+	}
+	return t.views[id], err
 }
 
 // selectOne refuses an absolute path that can be read in two ways, unless the user has said

@@ -1,0 +1,81 @@
+package keep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"reflect"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+)
+
+// advance moves the index to a later snapshot. It reads the diff once, however many rules there are.
+// Steps that have yet to be taken watch nothing, and will find the new tree. After an error the index is of no use.
+func (x *index) advance(ctx context.Context, to tree.Snapshot) error {
+	from := x.snapshot
+	if x.snapshot = to; len(x.watchers) == 0 {
+		return nil
+	}
+	before, err := x.catalog.At(from.Version())
+	if err != nil {
+		return err
+	}
+	defer before.Close()
+	return x.reading(func() (failure error) {
+		names := catalog.Range{Lo: []byte{catalog.NamesSpace}, Hi: []byte{catalog.NamesSpace + 1}}
+		err := x.catalog.Diff(ctx, from, to, names, func(key, _ []byte) bool {
+			k, _ := catalog.ParseKey(key)
+			if x.watchers[tree.Link{Parent: k.Parent}] != nil || x.watchers[tree.Link{Parent: k.Parent, Name: string(k.Name)}] != nil {
+				failure = x.change(before, tree.Link{Parent: k.Parent, Name: string(k.Name)})
+			}
+			return failure == nil
+		})
+		return cmp.Or(err, failure)
+	})
+}
+
+// change repeats what has depended on one name.
+func (x *index) change(before *catalog.Reader, link tree.Link) error {
+	old, oldErr := entryOf(before, link)
+	now, err := entryOf(x.reader, link)
+	if err = cmp.Or(oldErr, err); err != nil || reflect.DeepEqual(essence(old.Attr), essence(now.Attr)) {
+		return err
+	}
+	for _, s := range x.watchers.of(link) {
+		if s.done {
+			x.watchers.undo(s)
+			s.rule.todo = append(s.rule.todo, s)
+		}
+	}
+	for _, s := range x.watchers.of(tree.Link{Parent: link.Parent}) {
+		if s.dropped || !s.done && link.Name > s.after {
+			continue
+		}
+		if x.watchers.drop(s, link.Name); old.IsRegular() {
+			err = cmp.Or(err, x.visit(s, &old, func(a *tree.Attr) { s.count(tallyOf(a).negated()) }))
+		}
+		if now.Mode != 0 {
+			err = cmp.Or(err, x.visit(s, &now, func(a *tree.Attr) { s.count(tallyOf(a)); s.rule.want(s, link.Name) }))
+		}
+	}
+	return err
+}
+
+// entryOf returns the zero entry for a name that the snapshot lacks.
+func entryOf(r *catalog.Reader, link tree.Link) (tree.Entry, error) {
+	e, err := r.Lookup(link.Parent, link.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return e, err
+}
+
+// essence leaves out what no match depends on. A directory's times change with each of its entries.
+func essence(a tree.Attr) tree.Attr {
+	if a.Mtime, a.Ctime, a.Nlink, a.Blocks = (tree.Time{}), (tree.Time{}), 0, 0; a.IsDir() {
+		a.Size = 0
+	}
+	return a
+}

@@ -1,0 +1,156 @@
+package keep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+)
+
+const (
+	// One user's batches under way cover 384 MiB or 49,000 small files, as a warm's do.
+	batchBytes, batchBlocks, batchesOut = 8 << 20, 1024, 48
+	// A batch that takes batchTimeout is checked against the head, which may no longer want it.
+	batchTimeout = 5 * time.Minute
+	// A pass that left something undone is repeated after a rest, which doubles each time.
+	firstRest, longestRest = 10 * time.Second, time.Hour
+)
+
+var (
+	errUnreadable = errors.New("the source can't read some of its files")
+	errGone       = errors.New("the source no longer has some of its files in the newest snapshot")
+)
+
+// fetchLocked starts a goroutine for each rule that has room and something to fetch.
+func (t *term) fetchLocked() {
+	for _, r := range t.ordered {
+		if !r.again.IsZero() && time.Now().After(r.again) {
+			r.wantAll()
+		}
+		if r.feeding || !r.mayFetch() {
+			continue
+		}
+		uid, ctx, account := r.Owner.GetUid(), r.ctx, r.Account()
+		if t.turns[uid] == nil {
+			t.turns[uid] = semaphore.NewWeighted(batchesOut)
+		}
+		if r.feeding = true; r.flying == 0 {
+			r.fetched = 0
+		}
+		f := &feeder{term: t, rule: r, account: account, turns: t.turns[uid]}
+		t.running.Go(func() { f.run(ctx) })
+	}
+}
+
+func (r *rule) mayFetch() bool { return r.ctx != nil && r.counted() && len(r.unfetched) > 0 }
+
+// feeder cuts a rule's files into batches. A user's rules take turns, batch by batch.
+type feeder struct {
+	*term
+	rule    *rule
+	account string
+	turns   *semaphore.Weighted
+
+	batch []block.ID
+	bytes int64
+}
+
+func (f *feeder) run(ctx context.Context) {
+	for more := true; more; {
+		var files []file
+		files, more = f.next(ctx)
+		for _, one := range files {
+			for id := range block.Data(one.stub, one.holes) {
+				f.batch, f.bytes = append(f.batch, id), f.bytes+int64(id.Len())
+				if (len(f.batch) == batchBlocks || f.bytes >= batchBytes) && !f.flush(ctx) {
+					break
+				}
+			}
+		}
+	}
+	f.flush(ctx)
+	f.mu.Update(func() { f.rule.feeding = false })
+	monitor.Signal(f.wake)
+}
+
+func (f *feeder) next(ctx context.Context) (files []file, more bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() != nil || !f.rule.mayFetch() {
+		return nil, false
+	}
+	f.readLocked(func() (err error) { files, err = f.index.take(f.rule); return err })
+	return files, true
+}
+
+func (f *feeder) flush(ctx context.Context) (sent bool) {
+	ids, bytes := f.batch, f.bytes
+	if f.batch, f.bytes = nil, 0; len(ids) == 0 || f.turns.Acquire(ctx, 1) != nil {
+		return false
+	}
+	f.mu.Update(func() { f.rule.flying++ })
+	f.running.Go(func() {
+		defer f.turns.Release(1)
+		f.mark(ctx, ids)
+		f.mu.Update(func() { f.rule.flying, f.rule.fetched, f.rule.stalled = f.rule.flying-1, f.rule.fetched+bytes, nil })
+	})
+	return true
+}
+
+// mark tries until the blocks are marked, or no rule has them. The source lets go of a snapshot
+// as soon as the next is applied, so the first failures may mean nothing.
+func (f *feeder) mark(ctx context.Context, ids []block.ID) {
+	const quietTries = 4
+	for try, r := 0, f.rule; len(ids) > 0; try++ {
+		attempt, cancel := context.WithTimeout(ctx, batchTimeout)
+		short, err := f.Stores.Mark(attempt, f.account, ids)
+		slow := attempt.Err() != nil
+		if cancel(); err == nil {
+			ids = short.Lost
+		}
+		f.mu.Update(func() {
+			if ctx.Err() != nil {
+				return
+			}
+			if len(short.Unreadable) > 0 {
+				r.failure = errUnreadable
+			}
+			if (short.Astray || len(short.Unreadable) > 0) && r.again.IsZero() {
+				r.lastRest = min(max(2*r.lastRest, firstRest), longestRest)
+				r.again = time.Now().Add(r.lastRest)
+			}
+			if len(ids) > 0 && try >= quietTries && !slow {
+				r.stalled = cmp.Or(err, errGone)
+			}
+		})
+		if len(ids) == 0 || !monitor.Sleep(ctx, 250*time.Millisecond<<min(try, quietTries)) {
+			return
+		}
+		ids = f.cover(ctx, slices.Clone(ids))
+	}
+}
+
+// cover removes the blocks that no rule has. In doubt they stay.
+func (t *term) cover(ctx context.Context, ids []block.ID) []block.ID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	unsure := func(r *rule) bool { return r.unfit == nil && !r.counted() }
+	if ctx.Err() != nil || !t.readyLocked() || slices.ContainsFunc(t.ordered, unsure) {
+		return ids
+	}
+	t.readLocked(func() (failure error) {
+		ids = slices.DeleteFunc(ids, func(id block.ID) bool {
+			covered, err := t.index.covers(id.Stub)
+			failure = cmp.Or(failure, err)
+			return !covered && err == nil && id.Stub.Version.Number <= t.index.snapshot.Number
+		})
+		return failure
+	})
+	return ids
+}

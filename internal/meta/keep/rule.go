@@ -1,0 +1,121 @@
+package keep
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// rule is the leader's knowledge of one rule. term.mu guards it.
+type rule struct {
+	*pb.Rule
+	packed []byte
+	matches
+
+	granted claim       // what it took of the site when it was last counted
+	unfit   *pb.Problem // why it has no room
+	lacked  claim       // what it had come to then
+	tried   uint64      // in that snapshot
+	retry   time.Time   // when a newer one may be tried
+	worked  time.Duration
+
+	ctx      context.Context // of its fetches; nil while it has no room
+	stop     context.CancelFunc
+	feeding  bool // a goroutine is taking from unfetched
+	flying   int  // batches
+	fetched  int64
+	failure  error // why some batch of this pass was left unfinished
+	stalled  error // why the last try of one that is under way has failed
+	again    time.Time
+	lastRest time.Duration
+}
+
+// matches is a rule's part of the index.
+type matches struct {
+	top        *step // nil until it is begun
+	todo       []*step
+	unsettled  map[*sweep]bool
+	total      tally
+	overflowed bool
+	memory     int64
+	unfetched  []piece
+}
+
+// piece is the files of a step, or of one of its entries, that the stores have yet to mark.
+type piece struct {
+	step        *step
+	name, after string
+}
+
+// maxNamedPieces bounds the entries that wait to be fetched one by one, beside one for each step.
+const maxNamedPieces = 256
+
+func (m *matches) counted() bool { return m.top != nil && len(m.todo) == 0 }
+
+// want queues one of a step's files, or without a name all of them.
+func (m *matches) want(s *step, name string) {
+	if int64(len(m.unfetched)) > maxNamedPieces+m.memory/stepBytes+s.own.files/64 {
+		name = ""
+	}
+	if s.done && !s.unfetched && s.own.blocks > 0 {
+		m.unfetched, s.unfetched = append(m.unfetched, piece{step: s, name: name}), name == ""
+	}
+}
+
+// wantAll has the stores check every file again.
+func (r *rule) wantAll() {
+	if r.failure, r.again = nil, (time.Time{}); r.top != nil {
+		r.top.walk(func(s *step) { r.want(s, "") })
+	}
+}
+
+// take returns some of the rule's unfetched files, as the snapshot has them now.
+func (x *index) take(r *rule) (files []file, err error) {
+	found := func(a *tree.Attr) { files = append(files, file{a.Stub(), a.Holes}) }
+	for pieces := 0; len(r.unfetched) > 0 && len(files)+pieces < listedAtOnce && err == nil; pieces++ {
+		p, ended := &r.unfetched[0], true
+		if p.name == "" && p.after == "" {
+			p.step.unfetched = false
+		}
+		switch s := p.step; {
+		case s.dropped:
+		case s.each == nil:
+			files = append(files, s.found...)
+		case p.name == "":
+			p.after, ended, err = x.list(s, p.after, false, found)
+		default:
+			var e tree.Entry
+			if e, err = entryOf(x.reader, tree.Link{Parent: s.dir, Name: p.name}); e.IsRegular() {
+				err = x.visit(s, &e, found)
+			}
+		}
+		if !ended {
+			break
+		}
+		r.unfetched[0], r.unfetched = piece{}, r.unfetched[1:]
+	}
+	return files, err
+}
+
+func (r *rule) report() *pb.RuleReport {
+	report := &pb.RuleReport{Rule: r.Rule, State: pb.RuleState_RULE_STATE_KEPT, Files: r.total.files, Bytes: r.total.bytes, FetchedBytes: r.fetched}
+	switch failure := cmp.Or(r.failure, r.stalled); {
+	case r.unfit != nil:
+		report.State, report.Problem, report.Files, report.Bytes = pb.RuleState_RULE_STATE_UNFIT, r.unfit, 0, 0
+	case failure != nil:
+		report.State, report.Problem = pb.RuleState_RULE_STATE_FAILING, r.problem(failure.Error(), "it tries again by itself; mend the stores or the source")
+	case !r.counted() || r.ctx == nil:
+		report.State = pb.RuleState_RULE_STATE_COUNTING
+	case len(r.unfetched) > 0 || r.feeding || r.flying > 0:
+		report.State = pb.RuleState_RULE_STATE_FETCHING
+	}
+	return report
+}
+
+func (r *rule) problem(why, remedy string) *pb.Problem {
+	return &pb.Problem{What: fmt.Sprintf("uid %d's rule %.300q isn't kept: %s", r.Owner.GetUid(), r.Name, why), Remedy: remedy}
+}

@@ -1,0 +1,116 @@
+package keep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+)
+
+const (
+	// listPatience is how long a list waits for the leader to catch up with the state.
+	listPatience = 500 * time.Millisecond
+	// maxProblems is how many rules `status` names.
+	maxProblems = 5
+)
+
+var errNotLeading = status.Error(codes.Unavailable, "no catalog node leads; `farsnap status` says which nodes to start")
+
+type service struct {
+	pb.UnimplementedRulesServer
+	k *Keeper
+}
+
+// Register serves pb.Rules.
+func (k *Keeper) Register(server *wire.Server) {
+	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
+	server.Register(&pb.Rules_ServiceDesc, service{k: k}, wire.Access{"List": site, "Change": {pki.Worker, pki.Catalog}, "Cover": {pki.Store}})
+}
+
+// List calls no rule kept that hasn't been matched against the head as of the call.
+func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesReply, error) {
+	t := s.k.current.Load()
+	if t == nil {
+		return nil, errNotLeading
+	}
+	t.mu.Lock()
+	known := t.stored
+	t.asked = time.Now()
+	t.mu.NotifyLocked()
+	t.mu.Unlock()
+	stored, err := t.Control.Rules(ctx, known)
+	if err != nil {
+		return nil, err
+	}
+	current := func() bool { return t.stored.Changed >= stored.Changed && t.index.snapshot.Number >= stored.Head }
+	t.mu.AwaitFor(ctx, listPatience, func() bool { return current() && t.stores.known })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	reply := &pb.RulesReply{Revision: stored.Revision, Snapshot: t.index.snapshot.Number, RoomBytes: t.stores.room, TakenBytes: t.taken}
+	shed := t.stores.problems()
+	for key, rule := range stored.ByKey {
+		if request.Uid != 0 && request.Uid != rule.Owner.GetUid() {
+			continue
+		}
+		report := &pb.RuleReport{Rule: rule}
+		if r := t.rules[key]; r != nil && current() {
+			report = r.report()
+		}
+		if report.State == pb.RuleState_RULE_STATE_KEPT && len(shed) > 0 {
+			report.State, report.Problem = pb.RuleState_RULE_STATE_FAILING, shed[0]
+		}
+		reply.Rules = append(reply.Rules, report)
+	}
+	slices.SortFunc(reply.Rules, func(a, b *pb.RuleReport) int { return byAge(a.Rule, b.Rule) })
+	return reply, nil
+}
+
+func (s service) Change(ctx context.Context, change *pb.RuleChange) (*pb.Empty, error) {
+	for _, rule := range change.Put {
+		if _, err := pb.UnpackPaths(rule.Paths); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "the paths of rule %.300q: %v", rule.Name, err)
+		}
+	}
+	return &pb.Empty{}, s.k.Control.ChangeRules(ctx, change)
+}
+
+func (s service) Cover(ctx context.Context, request *pb.RuledFiles) (*pb.RuledFiles, error) {
+	ids, err := pb.RequestedIDs(request.Ids)
+	if err != nil {
+		return nil, err
+	}
+	t := s.k.current.Load()
+	if t == nil {
+		return nil, errNotLeading
+	}
+	return &pb.RuledFiles{Ids: block.PackIDs(t.cover(ctx, ids))}, nil
+}
+
+// Problems returns those of the rules, if this node leads. It waits for nothing.
+func (k *Keeper) Problems() []*pb.Problem {
+	if t := k.current.Load(); t != nil {
+		return *t.problems.Load()
+	}
+	return nil
+}
+
+func (t *term) noteProblemsLocked() {
+	var problems []*pb.Problem
+	for _, r := range t.ordered {
+		if r.unfit != nil || r.failure != nil || r.stalled != nil {
+			problems = append(problems, r.report().Problem)
+		}
+	}
+	if more := len(problems) - maxProblems; more > 0 {
+		problems = append(problems[:maxProblems], &pb.Problem{What: fmt.Sprintf("%d more rules aren't kept", more), Remedy: "see `farsnap keep --list`"})
+	}
+	t.problems.Store(new(append(problems, t.stores.problems()...)))
+}

@@ -1,0 +1,116 @@
+package keep
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	pollEvery, pollTimeout = time.Second, 2 * time.Second
+	// A store that has been silent for lostAfter has its part taken by the others.
+	lostAfter = 10 * time.Second
+	// All is checked after checkEvery, or after shedRest if a store has had to evict some.
+	checkEvery, shedRest = 24 * time.Hour, 10 * time.Minute
+)
+
+// fleet is what the leader knows of the stores.
+type fleet struct {
+	known    bool
+	room     int64 // for one copy of all rules' files
+	byName   map[string]*standing
+	revision int64
+	checked  time.Time
+}
+
+type standing struct {
+	*pb.MarkState
+	heard time.Time
+	lost  bool
+	shed  int64 // when all was last checked
+}
+
+// watchStores has all rules checked again whenever a marked block may have been lost, or has other holders.
+func (t *term) watchStores(ctx context.Context) {
+	for t.mu.Await(ctx, func() bool { return len(t.ordered) > 0 || time.Since(t.asked) < pollEvery }) {
+		site := t.Control.Site()
+		members := site.Staying()
+		states := make([]*pb.MarkState, len(members))
+		call, cancel := context.WithTimeout(ctx, pollTimeout)
+		var calls sync.WaitGroup
+		for i, m := range members {
+			calls.Go(func() { states[i], _ = t.Stores.MarkState(call, m.Address) }) // `status` names a silent store.
+		}
+		calls.Wait()
+		cancel()
+		t.mu.Update(func() {
+			if t.stores.note(site, states) {
+				for _, r := range t.ordered {
+					r.lastRest = 0
+					r.wantAll()
+				}
+			}
+		})
+		monitor.Signal(t.wake)
+		monitor.Sleep(ctx, pollEvery)
+		t.mu.Update(func() {
+			if len(t.ordered) == 0 && time.Since(t.asked) >= pollEvery {
+				t.stores = fleet{}
+			}
+		})
+	}
+}
+
+// note takes the answers of the stores that are staying, and reports whether a check is due.
+func (f *fleet) note(site *pb.Site, states []*pb.MarkState) (due bool) {
+	due = site.GetRevision() != f.revision || time.Since(f.checked) > checkEvery
+	var room, up int64
+	byName := map[string]*standing{}
+	f.known = true
+	for i, m := range site.Staying() {
+		s := f.byName[m.Name]
+		if s == nil {
+			s = &standing{heard: time.Now()}
+		}
+		if state := states[i]; state != nil {
+			due = due || state.Run != s.GetRun() || state.ShedBytes != s.shed && time.Since(f.checked) > shedRest
+			s.MarkState, s.heard = state, time.Now()
+		}
+		lost := time.Since(s.heard) > lostAfter || s.MarkState == nil
+		if due, s.lost, byName[m.Name] = due || lost != s.lost, lost, s; !lost {
+			room, up = room+s.RoomBytes, up+1
+		}
+	}
+	// One that has yet to answer for the first time is taken to be like the others.
+	for _, s := range byName {
+		if s.MarkState == nil && time.Since(s.heard) <= lostAfter {
+			if f.known = up > 0; f.known {
+				room, up = room+room/up, up+1
+			}
+		}
+		if due {
+			s.shed, f.checked = s.GetShedBytes(), time.Now()
+		}
+	}
+	f.byName, f.revision, f.room = byName, site.GetRevision(), room/max(min(int64(site.GetCopies()), up), 1)
+	return due
+}
+
+// problems names the stores that have evicted what a rule covers.
+func (f *fleet) problems() (problems []*pb.Problem) {
+	for _, name := range slices.Sorted(maps.Keys(f.byName)) {
+		if s := f.byName[name]; s.GetShedBytes() != s.shed {
+			problems = append(problems, &pb.Problem{
+				What:   fmt.Sprintf("store %s has had no room for all of its part of what `farsnap keep` keeps", name),
+				Remedy: "give it the capacity of the others, or remove rules; the rest is fetched again within ten minutes",
+			})
+		}
+	}
+	return problems
+}

@@ -1,0 +1,41 @@
+package pb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/klauspost/compress/flate"
+)
+
+// A rule has at most MaxRulePaths, of MaxRuleBytes in all, and of MaxPackedBytes once packed.
+const MaxRulePaths, MaxRuleBytes, MaxPackedBytes = 100_000, 32 << 20, 3 << 20
+
+// ErrLongRule reports paths past those limits.
+var ErrLongRule = errors.New("one call can keep 100,000 paths, of 32 MiB in all, or 3 MiB compressed; name their directories, or use a glob")
+
+// PackPaths returns Rule.Paths. Each path is from the top of the tree.
+func PackPaths(paths []string) []byte {
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.DefaultCompression)
+	_, _ = io.WriteString(w, strings.Join(paths, "\x00"))
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+// UnpackPaths undoes PackPaths.
+func UnpackPaths(packed []byte) ([]string, error) {
+	text, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), MaxRuleBytes+1))
+	if len(text) > MaxRuleBytes || bytes.Count(text, []byte{0}) >= MaxRulePaths {
+		return nil, ErrLongRule
+	}
+	return strings.Split(string(text), "\x00"), err
+}
+
+// Key tells a rule from all others that exist with it.
+func (r *Rule) Key() string { return fmt.Sprintf("%d/%+q", r.GetOwner().GetUid(), r.GetName()) }
+
+// Account is what the rule's fetches are charged to. No pin has such a name.
+func (r *Rule) Account() string { return fmt.Sprintf("%d:(keep)", r.GetOwner().GetUid()) }

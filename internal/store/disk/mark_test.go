@@ -1,0 +1,113 @@
+package disk
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+)
+
+// ruled is a disk whose rules cover what a test says.
+type ruled struct {
+	*Disk
+	t     *testing.T
+	rules sync.Map // by block
+}
+
+const ruledCapacity, ruledSize = 32 << 20, 64 << 10
+
+func openRuled(t *testing.T) *ruled {
+	t.Parallel()
+	r := &ruled{t: t}
+	r.open(Options{Capacity: ruledCapacity, FS: vfs.NewMem(), Displaced: func(block.ID) {}, Covered: func(ids []block.ID) []block.ID {
+		return slices.DeleteFunc(ids, func(id block.ID) bool { _, covered := r.rules.Load(id); return !covered })
+	}})
+	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	return r
+}
+
+func (r *ruled) open(opts Options) {
+	var err error
+	r.Disk, err = Open("/s", opts)
+	require.NoError(r.t, err)
+}
+
+// add writes a percentage of the capacity, a little at a time, and has then protect each part.
+func (r *ruled) add(percent int, then func([]block.ID)) []block.ID {
+	ids := fresh(ruledCapacity/100*percent/ruledSize, ruledSize)
+	for some := range slices.Chunk(ids, 7) {
+		require.NoError(r.t, put(r.Disk, Bulk, some))
+		then(some)
+	}
+	return ids
+}
+
+func (r *ruled) scan() []block.ID { return r.add(200, func([]block.ID) {}) }
+
+func (r *ruled) keep(ids []block.ID) {
+	for _, id := range ids {
+		r.rules.Store(id, true)
+	}
+	require.Len(r.t, r.Mark(ids), len(ids))
+}
+
+func (r *ruled) share(ids []block.ID) {
+	for _, id := range ids {
+		r.Note(id, 1)
+		r.Note(id, 3)
+	}
+}
+
+func TestMarkedBlocksStayExactlyWhileARuleCoversThem(t *testing.T) {
+	r := openRuled(t)
+	stay, outdated := r.add(20, r.keep), r.add(20, r.keep)
+	require.NoError(t, r.Close())
+	r.open(r.opts)
+	r.add(100, r.share)
+	r.scan()
+	assert.Equal(t, len(stay)+len(outdated), present(t, r.Disk, slices.Concat(stay, outdated)))
+
+	for _, id := range outdated {
+		r.rules.Delete(id)
+	}
+	r.scan()
+	assert.Equal(t, len(stay), present(t, r.Disk, stay))
+	assert.Less(t, present(t, r.Disk, outdated), 8, "but for a few that share a segment")
+	assert.Zero(t, r.Stats().Shed)
+}
+
+func TestBlocksOfARemovedRuleMakeWayBeforeAnyThatAreCovered(t *testing.T) {
+	r := openRuled(t)
+	stay, outdated := r.add(10, r.keep), r.add(30, r.keep)
+	r.scan()
+	for _, id := range outdated {
+		r.rules.Delete(id)
+	}
+	stay = append(stay, r.add(30, r.keep)...)
+	r.scan()
+	assert.Equal(t, len(stay), present(t, r.Disk, stay))
+}
+
+func TestEvacuationWinsTheBudget(t *testing.T) {
+	r := openRuled(t)
+	marked := r.add(45, r.keep)
+	r.scan()
+	before := r.Stats().RuleRoom
+	evacuated := r.add(36, func(ids []block.ID) {
+		missing, err := r.Label("pin", ids, Terms{PastUserShare: true})
+		require.NoError(t, err)
+		require.Empty(t, missing)
+	})
+	r.add(100, r.share)
+	cold := r.scan()
+	assert.Equal(t, len(evacuated), present(t, r.Disk, evacuated))
+	assert.InDelta(t, 28, 100*present(t, r.Disk, marked)*ruledSize/ruledCapacity, 8)
+	assert.Greater(t, present(t, r.Disk, cold)*ruledSize, ruledCapacity/10)
+	assert.Positive(t, r.Stats().Shed)
+	assert.Less(t, r.Stats().RuleRoom, before*2/3)
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// Eviction waits coverTimeout for the leader. After a failure it goes by the marks alone for coverRest.
+const coverTimeout, coverRest = 500 * time.Millisecond, 5 * time.Second
+
+type marksService struct {
+	pb.UnimplementedMarksServer
+	s *Store
+}
+
+func (m marksService) Mark(request *pb.BlockRequest, stream pb.Marks_MarkServer) error {
+	ids, err := pb.RequestedIDs(request.Ids)
+	for err = cmp.Or(err, service{s: m.s}.isMeant(request.Store), m.s.hung(request)); err == nil; {
+		if ids = m.s.disk.Mark(ids); len(ids) == 0 {
+			break
+		}
+		var lacking []block.ID
+		lacking, err = m.s.obtainFor(stream.Context(), request.Job, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
+		ids, err = slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(lacking, id) }), cmp.Or(err, stream.Context().Err())
+	}
+	return err
+}
+
+func (m marksService) State(context.Context, *pb.Empty) (*pb.MarkState, error) {
+	stats := m.s.disk.Stats()
+	return &pb.MarkState{Run: m.s.firstRun + uint64(stats.Doubts), RoomBytes: stats.RuleRoom, ShedBytes: stats.Shed}, nil
+}
+
+// coverage asks the leader what the rules cover.
+type coverage struct {
+	rules  atomic.Pointer[pb.RulesClient] // nil until the store is connected
+	failed atomic.Pointer[time.Time]
+}
+
+// of returns the files of those blocks that a rule covers. In doubt, that is all of them.
+func (c *coverage) of(ids []block.ID) map[tree.Stub]bool {
+	var files []block.ID
+	covered := map[tree.Stub]bool{}
+	for _, id := range ids {
+		if _, seen := covered[id.Stub]; !seen {
+			files, covered[id.Stub] = append(files, id), false
+		}
+	}
+	for some := range slices.Chunk(files, pb.MaxCallBlocks) {
+		for _, id := range c.ask(some) {
+			covered[id.Stub] = true
+		}
+	}
+	return covered
+}
+
+func (c *coverage) ask(files []block.ID) []block.ID {
+	rules, failed := c.rules.Load(), c.failed.Load()
+	if rules == nil || failed != nil && time.Since(*failed) < coverRest {
+		return files
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), coverTimeout)
+	defer cancel()
+	reply, err := (*rules).Cover(ctx, &pb.RuledFiles{Ids: block.PackIDs(files)})
+	covered, damage := block.UnpackIDs(reply.GetIds())
+	if err != nil || damage != nil {
+		c.failed.Store(new(time.Now()))
+		return files
+	}
+	return covered
+}
+
+// covered is disk.Options.Covered. It leaves out the blocks that now belong on other stores.
+func (s *Store) covered(ids []block.ID) []block.ID {
+	if r := s.roster.Load(); r.known() && !r.retiring {
+		l := r.layout(0)
+		ids = slices.DeleteFunc(ids, func(id block.ID) bool { return len(l.copiesOf(place.GroupOf(id))) >= int(max(r.site.Copies, 1)) })
+	}
+	files := s.coverage.of(ids)
+	return slices.DeleteFunc(ids, func(id block.ID) bool { return !files[id.Stub] })
+}
+
+// uncovered returns those of the blocks that may be dropped for all that the rules care.
+func (s *Store) uncovered(ids []block.ID) []block.ID {
+	files := s.coverage.of(slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
+		use, _ := s.disk.Has(id)
+		return !use.Marked()
+	}))
+	return slices.DeleteFunc(ids, func(id block.ID) bool { return files[id.Stub] })
+}
+
+// Mark hydrates the blocks at an account's cost, and marks them on as many stores as the site has copies, or as answer.
+func (k Keeper) Mark(ctx context.Context, account string, ids []block.ID) (Shortfall, error) {
+	current, err := k.Site.Current(ctx)
+	if err != nil {
+		return Shortfall{}, err
+	}
+	p := newPlacer(k.Site, current, nil)
+	p.marking, p.wanted = account, int(max(current.Copies, 1))
+	placed, err := p.keep(ctx, ids, false)
+	return Shortfall{Lost: placed.gone, Unreadable: placed.failed, Astray: placed.astray}, err
+}
+
+// MarkState asks one store.
+func (k Keeper) MarkState(ctx context.Context, address string) (*pb.MarkState, error) {
+	return k.Site.Marks(address).State(ctx, &pb.Empty{})
+}
