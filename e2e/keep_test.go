@@ -99,7 +99,8 @@ func TestARuleHasItsUsersPermissionsAndShare(t *testing.T) {
 	s.awaitStatus("worker-0", `uid 4242's rule "/*/*" isn't kept`)
 	assert.Contains(t, refusal(t, ada("--list", "--wait")), "is left for it")
 	others, _ := s.as(4243, "status").CombinedOutput()
-	assert.Contains(t, string(others), "uid 4242's rule (hidden)")
+	assert.Contains(t, string(others), "a rule of uid 4242 isn't kept")
+	assert.NotContains(t, string(others), "*")
 
 	shell(t, `cd "$1"; mv open/large .; chmod 755 closed`, s.btrfs.Subvolume)
 	s.snapshot()

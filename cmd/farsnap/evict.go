@@ -12,7 +12,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:     "evict PATH...",
 		Short:   "Drop files' contents from the stores (root only)",
-		Long:    "Drop files' contents from the stores. A job that reads them fetches them again.\nData kept for evacuated pins stays." + pathsHelp,
+		Long:    "Drop files' contents from the stores. A job that reads them fetches them again.\nEvacuated data stays, and so does what a rule of keep has." + pathsHelp,
 		Example: "  farsnap evict projects/old-run",
 	}
 	run, report := takesPaths(cmd, pb.WarmVerb_WARM_VERB_EVICT), reports(cmd)

@@ -13,12 +13,13 @@ import (
 
 const lookAheadCosts = `Look-ahead fetches small files near those that a job opens, before it asks.
 
-  look_ahead = true   Jobs that open many files in turn start much sooner. Some
-                      fetched files go unread: they use the link and the stores for
-                      twice what each view reads, plus up to 2 GiB.
+  look_ahead = true   Recommended. Jobs that open many files in turn start much
+                      sooner. Some fetched files go unread: they use the link and the
+                      stores for twice what each view reads, plus up to 2 GiB.
   look_ahead = false  No file crosses the link unless a job opens it. Each first
                       open waits a round trip: at 60 ms, 20,000 files opened in turn
-                      take 20 minutes. A job can still ask, with --look-ahead.
+                      take 20 minutes. A job can still ask, with --look-ahead, and
+                      "farsnap keep" has chosen files cross beforehand.
 `
 
 var nextSteps = map[deploy.Change]string{

@@ -56,7 +56,7 @@ func (x *index) begin(r *rule, paths []string) {
 		}
 		return nil
 	}
-	plainly = func(e *tree.Entry) error { enter(&e.Attr, x.at.sweep); return nil }
+	plainly = func(e *tree.Entry) error { enter(&e.Attr, x.at.sweep); return nil } //nolint:unparam // Other listings can fail.
 	linked := m
 	linked.Found = func(end *glob.Chain) error { enter(&end.Attr, nil); return nil }
 	m.Found = func(at *glob.Chain) error {

@@ -117,5 +117,8 @@ func (r *rule) report() *pb.RuleReport {
 }
 
 func (r *rule) problem(why, remedy string) *pb.Problem {
-	return &pb.Problem{What: fmt.Sprintf("uid %d's rule %.300q isn't kept: %s", r.Owner.GetUid(), r.Name, why), Remedy: remedy}
+	return &pb.Problem{
+		What:   fmt.Sprintf("uid %d's rule %.300q isn't kept: %s", r.Owner.GetUid(), r.Name, why),
+		Public: fmt.Sprintf("a rule of uid %d isn't kept; their `farsnap keep --list` says why", r.Owner.GetUid()), Remedy: remedy,
+	}
 }

@@ -45,7 +45,7 @@ func redactOne(message proto.Message, uid uint32) {
 		}
 	case *ReplicaReport: // It repeats the source's problems.
 		for _, p := range m.Problems {
-			if slices.ContainsFunc(m.Source.GetProblems(), func(q *Problem) bool { return proto.Equal(p, q) }) {
+			if p.Public != "" || slices.ContainsFunc(m.Source.GetProblems(), func(q *Problem) bool { return proto.Equal(p, q) }) {
 				p.redact()
 			}
 		}

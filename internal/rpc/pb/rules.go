@@ -11,7 +11,11 @@ import (
 )
 
 // A rule has at most MaxRulePaths, of MaxRuleBytes in all, and of MaxPackedBytes once packed.
-const MaxRulePaths, MaxRuleBytes, MaxPackedBytes = 100_000, 32 << 20, 3 << 20
+const (
+	MaxRulePaths   = 100_000
+	MaxRuleBytes   = 32 << 20
+	MaxPackedBytes = 3 << 20
+)
 
 // ErrLongRule reports paths past those limits.
 var ErrLongRule = errors.New("one call can keep 100,000 paths, of 32 MiB in all, or 3 MiB compressed; name their directories, or use a glob")

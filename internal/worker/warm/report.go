@@ -42,7 +42,7 @@ type Report struct {
 	FailedBytes int64 `json:"failed_bytes"`
 	// ColdBytes were on no store when a warm ended. They include the failed.
 	ColdBytes int64 `json:"cold_bytes"`
-	// EvictedBytes were dropped. KeptBytes weren't, being kept for evacuated pins.
+	// EvictedBytes were dropped. KeptBytes weren't, being evacuated or under a rule.
 	EvictedBytes int64 `json:"evicted_bytes"`
 	KeptBytes    int64 `json:"kept_bytes"`
 	// SilentStores didn't say what they have, and were left out.
@@ -169,7 +169,7 @@ func (r Report) Warnings() (lines []string) {
 		lines = append(lines, fmt.Sprintf("left out the stores %q, which didn't answer; see `farsnap status`", r.SilentStores))
 	}
 	if r.KeptBytes > 0 {
-		lines = append(lines, fmt.Sprintf("%s is still hydrated: it is kept for evacuated pins, or a job has read it again", size(r.KeptBytes)))
+		lines = append(lines, fmt.Sprintf("%s is still hydrated: it is evacuated, `farsnap keep` keeps it, or a job has read it again", size(r.KeptBytes)))
 	}
 	return lines
 }
