@@ -46,6 +46,7 @@ var rows = map[string]struct {
 	"epoch":     {laterEpochs, "farsnap"},
 	"loader":    {dataLoader, "files"},
 	"edits":     {edits, "3m"},
+	"copies":    {copies, "medium"},
 	"names":     {names, "1M"},
 	"walk":      {walk, "1M"},
 	"tree":      {treeSpeed, "50M"},
