@@ -22,7 +22,7 @@ const (
 	// Referrals wait referLinger for others, so that neighbours share a call, and go in batches of referBytes.
 	referLinger, referBytes = time.Millisecond, 4 << 20
 	// maxReferrals is how many a flight follows. The second is to a copy that has just taken a lost one's place.
-	maxReferrals = 1
+	maxReferrals = 2
 )
 
 // referred is a flight and the source's answer to it.
@@ -70,7 +70,6 @@ func (s *Store) refer(f *flight, referral block.Referral, class pb.Class) {
 
 // follow lands the batch's flights, or fetches them again.
 func (s *Store) follow(b *referralBatch) {
-	s.claim(b)
 	ids := make([]block.ID, 0, len(b.byFirst))
 	for id := range b.byFirst {
 		ids = append(ids, id)

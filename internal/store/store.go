@@ -86,7 +86,6 @@ type Store struct {
 	recheck   *recheck
 	flights   flights
 	versions  versionCache
-	firsts    firsts
 	referrals referrals
 	copies    chan freshBlock // fetched from the source, and not yet offered to others
 	gathering sync.Mutex      // for taking from copies
@@ -146,7 +145,6 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		released: make(chan struct{}, 1),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
-	s.firsts.byKey = lru.New[block.ID, block.ID](1 << 20)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
 	s.machine, s.rack, s.sourceAddress = node.Machine, node.Rack, cfg.Destination.Source
 	s.roster.Store(&roster{})

@@ -1441,7 +1441,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xd2\x06\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\x97\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply0\x01\x129\n" +
@@ -1453,8 +1453,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x06Status\x12\x11.farsnap.v2.Empty\x1a\x17.farsnap.v2.StoreReport\x12C\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v2.StoreHeartbeat\x1a\x1a.farsnap.v2.StoreHeartbeat\x123\n" +
 	"\x03Put\x12\x17.farsnap.v2.StoreFrames\x1a\x11.farsnap.v2.Empty(\x01\x12?\n" +
-	"\aDigests\x12\x1a.farsnap.v2.DigestsRequest\x1a\x18.farsnap.v2.DigestsReply\x129\n" +
-	"\x05Claim\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x128\n" +
+	"\aDigests\x12\x1a.farsnap.v2.DigestsRequest\x1a\x18.farsnap.v2.DigestsReply\x128\n" +
 	"\x04Drop\x12\x18.farsnap.v2.BlockRequest\x1a\x16.farsnap.v2.BlockReply\x128\n" +
 	"\aRecheck\x12\x1a.farsnap.v2.RecheckRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -1505,25 +1504,23 @@ var file_farsnap_v2_store_proto_depIdxs = []int32{
 	9,  // 11: farsnap.v2.Store.Heartbeat:input_type -> farsnap.v2.StoreHeartbeat
 	8,  // 12: farsnap.v2.Store.Put:input_type -> farsnap.v2.StoreFrames
 	1,  // 13: farsnap.v2.Store.Digests:input_type -> farsnap.v2.DigestsRequest
-	3,  // 14: farsnap.v2.Store.Claim:input_type -> farsnap.v2.BlockRequest
-	3,  // 15: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
-	0,  // 16: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
-	4,  // 17: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
-	4,  // 18: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
-	4,  // 19: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
-	6,  // 20: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
-	4,  // 21: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
-	16, // 22: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
-	11, // 23: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
-	12, // 24: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
-	9,  // 25: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.StoreHeartbeat
-	16, // 26: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
-	2,  // 27: farsnap.v2.Store.Digests:output_type -> farsnap.v2.DigestsReply
-	4,  // 28: farsnap.v2.Store.Claim:output_type -> farsnap.v2.BlockReply
-	4,  // 29: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
-	16, // 30: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
-	17, // [17:31] is the sub-list for method output_type
-	3,  // [3:17] is the sub-list for method input_type
+	3,  // 14: farsnap.v2.Store.Drop:input_type -> farsnap.v2.BlockRequest
+	0,  // 15: farsnap.v2.Store.Recheck:input_type -> farsnap.v2.RecheckRequest
+	4,  // 16: farsnap.v2.Store.Read:output_type -> farsnap.v2.BlockReply
+	4,  // 17: farsnap.v2.Store.Hydrate:output_type -> farsnap.v2.BlockReply
+	4,  // 18: farsnap.v2.Store.Evict:output_type -> farsnap.v2.BlockReply
+	6,  // 19: farsnap.v2.Store.Holdings:output_type -> farsnap.v2.HoldingsReply
+	4,  // 20: farsnap.v2.Store.Keep:output_type -> farsnap.v2.BlockReply
+	16, // 21: farsnap.v2.Store.Release:output_type -> farsnap.v2.Empty
+	11, // 22: farsnap.v2.Store.Verify:output_type -> farsnap.v2.StoreAudit
+	12, // 23: farsnap.v2.Store.Status:output_type -> farsnap.v2.StoreReport
+	9,  // 24: farsnap.v2.Store.Heartbeat:output_type -> farsnap.v2.StoreHeartbeat
+	16, // 25: farsnap.v2.Store.Put:output_type -> farsnap.v2.Empty
+	2,  // 26: farsnap.v2.Store.Digests:output_type -> farsnap.v2.DigestsReply
+	4,  // 27: farsnap.v2.Store.Drop:output_type -> farsnap.v2.BlockReply
+	16, // 28: farsnap.v2.Store.Recheck:output_type -> farsnap.v2.Empty
+	16, // [16:29] is the sub-list for method output_type
+	3,  // [3:16] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name

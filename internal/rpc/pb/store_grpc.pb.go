@@ -30,7 +30,6 @@ const (
 	Store_Heartbeat_FullMethodName = "/farsnap.v2.Store/Heartbeat"
 	Store_Put_FullMethodName       = "/farsnap.v2.Store/Put"
 	Store_Digests_FullMethodName   = "/farsnap.v2.Store/Digests"
-	Store_Claim_FullMethodName     = "/farsnap.v2.Store/Claim"
 	Store_Drop_FullMethodName      = "/farsnap.v2.Store/Drop"
 	Store_Recheck_FullMethodName   = "/farsnap.v2.Store/Recheck"
 )
@@ -81,8 +80,6 @@ type StoreClient interface {
 	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreFrames, Empty], error)
 	// Digests sums up the blocks that this store has in some groups. ABORTED means that it is rebuilding an index.
 	Digests(ctx context.Context, in *DigestsRequest, opts ...grpc.CallOption) (*DigestsReply, error)
-	// Claim looks contents up in the index that is placed by them.
-	Claim(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
 	// Drop is Evict on this store alone.
 	Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error)
 	// Recheck has the store compare some blocks with the source's, in the background. It
@@ -256,16 +253,6 @@ func (c *storeClient) Digests(ctx context.Context, in *DigestsRequest, opts ...g
 	return out, nil
 }
 
-func (c *storeClient) Claim(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(BlockReply)
-	err := c.cc.Invoke(ctx, Store_Claim_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *storeClient) Drop(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*BlockReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BlockReply)
@@ -332,8 +319,6 @@ type StoreServer interface {
 	Put(grpc.ClientStreamingServer[StoreFrames, Empty]) error
 	// Digests sums up the blocks that this store has in some groups. ABORTED means that it is rebuilding an index.
 	Digests(context.Context, *DigestsRequest) (*DigestsReply, error)
-	// Claim looks contents up in the index that is placed by them.
-	Claim(context.Context, *BlockRequest) (*BlockReply, error)
 	// Drop is Evict on this store alone.
 	Drop(context.Context, *BlockRequest) (*BlockReply, error)
 	// Recheck has the store compare some blocks with the source's, in the background. It
@@ -381,9 +366,6 @@ func (UnimplementedStoreServer) Put(grpc.ClientStreamingServer[StoreFrames, Empt
 }
 func (UnimplementedStoreServer) Digests(context.Context, *DigestsRequest) (*DigestsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Digests not implemented")
-}
-func (UnimplementedStoreServer) Claim(context.Context, *BlockRequest) (*BlockReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Claim not implemented")
 }
 func (UnimplementedStoreServer) Drop(context.Context, *BlockRequest) (*BlockReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
@@ -564,24 +546,6 @@ func _Store_Digests_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Store_Claim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BlockRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(StoreServer).Claim(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Store_Claim_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreServer).Claim(ctx, req.(*BlockRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Store_Drop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BlockRequest)
 	if err := dec(in); err != nil {
@@ -644,10 +608,6 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Digests",
 			Handler:    _Store_Digests_Handler,
-		},
-		{
-			MethodName: "Claim",
-			Handler:    _Store_Claim_Handler,
 		},
 		{
 			MethodName: "Drop",

@@ -1,7 +1,7 @@
 package link
 
 import (
-	"encoding/binary"
+	"time"
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
@@ -42,18 +42,26 @@ func (s *Server) spare(r *request, data []byte, audience access.Audience) (_ rep
 	if block.IsZeros(data) { // Its frame is shorter than a referral.
 		return reply{}, false
 	}
-	found := r.referable && r.class != pb.Class_CLASS_WAITED && audience.Known && len(data) >= sent.MinLength && !r.id.IsMap()
+	waited := r.class == pb.Class_CLASS_WAITED
+	if waited && r.missed != nil && r.job.outright.Load() < maxOutright {
+		r.job.outright.Add(sentAfterMiss)
+	}
+	read := sent.Block{ID: r.id, Data: data, Audience: audience, Destination: r.session.destination}
+	first, found := s.sent.First(read, time.Now(), func(first block.ID) bool {
+		if r.missed != nil {
+			return r.referable && first != *r.missed
+		} else if waited && r.job.outright.Load() > 0 {
+			r.job.outright.Add(-1)
+			return false
+		}
+		return r.referable
+	})
 	if !found && r.digest == nil {
 		return reply{}, false
 	}
 	digest := block.DigestOf(data)
 	if r.digest != nil && digest == *r.digest {
 		return reply{ticket: r.ticket, err: errSame}, true
-	}
-	first := block.ID{}
-	first.Stub.Size, first.Stub.Version.Tag = 1<<20, binary.BigEndian.Uint64(digest[:])
-	if !audience.Public {
-		first.Stub.Version.Number = audience.Guards ^ uint64(audience.Owner)<<2 | 2
 	}
 	return reply{ticket: r.ticket, err: errReferred, referral: &block.Referral{First: first, Digest: digest}}, found
 }
