@@ -54,7 +54,7 @@ func labVerb(use, short, example string, arguments int, run func(ctx context.Con
 func labFault(verb, short string, do func(*lab.Cluster, string) error) *cobra.Command {
 	cmd := labVerb(verb+" DIR WHO", short, verb+" /tmp/lab store-0", 2,
 		func(_ context.Context, c *lab.Cluster, args []string) error { return do(c, args[0]) })
-	cmd.Long = short + ". WHO is source, catalog-N, store-N, worker-N, destination (all catalog and store nodes) or all."
+	cmd.Long = short + ". WHO is source, reader-N, sources (both kinds), catalog-N, store-N, worker-N, destination (all catalog and store nodes) or all."
 	return cmd
 }
 
@@ -108,6 +108,7 @@ func newLabUp() *cobra.Command {
 	follow := flags.String("follow", "", "adopt the snapshots that match this `glob`, of absolute paths on btrfs and of names on ZFS, instead of taking any")
 	flags.Var(&options.RTT, "rtt", "the link's round trip")
 	flags.Var(&options.Rate, "rate", "the link's rate each way")
+	flags.IntVar(&options.Readers, "readers", 0, "further source machines, which serve reads")
 	flags.IntVar(&options.Catalogs, "catalogs", 3, "catalog nodes: 1, 3 or 5")
 	flags.IntVar(&options.Mirrors, "mirrors", 0, "further catalog nodes, which serve listings and don't vote")
 	flags.IntVar(&options.Stores, "stores", 3, "store nodes")

@@ -45,6 +45,7 @@ status 1.`,
 	flags.Var(&options.Lab.RTT, "rtt", "the link's round trip")
 	flags.Var(&options.Lab.Rate, "rate", "the link's rate each way")
 	flags.IntVar(&options.Lab.Catalogs, "catalogs", options.Lab.Catalogs, "catalog nodes: 1, 3 or 5")
+	flags.IntVar(&options.Lab.Readers, "readers", 0, "further source machines, which serve reads")
 	flags.IntVar(&options.Lab.Mirrors, "mirrors", 0, "further catalog nodes, which serve listings and don't vote")
 	flags.IntVar(&options.Lab.Stores, "stores", options.Lab.Stores, "store nodes")
 	flags.IntVar(&options.Lab.Copies, "copies", options.Lab.Copies, "copies of hydrated contents: 1 or 2")

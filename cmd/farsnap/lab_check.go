@@ -37,6 +37,7 @@ directory then stays. Without root, mounts and some faults are left out.`,
 	flags.StringSliceVar(&o.Faults, "faults", nil, "only these of "+strings.Join(check.FaultNames(), ", "))
 	flags.BoolVar(&o.Small, "small", false, "for a slow machine: one node of each kind, and only the faults that they survive")
 	flags.IntVar(&o.Stores, "stores", 3, "store nodes, on three racks; the fault most-stores needs six")
+	flags.IntVar(&o.Readers, "readers", 0, "further source machines; the fault handover needs one")
 	cmd.MarkFlagsMutuallyExclusive("small", "stores")
 	flags.IntVar(&o.Rate, "rate", defaultCheckRate, "calls a second of each client, at most")
 	flags.StringVar(&o.Parent, "dir", os.TempDir(), "where to make the run's directory")

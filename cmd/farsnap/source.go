@@ -43,15 +43,14 @@ interval, sends the tree to the destination, and serves the files that jobs read
 			debug.SetGCPercent(sourceGCPercent)
 			defer runtime.KeepAlive(make([]byte, sourceBallast))
 			return daemon.Run(cmd.Context(), daemon.Source, cfg, func(ctx context.Context, cfg *config.Config) error {
-				return source.Run(ctx, cfg, func(stateDir string) (driver.Driver, error) {
-					return openDriver(cfg.Source, cfg.TLS, cfg.Path, stateDir)
-				})
+				return source.Run(ctx, cfg, openDriver)
 			})
 		},
 	})
 }
 
-func openDriver(cfg *config.Source, files config.TLS, configPath, stateDir string) (driver.Driver, error) {
+func openDriver(whole *config.Config, stateDir string, takes bool) (driver.Driver, error) {
+	cfg, files := whole.Source, whole.TLS
 	switch {
 	case cfg.Btrfs != nil:
 		deployment, err := driver.DeploymentOf(files)
@@ -75,7 +74,9 @@ func openDriver(cfg *config.Source, files config.TLS, configPath, stateDir strin
 			return nil, err
 		}
 		d.UseExclusions(cfg.ExcludeNested)
-		d.UseShelter(driver.ChosenFolder(cfg, deployment), deployment, configPath)
+		if takes {
+			d.UseShelter(driver.ChosenFolder(cfg, deployment), deployment, whole.Path)
+		}
 		return d, nil
 	case cfg.Synthetic != nil:
 		return synthetic.Open(*cfg.Synthetic, stateDir)

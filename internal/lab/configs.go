@@ -59,6 +59,7 @@ func (c *Cluster) writeConfigs() error {
 	if err := c.giveShelter(configs[Source].Source); err != nil {
 		return err
 	}
+	c.addReaders(configs)
 	for i, name := range numbered("catalog", o.Catalogs) {
 		node := &config.Node{Name: name, Listen: c.address(catalogPorts + i), Dir: c.Data(name), Catalog: &config.Catalog{PeerListen: c.address(peerPorts + i), CacheSize: o.CatalogCache}}
 		site.Catalogs = append(site.Catalogs, node.Listen)
@@ -100,13 +101,12 @@ func (c *Cluster) writeConfigs() error {
 			cfg.Node.Machine, site.AcceptOneCopy = name, o.AcceptOneCopy
 			cfg.Node.Rack = RackName(name, o.Racks)
 		}
-		// A process's kind is also its role.
-		if cfg.TLS, err = ca.Issue(certs, name, pki.Role(KindOf(name))); err != nil {
+		if cfg.TLS, err = ca.Issue(certs, name, roleOf(name)); err != nil {
 			return err
 		}
 		if err := cfg.Save(c.Config(name)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return c.FoundReign()
 }

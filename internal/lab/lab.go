@@ -33,6 +33,9 @@ const (
 	Link   = "link"
 )
 
+// Reader is the kind of the source's further machines.
+const Reader = "reader"
+
 // Options describe a lab. Exactly one of Btrfs, ZFS, Directory and Synthetic is set.
 // RTT and Rate have no defaults; other zero values mean the product's own.
 type Options struct {
@@ -45,6 +48,7 @@ type Options struct {
 	Rate config.Rate
 
 	Catalogs, Stores int // default 3
+	Readers          int // further source machines, beside the one that takes snapshots at first
 	Racks            int // over which the nodes are spread; zero: none is named
 	Mirrors          int // further catalog nodes, numbered after those that vote
 	Workers          int // agents; a lab without any still has worker-0.toml
@@ -145,6 +149,9 @@ func Create(dir string, options Options) (*Cluster, error) {
 	if !slices.Contains([]int{1, 3, 5}, options.Catalogs) || options.Mirrors < 0 || options.Stores < 0 || options.Workers < 0 {
 		return nil, errors.New("a lab has 1, 3 or 5 catalog nodes, at least one store, and any number of mirrors and workers; check those flags")
 	}
+	if options.Readers < 0 || options.Readers > maxReaders || options.Readers > 0 && (options.Btrfs != nil || options.ZFS != nil) {
+		return nil, fmt.Errorf("a lab has up to %d readers, and only with a directory or synthetic source; check --readers", maxReaders)
+	}
 	if options.DiskCache != 0 && options.DiskCache < config.MinCapacity {
 		return nil, fmt.Errorf("--disk-cache is only %v; give at least %v", options.DiskCache, config.Size(config.MinCapacity))
 	}
@@ -189,6 +196,7 @@ func Open(dir string) (*Cluster, error) {
 // Groups of processes, which may stand where a name does.
 const (
 	Destination = "destination" // the catalog and store nodes
+	Sources     = "sources"     // all of the source's machines
 	Workers     = "workers"
 	All         = "all"
 )
@@ -210,7 +218,7 @@ func KindOf(name string) string {
 // Names returns the processes that who stands for.
 func (c *Cluster) Names(who string) ([]string, error) {
 	nodes := slices.Concat(numbered("catalog", c.Options.Catalogs+c.Options.Mirrors), numbered("store", c.Options.Stores))
-	all := slices.Concat([]string{Link, Source}, nodes, numbered("worker", c.Options.Workers))
+	all := slices.Concat([]string{Link}, c.sources(), nodes, numbered("worker", c.Options.Workers))
 	if c.part != nil {
 		all = c.part
 		nodes = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == Source || KindOf(name) == "worker" })
@@ -218,6 +226,8 @@ func (c *Cluster) Names(who string) ([]string, error) {
 	switch {
 	case who == Workers:
 		return slices.DeleteFunc(slices.Clone(all), func(name string) bool { return KindOf(name) != "worker" }), nil
+	case who == Sources:
+		return c.sources(), nil
 	case who == All:
 		return all, nil
 	case who == Destination:

@@ -20,7 +20,6 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
@@ -96,10 +95,12 @@ func (c *Cluster) pinger(name string) (func(context.Context) error, error) {
 	address := c.address(sourcePort)
 	if cfg.Node != nil {
 		address = cfg.Node.Listen
+	} else if KindOf(name) == Reader {
+		address = cfg.Source.Listen
 	}
 	id, err := wire.LoadIdentity(cfg.TLS)
 	return func(ctx context.Context) error {
-		conn, err := id.Dial(address, pki.Role(KindOf(name)))
+		conn, err := id.Dial(address, roleOf(name))
 		if err != nil {
 			return err
 		}

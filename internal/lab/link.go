@@ -29,6 +29,11 @@ func (c *Cluster) ServeLink(ctx context.Context) error {
 		return err
 	}
 	defer l.Close()
+	for i := range c.Options.Readers {
+		if _, err := l.Route(c.readerAddresses(i)); err != nil {
+			return err
+		}
+	}
 	listener, err := wire.Listen("the link's control port", c.address(linkControlPort))
 	if err != nil {
 		return err

@@ -65,7 +65,7 @@ func (c *Cluster) spawned(name string) bool {
 // spawn starts a process that outlives this one.
 func (c *Cluster) spawn(name string) error {
 	args := map[string][]string{
-		Link: {"lab", "link", c.Dir, "serve"}, Source: {"source"}, "catalog": {"node"}, "store": {"node"}, "worker": {"agent"},
+		Link: {"lab", "link", c.Dir, "serve"}, Source: {"source"}, Reader: {"source"}, "catalog": {"node"}, "store": {"node"}, "worker": {"agent"},
 	}[KindOf(name)]
 	if name != Link {
 		args = append(args, "--config", c.Config(name))

@@ -100,7 +100,7 @@ func plan(t testing.TB, o options) *cluster {
 	}
 	cfg.SetDefaults()
 	c.source = c.add(cfg, cfg.Source.Dir, func(ctx context.Context) error {
-		return source.Run(ctx, cfg, func(string) (driver.Driver, error) { return c.fs, nil })
+		return source.Run(ctx, cfg, func(*config.Config, string, bool) (driver.Driver, error) { return c.fs, nil })
 	})
 	var err error
 	c.operator, err = console.Dial(cfg)

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/tunnel"
@@ -40,7 +41,7 @@ func follow(t *testing.T) (*cluster, *follower) {
 	c := plan(t, options{})
 	f := &follower{fileSystem: c.fs, forgotten: map[uuid.UUID]bool{}, unseen: map[uuid.UUID]bool{}, ages: map[uuid.UUID]driver.Age{}}
 	c.source.run = func(ctx context.Context) error {
-		return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return f, nil })
+		return source.Run(ctx, c.source.cfg, func(*config.Config, string, bool) (driver.Driver, error) { return f, nil })
 	}
 	c.startAll()
 	return c, f

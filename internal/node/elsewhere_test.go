@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
 )
@@ -34,7 +35,7 @@ func TestAHoldOnAnEarlierFileSystemIsOutOfSightAndNotGone(t *testing.T) {
 	restart := func(lacks uuid.UUID) {
 		stop(c.source)
 		c.source.run = func(ctx context.Context) error {
-			return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return moved{c.fs, lacks}, nil })
+			return source.Run(ctx, c.source.cfg, func(*config.Config, string, bool) (driver.Driver, error) { return moved{c.fs, lacks}, nil })
 		}
 		start(c.source)
 	}
@@ -80,7 +81,7 @@ func TestAReadThatFailsInOneHoldTriesTheNext(t *testing.T) {
 	old := c.pin("old")
 	stop(c.source)
 	c.source.run = func(ctx context.Context) error {
-		return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return scratched{c.fs, old.uuid}, nil })
+		return source.Run(ctx, c.source.cfg, func(*config.Config, string, bool) (driver.Driver, error) { return scratched{c.fs, old.uuid}, nil })
 	}
 	start(c.source)
 	c.snapshot()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -113,7 +114,7 @@ func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
 			c := plan(t, options{catalogs: catalogs})
 			fs := &witnessing{fileSystem: c.fs}
 			c.source.run = func(ctx context.Context) error {
-				return source.Run(ctx, c.source.cfg, func(string) (driver.Driver, error) { return fs, nil })
+				return source.Run(ctx, c.source.cfg, func(*config.Config, string, bool) (driver.Driver, error) { return fs, nil })
 			}
 			c.startAll()
 			c.awaitHead(1)

@@ -211,7 +211,7 @@ func TestAStreamOfPinsDoesNotStarveOffers(t *testing.T) {
 func TestADaemonTouchesNothingWithoutItsPortAndItsDirectory(t *testing.T) {
 	t.Parallel()
 	c := up(t, options{})
-	unopened := func(string) (driver.Driver, error) { panic("the driver was opened") }
+	unopened := func(*config.Config, string, bool) (driver.Driver, error) { panic("the driver was opened") }
 	elsewhere := filepath.Join(t.TempDir(), "new")
 
 	second := *c.source.cfg

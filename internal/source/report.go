@@ -57,6 +57,9 @@ func (s *daemon) exportLocked() {
 // Report implements pb.SourceServer.
 func (s *daemon) Report(_ context.Context, req *pb.SourceReportRequest) (*pb.SourceReport, error) {
 	report := s.report()
+	if s.team != nil {
+		s.team.AddTo(report)
+	}
 	if req.NamePins {
 		report.Holds = s.jobs.Name(report.Holds)
 	}

@@ -175,6 +175,13 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		accounts, next.Held = s.space.Accounts, s.held
 		repeats = len(s.history) > 0 && taken.Repeats == s.history.Newest().UUID && !s.loop.mustScan
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
+	})
+	if s.team != nil {
+		if next.Number, err = s.team.Number(ctx, next.Number); err != nil {
+			return err
+		}
+	}
+	s.mu.Update(func() {
 		if len(s.history) == 0 {
 			s.loop.afresh = next.Number
 		}

@@ -22,7 +22,6 @@ import (
 
 	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
-	"farsnap/internal/base/dirlock"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
@@ -32,20 +31,18 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/catalogcopy"
-	"farsnap/internal/source/console"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/link"
 	"farsnap/internal/source/publish"
+	"farsnap/internal/source/reign"
 	"farsnap/internal/source/retain"
 	"farsnap/internal/source/serve"
+	"farsnap/internal/source/team"
 )
 
 const catalogCacheSize = 512 << 20
-
-// Opener opens the driver, which may keep state of its own in stateDir.
-type Opener func(stateDir string) (driver.Driver, error)
 
 type daemon struct {
 	pb.UnimplementedSourceServer
@@ -57,6 +54,7 @@ type daemon struct {
 	link      *link.Server
 	files     serve.Files
 	publisher *publish.Publisher
+	team      *team.Taker // nil for a single source
 
 	// holding serialises the driver's Take, Held and Release with the updates to
 	// held. It comes before mu.
@@ -103,30 +101,11 @@ type daemon struct {
 	keptUnserved keptUnservedState
 }
 
-// Run serves as the source until ctx ends. It touches nothing on disk before it
-// has its port.
-func Run(ctx context.Context, cfg *config.Config, open Opener) error {
-	if cfg.Source == nil {
-		return console.NoSection(cfg)
-	}
-	id, err := wire.LoadIdentity(cfg.TLS)
-	if err != nil {
-		return err
-	}
-	go id.Follow(ctx)
-	listener, err := wire.Listen("source.listen", cfg.Source.Listen)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	lock, err := dirlock.Take("source.dir", cfg.Source.Dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-
+// take runs the daemon, until ctx or the reign ends. A single source has no reign.
+func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reign) (err error) {
+	cfg := m.configFor(r)
 	s := &daemon{
-		cfg: cfg.Source, id: id, started: time.Now(),
+		cfg: cfg.Source, id: m.id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
 		loop: loopState{regained: map[uuid.UUID]bool{}}, configPath: cfg.Path,
 	}
@@ -135,10 +114,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	}
 	s.original, s.highestBefore = ledger.IsOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
 	s.loop.young = s.ledger.Young && s.original
-	if err := CheckCatalogCopy(s.cfg); err != nil {
-		return refuse(err)
-	}
-	if s.driver, err = open(filepath.Join(s.cfg.Dir, driverDir)); err != nil {
+	if s.driver, err = m.open(cfg, filepath.Join(s.cfg.Dir, driverDir), true); err != nil {
 		return err
 	}
 	defer s.driver.Close()
@@ -147,8 +123,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	}
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
 	s.link.IsLost, s.link.PathOf = s.isLost, s.files.PathOf
-	s.catalog, err = catalog.OpenOrEmpty(filepath.Join(s.cfg.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: s.link.GiveWay, ReadIfFull: true})
-	if err != nil {
+	if s.catalog, err = m.openCatalog(s.link); err != nil {
 		return err
 	}
 	defer s.catalog.Close()
@@ -160,13 +135,27 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) error {
 	s.driver.UseGuard(s.floor)
 	s.dropSpare() // A crash may have left one.
 	defer s.dropSpare()
+	if r == nil {
+		return s.serve(ctx, listener, team.RegisterAlone)
+	}
+	if s.team, err = m.member.Take(r, s, s.driver, s.link); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return lock.Watch(ctx) })
-	group.Go(func() error { return s.serve(ctx, listener) })
-	return group.Wait()
+	group.Go(func() error { return s.team.Run(ctx) })
+	group.Go(func() error { return s.serve(ctx, listener, s.team.Register) })
+	if err = group.Wait(); errors.Is(err, driver.ErrNoShelter) { // A successor has removed the reign's folder.
+		return team.ErrDeposed
+	}
+	return err
 }
 
-func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
+// indexOf wakes the snapshot loop, which drops a damaged catalog.
+func (s *daemon) indexOf(c *catalog.Catalog) serve.Index {
+	return serve.IndexOf(c, func() { s.mu.Update(func() {}) })
+}
+
+func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachines func(*wire.Server)) error {
 	s.saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
 	s.noteRestore()
 	if err := s.loadRoll(); err != nil {
@@ -204,7 +193,8 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener) error {
 	}
 	server := s.id.NewServer()
 	s.link.Register(server)
-	transfer.NewSender(s.catalog, s.link.PaceTree).Register(server, pki.Catalog)
+	registerMachines(server)
+	transfer.NewSender(s.catalog, s.paceTree).Register(server, pki.Catalog, pki.Source)
 	verify.Register(server, s.catalog, s, pki.Source)
 	server.Register(&pb.Comparer_ServiceDesc, serve.NewComparer(&s.files, s.link, s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}

@@ -58,8 +58,7 @@ type contact struct {
 
 func (c *contact) calling() bool { return time.Since(c.heard) < stragglerTimeout }
 
-// Sync implements pb.SourceServer.
-func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
+func (s *daemon) sync(ctx context.Context, req *pb.SyncRequest) (reply *pb.SyncReply, err error) {
 	if len(req.Site) == 0 && req.Unvouched {
 		s.awaitNamesake(ctx, req)
 		s.mu.AwaitFor(ctx, pollLimit, func() bool {

@@ -159,7 +159,7 @@ func (s *Store) recheckPass(ctx context.Context) error {
 	if left.empty() {
 		return nil
 	}
-	conn, err := s.id.Dial(s.sourceAddress, pki.Source)
+	conn, err := s.id.Dial(s.finder.Machines().Taker, pki.Source)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ import (
 	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/sources"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/disk"
 	"farsnap/internal/store/link"
@@ -63,7 +64,7 @@ type Store struct {
 	id            *wire.Identity
 	name, address string
 	machine, rack string // as configured
-	sourceAddress string
+	finder        *sources.Finder
 	capacity      int64
 	firstRun      uint64
 	timing        timing
@@ -146,7 +147,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
-	s.machine, s.rack, s.sourceAddress = node.Machine, node.Rack, cfg.Destination.Source
+	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
 	s.roster.Store(&roster{})
 	s.staying, s.stopStaying = context.WithCancel(context.Background())
 	s.placed.Store(new(""))
@@ -171,7 +172,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	if s.site, err = site.Connect(id, cfg.Destination.Catalogs); err != nil {
 		return nil, errors.Join(err, s.disk.Close())
 	}
-	if s.link, err = link.Dial(id, cfg.Destination.Source, cfg.Destination.Name, 0); err != nil {
+	if s.link, err = link.Dial(id, s.finder.Machines().Taker, cfg.Destination.Name, 0); err != nil {
 		s.site.Close()
 		return nil, errors.Join(err, s.disk.Close())
 	}
@@ -185,7 +186,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.search,
+		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.followSource, s.search,
 		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks,
 	} {
 		tasks.Go(func() { task(ctx) })

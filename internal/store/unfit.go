@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/sources"
 )
 
 // A store that can't do an owner's job says so at once, and its callers go on to the next in the
@@ -52,10 +53,19 @@ func (s *Store) watchLink(ctx context.Context) {
 		s.unlinked.Store(silence > s.timing.linkLost)
 		var err error
 		if silence > 4*s.timing.linkLost {
-			err = fmt.Errorf("%s doesn't answer", s.sourceAddress)
+			err = fmt.Errorf("%s doesn't answer", s.finder.Machines().Taker)
 		}
 		s.setTrouble(ctx, "reach the source", "check the link, the source, and destination.source on this node", err)
 	}
+}
+
+// followSource keeps the link up with the source's machines.
+func (s *Store) followSource(ctx context.Context) {
+	use := func(m sources.Machines) {
+		s.setTrouble(ctx, "use all of the source's machines", "check source.advertise on each", s.link.SetMachines(m.All))
+	}
+	use(s.finder.Machines())
+	s.finder.Run(ctx, use)
 }
 
 // delegate has stores that reach the source fetch for one that doesn't. They can't forward

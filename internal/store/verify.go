@@ -25,7 +25,7 @@ const (
 func (s *Store) verifyAll(ctx context.Context, request *pb.StoreAuditRequest, report func(*pb.StoreAudit) error) error {
 	var source pb.ComparerClient
 	if request.Contents {
-		conn, err := s.id.Dial(s.sourceAddress, pki.Source)
+		conn, err := s.id.Dial(s.finder.Machines().Taker, pki.Source)
 		if err != nil {
 			return err
 		}

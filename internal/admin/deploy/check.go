@@ -43,6 +43,15 @@ func (d *description) check(machines []machine) error {
 func (d *description) checkNodes() error {
 	catalogs, mirrors, stores := 0, 0, 0
 	users := map[string]string{withPort(d.Source.Address): sourceName}
+	for _, r := range d.Readers {
+		address := withPort(r.Address)
+		if err := config.CheckReachable(fmt.Sprintf("the address of reader %q", r.Name), address); err != nil {
+			return err
+		} else if other, taken := users[address]; taken {
+			return fmt.Errorf("%q and %q both use %s; give each its own address", other, r.Name, address)
+		}
+		users[address] = r.Name
+	}
 	for _, n := range d.Nodes {
 		addresses := []string{withPort(n.Address)}
 		if err := config.CheckReachable(fmt.Sprintf("the address of node %q", n.Name), addresses[0]); err != nil {

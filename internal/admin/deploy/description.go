@@ -44,8 +44,19 @@ type description struct {
 		IdleLimit     config.Duration `toml:"idle_limit"`
 		MaxPins       int             `toml:"max_pins"`
 	} `toml:"destination"`
+	Readers []reader `toml:"reader"`
 	Nodes   []node   `toml:"node"`
 	Workers []worker `toml:"worker"`
+}
+
+// reader is a further machine of the source.
+type reader struct {
+	Name          string `toml:"name"`
+	Address       string `toml:"address"`
+	PeerAdvertise string `toml:"peer_advertise"`
+	Listen        string `toml:"listen"`
+	Dir           string `toml:"dir"`
+	Status        string `toml:"status"`
 }
 
 type node struct {
@@ -110,6 +121,13 @@ func (d *description) machines(lookAhead bool) []machine {
 	source, address := d.Source.Source, withPort(d.Source.Address)
 	source.Listen, source.Dir = cmp.Or(source.Listen, listenFor(address)), cmp.Or(source.Dir, stateDir+"/source")
 	add(sourceName, d.Source.Status, &config.Config{Source: &source})
+	for _, r := range d.Readers {
+		source.Advertise = cmp.Or(source.Advertise, address)
+		own := source
+		own.Advertise, own.PeerAdvertise = withPort(r.Address), r.PeerAdvertise
+		own.Listen, own.Dir = cmp.Or(r.Listen, listenFor(own.Advertise)), cmp.Or(r.Dir, source.Dir)
+		add(r.Name, r.Status, &config.Config{Source: &own})
+	}
 
 	site := &config.Destination{
 		Name: d.Destination.Name, Source: address, LookAhead: lookAhead, Copies: d.Destination.Copies,

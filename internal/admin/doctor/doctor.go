@@ -50,6 +50,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 		r.directory("source.dir", s.Dir, 0)
 		r.secondPlace(ctx, cfg)
 		r.port(ctx, id, "source.listen", s.Listen, pki.Source)
+		r.team(ctx, id, cfg)
 	}
 	if n := cfg.Node; n != nil {
 		role, capacity := pki.Catalog, config.Size(0)

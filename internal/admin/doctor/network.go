@@ -72,7 +72,9 @@ type probe struct {
 func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Config) {
 	var probes []probe
 	if cfg.Node != nil {
-		probes = append(probes, probe{role: pki.Source, address: cfg.Destination.Source})
+		for _, address := range sourceMachines(ctx, id, cfg) {
+			probes = append(probes, probe{role: pki.Source, address: address})
+		}
 	}
 	for _, address := range cfg.Destination.Catalogs {
 		probes = append(probes, probe{role: pki.Catalog, address: address})

@@ -48,7 +48,9 @@ func (r *Report) snapshot(s *pb.Snapshot) *Snapshot {
 // fromSource fills the report at the source. Its head is that of the destination
 // that lags most.
 func (r *Report) fromSource(s *pb.SourceReport) {
-	r.Head = &Snapshot{}
+	if !s.ByReader {
+		r.Head = &Snapshot{}
+	}
 	for i, d := range s.Destinations {
 		if i == 0 || d.Acknowledged.GetNumber() < r.Head.Number {
 			r.Head = r.snapshot(d.Acknowledged)
@@ -72,7 +74,7 @@ func (r *Report) addSource(s *pb.SourceReport, age time.Duration) {
 		Activity: s.Activity, FilesScanned: s.FilesScanned, ChangesRead: s.ChangesRead,
 		HeldSnapshots: s.HeldSnapshots, HeldBytes: s.HeldBytes, HoldBudgetBytes: s.HoldBudgetBytes,
 		FreeBytes: s.FreeBytes, TotalBytes: s.TotalBytes, SecondsUntilFull: s.SecondsUntilFull,
-		Destinations: []Destination{}, Notes: append([]string{}, s.Notes...),
+		Destinations: []Destination{}, Notes: append([]string{}, s.Notes...), Machines: console.ListMachines(s),
 	}
 	for _, d := range s.Destinations {
 		r.Source.Destinations = append(r.Source.Destinations, Destination{

@@ -88,8 +88,9 @@ type Source struct {
 	TotalBytes       int64 `json:"total_bytes"`
 	SecondsUntilFull int64 `json:"seconds_until_full"` // -1 if it isn't filling
 
-	Destinations []Destination `json:"destinations"`
-	Notes        []string      `json:"notes"` // the driver's
+	Destinations []Destination     `json:"destinations"`
+	Machines     []console.Machine `json:"machines,omitempty"` // if it has several
+	Notes        []string          `json:"notes"`              // the driver's
 }
 
 // Destination is how far the source knows one to have come.

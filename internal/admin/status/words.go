@@ -32,6 +32,11 @@ func (r *Report) Facts() []Fact {
 	}
 	if s := r.Source; s != nil {
 		add("Source", "%s", s.text())
+		for _, m := range s.Machines {
+			if !s.Stale {
+				add("Machine", "%s", MachineText(m))
+			}
+		}
 		add("Space", "%s", s.spaceText())
 		for _, note := range s.Notes {
 			add("Note", "%s", note)
@@ -96,6 +101,9 @@ func (s *Source) spaceText() string {
 	text := fmt.Sprintf("%s held in %s", size(s.HeldBytes), english.Plural(int(s.HeldSnapshots), "snapshot", ""))
 	if s.HoldBudgetBytes > 0 {
 		text += ", of a budget of " + size(s.HoldBudgetBytes)
+	}
+	if s.TotalBytes == 0 { // It has yet to be measured.
+		return text
 	}
 	text += fmt.Sprintf("; %s of %s free", size(s.FreeBytes), size(s.TotalBytes))
 	if s.SecondsUntilFull < 0 {

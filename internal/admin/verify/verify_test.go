@@ -171,7 +171,7 @@ func runSource(t *testing.T, l *labtest.Lab, wrap func(driver.Driver) driver.Dri
 	cfg.Source.CatalogCopy = t.TempDir()
 	ended := make(chan error)
 	go func() {
-		ended <- source.Run(t.Context(), cfg, func(dir string) (driver.Driver, error) {
+		ended <- source.Run(t.Context(), cfg, func(_ *config.Config, dir string, _ bool) (driver.Driver, error) {
 			d, err := synthetic.Open(*cfg.Source.Synthetic, dir)
 			return wrap(d), err
 		})

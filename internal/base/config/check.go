@@ -150,6 +150,14 @@ func (s *Source) check(k *checker) {
 		k.that(err == nil && fs.ValidPath(pattern) && pattern != "." && !strings.Contains(pattern, "**"),
 			`source.exclude_nested: %q is not a glob of paths from the top of the tree; write it like "scratch" or "home/*/.cache", without ** or a slash at either end`, pattern)
 	}
+	if s.Advertise != "" || s.PeerAdvertise != "" {
+		k.reachable("source.advertise", s.Advertise)
+		k.set("source.catalog_copy", s.CatalogCopy, "a directory that all of the source's machines share")
+		k.that(s.Btrfs == nil && s.ZFS == nil, "source.advertise is for a source of several machines, and btrfs and ZFS are on one; remove it, or use [source.directory]")
+	}
+	if s.PeerAdvertise != "" {
+		k.reachable("source.peer_advertise", s.PeerAdvertise)
+	}
 	drivers := 0
 	if s.Btrfs != nil {
 		drivers++

@@ -43,6 +43,10 @@ type Source struct {
 	ExcludeNested []string `toml:"exclude_nested,omitempty"`
 	// CatalogCopy has the source's second place for its state, if that isn't beside the holds.
 	CatalogCopy string `toml:"catalog_copy,omitempty"`
+	// Advertise makes this one of several machines. It is where the destination reaches it.
+	Advertise string `toml:"advertise,omitempty"`
+	// PeerAdvertise is where the source's other machines do. The default is Advertise.
+	PeerAdvertise string `toml:"peer_advertise,omitempty"`
 
 	Btrfs     *Btrfs     `toml:"btrfs,omitempty"`
 	ZFS       *ZFS       `toml:"zfs,omitempty"`

@@ -13,15 +13,15 @@ import (
 
 // Roles are the machines that a single fault can hit: the worker furthest ahead, the one that has
 // passed most on, a store, which is also the root of part of each feed, the leading catalog node,
-// the one that takes the reading lists' reports, and the source.
-var Roles = []string{"front", "parent", "store", "leader", "home", lab.Source}
+// the one that takes the reading lists' reports, the source, and another of its machines.
+var Roles = []string{"front", "parent", "store", "leader", "home", lab.Source, lab.Reader}
 
-// sourceAway is how long a fault of the source lasts. The others last as long as the burst.
+// sourceAway is how long a fault of the whole source lasts. The others last as long as the burst.
 const sourceAway = 5 * time.Second
 
 // strikeOne makes the run's single fault.
 func (r *run) strikeOne(ctx context.Context, front int, workers children, start time.Time) error {
-	name, isNode := map[string]string{"store": "store-0", "leader": r.leader, "home": "catalog-0", lab.Source: lab.Source}[r.Fault.Role]
+	name, isNode := map[string]string{"store": "store-0", "leader": r.leader, "home": "catalog-0", lab.Source: lab.Source, lab.Reader: "reader-0"}[r.Fault.Role]
 	if !isNode {
 		worker := front
 		if r.Fault.Role == "parent" {
@@ -41,7 +41,7 @@ func (r *run) strikeOne(ctx context.Context, front int, workers children, start 
 		defer cancel()
 		return end(ctx)
 	})
-	if name == lab.Source {
+	if name == lab.Source && (r.Lab.Readers == 0 || r.Fault.Harm == lab.Cut) {
 		go func(end func() error) {
 			monitor.Sleep(ctx, sourceAway)
 			_ = end() // The round gets the error too.

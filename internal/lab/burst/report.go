@@ -100,8 +100,16 @@ func (r *run) count(ctx context.Context) (c counts, err error) {
 	for _, class := range status.Link.Classes {
 		c.referred += class.ReferredBytes
 	}
-	if r.Lab.Synthetic != nil {
-		c.shared, err = synthetic.ReadTraffic(filepath.Join(r.cluster.Data(lab.Source), "driver"))
+	if r.Lab.Synthetic == nil {
+		return c, nil
+	}
+	machines, err := r.cluster.Names(lab.Sources)
+	for _, name := range machines { // What two of them have sent counts as distinct.
+		own, err := synthetic.ReadTraffic(filepath.Join(r.cluster.Data(name), "driver"))
+		if err != nil {
+			return c, err
+		}
+		c.shared.Bytes, c.shared.Distinct = c.shared.Bytes+own.Bytes, c.shared.Distinct+own.Distinct
 	}
 	return c, err
 }

@@ -68,7 +68,7 @@ func (r *run) setUp(ctx context.Context) error {
 	defer cancel()
 	start := time.Now()
 	if r.Cluster == "" {
-		if err := r.cluster.Start(ctx, lab.Source); err != nil {
+		if err := r.cluster.Start(ctx, lab.Sources); err != nil {
 			return err
 		}
 	}
@@ -122,8 +122,8 @@ func (r *run) prepare(ctx context.Context, plan *workload.Plan) error {
 func (r *run) freshen(ctx context.Context, restart bool) error {
 	if restart {
 		r.say("Restarting both sites.")
-		err := errors.Join(r.cluster.Terminate(lab.Destination), r.cluster.Terminate(lab.Source))
-		if err = errors.Join(err, r.cluster.Start(ctx, lab.Source), r.cluster.Start(ctx, lab.Destination)); err != nil {
+		err := errors.Join(r.cluster.Terminate(lab.Destination), r.cluster.Terminate(lab.Sources))
+		if err = errors.Join(err, r.cluster.Start(ctx, lab.Sources), r.cluster.Start(ctx, lab.Destination)); err != nil {
 			return err
 		}
 		if r.head, err = AwaitSource(ctx, r.cluster, r.head); err != nil {

@@ -62,7 +62,7 @@ func (r *rig) takeSnapshots(ctx context.Context) error {
 			time.Sleep(surveyPause)
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTime)
-		_, _ = r.source.Snapshot(attempt, false) // It may be down.
+		_, _ = r.source().Snapshot(attempt, false) // It may be down.
 		cancel()
 	}
 	return nil

@@ -102,6 +102,7 @@ var faults = []fault{
 	{name: "lose-rack", targets: []string{"catalog"}, alone: true, do: (*rig).loseRack},
 	{name: "cut-rack", targets: []string{"catalog"}, alone: true, do: (*rig).cutRack},
 	{name: mostStores, targets: []string{"all but three stores"}, alone: true, do: (*rig).killMostStores},
+	{name: handover, targets: []string{"the taker"}, extra: 3, alone: true, do: (*rig).handOver},
 }
 
 // FaultNames lists the kinds of fault.
@@ -123,6 +124,7 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
 		case f.name == movePool && r.options.Source != zfsSource:
 		case f.name == unmount && r.options.Source != directorySource:
+		case f.name == handover && r.options.Readers == 0:
 		case f.name == mostStores && r.options.Stores <= mostWitnesses:
 		case f.real && r.options.Source == syntheticSource:
 		case r.options.Small && !slices.Contains([]string{kill, "pause", "link-cut", movePool}, f.name):

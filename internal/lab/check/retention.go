@@ -154,7 +154,7 @@ func (r *rig) breakHolds(ctx context.Context, _ string) (func() error, error) {
 	}
 	defer job.end(ctx)
 	e := event{Kind: holdBroken, At: time.Now()}
-	reply, err := r.source.Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) > 0 || !r.done["break-holds"]})
+	reply, err := r.source().Break(ctx, &pb.BreakRequest{All: r.rand.IntN(3) > 0 || !r.done["break-holds"]})
 	if len(reply.GetHolds()) == 0 {
 		return nil, void(errors.Join(errors.New("no hold could be broken"), err))
 	}
@@ -255,7 +255,7 @@ func (r *rig) setBudget(ctx context.Context, budget config.Size) error {
 	if r.options.Source == directorySource {
 		return r.setBallast(budget > 0)
 	}
-	return r.restartWith(ctx, lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = budget })
+	return r.restartWith(ctx, r.taker(), func(cfg *config.Config) { cfg.Source.HoldBudget = budget })
 }
 
 func (r *rig) endBudget() error {
@@ -266,5 +266,9 @@ func (r *rig) endBudget() error {
 	if r.options.Source == directorySource {
 		return r.setBallast(false)
 	}
-	return r.configure(lab.Source, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 })
+	var err error
+	for _, name := range r.machines() {
+		err = errors.Join(err, r.configure(name, func(cfg *config.Config) { cfg.Source.HoldBudget = 0 }))
+	}
+	return err
 }

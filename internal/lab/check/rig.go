@@ -82,9 +82,12 @@ type rig struct {
 	// The checker's own connections, which no partition cuts.
 	worker   *config.Config
 	site     *site.Site
-	source   *console.Client
+	consoles map[string]*console.Client
 	catalogs map[string]pb.ReplicaClient
 	stores   map[string]pb.StoreClient
+
+	takes     atomic.Int32 // the taker, among the source's machines
+	handovers int
 
 	mayEnd     map[string]bool // processes whose death this round explains
 	unverified string          // a store with flipped bits
@@ -183,7 +186,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 
 // nodes returns the processes that have disks to break.
 func (r *rig) nodes() []string {
-	return slices.Concat([]string{lab.Source}, r.named("catalog"), r.named("store"))
+	return slices.Concat(r.machines(), r.named("catalog"), r.named("store"))
 }
 
 func (r *rig) workers() int {
@@ -196,7 +199,7 @@ func (r *rig) workers() int {
 func (r *rig) createLab() (err error) {
 	o := lab.Options{
 		RTT: config.Duration(roundTrip), Rate: linkRate, Interval: config.Duration(interval), PinLifetime: config.Duration(pinLifetime),
-		Stores: r.options.Stores, Racks: racks, MaxPins: maxPins,
+		Stores: r.options.Stores, Readers: r.options.Readers, Racks: racks, MaxPins: maxPins,
 		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Runners: "always", Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {
@@ -273,7 +276,7 @@ func (r *rig) insertRelays() (err error) {
 		}
 		return relayOf(address)
 	}
-	for _, name := range slices.Compact(slices.Concat(r.nodes()[1:], []string{"worker-0"}, r.named("worker"))) {
+	for _, name := range slices.Compact(slices.Concat(r.nodes()[len(r.machines()):], []string{"worker-0"}, r.named("worker"))) {
 		saveErr := r.configure(name, func(cfg *config.Config) {
 			for i, address := range cfg.Destination.Catalogs {
 				cfg.Destination.Catalogs[i] = relayOf(address)
@@ -287,7 +290,8 @@ func (r *rig) insertRelays() (err error) {
 		})
 		err = errors.Join(err, saveErr)
 	}
-	return err
+	saveErr := r.routeMachines(route)
+	return errors.Join(err, saveErr)
 }
 
 func (r *rig) connect() (err error) {
@@ -297,6 +301,7 @@ func (r *rig) connect() (err error) {
 		return err
 	}
 	r.undo(func() error { r.site.Close(); return nil })
+	r.consoles = map[string]*console.Client{}
 	r.catalogs, r.stores = map[string]pb.ReplicaClient{}, map[string]pb.StoreClient{}
 	for _, name := range r.nodes() {
 		cfg, err := config.Load(r.lab.Config(name))
@@ -312,8 +317,8 @@ func (r *rig) connect() (err error) {
 // dial reaches a daemon with its own certificate, as an operator would.
 func (r *rig) dial(name string, cfg *config.Config) (err error) {
 	if cfg.Source != nil {
-		if r.source, err = console.Dial(cfg); err == nil {
-			r.undo(r.source.Close)
+		if r.consoles[name], err = console.Dial(cfg); err == nil {
+			r.undo(r.consoles[name].Close)
 		}
 		return err
 	}

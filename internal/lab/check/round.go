@@ -104,6 +104,8 @@ func (r *rig) pick(kinds []string, taken map[string]bool) string {
 	var free []string
 	for _, kind := range kinds {
 		switch names := r.named(kind); {
+		case kind == lab.Source:
+			free = append(free, r.machines()...)
 		case kind == "worker":
 			free = append(free, names[:min(workers, len(names))]...)
 		case len(names) > 0:

@@ -28,8 +28,9 @@ type Options struct {
 	Seed   uint64
 	Source string // one of Sources
 	// Small is for a slow machine: one node of each kind, a small tree, and only the faults that those survive.
-	Small  bool
-	Stores int // zero: one in each rack
+	Small   bool
+	Stores  int // zero: one in each rack
+	Readers int // further source machines
 	// For is how long faults go on. A run lasts until it has had each kind once.
 	For    time.Duration
 	Faults []string // kinds; none means all
@@ -46,6 +47,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &rig{options: o, rand: rand.New(rand.NewPCG(o.Seed, 0)), leftOut: map[string]string{}, done: map[string]bool{}}
 	if o.Stores != 0 && (o.Stores < racks || o.Stores > relayOffset/4) {
 		return nil, fmt.Errorf("--stores is %d; choose from %d to %d", o.Stores, racks, relayOffset/4)
+	}
+	if o.Readers > relayOffset/20 {
+		return nil, fmt.Errorf("--readers is %d; choose up to %d", o.Readers, relayOffset/20)
 	}
 	r.findLimits()
 	deck, err := r.chooseFaults()

@@ -29,7 +29,7 @@ func (r *rig) problems(ctx context.Context) (problems []string, err error) {
 
 // outage takes away a store, a catalog node and the source, until status names all three.
 func (r *rig) outage(ctx context.Context, store string) (func() error, error) {
-	down := []string{store, r.pick([]string{"catalog"}, nil), lab.Source}
+	down := []string{store, r.pick([]string{"catalog"}, nil), r.taker()}
 	var err error
 	for _, who := range down {
 		if r.rand.IntN(2) == 0 {
@@ -58,6 +58,9 @@ func (r *rig) outage(ctx context.Context, store string) (func() error, error) {
 }
 
 func saysDown(problem, who string) bool {
+	if lab.KindOf(who) == lab.Reader {
+		who = lab.Source
+	}
 	return strings.Contains(problem, who) && slices.ContainsFunc([]string{"answer", "reach", "silent"}, func(word string) bool { return strings.Contains(problem, word) })
 }
 

@@ -33,7 +33,7 @@ func (r *rig) watch(ctx context.Context, first uint64) {
 	}
 	for monitor.Sleep(ctx, watchPause) {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		report, _ := r.source.Report(attempt)
+		report, _ := r.source().Report(attempt)
 		for _, d := range report.GetDestinations() {
 			if d.Acknowledged.GetNumber() > acknowledged {
 				acknowledged = d.Acknowledged.Number
@@ -76,7 +76,7 @@ func (r *rig) settle(ctx context.Context) error {
 			return err
 		}
 		if fresh == 0 {
-			report, err := r.source.Report(attempt)
+			report, err := r.source().Report(attempt)
 			if err != nil {
 				return err
 			}
@@ -137,7 +137,7 @@ func (r *rig) released(ctx context.Context) error {
 	if reply, err := r.site.Control().Pins(ctx, &pb.PinsRequest{}); err != nil || len(reply.Pins) > 0 {
 		return errors.Join(err, fmt.Errorf("pins remain: %v", reply.GetPins()))
 	}
-	if reply, err := r.source.Holds(ctx, &pb.Empty{}); err != nil || len(reply.Holds) > idleHolds {
+	if reply, err := r.source().Holds(ctx, &pb.Empty{}); err != nil || len(reply.Holds) > idleHolds {
 		return errors.Join(err, fmt.Errorf("the source holds %v", reply.GetHolds()))
 	}
 	return nil

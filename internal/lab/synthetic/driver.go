@@ -28,6 +28,7 @@ type Driver struct {
 	path    string // of the state file
 	shared  meter
 	guarded bool
+	fence   driver.Fence // nil for a single source
 
 	saving sync.Mutex // held from reading the state to replacing it
 	mu     sync.RWMutex

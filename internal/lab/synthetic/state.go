@@ -51,10 +51,14 @@ func (d *Driver) load(dir string) error {
 	} else if err != nil {
 		return err
 	}
+	return s.check(d.path, spec)
+}
+
+func (s *state) check(name string, spec Spec) error {
 	if s.Files != spec.Files || s.Seed != spec.Seed {
-		return fmt.Errorf("%s is for %d files and seed %d; put those back in the config, or use a new directory", d.path, s.Files, s.Seed)
+		return fmt.Errorf("%s is for %d files and seed %d; put those back in the config, or use a new directory", name, s.Files, s.Seed)
 	} else if s.Appends != spec.Appends || s.Similar != spec.Similar {
-		return fmt.Errorf("%s is for appends = %v and similar = %v; put those back in the config, or use a new directory", d.path, s.Appends, s.Similar)
+		return fmt.Errorf("%s is for appends = %v and similar = %v; put those back in the config, or use a new directory", name, s.Appends, s.Similar)
 	}
 	return nil
 }
@@ -77,6 +81,9 @@ func (d *Driver) update(change func(*state)) error {
 	s := d.current()
 	s.Held = slices.Clone(s.Held)
 	change(&s)
+	if err := d.saveShared(s); err != nil {
+		return err
+	}
 	if err := durable.Save(d.path, stateFormat, s); err != nil {
 		return err
 	}

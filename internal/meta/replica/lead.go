@@ -28,6 +28,7 @@ const (
 // syncResult is the source's answer, with what it was an answer to.
 type syncResult struct {
 	reply     *pb.SyncReply
+	taker     string // see pb.SyncRequest
 	asked     time.Time
 	state     *control.State
 	newest    tree.Snapshot
@@ -91,6 +92,10 @@ func (r *Replica) sync(ctx context.Context) {
 			last = nil // The source then answers at once.
 		}
 		sent := r.syncRequestLocked()
+		if r.lastSync != nil && r.lastSync.taker != sent.Taker { // On this word, the new taker may release the last one's offer.
+			r.lastSync, last = nil, nil
+			r.mu.NotifyLocked()
+		}
 		r.mu.Unlock()
 		request := proto.CloneOf(sent)
 		request.Last, request.Term, request.Checked, request.Roll = last, term, checked, roll
@@ -116,7 +121,7 @@ func (r *Replica) sync(ctx context.Context) {
 		}
 		r.source.connect()
 		r.mu.Update(func() {
-			r.lastSync = &syncResult{reply: reply, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
+			r.lastSync = &syncResult{reply: reply, taker: request.Taker, asked: asked, state: state, newest: history.Newest(), snapshots: pb.History(reply.Path)}
 		})
 		if !agreed && len(request.Site) > 0 && reply.Conflict == nil && !reply.Lend {
 			offered = cmp.Or(offered, max(reply.Offer.GetNumber(), reply.Acknowledged))
@@ -149,6 +154,9 @@ func (r *Replica) ask(ctx context.Context, client pb.SourceClient, request *pb.S
 func (r *Replica) syncRequestLocked() *pb.SyncRequest {
 	request := r.syncRequest(r.state, r.history)
 	request.Stuck = r.stuckLocked()
+	if r.machines.Several {
+		request.Taker = r.machines.Taker
+	}
 	return request
 }
 

@@ -6,6 +6,7 @@ package replica
 
 import (
 	"context"
+	"net"
 	"path/filepath"
 	"sync"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/sources"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store"
 )
@@ -51,17 +53,19 @@ type Replica struct {
 	auditing sync.Mutex
 	receiver *transfer.Receiver
 	source   *remote
+	finder   *sources.Finder
 	treePath treePath
 	echoes   echoes
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
-	failures, linkFailure, stuck trouble.Log
-	others                       []func() []*pb.Problem
+	failures, linkFailure, readerFailure, stuck trouble.Log
+	others                                      []func() []*pb.Problem
 
 	mu         monitor.Monitor
 	history    tree.History   // the catalog's snapshots
 	state      *control.State // the last read; nil before the first
 	neighbours map[string]*neighbour
+	machines   sources.Machines
 	leading    bool
 	lastSync   *syncResult   // nil unless leading
 	publishing tree.Snapshot // the offer that the leader is making the head, if any
@@ -94,10 +98,16 @@ type remote struct {
 }
 
 func dial(id *wire.Identity, address string, role pki.Role, bulk int) (*remote, error) {
+	return dialWith(bulk, func(tcp sources.Dialer) (*grpc.ClientConn, error) {
+		return id.Dial(address, role, grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return tcp(ctx, address) }))
+	})
+}
+
+func dialWith(bulk int, connect func(sources.Dialer) (*grpc.ClientConn, error)) (*remote, error) {
 	r := &remote{}
 	for range 1 + bulk {
 		a := &arrivals{}
-		conn, err := id.Dial(address, role, a.dialer(address))
+		conn, err := connect(a.dial)
 		if err != nil {
 			r.close()
 			return nil, err
@@ -125,13 +135,15 @@ func (r *remote) close() {
 
 // New registers a replica's services with server. The catalog is on files. The caller must Run it.
 func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, files *timedfs.FS, node *control.Node, s *site.Site) (*Replica, error) {
-	source, err := dial(id, cfg.Destination.Source, pki.Source, sourceConnections)
+	finder := sources.Open(cfg, id)
+	source, err := dialWith(sourceConnections, finder.DialTaker)
 	if err != nil {
 		return nil, err
 	}
 	r := newReplica(cfg, id, c)
 	r.register(server)
 	r.files, r.control, r.site, r.stores, r.source = files, node, s, store.Keeper{Site: s}, source
+	r.finder, r.machines = finder, finder.Machines()
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)
 	return r, r.treePath.open(cfg.Node.Dir)
@@ -161,7 +173,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
 }
 

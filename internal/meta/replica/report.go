@@ -94,8 +94,7 @@ func (r *Replica) watchSource(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		r.linkFailure.Note("reach the source at "+r.cfg.Destination.Source,
-			"check the link, the source daemon and destination.source; meanwhile jobs see the head, and wait for files that aren't hydrated", err)
+		r.noteLink(err)
 		sourceUp.Set(1)
 		if err != nil {
 			sourceUp.Set(0)
@@ -164,7 +163,7 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 		Node: r.cfg.Node.Name, Leading: r.leading, Head: cmp.Or(control.Head, pb.FromSnapshot(r.headLocked())), LagSeconds: r.lagLocked().Seconds(),
 		Transfer: r.transfers.soFar(progress), LastTransfer: r.transfers.last, Seed: r.transfers.seed,
 		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(), Slow: r.echoes.slow(),
-		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.ownProblemsLocked(), r.missingLocked(), r.report.GetProblems()),
+		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.readerFailure.List(), r.ownProblemsLocked(), r.missingLocked(), r.report.GetProblems()),
 	}
 	if report.Source != nil {
 		report.SourceAgeSeconds = time.Since(r.report.asked).Seconds()

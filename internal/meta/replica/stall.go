@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/reader/site"
@@ -33,14 +31,12 @@ const (
 // arrivals counts the bytes that have arrived on the current socket of one connection.
 type arrivals struct{ count atomic.Pointer[func() uint64] }
 
-func (a *arrivals) dialer(address string) grpc.DialOption {
-	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-		conn, count, err := site.DialTCP(ctx, address)
-		if err == nil {
-			a.count.Store(&count)
-		}
-		return conn, err
-	})
+func (a *arrivals) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, count, err := site.DialTCP(ctx, address)
+	if err == nil {
+		a.count.Store(&count)
+	}
+	return conn, err
 }
 
 // arrived sums the sockets for transfers. It falls when one is closed.

@@ -1123,6 +1123,7 @@ func (x *Hold) GetExclusiveBytes() int64 {
 type SourceReportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NamePins      bool                   `protobuf:"varint,1,opt,name=name_pins,json=namePins,proto3" json:"name_pins,omitempty"` // also those that their destinations' needs only count
+	Forwarded     bool                   `protobuf:"varint,90,opt,name=forwarded,proto3" json:"forwarded,omitempty"`              // by a machine that only serves reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1165,13 @@ func (x *SourceReportRequest) GetNamePins() bool {
 	return false
 }
 
+func (x *SourceReportRequest) GetForwarded() bool {
+	if x != nil {
+		return x.Forwarded
+	}
+	return false
+}
+
 type SourceReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Newest         *Snapshot              `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
@@ -1189,6 +1197,7 @@ type SourceReport struct {
 	TreePath         []byte           `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
 	CatalogCopied    bool             `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
 	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                                 // none for a single source
+	ByReader         bool             `protobuf:"varint,91,opt,name=by_reader,json=byReader,proto3" json:"by_reader,omitempty"`                // the taker doesn't answer, so nothing is known of the destinations or of space
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1375,6 +1384,13 @@ func (x *SourceReport) GetMachines() []*MachineReport {
 		return x.Machines
 	}
 	return nil
+}
+
+func (x *SourceReport) GetByReader() bool {
+	if x != nil {
+		return x.ByReader
+	}
+	return false
 }
 
 type FoldReport struct {
@@ -1853,9 +1869,10 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
 	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
-	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"2\n" +
+	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"P\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
-	"\tname_pins\x18\x01 \x01(\bR\bnamePins\"\x96\a\n" +
+	"\tname_pins\x18\x01 \x01(\bR\bnamePins\x12\x1c\n" +
+	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xb3\a\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1882,7 +1899,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
 	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
-	"\bmachines\x18Z \x03(\v2\x19.farsnap.v2.MachineReportR\bmachines\"\x84\x01\n" +
+	"\bmachines\x18Z \x03(\v2\x19.farsnap.v2.MachineReportR\bmachines\x12\x1b\n" +
+	"\tby_reader\x18[ \x01(\bR\bbyReader\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +

@@ -17,6 +17,8 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
+var errSilent = errors.New("the source daemon doesn't answer")
+
 // Client is the operator's connection to the source daemon. Its errors are for
 // the user.
 type Client struct {
@@ -41,7 +43,7 @@ func Dial(cfg *config.Config) (*Client, error) {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case status.Code(err) == codes.Unavailable:
-			return fmt.Errorf("the source daemon doesn't answer at %s (%s); start it with `farsnap source`", cfg.Source.Listen, status.Convert(err).Message())
+			return fmt.Errorf("%w at %s (%s); start it with `farsnap source`", errSilent, cfg.Source.Listen, status.Convert(err).Message())
 		default:
 			return errors.New(status.Convert(err).Message())
 		}

@@ -23,9 +23,11 @@ type owner struct{ user, job string }
 type allowances struct {
 	jobs  map[owner]int64
 	users map[string]int64
+	// machines is how many the source has. Each gets about the same part of a job's requests, and charges for all.
+	machines int64
 }
 
-func newAllowances() allowances { return allowances{map[owner]int64{}, map[string]int64{}} }
+func newAllowances() allowances { return allowances{map[owner]int64{}, map[string]int64{}, 1} }
 
 // take charges for an urgent block, if the owner can afford it. Look-ahead leaves
 // the last quarter for what readers wait for.
@@ -34,6 +36,7 @@ func (a allowances) take(o owner, class pb.Class, bytes int64) bool {
 	if class == pb.Class_CLASS_LOOK_AHEAD {
 		quarters = 3
 	}
+	bytes *= a.machines
 	job, user := a.jobs[o]+bytes, a.users[o.user]+bytes
 	if job > jobAllowance/4*quarters || user > userAllowance/4*quarters {
 		return false
@@ -43,8 +46,8 @@ func (a allowances) take(o owner, class pb.Class, bytes int64) bool {
 }
 
 func (a allowances) refund(o owner, bytes int64) {
-	repay(a.jobs, o, bytes)
-	repay(a.users, o.user, bytes)
+	repay(a.jobs, o, bytes*a.machines)
+	repay(a.users, o.user, bytes*a.machines)
 }
 
 func (a allowances) refill(elapsed time.Duration) {

@@ -24,9 +24,12 @@ const (
 // rateCap spaces out spending. Unlike a rate.Limiter it takes refunds of any
 // size, which compression makes the usual case.
 type rateCap struct {
-	rate int64     // bytes a second; zero: no cap
-	next time.Time // when spending may go on
+	rate   int64     // bytes a second; zero: no cap
+	next   time.Time // when spending may go on
+	others float64   // the part of the rate that the source's other machines have
 }
+
+func (c *rateCap) set(rate int64) { c.rate, c.next = rate, time.Time{} }
 
 func (c *rateCap) spend(now time.Time, bytes int64) {
 	if c.rate == 0 {
@@ -35,13 +38,16 @@ func (c *rateCap) spend(now time.Time, bytes int64) {
 	if earliest := now.Add(-capBurst); c.next.Before(earliest) {
 		c.next = earliest
 	}
-	c.next = c.next.Add(time.Duration(float64(bytes) / float64(c.rate) * float64(time.Second)))
+	c.next = c.next.Add(time.Duration(float64(bytes) / float64(c.rate) / (1 - c.others) * float64(time.Second)))
 }
 
 // Limit implements pb.LinkServer.
 func (s service) Limit(ctx context.Context, change *pb.LinkLimits) (*pb.LinkLimits, error) {
 	if change.GetLinkBytesPerSecond() < 0 || change.GetReadBytesPerSecond() < 0 {
 		return nil, status.Error(codes.InvalidArgument, "a rate can't be negative; use 0 for no cap")
+	}
+	if err := s.MayLimit(); err != nil && proto.Size(change) > 0 {
+		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -61,10 +67,10 @@ func (s service) Limit(ctx context.Context, change *pb.LinkLimits) (*pb.LinkLimi
 	s.weights = weights
 	s.reweighLocked()
 	if change.LinkBytesPerSecond != nil {
-		s.linkCap = rateCap{rate: *change.LinkBytesPerSecond}
+		s.linkCap.set(*change.LinkBytesPerSecond)
 	}
 	if change.ReadBytesPerSecond != nil {
-		s.readCap = rateCap{rate: *change.ReadBytesPerSecond}
+		s.readCap.set(*change.ReadBytesPerSecond)
 	}
 	if proto.Size(change) > 0 {
 		slog.Info("the link's limits were changed", "change", change.String(), "by", wire.Asker(ctx))

@@ -44,9 +44,9 @@ func (s *Server) read(r *request) reply {
 		defer pool.Put(scratch)
 		frame := block.Seal((*scratch)[:0], r.id, data, block.EffortFor(r.id, waited, r.session.busy.Load()))
 		return reply{ticket: r.ticket, frame: mem.Copy(frame, pool)}
-	case errors.Is(err, driver.ErrGone) && s.IsLost(r.session.destination, r.id.Stub):
+	case errors.Is(err, driver.ErrGone) && s.IsLost(r.session.destination, r.id.Stub) && s.Vouches(s.ctx):
 		return reply{ticket: r.ticket, err: err}
-	case errors.Is(err, driver.ErrUnreadable):
+	case errors.Is(err, driver.ErrUnreadable) && s.Vouches(s.ctx):
 		readErrors.Inc()
 		readWarnings.Do(func() {
 			slog.Error("can't read a block for a job; check the source's disk", "block", r.id, "error", err)

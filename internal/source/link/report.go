@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -188,9 +187,7 @@ func (s *Server) Report() *pb.LinkReport {
 	for _, job := range s.ledger.jobs {
 		report.Jobs = append(report.Jobs, job.use())
 	}
-	slices.SortFunc(report.Jobs, func(a, b *pb.LinkUse) int {
-		return cmp.Or(cmp.Compare(b.WireBytesPerSecond, a.WireBytesPerSecond), cmp.Compare(b.WireBytes, a.WireBytes), cmp.Compare(a.Name, b.Name))
-	})
+	slices.SortFunc(report.Jobs, busiestFirst)
 	now := time.Now()
 	for _, sh := range [...]share{shareWaited, shareExpress, shareStream} {
 		s.flow(sh).Fronts(func(r *request) {

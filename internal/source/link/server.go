@@ -32,6 +32,10 @@ type Server struct {
 	IsLost func(destination string, stub tree.Stub) bool
 	// PathOf names a file whose reads hang, or returns "". It may be replaced likewise.
 	PathOf func(tree.Stub) string
+	// Vouches reports whether this machine may say that a block is gone or can't be read, and
+	// MayLimit why the operator can't change its settings. They may be replaced likewise.
+	Vouches  func(context.Context) bool
+	MayLimit func() error
 
 	files       *files
 	sent        *sent.Memory
@@ -93,6 +97,7 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 		ledger: newLedger(), IsLost: func(string, tree.Stub) bool { return true }, PathOf: func(tree.Stub) string { return "" },
 		started: map[*request]struct{}{}, hung: map[tree.Stub]*hungFile{},
 	}
+	s.Vouches, s.MayLimit = func(context.Context) bool { return true }, func() error { return nil }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.capTimer = time.AfterFunc(time.Hour, func() {
 		s.mu.Lock()

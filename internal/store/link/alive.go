@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,10 +31,17 @@ func (c *Client) Answers(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	if wire.Ping(ctx, c.conn) != nil {
+	if wire.Ping(ctx, c.likeliest().conn) != nil {
 		c.unheard.Store(new(time.Now()))
 		return false
 	}
 	c.heard.Store(new(time.Now()))
 	return true
+}
+
+// likeliest returns a machine that is up, if any is known to be.
+func (c *Client) likeliest() *machine {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.chooseLocked(&Fetch{}), c.machines[0])
 }

@@ -6,13 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -27,33 +24,23 @@ const backlogStep = 4 << 20
 type Client struct {
 	destination string
 
-	conn    *grpc.ClientConn // for requests
-	direct  *wire.Direct     // for the lanes
+	id      *wire.Identity
+	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	wake    chan struct{}
-	resized chan struct{}
 	cores   block.Cores
 	// When the source last sent a reply, answered a ping, and failed to answer one.
 	delivered, heard, unheard atomic.Pointer[time.Time]
 
-	mu      sync.Mutex
-	lanes   int
-	quota   int // of slots, for each class
-	tickets uint64
-	// A fetch waits here, by class, user and job, for one of its class's slots. So the
-	// source's queue is bounded, and none of those can shut another out of it.
-	unasked   [pb.BlockClasses]*fair.Flow[*Fetch]
-	slots     [pb.BlockClasses]int
-	asked     map[uint64]*Fetch
-	promoted  []*Fetch
-	shared    []sharing
-	cancelled []uint64
-	overdue   overdue
+	mu       sync.Mutex
+	lanes    int
+	quota    int // of slots, for each class
+	tickets  uint64
+	machines []*machine
 
-	backlog, toldBacklog int64
-	resealing            int // bytes
-	busy, toldBusy       bool
+	backlog   int64
+	resealing int // bytes
+	busy      bool
 }
 
 // Fetch is a request for one block.
@@ -69,12 +56,14 @@ type Fetch struct {
 	doubted   atomic.Bool
 
 	// client.mu guards the rest.
-	class pb.Class
-	job   string
-	also  []string // other jobs that wait for it in its class
-	state fetchState
-	item  fair.Item[*Fetch] // while unasked
-	slot  pb.Class          // while asked
+	class   pb.Class
+	job     string
+	also    []string // other jobs that wait for it in its class
+	state   fetchState
+	machine *machine          // that has it
+	tried   []*machine        // in vain
+	item    fair.Item[*Fetch] // while unasked
+	slot    pb.Class          // while asked
 	// It is overdue once gap rounds have passed since it was asked for, or about.
 	rounds, gap int
 	repeated    bool // the source may have two requests for it
@@ -98,22 +87,10 @@ const (
 // stores, or 0 if that isn't known yet. It connects in the background, and again
 // whenever it has to.
 func Dial(id *wire.Identity, address, destination string, stores int) (*Client, error) {
-	conn, err := id.Dial(address, pki.Source)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{
-		destination: destination, conn: conn, direct: id.Direct(address, pki.Source),
-		cancel: cancel, wake: make(chan struct{}, 1), asked: map[uint64]*Fetch{}, resized: make(chan struct{}, 1),
-		cores: block.NewCores(),
-	}
-	for class := range c.unasked {
-		c.unasked[class] = fair.New[*Fetch](maxBatch, maxBatch)
-	}
+	c := &Client{destination: destination, id: id, cores: block.NewCores()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.SetStores(stores)
-	c.running.Go(func() { c.run(ctx) })
-	return c, nil
+	return c, c.SetMachines([]string{address})
 }
 
 // SetStores fits the client to a site with that many stores. Connections are
@@ -125,12 +102,14 @@ func (c *Client) SetStores(stores int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.quota = min(pb.MaxAsked, max(4*pb.MaxAsked/stores, maxBatch))
-	monitor.Signal(c.wake)
 	// At 60 ms, 10 Gb/s takes about 30 connections. Among many stores each gets
 	// several times its even share, since demand is never even. One more is the
 	// express lane.
 	c.lanes = 1 + min(40, max(8, 128/stores))
-	monitor.Signal(c.resized)
+	for _, m := range c.machines {
+		monitor.Signal(m.wake)
+		monitor.Signal(m.resized)
+	}
 }
 
 // AddBacklog counts bytes that have arrived and wait for the disk, or with a negative
@@ -140,13 +119,11 @@ func (c *Client) AddBacklog(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.backlog += int64(bytes)
-	if c.backlogIsNewsLocked() {
-		monitor.Signal(c.wake)
-	}
+	c.wakeAllLocked((*machine).backlogIsNewsLocked)
 }
 
-func (c *Client) backlogIsNewsLocked() bool {
-	return max(c.backlog-c.toldBacklog, c.toldBacklog-c.backlog) >= backlogStep
+func (m *machine) backlogIsNewsLocked() bool {
+	return max(m.backlog-m.toldBacklog, m.toldBacklog-m.backlog) >= backlogStep
 }
 
 // Close drops the connections. When it returns no done function is running, and
@@ -154,7 +131,7 @@ func (c *Client) backlogIsNewsLocked() bool {
 func (c *Client) Close() error {
 	c.cancel()
 	c.running.Wait()
-	return c.conn.Close()
+	return nil
 }
 
 // Fetch asks for a block, and goes on asking through cuts and restarts. It never
@@ -184,7 +161,7 @@ func (c *Client) FetchUnless(terms Terms, id block.ID, class pb.Class, job strin
 	defer c.mu.Unlock()
 	c.tickets++
 	f.ticket = c.tickets
-	c.enqueueLocked(f)
+	c.placeLocked(f)
 	return f
 }
 
@@ -208,13 +185,13 @@ func (f *Fetch) Promote(class pb.Class, job string) {
 		return
 	}
 	f.class, f.job, f.also = class, pb.LinkName(job), nil
-	switch f.state {
+	switch m := f.machine; f.state {
 	case unasked:
-		f.item.Remove()
-		c.enqueueLocked(f)
+		m.withdrawLocked(f)
+		m.enqueueLocked(f)
 	case asked:
-		c.promoted = append(c.promoted, f)
-		monitor.Signal(c.wake)
+		m.promoted = append(m.promoted, f)
+		monitor.Signal(m.wake)
 	}
 }
 
@@ -225,8 +202,8 @@ func (f *Fetch) Share(job string) {
 	defer c.mu.Unlock()
 	job = pb.LinkName(job)
 	if f.also = append(f.also, job); f.state == asked {
-		c.shared = append(c.shared, sharing{f, job})
-		monitor.Signal(c.wake)
+		f.machine.shared = append(f.machine.shared, sharing{f, job})
+		monitor.Signal(f.machine.wake)
 	}
 }
 
@@ -235,44 +212,52 @@ func (f *Fetch) Cancel() {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	f.machine.withdrawLocked(f)
+}
+
+func (m *machine) withdrawLocked(f *Fetch) {
 	switch f.state {
 	case unasked:
 		f.item.Remove()
 		f.state = ended
+		m.fetches--
 	case asked:
-		c.endLocked(f)
-		c.cancelled = append(c.cancelled, f.ticket)
-		monitor.Signal(c.wake)
+		m.endLocked(f)
+		m.cancelled = append(m.cancelled, f.ticket)
+		monitor.Signal(m.wake)
 	}
 }
 
-func (c *Client) enqueueLocked(f *Fetch) {
+func (m *machine) enqueueLocked(f *Fetch) {
 	user, job := pb.SplitAccount(f.job)
-	f.state, f.item = unasked, c.unasked[f.class].Child(user, 1).Child(job, 1).Push(f)
-	if f.ticket%pb.MaxAsked == 0 {
-		for _, queue := range c.unasked {
+	f.state, f.item = unasked, m.unasked[f.class].Child(user, 1).Child(job, 1).Push(f)
+	f.machine = m
+	m.fetches++
+	if m.pushes++; m.pushes%pb.MaxAsked == 0 {
+		for _, queue := range m.unasked {
 			queue.Prune()
 		}
 	}
-	monitor.Signal(c.wake)
+	monitor.Signal(m.wake)
 }
 
 // endLocked frees the slot of an asked fetch.
-func (c *Client) endLocked(f *Fetch) {
-	delete(c.asked, f.ticket)
+func (m *machine) endLocked(f *Fetch) {
+	delete(m.asked, f.ticket)
 	f.state = ended
-	c.slots[f.slot]--
-	if _, waiting := c.unasked[f.slot].Next(); waiting {
-		monitor.Signal(c.wake)
+	m.fetches--
+	m.slots[f.slot]--
+	if _, waiting := m.unasked[f.slot].Next(); waiting {
+		monitor.Signal(m.wake)
 	}
 }
 
 // nextBatch returns what the source has yet to be told, or nil.
-func (c *Client) nextBatch() *pb.LinkAsks {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	batch := &pb.LinkAsks{Cancelled: c.cancelled, Backlog: c.backlog, Busy: c.busy}
-	c.cancelled = nil
+func (m *machine) nextBatch() *pb.LinkAsks {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	batch := &pb.LinkAsks{Cancelled: m.cancelled, Backlog: m.backlog, Busy: m.busy}
+	m.cancelled = nil
 	type group struct {
 		class     pb.Class
 		job       string
@@ -295,7 +280,7 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 	}
 	request := func(f *Fetch) {
 		for _, job := range f.also {
-			c.shared = append(c.shared, sharing{f, job})
+			m.shared = append(m.shared, sharing{f, job})
 		}
 		ask := add(f, group{class: f.class, job: f.job, digests: f.terms.Candidate != nil, referable: f.terms.Referable, missed: f.terms.Missed != nil})
 		ask.Ids = f.id.Append(ask.Ids)
@@ -306,9 +291,9 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 			ask.Missed = f.terms.Missed.Append(ask.Missed)
 		}
 	}
-	o := &c.overdue
+	o := &m.overdue
 	for ; len(o.stalled) > 0 && room > 0; o.stalled = o.stalled[1:] {
-		if f := o.stalled[0]; f.state == asked {
+		if f := o.stalled[0]; m.hasAsked(f) {
 			request(f)
 		}
 	}
@@ -316,34 +301,34 @@ func (c *Client) nextBatch() *pb.LinkAsks {
 		batch.Overdue, o.tickets = o.tickets[:n], o.tickets[n:]
 		o.unanswered++
 	}
-	for ; len(c.promoted) > 0 && room > 0; c.promoted = c.promoted[1:] {
-		if f := c.promoted[0]; f.state == asked {
+	for ; len(m.promoted) > 0 && room > 0; m.promoted = m.promoted[1:] {
+		if f := m.promoted[0]; m.hasAsked(f) {
 			add(f, group{class: f.class, job: f.job, promotion: true})
 		}
 	}
 	for class := pb.Class(pb.BlockClasses - 1); class >= 0; class-- {
-		for room > 0 && c.slots[class] < c.quota {
-			f, ok := c.unasked[class].Next()
+		for room > 0 && m.slots[class] < m.quota {
+			f, ok := m.unasked[class].Next()
 			if !ok {
 				break
 			}
 			f.item.Flow().Charge(1)
 			f.item.Remove()
-			f.state, f.slot, c.asked[f.ticket] = asked, class, f
+			f.state, f.slot, m.asked[f.ticket] = asked, class, f
 			f.rounds, f.gap = 0, firstGap
-			c.slots[class]++
+			m.slots[class]++
 			request(f)
 		}
 	}
 	// These come last, since the source must have the tickets first.
-	for ; len(c.shared) > 0 && room > 0; c.shared = c.shared[1:] {
-		if s := c.shared[0]; s.state == asked {
+	for ; len(m.shared) > 0 && room > 0; m.shared = m.shared[1:] {
+		if s := m.shared[0]; m.hasAsked(s.Fetch) {
 			add(s.Fetch, group{class: s.class, job: s.other, also: true})
 		}
 	}
-	if len(batch.Asks)+len(batch.Cancelled)+len(batch.Overdue) == 0 && !c.backlogIsNewsLocked() && c.busy == c.toldBusy {
+	if len(batch.Asks)+len(batch.Cancelled)+len(batch.Overdue) == 0 && !m.backlogIsNewsLocked() && m.busy == m.toldBusy {
 		return nil
 	}
-	c.toldBacklog, c.toldBusy = c.backlog, c.busy
+	m.toldBacklog, m.toldBusy = m.backlog, m.busy
 	return batch
 }

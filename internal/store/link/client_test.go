@@ -12,7 +12,6 @@ import (
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire/wiretest"
@@ -54,7 +53,7 @@ func TestASilentConnectionIsGivenUp(t *testing.T) {
 }
 
 func TestANearlyEmptyBlockOfALargeFileIsStoredCompressed(t *testing.T) {
-	c := &Client{cores: block.NewCores(), asked: map[uint64]*Fetch{}, unasked: [pb.BlockClasses]*fair.Flow[*Fetch]{fair.New[*Fetch](1, 1)}}
+	c := (&Client{cores: block.NewCores()}).newMachine("")
 	id, data := block.ID{Stub: tree.Stub{Size: 2 * block.SharedFile}}, make([]byte, block.Size)
 	_, _ = rand.Read(data[:200])
 	var stored block.Frame
@@ -69,7 +68,7 @@ func TestANearlyEmptyBlockOfALargeFileIsStoredCompressed(t *testing.T) {
 }
 
 func TestTheSourceIsToldWhenResealingFallsBehindAndCatchesUp(t *testing.T) {
-	c := &Client{cores: make(block.Cores, 2)}
+	c := (&Client{cores: make(block.Cores, 2)}).newMachine("")
 	c.addResealing(2 * busyBytes)
 	assert.Nil(t, c.nextBatch())
 	c.addResealing(1)

@@ -22,10 +22,11 @@ const (
 )
 
 // run keeps a session open until ctx ends.
-func (c *Client) run(ctx context.Context) {
+func (m *machine) run(ctx context.Context) {
 	for warned := (time.Time{}); ; {
-		err := c.session(ctx)
-		waiting := c.forgetSession()
+		err := m.session(ctx)
+		m.setDown(true)
+		waiting := m.forgetSession()
 		if !monitor.Sleep(ctx, retryDelay) {
 			return
 		}
@@ -39,17 +40,17 @@ func (c *Client) run(ctx context.Context) {
 
 // forgetSession queues again, in their first order, the fetches that an ended
 // session left unanswered. It reports whether any fetch is waiting.
-func (c *Client) forgetSession() (waiting bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, ticket := range slices.Sorted(maps.Keys(c.asked)) {
-		f := c.asked[ticket]
-		c.endLocked(f)
-		c.enqueueLocked(f)
+func (m *machine) forgetSession() (waiting bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, ticket := range slices.Sorted(maps.Keys(m.asked)) {
+		f := m.asked[ticket]
+		m.endLocked(f)
+		m.enqueueLocked(f)
 	}
-	c.promoted, c.shared, c.cancelled, c.toldBacklog, c.toldBusy = nil, nil, nil, 0, false
-	c.overdue = overdue{}
-	for _, queue := range c.unasked {
+	m.promoted, m.shared, m.cancelled, m.toldBacklog, m.toldBusy = nil, nil, nil, 0, false
+	m.overdue, m.doubts = overdue{}, nil
+	for _, queue := range m.unasked {
 		_, ok := queue.Next()
 		waiting = waiting || ok
 	}
@@ -58,37 +59,37 @@ func (c *Client) forgetSession() (waiting bool) {
 
 // session runs until any of its calls fails. A connection that has died in
 // silence fails through the transport's keepalive.
-func (c *Client) session(ctx context.Context) error {
+func (m *machine) session(ctx context.Context) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	id := rand.Uint64()
 	calls.Go(func() error {
-		stream, err := pb.NewLinkClient(c.conn).Ask(ctx)
+		stream, err := pb.NewLinkClient(m.conn).Ask(ctx)
 		if err != nil {
 			return err
 		}
-		calls.Go(func() error { c.sendAsks(ctx, stream, id); return nil })
-		calls.Go(func() error { c.openLanes(ctx, calls, id); return nil })
-		calls.Go(func() error { return c.watchOverdue(ctx) })
+		calls.Go(func() error { m.sendAsks(ctx, stream, id); return nil })
+		calls.Go(func() error { m.openLanes(ctx, calls, id); return nil })
+		calls.Go(func() error { return m.watchOverdue(ctx) })
 		for {
 			stalls, err := stream.Recv()
 			if err != nil {
 				return err
 			}
-			c.repeat(stalls)
+			m.repeat(stalls)
 		}
 	})
 	return calls.Wait()
 }
 
 // openLanes adds lanes whenever more are wanted. The first is the express lane.
-func (c *Client) openLanes(ctx context.Context, calls *errgroup.Group, session uint64) {
+func (m *machine) openLanes(ctx context.Context, calls *errgroup.Group, session uint64) {
 	for lanes := 0; ctx.Err() == nil; {
-		for ; lanes < c.wantedLanes(); lanes++ {
+		for ; lanes < m.wantedLanes(); lanes++ {
 			join := &pb.LinkReceipt{Session: session, Express: lanes == 0}
-			calls.Go(func() error { return c.receive(ctx, join) })
+			calls.Go(func() error { return m.receive(ctx, join) })
 		}
 		select {
-		case <-c.resized:
+		case <-m.resized:
 		case <-ctx.Done():
 		}
 	}
@@ -101,15 +102,15 @@ func (c *Client) wantedLanes() int {
 }
 
 // sendAsks ends with its stream, whose Recv gives the reason.
-func (c *Client) sendAsks(ctx context.Context, stream pb.Link_AskClient, session uint64) {
-	batch := &pb.LinkAsks{Session: session, Destination: c.destination}
+func (m *machine) sendAsks(ctx context.Context, stream pb.Link_AskClient, session uint64) {
+	batch := &pb.LinkAsks{Session: session, Destination: m.destination}
 	for {
 		if err := stream.Send(batch); err != nil {
 			return
 		}
-		for batch = c.nextBatch(); batch == nil; batch = c.nextBatch() {
+		for batch = m.nextBatch(); batch == nil; batch = m.nextBatch() {
 			select {
-			case <-c.wake:
+			case <-m.wake:
 			case <-ctx.Done():
 				return
 			}
@@ -118,8 +119,8 @@ func (c *Client) sendAsks(ctx context.Context, stream pb.Link_AskClient, session
 }
 
 // receive runs one lane.
-func (c *Client) receive(ctx context.Context, join *pb.LinkReceipt) error {
-	stream, err := pb.NewLinkClient(c.direct).Carry(ctx)
+func (m *machine) receive(ctx context.Context, join *pb.LinkReceipt) error {
+	stream, err := pb.NewLinkClient(m.direct).Carry(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,8 +131,9 @@ func (c *Client) receive(ctx context.Context, join *pb.LinkReceipt) error {
 			return err
 		}
 		_ = stream.Send(&pb.LinkReceipt{})
-		c.delivered.Store(new(time.Now()))
-		if err := c.deliver(batch); err != nil {
+		m.batches.Add(1)
+		m.delivered.Store(new(time.Now()))
+		if err := m.deliver(batch); err != nil {
 			return err
 		}
 	}
@@ -139,7 +141,7 @@ func (c *Client) receive(ctx context.Context, join *pb.LinkReceipt) error {
 
 // deliver ends the fetches that a batch answers. If any of it is damaged it
 // ends none, and the next session asks for them again.
-func (c *Client) deliver(batch *pb.LinkReplies) error {
+func (m *machine) deliver(batch *pb.LinkReplies) error {
 	if len(batch.Frames) != len(batch.Tickets) {
 		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(batch.Frames), len(batch.Tickets))
 	}
@@ -158,14 +160,14 @@ func (c *Client) deliver(batch *pb.LinkReplies) error {
 	if err != nil || len(referrals) != len(batch.Referred) {
 		return fmt.Errorf("%w: a referral from the source", block.ErrDamaged)
 	}
-	fetches, err := c.claim(batch)
+	fetches, err := m.claim(batch)
 	for i, f := range fetches {
 		switch {
 		case f == nil:
 		case i < len(batch.Frames):
 			f.wireBytes = len(batch.Frames[i])
 			if sent := block.Frame(batch.Frames[i]); sent.Light() && resealed(sent) {
-				c.reseal(f, frames[i])
+				m.reseal(f, frames[i])
 			} else {
 				f.done(frames[i], nil)
 			}
@@ -184,32 +186,33 @@ func (c *Client) deliver(batch *pb.LinkReplies) error {
 }
 
 // claim returns the fetch of each ticket in the batch, or nil for one that has ended.
-func (c *Client) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (m *machine) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for i, ticket := range batch.Tickets {
-		if f, got := c.asked[ticket], block.Frame(batch.Frames[i]).ID(); f != nil && f.id != got {
+		if f, got := m.asked[ticket], block.Frame(batch.Frames[i]).ID(); f != nil && f.id != got {
 			return nil, fmt.Errorf("%w: the source sent %v for %v", block.ErrDamaged, got, f.id)
 		}
 	}
 	for _, ticket := range batch.Same {
-		if f := c.asked[ticket]; f != nil && f.terms.Candidate == nil {
+		if f := m.asked[ticket]; f != nil && f.terms.Candidate == nil {
 			return nil, fmt.Errorf("%w: the source confirmed no digest for %v", block.ErrDamaged, f.id)
 		}
 	}
 	for _, ticket := range batch.Doubted {
-		if f := c.asked[ticket]; f != nil {
+		if f := m.asked[ticket]; f != nil && !m.passOnLocked(f) {
 			f.doubted.Store(true)
+			m.doubts = append(m.doubts, f)
 		}
 	}
 	tickets := slices.Concat(batch.Tickets, batch.Same, batch.Gone, batch.Failed, batch.Referred)
 	fetches := make([]*Fetch, len(tickets))
 	for i, ticket := range tickets {
-		if fetches[i] = c.asked[ticket]; fetches[i] != nil {
-			c.endLocked(fetches[i])
+		if fetches[i] = m.asked[ticket]; fetches[i] != nil {
+			m.endLocked(fetches[i])
 			if fetches[i].repeated {
-				c.cancelled = append(c.cancelled, ticket)
-				monitor.Signal(c.wake)
+				m.cancelled = append(m.cancelled, ticket)
+				monitor.Signal(m.wake)
 			}
 		}
 	}

@@ -24,3 +24,7 @@ var sessionsLost = promauto.NewCounter(prometheus.CounterOpts{
 var fetchesRepeated = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "farsnap_link_fetches_repeated_total", Help: "Fetches that stalled though the source answered, and were made again.",
 })
+
+var fetchesMoved = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_link_fetches_moved_total", Help: "Fetches that went to another of the source's machines, since the first was down or unsure.",
+})

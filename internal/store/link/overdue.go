@@ -34,49 +34,49 @@ type overdue struct {
 }
 
 // watchOverdue runs until the session ends, or should.
-func (c *Client) watchOverdue(ctx context.Context) (err error) {
+func (m *machine) watchOverdue(ctx context.Context) (err error) {
 	for err == nil && monitor.Sleep(ctx, roundTime) {
-		err = c.findOverdue()
+		err = m.findOverdue()
 	}
 	return err
 }
 
-func (c *Client) findOverdue() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	o := &c.overdue
+func (m *machine) findOverdue() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	o := &m.overdue
 	if o.unanswered+len(o.tickets) > 0 {
 		if o.deaf++; o.deaf >= deafRounds {
 			return errDeaf
 		}
 		return nil
 	}
-	for ticket, f := range c.asked {
+	for ticket, f := range m.asked {
 		if f.rounds++; f.rounds >= f.gap {
 			f.rounds, f.gap = 0, min(2*f.gap, longestGap)
 			o.tickets = append(o.tickets, ticket)
 		}
 	}
-	monitor.Signal(c.wake)
+	monitor.Signal(m.wake)
 	return nil
 }
 
 // repeat takes the source's answer. A fetch keeps its ticket, so whichever request is answered first ends it.
-func (c *Client) repeat(answer *pb.LinkStalls) {
-	c.mu.Lock()
-	o := &c.overdue
+func (m *machine) repeat(answer *pb.LinkStalls) {
+	m.mu.Lock()
+	o := &m.overdue
 	o.unanswered, o.deaf = o.unanswered-1, 0
 	var stalled []*Fetch
 	for _, ticket := range answer.Tickets {
-		if f := c.asked[ticket]; f != nil {
+		if f := m.asked[ticket]; f != nil && !m.passOnLocked(f) {
 			f.repeated, stalled = true, append(stalled, f)
 		}
 	}
 	o.stalled = append(o.stalled, stalled...)
-	c.mu.Unlock()
+	m.mu.Unlock()
 	if len(stalled) > 0 {
 		fetchesRepeated.Add(float64(len(stalled)))
 		slog.Warn("fetches have stalled though the source answers, and are made again; if this recurs, check the source's disk", "count", len(stalled), "block", stalled[0].id)
-		monitor.Signal(c.wake)
+		monitor.Signal(m.wake)
 	}
 }

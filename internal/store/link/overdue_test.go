@@ -88,7 +88,7 @@ func fetchOne(c *Client, answers *atomic.Int64) {
 
 // roundsUntil runs the client's rounds without their pauses.
 func roundsUntil(t *testing.T, c *Client, done func() bool) {
-	require.Eventually(t, func() bool { _ = c.findOverdue(); return done() }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { _ = c.machines[0].findOverdue(); return done() }, time.Minute, time.Millisecond)
 }
 
 func TestARequestThatTheSourceDropsIsMadeAgain(t *testing.T) {
@@ -113,7 +113,8 @@ func TestARequestThatWaitsItsTurnIsNotMadeAgain(t *testing.T) {
 }
 
 func TestASessionEndsIfTheSourceAnswersNoQuestion(t *testing.T) {
-	c := &Client{asked: map[uint64]*Fetch{1: {gap: firstGap}}}
+	c := (&Client{}).newMachine("")
+	c.asked[1] = &Fetch{gap: firstGap}
 	for range firstGap + deafRounds - 1 {
 		require.NoError(t, c.findOverdue())
 		c.nextBatch()

@@ -3,7 +3,6 @@ package link
 import (
 	"slices"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/wire"
 )
@@ -62,7 +61,6 @@ func (c *Client) addResealing(bytes int) {
 	if c.busy {
 		limit /= 2
 	}
-	if c.busy = c.resealing > limit; c.busy != c.toldBusy {
-		monitor.Signal(c.wake)
-	}
+	c.busy = c.resealing > limit
+	c.wakeAllLocked(func(m *machine) bool { return m.busy != m.toldBusy })
 }

@@ -36,6 +36,9 @@ type Driver struct {
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
 
+	fence    driver.Fence // nil for a single source
+	mirrored []byte       // what Mirror last made the state
+
 	deployment string        // see UseShelter
 	chosen     driver.Folder // likewise
 	kept       keeper

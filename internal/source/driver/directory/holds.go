@@ -149,6 +149,8 @@ func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 		}
 		if err := d.runRelease(ctx, &h); ctx.Err() != nil {
 			return ctx.Err()
+		} else if errors.Is(err, errFenced) {
+			return err
 		} else if err != nil {
 			slog.Warn("could not release a snapshot that may not be held", "error", err)
 		}
@@ -212,7 +214,7 @@ func (d *Driver) runHold(ctx context.Context, h *hold) error {
 	if slices.ContainsFunc(d.sharers(h), func(other hold) bool { return other.Ready || other.Commanded }) {
 		return nil
 	}
-	return run(ctx, d.config.Hold, string(h.Path))
+	return d.holdCommand(ctx, string(h.Path))
 }
 
 // runRelease runs the release command, unless another hold has the same directory.
@@ -220,7 +222,7 @@ func (d *Driver) runRelease(ctx context.Context, h *hold) error {
 	if h.Released || len(d.sharers(h)) > 0 {
 		return nil
 	}
-	return run(ctx, d.config.Release, string(h.Path))
+	return d.releaseCommand(ctx, string(h.Path))
 }
 
 // Home implements driver.Driver. This driver tells file systems apart by itself.

@@ -34,6 +34,8 @@ func remedyFor(m match, err error) string {
 		return "once it is whole, mount it read-only, or " + publish
 	case errors.Is(err, errUnsealed) || errors.Is(err, errEdited) || errors.Is(err, errChanging):
 		return "once it is whole, and if it is the newest, " + publish + "; if its copying has failed, delete it"
+	case errors.Is(err, errBarred):
+		return "take another snapshot"
 	case errors.Is(err, errMoved):
 		return "run `farsnap snapshot` again"
 	}

@@ -230,6 +230,8 @@ func (d *Driver) ReleaseStrays(ctx context.Context) error {
 		if !released[string(h.Path)] {
 			if err := d.runRelease(ctx, &h); ctx.Err() != nil {
 				return ctx.Err()
+			} else if errors.Is(err, errFenced) {
+				return err
 			} else if err != nil {
 				slog.Info("could not release a snapshot that may not be held", "error", err)
 			}

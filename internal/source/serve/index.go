@@ -1,4 +1,4 @@
-package source
+package serve
 
 import (
 	"errors"
@@ -8,18 +8,18 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/sent"
-	"farsnap/internal/source/serve"
 )
 
-// index is a catalog as a serve.Index.
+// index is a catalog as an Index.
 type index struct {
 	catalog   *catalog.Catalog
-	wake      func() // the snapshot loop, which drops a damaged catalog
+	wake      func()
 	audiences *sent.Audiences
 }
 
-func (s *daemon) indexOf(c *catalog.Catalog) serve.Index {
-	return index{c, func() { s.mu.Update(func() {}) }, &sent.Audiences{}}
+// IndexOf calls wake whenever it finds the catalog damaged.
+func IndexOf(c *catalog.Catalog, wake func()) Index {
+	return index{c, wake, &sent.Audiences{}}
 }
 
 func (x index) Find(snapshot tree.Snapshot, stub tree.Stub, use func(tree.Link, driver.Ref) error) error {
@@ -32,7 +32,7 @@ func (x index) Find(snapshot tree.Snapshot, stub tree.Stub, use func(tree.Link, 
 	defer r.Close()
 	entry, err := r.Stat(stub.Ino)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && (!entry.IsRegular() || entry.Stub() != stub) {
-		return serve.ErrOtherVersion
+		return ErrOtherVersion
 	} else if err != nil {
 		return err
 	}

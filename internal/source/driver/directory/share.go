@@ -1,0 +1,152 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/uuid"
+
+	"farsnap/internal/source/driver"
+)
+
+// exportBytes is the size at which a part of a manifest is sent.
+const exportBytes = 1 << 20
+
+var (
+	errFenced = errors.New("the command wasn't run")
+	errBarred = errors.New("a machine that took snapshots before had begun to release it, and may yet finish")
+)
+
+var _ driver.Sharer = (*Driver)(nil)
+
+// UseFence implements driver.Sharer.
+func (d *Driver) UseFence(fence driver.Fence) { d.fence = fence }
+
+// fenceKey tells a snapshot from a later one of the same name.
+func fenceKey(path string) uint64 {
+	st, _ := lstat(path + "/.") // One that can't be seen goes by its name.
+	return hash(path, birthOf(&st), timeOf(st.Mtime))
+}
+
+func (d *Driver) holdCommand(ctx context.Context, path string) error {
+	if d.fence != nil && len(d.config.Hold) > 0 {
+		if d.fence.Barred(fenceKey(path)) {
+			return errBarred
+		} else if err := d.fence.Confirm(ctx); err != nil {
+			return err
+		}
+	}
+	return run(ctx, d.config.Hold, path)
+}
+
+func (d *Driver) releaseCommand(ctx context.Context, path string) error {
+	if d.fence == nil || len(d.config.Release) == 0 {
+		return run(ctx, d.config.Release, path)
+	}
+	ran := false
+	err := d.fence.Release(ctx, fenceKey(path), func() error {
+		ran = true
+		return run(ctx, d.config.Release, path)
+	})
+	if !ran {
+		return fmt.Errorf("%w: %w", errFenced, err)
+	}
+	return err
+}
+
+// Share implements driver.Sharer. It leaves out the holds that aren't ready, which the next taker
+// would release though they may have been offered since. That one learns of them from the shelter.
+func (d *Driver) Share() ([]byte, error) {
+	s := *d.state.get()
+	s.Holds = slices.DeleteFunc(slices.Clone(s.Holds), func(h hold) bool { return !h.Ready })
+	return json.Marshal(s)
+}
+
+// Export implements driver.Sharer. Each part is a batch of the manifest's keys.
+func (d *Driver) Export(ctx context.Context, id uuid.UUID, send func([]byte) error) error {
+	h, err := d.find(id)
+	if err != nil {
+		return err
+	}
+	for next := h.Manifest[:]; next != nil && err == nil; {
+		var part []byte
+		if part, next, err = d.manifests.part(h, next); err == nil {
+			err = cmp.Or(ctx.Err(), send(part))
+		}
+	}
+	return cmp.Or(err, d.manifests.check(h))
+}
+
+// part returns some of h's keys from one on, and the next, if any. The database isn't kept in use while a slow reader takes them.
+func (ms *manifests) part(h *hold, from []byte) (part, next []byte, err error) {
+	done, err := ms.use(h)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer done()
+	m := ms.of(h)
+	it, err := ms.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: m.key(lastKey, 0, "")})
+	if err != nil {
+		return nil, nil, m.fail(err)
+	}
+	defer it.Close()
+	var batch pebble.Batch
+	for it.First(); it.Valid() && batch.Len() < exportBytes && err == nil; it.Next() {
+		err = batch.Set(it.Key(), it.Value(), nil)
+	}
+	if it.Valid() {
+		next = slices.Clone(it.Key())
+	}
+	return batch.Repr(), next, m.fail(cmp.Or(err, it.Error()))
+}
+
+// Mirror implements driver.Sharer. A hold is in doubt until its manifest is whole.
+func (d *Driver) Mirror(ctx context.Context, shared []byte, export func(uuid.UUID, func([]byte) error) error) error {
+	var theirs state
+	if err := cmp.Or(json.Unmarshal(shared, &theirs), d.manifests.mend()); err != nil {
+		return err
+	}
+	before := d.state.get().Holds
+	if !slices.Equal(shared, d.mirrored) {
+		if err := d.state.update(func(s *state) { *s = theirs }); err != nil {
+			return err
+		}
+		d.mirrored = shared
+	}
+	for _, h := range before {
+		if !slices.ContainsFunc(theirs.Holds, h.is) {
+			d.forget(&h)
+		}
+	}
+	var failed error
+	for _, h := range slices.Backward(theirs.Holds) {
+		if d.manifests.check(&h) != nil {
+			failed = cmp.Or(failed, d.manifests.fetch(ctx, &h, export))
+		}
+		if h.isDevice() {
+			_ = d.recheck(ctx, &h, d.check(&h)) // Held reports the doubt.
+		}
+	}
+	return failed
+}
+
+func (ms *manifests) fetch(ctx context.Context, h *hold, export func(uuid.UUID, func([]byte) error) error) error {
+	ms.delete(h) // An interrupted call leaves a part.
+	err := export(h.UUID, func(part []byte) error {
+		batch := ms.db.NewBatch()
+		defer batch.Close()
+		if err := cmp.Or(ms.db.Unwritable(), batch.SetRepr(part)); err != nil {
+			return ms.of(h).fail(err)
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+	if err != nil {
+		return fmt.Errorf("copy the record of %q: %w", h.Path, err)
+	}
+	return ms.seal(ctx, h)
+}

@@ -1,0 +1,224 @@
+// Package reign decides which of a source's machines takes snapshots, by one file on a file system that they share.
+//
+// Each reign has a folder of its own, and the token lies in the present one. A taker renames the token within
+// its folder before each step that only a taker may make, and its successor renames it out of that folder. Of two
+// renames of one name only one succeeds, so a deposed taker makes no further step, however long it was paused. Its
+// late writes land in a folder that nobody reads. The token's name tells the successor what steps had begun.
+//
+// A lock wouldn't do, since a paused holder never lets go. Nor would a look at a file, or a rename of the
+// whole folder, since a network file system answers those from its cache.
+package reign
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"farsnap/internal/base/durable"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+)
+
+const (
+	takerFile   = "taker.json"
+	takerFormat = 1
+	// wholeFile says that a folder has inherited all that the last one had.
+	wholeFile = "whole"
+	// maxTries bounds the races that a successor may lose to a busy taker.
+	maxTries = 100
+)
+
+var (
+	// ErrNone reports a place without any reign.
+	ErrNone = errors.New("source.catalog_copy names no machine that takes snapshots")
+	// ErrLost reports that the token isn't in a reign's folder.
+	ErrLost = errors.New("this machine can't show that it is still the one that takes snapshots")
+)
+
+// Place is the directory that has the reigns' folders.
+type Place string
+
+// PlaceBeside returns the place of a source that, with one machine, has that shelter.
+func PlaceBeside(single driver.Folder) Place { return Place(single + "-machines") }
+
+// Holder says whose a reign is.
+type Holder struct {
+	Number  uint64
+	Machine *pb.SourceMachine
+}
+
+func (p Place) folder(number uint64) string {
+	return filepath.Join(string(p), strconv.FormatUint(number, 10))
+}
+
+// numbers lists the folders, highest first.
+func (p Place) numbers() (numbers []uint64, err error) {
+	entries, err := os.ReadDir(string(p))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if number, bad := strconv.ParseUint(e.Name(), 10, 63); bad == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.SortFunc(numbers, func(a, b uint64) int { return cmp.Compare(b, a) })
+	return numbers, cmp.Or(err, driver.Folder(p).Check())
+}
+
+// find returns the token, and the reign that has it.
+func (p Place) find() (uint64, token, error) {
+	// A listing may miss a name that is being renamed.
+	for range 3 {
+		numbers, err := p.numbers()
+		if err != nil {
+			return 0, token{}, err
+		}
+		for _, number := range numbers {
+			if t, err := tokenIn(p.folder(number)); !errors.Is(err, ErrLost) {
+				return number, t, err
+			}
+		}
+	}
+	return 0, token{}, ErrNone
+}
+
+// Look returns the present reign's holder. The answer may be old, so it can only say whom to call.
+func (p Place) Look() (Holder, error) {
+	number, _, err := p.find()
+	if err != nil {
+		return Holder{}, err
+	}
+	h := Holder{number, &pb.SourceMachine{}}
+	return h, durable.Load(filepath.Join(p.folder(number), takerFile), takerFormat, h.Machine)
+}
+
+// Found begins the first reign, which inherits a single source's shelter. It fails if the place has any folder.
+func (p Place) Found(machine *pb.SourceMachine, single driver.Folder) (*Reign, error) {
+	staging, err := os.MkdirTemp(filepath.Dir(string(p)), filepath.Base(string(p))+"-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(staging)
+	// A paused taker of a place that was lost mustn't find a folder with its own number.
+	number := uint64(time.Now().UnixMicro())
+	dir := Place(staging).folder(number)
+	if err := prepare(dir, machine); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(linkFiles(string(single), dir), touch(dir, wholeFile), touch(dir, token{}.name())); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(staging, string(p)); err != nil {
+		return nil, err
+	}
+	return newReign(p, Holder{number, machine}, token{}), durable.SyncDir(filepath.Dir(string(p)))
+}
+
+// Succeed ends that reign, and begins the next. It answers ErrLost if another machine has done so first.
+func (p Place) Succeed(last uint64, machine *pb.SourceMachine) (*Reign, error) {
+	numbers, err := p.numbers()
+	if err != nil {
+		return nil, err
+	}
+	number := slices.Max(append(numbers, last)) + 1
+	dir := p.folder(number)
+	if err := prepare(dir, machine); err != nil {
+		return nil, err
+	}
+	t, err := seize(p.folder(last), dir)
+	if err != nil {
+		return nil, err
+	}
+	// From here on a failure leaves the token in a folder that isn't whole. The next reign passes over that one.
+	if err := errors.Join(durable.SyncDir(dir), p.inherit(numbers, dir)); err != nil {
+		return nil, err
+	}
+	for _, old := range numbers {
+		_ = os.RemoveAll(p.folder(old)) // Its taker may still be writing there. The next reign tries again.
+	}
+	return newReign(p, Holder{number, machine}, t), nil
+}
+
+// prepare tries a hard link too, so that a file system without them fails before anyone is deposed.
+func prepare(dir string, machine *pb.SourceMachine) error {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, takerFile)
+	err := cmp.Or(durable.Save(path+"~", takerFormat, machine), os.Link(path+"~", path), os.Remove(path+"~"), durable.SyncDir(filepath.Dir(dir)))
+	if err != nil {
+		_ = os.RemoveAll(dir) // The next reign tries again.
+	}
+	return err
+}
+
+// seize is the commit point of a handover.
+func seize(from, to string) (t token, err error) {
+	for range maxTries {
+		if t, err = tokenIn(from); err == nil {
+			err = os.Rename(filepath.Join(from, t.name()), filepath.Join(to, t.inherited().name()))
+		}
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrLost) {
+			return t.inherited(), err
+		}
+	}
+	return tokenIn(to) // NFS may repeat a rename, and report the failure of the second.
+}
+
+// inherit gives dir the shelters of the newest whole folder.
+func (p Place) inherit(numbers []uint64, dir string) error {
+	for _, number := range numbers {
+		entries, err := os.ReadDir(p.folder(number))
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == wholeFile }) {
+			continue
+		}
+		for _, e := range entries {
+			if e.IsDir() {
+				err = errors.Join(err, linkFiles(filepath.Join(p.folder(number), e.Name()), dir))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		break
+	}
+	return touch(dir, wholeFile)
+}
+
+// linkFiles makes in parent a directory with the name and the files of another. A shelter's files are replaced and
+// never changed, so links are as good as copies. It starts again if the last taker has changed the list meanwhile.
+func linkFiles(from, parent string) error {
+	to := filepath.Join(parent, filepath.Base(from))
+	for range maxTries {
+		entries, err := os.ReadDir(from)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err := errors.Join(err, os.RemoveAll(to), os.Mkdir(to, 0o700)); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if !e.Type().IsRegular() {
+				continue
+			}
+			if err := os.Link(filepath.Join(from, e.Name()), filepath.Join(to, e.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		after, err := os.ReadDir(from)
+		if err != nil || slices.EqualFunc(entries, after, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }) {
+			return errors.Join(err, durable.SyncDir(to))
+		}
+	}
+	return fmt.Errorf("%q keeps changing; stop the source that writes it", from)
+}
+
+func touch(dir, name string) error { return durable.WriteFile(filepath.Join(dir, name), nil, 0o600) }

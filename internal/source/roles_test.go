@@ -1,0 +1,188 @@
+package source_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/client"
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/source/console"
+)
+
+// team is a source of several machines, which follow plain copies. Each has files of so many sizes
+// that every machine is asked for some.
+type team struct{ *copies }
+
+const teamFiles = 30
+
+func newTeam(t *testing.T, readers int) team {
+	c := team{&copies{ashford: &ashford{t: t}, dir: t.TempDir()}}
+	c.shell("mkdir data copies holds")
+	c.publish("1")
+	command := func(verb string) []string { return []string{"sh", "-c", verb + " " + c.dir + `/holds/"${0##*/}"`} }
+	c.Lab = labtest.Up(t, lab.Options{
+		Directory: &config.Directory{Follow: c.dir + "/copies/*", Hold: command("mkdir"), Release: command("rmdir")},
+		Catalogs:  1, Stores: 1, Readers: readers, Interval: config.Duration(time.Hour),
+	})
+	if readers > 0 {
+		c.awaitMachines(lab.Source, 1+readers, 1)
+	}
+	return c
+}
+
+func (c team) publish(name string) {
+	for n := 1; n <= teamFiles; n++ {
+		require.NoError(c.t, os.WriteFile(c.dir+"/data/"+strings.Repeat("f", n), []byte(strings.Repeat(name, n)), 0o644))
+	}
+	c.copies.publish(name)
+}
+
+// awaitMachines returns once so many serve that snapshot to the store.
+func (c team) awaitMachines(at string, count int, newest uint64) {
+	for deadline := time.Now().Add(hang); ; time.Sleep(100 * time.Millisecond) {
+		var machines []console.Machine
+		c.RunJSON(&machines, at, "machines")
+		ready := 0
+		for _, m := range machines {
+			if m.Up && m.Newest == newest && m.Stores > 0 {
+				ready++
+			}
+		}
+		if ready == count && strings.Contains(c.said("catalog-0", "status"), "all is well") {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "%+v", machines)
+	}
+}
+
+func (c team) said(as string, args ...string) string {
+	out, _ := c.Command(as, args...).CombinedOutput()
+	return string(out)
+}
+
+func (c team) awaitSaid(want, as string, args ...string) {
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) { assert.Contains(t, c.said(as, args...), want) }, hang, 100*time.Millisecond)
+}
+
+func (c team) view(pin string) *client.FS {
+	view, err := client.Open(c.t.Context(), c.WorkerConfig(0), client.Options{Pin: pin, ReadTimeout: hang})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = view.Close() })
+	return view
+}
+
+func (c team) read(view *client.FS, name string) {
+	for n := 1; n <= teamFiles; n++ {
+		data, err := view.ReadFile(strings.Repeat("f", n))
+		require.NoError(c.t, err)
+		require.Equal(c.t, strings.Repeat(name, n), string(data))
+	}
+}
+
+func TestAReaderServesAloneEvenAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 2)
+	require.NoError(t, c.Kill(lab.Sources))
+	require.NoError(t, c.Start(t.Context(), "reader-1"))
+	c.restart(c.Terminate, "store-0")
+	c.read(c.view("job"), "1")
+	c.awaitSaid("which takes the snapshots, doesn't answer", "reader-1", "status")
+
+	require.NoError(t, c.Start(t.Context(), lab.Source))
+	cfg, err := config.Load(c.Config("reader-0"))
+	require.NoError(t, err)
+	c.awaitSaid("farsnap machines remove "+cfg.Source.Advertise, "catalog-0", "status")
+	c.Run(lab.Source, "machines", "remove", cfg.Source.Advertise)
+	c.awaitMachines(lab.Source, 2, 1)
+}
+
+func TestAHandoverFromAPausedTaker(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	old := c.view("old")
+	assert.Contains(t, c.said("reader-0", "snapshot"), "only serves reads")
+	assert.Contains(t, c.said("reader-0", "handover", "--first"), "takes the snapshots already")
+	c.awaitKnown(2)
+	require.NoError(t, c.Pause(lab.Source))
+	c.publish("2")
+	c.Run("reader-0", "handover")
+	assert.Contains(t, c.Run("reader-0", "snapshot", "--wait"), "snapshot 2 is applied")
+	c.read(old, "1")
+	require.NoError(t, c.Resume(lab.Source))
+	c.awaitMachines(lab.Source, 2, 2)
+	assert.Zero(t, c.report().FilesScanned)
+	assert.Contains(t, c.said(lab.Source, "holds", "break"), "only serves reads")
+	assert.Equal(t, "1\n2\n", c.shell("ls holds"))
+
+	require.NoError(t, old.Close())
+	c.Run("catalog-0", "unpin", "old")
+	require.Eventually(t, func() bool { return c.shell("ls holds") == "2\n" }, hang, 100*time.Millisecond)
+	require.NoError(t, c.Kill("reader-0"))
+	c.read(c.view("new"), "2")
+}
+
+// awaitKnown returns once the catalog node has recorded so many machines.
+func (c team) awaitKnown(count int) {
+	require.Eventually(c.t, func() bool {
+		text, _ := os.ReadFile(c.Data("catalog-0") + "/source-machines.json")
+		return strings.Count(string(text), "peer_address") == count
+	}, hang, 50*time.Millisecond)
+}
+
+func TestOnlyTheTakerSaysThatAFileIsGone(t *testing.T) {
+	t.Parallel()
+	testenv.NeedRoot(t) // Only root can tell a deletion from a move.
+	c := newTeam(t, 1)
+	view := c.view("job")
+	require.NoError(t, c.Kill(lab.Source))
+	c.shell("rm copies/1/f")
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := view.ReadFile("f")
+		outcome <- err
+	}()
+	select {
+	case err := <-outcome:
+		t.Fatalf("a reader decided: %v", err)
+	case <-time.After(5 * time.Second):
+	}
+	require.NoError(t, c.Start(t.Context(), lab.Source))
+	assert.ErrorContains(t, <-outcome, "no longer holds")
+}
+
+func TestASingleSourceBecomesTheFirstOfSeveral(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 0)
+	old := c.view("old")
+	assert.Contains(t, c.said(lab.Source, "handover"), "only one machine")
+	cfg, err := config.Load(c.SourceConfig())
+	require.NoError(t, err)
+	cfg.Source.Advertise, cfg.Source.CatalogCopy = cfg.Source.Listen, c.Data("shared")
+	require.NoError(t, os.Mkdir(c.Data("shared"), 0o755))
+	require.NoError(t, cfg.Save(cfg.Path))
+	c.restart(c.Terminate, lab.Source)
+	c.publish("2")
+	assert.Contains(t, c.Run(lab.Source, "snapshot", "--wait"), "snapshot 2 is applied")
+
+	require.NoError(t, os.Rename(c.Data("shared"), c.Data("lost")))
+	require.NoError(t, os.Mkdir(c.Data("shared"), 0o755))
+	c.awaitSaid("names no machine that takes snapshots", lab.Source, "status")
+	c.read(old, "1")
+	c.Run(lab.Source, "handover", "--first")
+	c.publish("3")
+	assert.Contains(t, c.Run(lab.Source, "snapshot", "--wait"), "snapshot 3 is applied")
+
+	require.NoError(t, c.Terminate(lab.Source))
+	cfg.Source.Advertise = ""
+	require.NoError(t, cfg.Save(cfg.Path))
+	assert.Contains(t, c.said(lab.Source, "doctor"), "this source has several machines")
+	assert.Contains(t, c.said(lab.Source, "source"), "this source has several machines")
+}
