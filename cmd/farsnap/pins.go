@@ -6,11 +6,13 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
@@ -49,7 +51,7 @@ func init() {
 func printPins(w io.Writer, pins []agent.PinReport) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	unclaimed := false
-	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID\tSHARED\tSTATE")
+	fmt.Fprintln(table, "NAME\tSNAPSHOT\tOWNER\tAGE\tUNRENEWED\tSUBTREE\tID\tSHARED\tSTATE\tENDS")
 	for _, p := range pins {
 		subtree := strconv.Quote("/" + p.Subtree)
 		if p.SubtreeHidden {
@@ -63,14 +65,25 @@ func printPins(w io.Writer, pins []agent.PinReport) {
 		} else if p.Overdue {
 			state = "overdue"
 		}
-		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%s\t%s\t%t\t%s\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
-			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, subtree, p.ID, p.Shared, state)
+		fmt.Fprintf(table, "%q\t%d\t%q\t%v\t%v\t%s\t%s\t%t\t%s\t%s\n", p.Name, p.Snapshot.Number, p.User+"@"+p.Host,
+			time.Duration(p.AgeSeconds)*time.Second, time.Duration(p.IdleSeconds)*time.Second, subtree, p.ID, p.Shared, state, endOf(p))
 	}
 	table.Flush()
 	if unclaimed {
 		fmt.Fprintln(w, "\nUnclaimed pins are from before a restore. If one has the snapshot that its jobs last had, take it back with\n"+
 			"`farsnap pin NAME --claim SNAPSHOT`. Or start its name on the newest snapshot with `farsnap pin --afresh NAME`.")
 	}
+}
+
+func endOf(p agent.PinReport) string {
+	left := time.Duration(p.LapsesInSeconds) * time.Second
+	switch {
+	case p.Name == "" && p.IdleSeconds < pb.AbandonedSeconds:
+		return "with its view"
+	case strings.HasPrefix(p.Name, pb.SlurmPrefix) && p.IdleSeconds < pb.AbandonedSeconds:
+		return "with its job"
+	}
+	return fmt.Sprintf("in %s (%s), unless used", config.Duration(left).Rough(), time.Now().Add(left).Format("2006-01-02 15:04"))
 }
 
 // dialDestination reaches the catalog nodes with whatever config this machine has.

@@ -23,11 +23,7 @@ func slurmAttachCommand() *cobra.Command {
 		Example: "  # in plugstack.conf\n  required /usr/local/lib/farsnap.so /usr/bin/farsnap slurm attach --at /data",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg, err := loadConfig()
-			if err != nil {
-				return err
-			}
-			return slurm.Attach(cmd.Context(), cfg, options, cmd.InOrStdin(), cmd.OutOrStdout())
+			return slurm.Attach(cmd.Context(), loadConfig, options, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&options.At, "at", "", "the `directory` at which jobs see the tree")

@@ -191,6 +191,11 @@ static void describe(spank_t sp, const char *hook, int fd)
 
 	spank_get_item(sp, S_JOB_ID, &job);
 	dprintf(fd, "hook=%s%cjob=%u%c", hook, 0, job, 0);
+	if (!strcmp(hook, "submit")) {
+		for (int i = 0; i < FLAGS; i++)
+			dprintf(fd, "%s=%s%c", variables[i], getenv(variables[i]) ?: "", 0);
+		return;
+	}
 	if (spank_context() == S_CTX_JOB_SCRIPT) {
 		if (submitted)
 			dprintf(fd, "submitted=%s%c", submitted, 0);
@@ -425,6 +430,23 @@ static int submit_flags(spank_t sp)
 	return spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
 }
 
+/* A machine that only submits may lack the command. The job's nodes then find the mistake. */
+static int refuse_bad_flags(spank_t sp, int argc, char **argv)
+{
+	int any = 0;
+
+	for (int i = 0; i < FLAGS; i++)
+		any |= given[0][i] || given[1][i];
+	if (!any || !argc || access(argv[0], X_OK))
+		return 0;
+	sighandler_t inherited = signal(SIGCHLD, SIG_DFL); /* If it is ignored, the command's status is lost. */
+
+	run(sp, "submit", argc, argv);
+	signal(SIGCHLD, inherited);
+	log_failure();
+	return *failure ? -1 : 0;
+}
+
 int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
 {
 	run(sp, "prolog", argc, argv);
@@ -446,7 +468,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	uint32_t step;
 
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
-		return submit_flags(sp);
+		return refuse_bad_flags(sp, argc, argv) ?: submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	spank_unsetenv(sp, SEEN);

@@ -306,7 +306,8 @@ func (s *Store) releaseUnneeded(ctx context.Context) (released bool) {
 type pinSet struct {
 	allStores bool // see pb.PinsReply
 	byID      map[string]*pb.Pin
-	complete  bool // that proves the others to have ended
+	inherited map[string]bool // the ids, live or not, whose blocks other pins rely on
+	complete  bool            // that proves the others to have ended
 }
 
 type need int
@@ -320,7 +321,7 @@ const (
 func (set pinSet) need(claim disk.Claim) need {
 	move, verdict := claim.Move(), unneeded
 	for _, id := range claim.Pins() {
-		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) {
+		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) || set.inherited[id] {
 			return needed
 		} else if pin == nil && !set.complete {
 			verdict = unknown
@@ -351,6 +352,10 @@ func (s *Store) allPins(ctx context.Context) pinSet {
 func pinSetOf(reply *pb.PinsReply) pinSet {
 	// Wiped catalog nodes look like a new site without pins, until the source gives them a head.
 	live := pinSet{byID: map[string]*pb.Pin{}, complete: reply.GetComplete() && reply.Head.GetNumber() != 0, allStores: reply.GetAllStores()}
+	live.inherited = map[string]bool{}
+	for _, id := range reply.GetInherited() {
+		live.inherited[id] = true
+	}
 	for _, pin := range reply.GetPins() {
 		live.byID[pin.Id] = pin
 	}

@@ -36,13 +36,14 @@ type description struct {
 		Status  string `toml:"status"`
 	} `toml:"source"`
 	Destination struct {
-		Name          string          `toml:"name"`
-		LookAhead     *bool           `toml:"look_ahead"`
-		Copies        int             `toml:"copies"`
-		AcceptOneCopy bool            `toml:"accept_one_copy"`
-		PinLifetime   config.Duration `toml:"pin_lifetime"`
-		IdleLimit     config.Duration `toml:"idle_limit"`
-		MaxPins       int             `toml:"max_pins"`
+		Name           string          `toml:"name"`
+		LookAhead      *bool           `toml:"look_ahead"`
+		Copies         int             `toml:"copies"`
+		AcceptOneCopy  bool            `toml:"accept_one_copy"`
+		PinLifetime    config.Duration `toml:"pin_lifetime"`
+		IdleLimit      config.Duration `toml:"idle_limit"`
+		MaxPinLifetime config.Duration `toml:"max_pin_lifetime"`
+		MaxPins        int             `toml:"max_pins"`
 	} `toml:"destination"`
 	Readers []reader `toml:"reader"`
 	Nodes   []node   `toml:"node"`
@@ -132,7 +133,7 @@ func (d *description) machines(lookAhead bool) []machine {
 	site := &config.Destination{
 		Name: d.Destination.Name, Source: address, LookAhead: lookAhead, Copies: d.Destination.Copies,
 		AcceptOneCopy: d.Destination.AcceptOneCopy, PinLifetime: d.Destination.PinLifetime, IdleLimit: d.Destination.IdleLimit,
-		MaxPins: d.Destination.MaxPins,
+		MaxPins: d.Destination.MaxPins, MaxPinLifetime: d.Destination.MaxPinLifetime,
 	}
 	for _, n := range d.Nodes {
 		c := &config.Config{Destination: site, Node: n.config()}

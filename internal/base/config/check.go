@@ -93,6 +93,7 @@ func (c *Config) Check() error {
 		}
 		k.that(d.Copies == 1 || d.Copies == 2, "destination.copies is %d; set it to 1 or 2", d.Copies)
 		k.unit("destination.pin_lifetime", d.PinLifetime)
+		k.that(d.MaxPinLifetime == 0 || d.MaxPinLifetime >= d.PinLifetime, "destination.max_pin_lifetime is %v; make it at least pin_lifetime, which is %v", d.MaxPinLifetime, d.PinLifetime)
 		k.unit("destination.idle_limit", d.IdleLimit)
 		k.that(d.MaxPins == 0 || d.MaxPins >= fewestPins && d.MaxPins <= MostPins, "destination.max_pins is %d; choose from %d to %d", d.MaxPins, fewestPins, MostPins)
 		if c.Node != nil {

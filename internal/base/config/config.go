@@ -110,13 +110,14 @@ type Destination struct {
 	Catalogs []string `toml:"catalogs"`
 
 	// Nodes read the rest; workers don't need it.
-	Name        string   `toml:"name,omitempty"`
-	Source      string   `toml:"source,omitempty"` // the source's address
-	Copies      int      `toml:"copies,omitempty"` // of hydrated contents
-	LookAhead   bool     `toml:"look_ahead,omitempty"`
-	PinLifetime Duration `toml:"pin_lifetime,omitempty"`
-	IdleLimit   Duration `toml:"idle_limit,omitempty"` // of an unused shell view; zero: none
-	MaxPins     int      `toml:"max_pins,omitempty"`   // zero: the default
+	Name           string   `toml:"name,omitempty"`
+	Source         string   `toml:"source,omitempty"` // the source's address
+	Copies         int      `toml:"copies,omitempty"` // of hydrated contents
+	LookAhead      bool     `toml:"look_ahead,omitempty"`
+	PinLifetime    Duration `toml:"pin_lifetime,omitempty"`
+	IdleLimit      Duration `toml:"idle_limit,omitempty"`       // of an unused shell view; zero: none
+	MaxPinLifetime Duration `toml:"max_pin_lifetime,omitempty"` // zero: the default
+	MaxPins        int      `toml:"max_pins,omitempty"`         // zero: the default
 	// AcceptOneCopy lets a site with one store evacuate, though that store then has the only copy.
 	AcceptOneCopy bool `toml:"accept_one_copy,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -63,9 +64,12 @@ func (r *Rate) UnmarshalText(text []byte) error {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	v, err := time.ParseDuration(strings.ReplaceAll(string(text), " ", ""))
+	v, err := time.ParseDuration(days.ReplaceAllStringFunc(strings.ReplaceAll(string(text), " ", ""), func(days string) string {
+		n, _ := strconv.ParseFloat(strings.TrimSuffix(days, "d"), 64) // It is a number, and ParseDuration refuses a huge one.
+		return strconv.FormatFloat(24*n, 'f', -1, 64) + "h"
+	}))
 	if err != nil || v < 0 {
-		return fmt.Errorf("%q is not a duration; write it like \"90s\", \"5m\" or \"24h\"", text)
+		return fmt.Errorf("%q is not a duration; write it like \"90s\", \"5m\", \"24h\" or \"30d\"", text)
 	}
 	*d = Duration(v)
 	return nil
@@ -101,6 +105,23 @@ func (s Size) String() string {
 
 func (r Rate) String() string     { return humanize.SIWithDigits(float64(r)*8, 2, "bit/s") }
 func (d Duration) String() string { return time.Duration(d).String() }
+
+// Rough is for people. It rounds, and counts days.
+func (d Duration) Rough() string {
+	const day = 24 * time.Hour
+	switch v := time.Duration(d); {
+	case v >= 2*day:
+		v = v.Round(time.Hour)
+		return strings.Replace(fmt.Sprintf("%dd%dh", v/day, v%day/time.Hour), "d0h", "d", 1)
+	case v >= time.Hour:
+		return strings.Replace(strings.TrimSuffix(v.Round(time.Minute).String(), "0s"), "h0m", "h", 1)
+	default:
+		return v.Round(time.Second).String()
+	}
+}
+
+// days matches those at the start of a duration, which package time doesn't know.
+var days = regexp.MustCompile(`^\d+(\.\d+)?d`)
 
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error { return s.UnmarshalText([]byte(text)) }

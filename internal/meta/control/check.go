@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -16,11 +17,7 @@ import (
 // With this limit and tree.MaxSubtreesBytes, pb.PinsAtOnce pins fit in one message.
 const maxOwnerBytes = 320
 
-// Names are safe to paste into a shell, as the remedies in errors have users do.
-var (
-	validID   = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
-	validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:@+=,/-]{0,127}$`)
-)
+var validID = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
 
 func invalid(format string, args ...any) error {
 	return status.Errorf(codes.InvalidArgument, format, args...)
@@ -34,8 +31,8 @@ func checkID(id string) error {
 }
 
 func checkName(name string) error {
-	if !validName.MatchString(name) {
-		return invalid("%.140q can't name a pin; use 1 to 128 letters, digits and _.:@+=,/- and begin with a letter, a digit or _", name)
+	if err := pb.CheckName(name); err != nil {
+		return invalid("%v", err)
 	}
 	return nil
 }
@@ -60,13 +57,21 @@ func checkPinRequest(request *pb.PinRequest) error {
 	if err := checkPin(request.Id, name, request.Subtree, request.Owner); err != nil {
 		return err
 	}
+	if request.LifetimeNanos < 0 || name == "" && (request.LifetimeNanos != 0 || request.Like != "") {
+		return invalid("only a pin with a name can have a lifetime of its own, or be like another")
+	}
+	if _, model := pb.SplitName(request.Like, caller); request.Like != "" && pb.CheckName(model) != nil {
+		return checkName(model)
+	} else if request.Like != "" && len(request.Subtree) > 0 {
+		return invalid("a pin that is like another has its subtrees; leave out --subtree")
+	}
 	if pb.Sharing_name[int32(request.Sharing)] == "" || name == "" && request.Sharing == pb.Sharing_SHARING_SHARED {
 		return invalid("only a pin with a name can be shared")
 	}
 	if uid, _ := pb.SplitName(name, 0); isSlurmName(name) && caller != 0 && !strings.HasPrefix(name, pb.SlurmPrefixOf(uid)) {
 		return invalid("the pin name %q is kept for Slurm's jobs; choose one that doesn't begin with %s", name, pb.SlurmPrefix)
 	}
-	if request.Job != "" && (request.Name == "" || !validName.MatchString(request.Job)) {
+	if request.Job != "" && (request.Name == "" || pb.CheckName(request.Job) != nil) {
 		return invalid("%.140q can't be tied to a pin; give both the job and the pin a name in the form of a pin's", request.Job)
 	}
 	return nil
@@ -79,6 +84,9 @@ func checkRenewal(pins []*pb.Pin) error {
 	for _, pin := range pins {
 		if err := checkPin(pin.Id, pin.Name, pin.Subtree, pin.Owner); err != nil {
 			return err
+		}
+		if len(pin.Inherits) > maxInherited || slices.ContainsFunc(pin.Inherits, func(id string) bool { return checkID(id) != nil }) {
+			return invalid("pin %s inherits from what can't be pins; renew pins as they were granted", pin.Id)
 		}
 		if pin.Snapshot.GetNumber() == 0 || len(pin.Snapshot.Uuid) != 16 {
 			return invalid("pin %s has no snapshot; renew pins as they were granted", pin.Id)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/meta/quorum"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -47,10 +48,10 @@ func errUnclaimed(pin *pb.Pin) error {
 }
 
 func errAnotherPin(pin *pb.Pin, request *pb.PinRequest) error {
-	return status.Errorf(codes.FailedPrecondition, "the claim is for snapshot %.80q and subtree %q, but the pin %q that the destination has was made at %s, on snapshot %d and subtree %q; "+
+	return status.Errorf(codes.FailedPrecondition, "the claim is for snapshot %.80q and subtree %s, but the pin %q that the destination has was made at %s, on snapshot %d and subtree %s; "+
 		"check --claim and --subtree, and if a restore has lost your pin, start the name on the newest snapshot with `farsnap pin --afresh %[3]s`",
-		request.Claim, "/"+string(request.Subtree), pin.Name, time.Unix(pin.CreatedUnix, 0).UTC().Format(time.RFC3339),
-		pin.Snapshot.GetNumber(), "/"+string(pin.Subtree))
+		request.Claim, tree.Subtrees(request.Subtree).Quoted(), pin.Name, time.Unix(pin.CreatedUnix, 0).UTC().Format(time.RFC3339),
+		pin.Snapshot.GetNumber(), pin.Subtrees().Quoted())
 }
 
 // isOutdated reports that a pin's name has had a later pin, and that its owner hasn't chosen this one since.

@@ -178,7 +178,7 @@ func (t *testimony) putBack(tx *quorum.Tx, pin *pb.Pin) (lost bool) {
 			tx.Put(pinPrefix+live.Id, live)
 		}
 		if pin.Changed > live.Changed && (t.prevails(tx) || !pin.Shared()) {
-			live.Sharing, live.Changed = pin.Sharing, pin.Changed
+			live.Sharing, live.LifetimeNanos, live.Changed = pin.Sharing, pin.LifetimeNanos, pin.Changed
 			addPin(tx, live, lastOfName(tx, live) == live.Id)
 		}
 		return false
@@ -243,7 +243,7 @@ func nameOutlived(tx *quorum.Tx, pin *pb.Pin) bool {
 func atOwnHold(pin *pb.Pin) *pb.Pin {
 	pin = proto.CloneOf(pin)
 	pin.Hold, pin.NextHold, pin.IdleSeconds, pin.Use, pin.Joined = pin.Snapshot.Number, 0, 0, 0, len(pin.Subtree) > 0
-	pin.Move, pin.Moved, pin.Abandoned, pin.Unclaimed, pin.Overdue = 0, 0, nil, false, false
+	pin.Move, pin.Moved, pin.Abandoned, pin.Unclaimed, pin.Overdue, pin.LapsesInSeconds = 0, 0, nil, false, false, 0
 	return pin
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/meta/pinset"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
@@ -31,7 +32,9 @@ const (
 
 	// Agents and Slurm's sweep renew a pin in use every 30 s, or four times a lifetime. One
 	// that has missed two renewals is taken to be out of use.
-	maxRenewalGap = time.Minute
+	maxRenewalGap = pb.AbandonedSeconds * time.Second
+
+	defaultMaxLifetime = 90 * 24 * time.Hour // of destination.max_pin_lifetime
 
 	rememberedLifetimes = 7 // how long an ended pin is remembered
 	maxRemembered       = 100_000
@@ -48,10 +51,30 @@ func tick(lifetime time.Duration) time.Duration { return min(lifetime/ticksPerLi
 // by a tick, since a renewal is stamped with a reading that may be a tick old.
 func (n *Node) allowance(pin *pb.Pin) time.Duration {
 	lifetime, idleLimit := time.Duration(n.settings.PinLifetime), time.Duration(n.settings.IdleLimit)
+	if pin.LifetimeNanos > 0 {
+		least, most := n.lifetimeLimits()
+		return min(max(time.Duration(pin.LifetimeNanos), least), most)
+	}
 	if idleLimit > 0 && (pin.Shell || len(pin.Site) == 0 && pb.IsShellName(pin.Name)) {
 		return min(lifetime, max(idleLimit, minIdleLimit))
 	}
 	return lifetime
+}
+
+// lifetimeLimits bounds what an owner may choose.
+func (n *Node) lifetimeLimits() (least, most time.Duration) {
+	usual := time.Duration(n.settings.PinLifetime)
+	return min(usual, minIdleLimit), max(usual, cmp.Or(time.Duration(n.settings.MaxPinLifetime), defaultMaxLifetime))
+}
+
+func (n *Node) checkLifetime(asked time.Duration) error {
+	switch least, most := n.lifetimeLimits(); {
+	case asked > most:
+		return invalid("--for may be %s at most here; the operator can raise destination.max_pin_lifetime", config.Duration(most).Rough())
+	case asked != 0 && asked < least:
+		return invalid("--for must be at least %v, or the pin could lapse between two renewals; `farsnap unpin` ends one at once", least)
+	}
+	return nil
 }
 
 func getInt(tx *quorum.Tx, key string) int64 {

@@ -30,7 +30,10 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	if err := checkPinRequest(request); err != nil {
 		return nil, err
 	}
-	onlyJoins := request.JoinOnly && request.Claim == "" && request.Job == "" && request.Sharing == pb.Sharing_SHARING_UNSET
+	if err := s.n.checkLifetime(time.Duration(request.LifetimeNanos)); err != nil {
+		return nil, err
+	}
+	onlyJoins := request.JoinOnly && request.Claim == "" && request.Job == "" && !request.ChangesPin()
 	if storeOf(ctx) != "" && request.Name != "" && !onlyJoins {
 		return nil, errStore
 	}
@@ -159,8 +162,8 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 		return false, status.Errorf(codes.PermissionDenied,
 			"permission denied: pin %q of user %q isn't shared; they can share it with `farsnap pin --share %[1]s`",
 			pin.Name, pin.Owner.GetUser())
-	case !privileged && request.Sharing != pb.Sharing_SHARING_UNSET:
-		return false, status.Errorf(codes.PermissionDenied, "pin %q belongs to %q; only that user or root can change who may join it",
+	case !privileged && request.ChangesPin():
+		return false, status.Errorf(codes.PermissionDenied, "pin %q belongs to %q; only that user or root can change who may join it, or its lifetime",
 			pin.Name, pin.Owner.GetUser())
 	case len(request.Subtree) > 0 && !slices.Equal(request.Subtree, pin.Subtree):
 		shown := "another directory"
@@ -171,7 +174,7 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 			pin.Name, shown, tree.Subtrees(request.Subtree).Quoted())
 	}
 	if !tied && pin.Id != request.Id { // A repeat gets the first call's answer.
-		if err := checkAge(request, pin.Snapshot, "a pin stays on its snapshot, so use a new name, or allow more"); err != nil {
+		if err := cmp.Or(checkAlike(tx, pin, request), checkAge(request, pin.Snapshot, "a pin stays on its snapshot, so use a new name, or allow more")); err != nil {
 			return false, err
 		}
 	}
@@ -186,14 +189,16 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 		pin.Joined = true
 		tx.Put(pinPrefix+pin.Id, pin)
 	}
-	if request.Sharing == pb.Sharing_SHARING_UNSET {
+	if !request.ChangesPin() {
 		return false, nil
 	}
 	if seen := request.Seen; seen != nil && (seen.Id != pin.Id || seen.Changed != pin.Changed) {
 		return false, errLate
 	}
 	// It counts as a change even if the sharing is so already, which stops an earlier call that is still on its way.
-	reshared, pin.Sharing, pin.Changed = request.Sharing != pin.Sharing, request.Sharing, revision(tx)
+	sharing := cmp.Or(request.Sharing, pin.Sharing)
+	reshared, pin.Sharing, pin.Changed = sharing != pin.Sharing, sharing, revision(tx)
+	pin.LifetimeNanos = cmp.Or(request.LifetimeNanos, pin.LifetimeNanos)
 	addPin(tx, pin, true)
 	return reshared, nil
 }
@@ -201,7 +206,7 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 // errLate goes to nobody if the caller has moved on. One that still waits looks again.
 var errLate = status.Error(codes.Aborted, "the pin has changed since this call looked at it; call again")
 
-// newPin pins the head, or returns nil if the caller must wait for a newer one.
+// newPin pins the head or its model's tree, or returns nil if the caller must wait for a newer one.
 // The transaction got the head, so it commits only if that is still the head.
 func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	head, site := getHead(tx), origin(tx)
@@ -212,7 +217,13 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 || headInDoubt(tx) {
 		return nil, nil
 	}
-	if err := checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why"); err != nil {
+	model, err := modelOf(tx, request)
+	if model != nil {
+		err = checkAge(request, model.Snapshot, "leave out --like, or allow more")
+	} else if err == nil {
+		err = checkAge(request, pb.FromSnapshot(head), "the destination has none newer, and `farsnap status` shows why")
+	}
+	if err != nil {
 		return nil, err
 	}
 	uid, name := pb.SplitName(request.Name, request.Owner.GetUid())
@@ -228,6 +239,12 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 		Id: request.Id, Name: name, Snapshot: pb.FromSnapshot(head), Subtree: request.Subtree, Owner: owner,
 		CreatedUnix: time.Now().Unix(), Hold: head.Number, Revision: revision(tx), Replaces: idOfName(tx, uid, name),
 		Sharing: cmp.Or(request.Sharing, pb.Sharing_SHARING_PRIVATE), Store: storeOf(ctx), Site: site, Changed: revision(tx), Shell: request.Shell,
+		LifetimeNanos: request.LifetimeNanos,
+	}
+	if model != nil {
+		if err := makeLike(tx, pin, model); err != nil {
+			return nil, err
+		}
 	}
 	addPin(tx, pin, true)
 	return pin, nil
@@ -259,6 +276,9 @@ func addPin(tx *quorum.Tx, pin *pb.Pin, takeName bool) {
 	tx.Put(pinPrefix+pin.Id, pin)
 	putInt(tx, renewPrefix+pin.Id, int64(uptime(tx)))
 	tx.Put(ownedPrefixOf(pin.Owner.GetUid())+pin.Id, &pb.Empty{})
+	for _, model := range pin.Inherits {
+		tx.Put(heirKey(model, pin.Id), &pb.Empty{})
+	}
 	if pin.Name != "" && takeName {
 		setName(tx, pin)
 	}

@@ -144,6 +144,9 @@ func (s service) Pins(ctx context.Context, request *pb.PinsRequest) (reply *pb.P
 				if pin := getPin(tx, id); pin != nil {
 					reply.Pins = append(reply.Pins, pin)
 				}
+				if hasHeir(tx, id) {
+					reply.Inherited = append(reply.Inherited, id)
+				}
 			}
 		} else {
 			for _, pin := range quorum.ListFrom[pb.Pin](tx, pinPrefix, request.After+"\x00", int(request.Limit)) {
@@ -154,6 +157,7 @@ func (s service) Pins(ctx context.Context, request *pb.PinsRequest) (reply *pb.P
 		for _, pin := range reply.Pins {
 			applyAmnesia(pin, amnesia)
 			pin.IdleSeconds, pin.Use = int64(s.n.idle(now, max(renewed(tx, pin.Id), lost))/time.Second), useOf(tx, pin.Id)
+			pin.LapsesInSeconds = max(int64(s.n.allowance(pin)/time.Second)-pin.IdleSeconds, 0)
 		}
 		return nil
 	})

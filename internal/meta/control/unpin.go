@@ -136,6 +136,9 @@ func remove(tx *quorum.Tx, pin *pb.Pin) {
 	tx.Delete(renewPrefix + pin.Id)
 	tx.Delete(usePrefix + pin.Id)
 	tx.Delete(ownedPrefixOf(pin.Owner.GetUid()) + pin.Id)
+	for _, model := range pin.Inherits {
+		tx.Delete(heirKey(model, pin.Id))
+	}
 	if pin.Name == "" {
 		return
 	}

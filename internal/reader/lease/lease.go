@@ -115,6 +115,9 @@ type Request struct {
 	JoinOnly bool          // make no pin
 	MaxAge   time.Duration // of the snapshot; zero for any
 
+	Lifetime time.Duration // without a renewal; zero for the site's, or as it is
+	Like     string        // the name of a pin whose tree this one must have
+
 	// These matter only after a restore: see pb.PinRequest.
 	Claim          string
 	DespiteRestore bool
@@ -141,6 +144,10 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	if err != nil {
 		return nil, err
 	}
+	like, err := ResolveName(r.Like)
+	if err != nil {
+		return nil, err
+	}
 	subtrees, err := tree.Subtrees(r.Subtree).Clean()
 	if err != nil {
 		return nil, err
@@ -150,7 +157,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 		Id: uuid.NewString(), Name: name, Subtree: []byte(subtrees),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
 		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell, Shown: m.highWater.shown().named(name),
-		Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix,
+		Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix, LifetimeNanos: int64(r.Lifetime), Like: like,
 	}
 	if r.Name == "" {
 		m.unnamed.add(request.Id)
@@ -175,7 +182,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	l := m.begin(reply.Pin, r.Name == "")
 	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
 	number := reply.Pin.Snapshot.GetNumber()
-	if l.made && number < floor {
+	if l.made && like == "" && number < floor {
 		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
 	} else if r.Subtree != "" && len(request.Subtree) == 0 && len(reply.Pin.Subtree) > 0 { // The site takes the top for no subtree.
 		err = fmt.Errorf("pin %q shows a subtree, not the whole tree; leave out --subtree to join it, or use another name", reply.Pin.Name)
@@ -312,6 +319,9 @@ type Lease struct {
 
 // Pin returns the pin, which the caller must not change.
 func (l *Lease) Pin() *pb.Pin { return l.pin }
+
+// Made reports whether the pin is new, and wasn't joined.
+func (l *Lease) Made() bool { return l.made }
 
 // Another returns a further lease of the pin. Its release ends no pin.
 func (l *Lease) Another() *Lease { return l.manager.begin(l.pin, false) }

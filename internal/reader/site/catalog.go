@@ -67,7 +67,7 @@ func (s *Site) Invoke(ctx context.Context, method string, request, reply any, op
 func (s *Site) bind(ctx context.Context, request any) (_ any, err error) {
 	switch r := request.(type) {
 	case *pb.PinRequest:
-		if r.Name != "" && r.Seen == nil && (r.Afresh || r.Sharing != pb.Sharing_SHARING_UNSET) {
+		if r.Name != "" && r.Seen == nil && (r.Afresh || r.ChangesPin()) {
 			r = proto.CloneOf(r)
 			r.Seen, err = s.Control().Find(ctx, &pb.FindRequest{Name: r.Name, Uid: r.Owner.GetUid()})
 		}

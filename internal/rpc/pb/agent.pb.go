@@ -34,6 +34,8 @@ type ViewRequest struct {
 	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
 	Record           bool                   `protobuf:"varint,16,opt,name=record,proto3" json:"record,omitempty"`                                       // for Borrow: note which files are read
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`             // for Pin
+	LifetimeNanos    int64                  `protobuf:"varint,24,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"`    // for Pin, as in PinRequest
+	Like             string                 `protobuf:"bytes,25,opt,name=like,proto3" json:"like,omitempty"`                                            // likewise
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
 	Claim            string                 `protobuf:"bytes,64,opt,name=claim,proto3" json:"claim,omitempty"`                                          // likewise
 	DespiteRestore   bool                   `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // likewise
@@ -149,6 +151,20 @@ func (x *ViewRequest) GetSharing() Sharing {
 	return Sharing_SHARING_UNSET
 }
 
+func (x *ViewRequest) GetLifetimeNanos() int64 {
+	if x != nil {
+		return x.LifetimeNanos
+	}
+	return 0
+}
+
+func (x *ViewRequest) GetLike() string {
+	if x != nil {
+		return x.Like
+	}
+	return ""
+}
+
 func (x *ViewRequest) GetMaxAgeNanos() int64 {
 	if x != nil {
 		return x.MaxAgeNanos
@@ -255,6 +271,7 @@ type ViewGrant struct {
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
 	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
 	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`       // the id of the writable layer, if one was asked for
+	Outcome       string   `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`   // for Pin: "made", "joined" or "afresh"
 	Records       bool     `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`  // as was asked
 	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // for the user
 	unknownFields protoimpl.UnknownFields
@@ -322,6 +339,13 @@ func (x *ViewGrant) GetEntrance() string {
 func (x *ViewGrant) GetLayer() string {
 	if x != nil {
 		return x.Layer
+	}
+	return ""
+}
+
+func (x *ViewGrant) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
 	}
 	return ""
 }
@@ -860,7 +884,7 @@ var File_farsnap_v2_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/agent.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xf6\x03\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xb1\x04\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -873,7 +897,9 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x03use\x18\b \x01(\tR\x03use\x120\n" +
 	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v2.WritableR\bwritable\x12\x16\n" +
 	"\x06record\x18\x10 \x01(\bR\x06record\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\"\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12%\n" +
+	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
+	"\x04like\x18\x19 \x01(\tR\x04like\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
 	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
@@ -882,13 +908,14 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
-	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xdc\x01\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xf6\x01\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v2.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x14\n" +
 	"\x05layer\x18\x0f \x01(\tR\x05layer\x12\x18\n" +
+	"\aoutcome\x18\x11 \x01(\tR\aoutcome\x12\x18\n" +
 	"\arecords\x18\x10 \x01(\bR\arecords\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
 	"\rReturnRequest\x12\x10\n" +

@@ -103,10 +103,13 @@ type Pin struct {
 	Changed int64 `protobuf:"varint,14,opt,name=changed,proto3" json:"changed,omitempty"`
 	Shell   bool  `protobuf:"varint,15,opt,name=shell,proto3" json:"shell,omitempty"` // a shell made it for itself, so it lapses at the idle limit
 	// Only in a list of pins. It changes whenever a job is tied to the pin, or `farsnap pin` joins it.
-	Use           uint64  `protobuf:"fixed64,16,opt,name=use,proto3" json:"use,omitempty"`
-	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`
-	Store         string  `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
-	SubtreeHidden bool    `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
+	Use             uint64   `protobuf:"fixed64,16,opt,name=use,proto3" json:"use,omitempty"`
+	LifetimeNanos   int64    `protobuf:"varint,17,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"`         // how long it lasts without a renewal, if its owner has said; `changed` covers this too
+	LapsesInSeconds int64    `protobuf:"varint,18,opt,name=lapses_in_seconds,json=lapsesInSeconds,proto3" json:"lapses_in_seconds,omitempty"` // only in a list of pins
+	Inherits        []string `protobuf:"bytes,19,rep,name=inherits,proto3" json:"inherits,omitempty"`                                         // the pins that it was made like, if it relies on what the stores keep for them
+	Sharing         Sharing  `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`
+	Store           string   `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
+	SubtreeHidden   bool     `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
 	// When an agent or its owner last vouched for it, on the scale of `revision`. That is noted once in an epoch.
 	Claimed   int64 `protobuf:"varint,40,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Unclaimed bool  `protobuf:"varint,41,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"` // only in a list of pins: see Amnesia
@@ -297,6 +300,27 @@ func (x *Pin) GetUse() uint64 {
 	return 0
 }
 
+func (x *Pin) GetLifetimeNanos() int64 {
+	if x != nil {
+		return x.LifetimeNanos
+	}
+	return 0
+}
+
+func (x *Pin) GetLapsesInSeconds() int64 {
+	if x != nil {
+		return x.LapsesInSeconds
+	}
+	return 0
+}
+
+func (x *Pin) GetInherits() []string {
+	if x != nil {
+		return x.Inherits
+	}
+	return nil
+}
+
 func (x *Pin) GetSharing() Sharing {
 	if x != nil {
 		return x.Sharing
@@ -479,10 +503,12 @@ type PinRequest struct {
 	Afresh  bool                   `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`                  // an ended name may start again
 	// A scheduler's job, in the form of a pin's name. Its first call ties it to the pin,
 	// and later ones get that pin or an error, whatever has become of the name.
-	Job      string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
-	Sharing  Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"` // only the pin's owner or root may set it
-	JoinOnly bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`       // make no pin
-	Shell    bool    `protobuf:"varint,22,opt,name=shell,proto3" json:"shell,omitempty"`                             // see Pin
+	Job           string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
+	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`          // only the pin's owner or root may set it
+	JoinOnly      bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`                // make no pin
+	Shell         bool    `protobuf:"varint,22,opt,name=shell,proto3" json:"shell,omitempty"`                                      // see Pin
+	LifetimeNanos int64   `protobuf:"varint,24,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"` // see Pin; zero leaves it as it is
+	Like          string  `protobuf:"bytes,25,opt,name=like,proto3" json:"like,omitempty"`                                         // the name of a live pin of the owner's, whose tree this one must have
 	// Starting afresh and setting the sharing fail with ABORTED if the name is no longer so.
 	Seen *NameState `protobuf:"bytes,23,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Unless zero, an older snapshot is refused with OUT_OF_RANGE. A tied job keeps its pin.
@@ -594,6 +620,20 @@ func (x *PinRequest) GetShell() bool {
 		return x.Shell
 	}
 	return false
+}
+
+func (x *PinRequest) GetLifetimeNanos() int64 {
+	if x != nil {
+		return x.LifetimeNanos
+	}
+	return 0
+}
+
+func (x *PinRequest) GetLike() string {
+	if x != nil {
+		return x.Like
+	}
+	return ""
 }
 
 func (x *PinRequest) GetSeen() *NameState {
@@ -1355,9 +1395,10 @@ type PinsReply struct {
 	Head     *Snapshot              `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	// Whether absence from `pins` proves that a pin which was asked for has ended. It is false while a
 	// restored destination waits for agents to reassert theirs.
-	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
-	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`                  // the stores may yet hand back pins
-	AllStores     bool `protobuf:"varint,6,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"` // the operator has said that the site lists every store that has its disk
+	Complete      bool     `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Unvouched     bool     `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`                  // the stores may yet hand back pins
+	AllStores     bool     `protobuf:"varint,6,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"` // the operator has said that the site lists every store that has its disk
+	Inherited     []string `protobuf:"bytes,7,rep,name=inherited,proto3" json:"inherited,omitempty"`                   // those of PinsRequest.ids that a live pin inherits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1473,13 @@ func (x *PinsReply) GetAllStores() bool {
 		return x.AllStores
 	}
 	return false
+}
+
+func (x *PinsReply) GetInherited() []string {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
 }
 
 type JobsReply struct {
@@ -2655,7 +2703,7 @@ var File_farsnap_v2_control_proto protoreflect.FileDescriptor
 const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v2/control.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xc4\x06\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xb3\a\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2679,7 +2727,10 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x04site\x18\r \x01(\fR\x04site\x12\x18\n" +
 	"\achanged\x18\x0e \x01(\x03R\achanged\x12\x14\n" +
 	"\x05shell\x18\x0f \x01(\bR\x05shell\x12\x10\n" +
-	"\x03use\x18\x10 \x01(\x06R\x03use\x12-\n" +
+	"\x03use\x18\x10 \x01(\x06R\x03use\x12%\n" +
+	"\x0elifetime_nanos\x18\x11 \x01(\x03R\rlifetimeNanos\x12*\n" +
+	"\x11lapses_in_seconds\x18\x12 \x01(\x03R\x0flapsesInSeconds\x12\x1a\n" +
+	"\binherits\x18\x13 \x03(\tR\binherits\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
 	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\x12\x18\n" +
@@ -2695,7 +2746,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xf5\x03\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xb0\x04\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -2707,7 +2758,9 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x03job\x18\a \x01(\tR\x03job\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12\x1b\n" +
 	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\x12\x14\n" +
-	"\x05shell\x18\x16 \x01(\bR\x05shell\x12)\n" +
+	"\x05shell\x18\x16 \x01(\bR\x05shell\x12%\n" +
+	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
+	"\x04like\x18\x19 \x01(\tR\x04like\x12)\n" +
 	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v2.NameStateR\x04seen\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12%\n" +
 	"\x05shown\x18< \x03(\v2\x0f.farsnap.v2.PinR\x05shown\x12\x14\n" +
@@ -2770,7 +2823,7 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +
 	"\bonly_ids\x18\x03 \x01(\bR\aonlyIds\x12\x10\n" +
-	"\x03ids\x18\x04 \x03(\tR\x03ids\"\xcf\x01\n" +
+	"\x03ids\x18\x04 \x03(\tR\x03ids\"\xed\x01\n" +
 	"\tPinsReply\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
@@ -2778,7 +2831,8 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x1c\n" +
 	"\tunvouched\x18\x05 \x01(\bR\tunvouched\x12\x1d\n" +
 	"\n" +
-	"all_stores\x18\x06 \x01(\bR\tallStores\"\x82\x01\n" +
+	"all_stores\x18\x06 \x01(\bR\tallStores\x12\x1c\n" +
+	"\tinherited\x18\a \x03(\tR\tinherited\"\x82\x01\n" +
 	"\tJobsReply\x12:\n" +
 	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v2.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
 	"\vPinIdsEntry\x12\x10\n" +

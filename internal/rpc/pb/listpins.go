@@ -45,6 +45,7 @@ func FindPins(ctx context.Context, call PinsCall, ids []string) (all *PinsReply,
 func (r *PinsReply) then(next *PinsReply) *PinsReply {
 	if r != nil {
 		next.Pins, next.Unvouched = append(r.Pins, next.Pins...), r.Unvouched || next.Unvouched
+		next.Inherited = append(r.Inherited, next.Inherited...)
 		next.Complete = r.Complete && next.Complete && r.Head.GetNumber() != 0 // Wiped nodes look new until they have a head.
 	}
 	return next

@@ -24,6 +24,9 @@ func SlurmPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", SlurmPrefix,
 // JustNow is the time of first use of a name that nobody has asked for yet. It needs no clock.
 const JustNow = math.MaxInt64
 
+// AbandonedSeconds is the Pin.IdleSeconds from which a pin has missed two renewals, and is taken to be out of use.
+const AbandonedSeconds = 60
+
 // NamesUnknown is in the refusal of a name that may have had a pin before a restore.
 const NamesUnknown = "the destination was restored, and can't tell which names have had pins"
 
@@ -35,6 +38,17 @@ var shellName = regexp.MustCompile(`^shell-[0-9a-f]{12}$`)
 
 // IsShellName reports whether a shell may have chosen the name.
 func IsShellName(name string) bool { return shellName.MatchString(name) }
+
+// Names are safe to paste into a shell, as the remedies in errors have users do.
+var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:@+=,/-]{0,127}$`)
+
+// CheckName says why a name, without its @UID/, can't be a pin's.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("%.140q can't name a pin; use 1 to 128 letters, digits and _.:@+=,/- and begin with a letter, a digit or _", name)
+	}
+	return nil
+}
 
 // FullName returns the name that means a user's pin to every caller.
 func FullName(uid uint32, name string) string { return fmt.Sprintf("@%d/%s", uid, name) }
@@ -100,4 +114,9 @@ func (p *Pin) Job() string { return cmp.Or(p.Name, p.Id) }
 // HasAbandoned reports whether the pin will never rely on what was kept for that move. One without a number is never abandoned.
 func (p *Pin) HasAbandoned(move int64) bool {
 	return p.Abandoned.GetAfter() < move && move <= p.Abandoned.GetLast()
+}
+
+// ChangesPin reports whether the request sets what only a pin's owner may.
+func (r *PinRequest) ChangesPin() bool {
+	return r.Sharing != Sharing_SHARING_UNSET || r.LifetimeNanos != 0
 }

@@ -77,31 +77,44 @@ func giveUp(ctx context.Context, l *lease.Lease, why error) error {
 	return l.Abandon(ctx, why)
 }
 
+// What Pin has done.
+const (
+	Made   = "made"
+	Joined = "joined"
+	Afresh = "afresh" // made, under a name whose last pin has ended
+)
+
 // pin makes a named pin, which nothing renews until a view joins it.
-func (p *pinner) pin(ctx context.Context, caller *local.Caller, r *pb.ViewRequest) (*pb.Pin, error) {
+func (p *pinner) pin(ctx context.Context, caller *local.Caller, r *pb.ViewRequest) (*pb.ViewGrant, error) {
 	if r.Pin == "" {
 		return nil, errors.New("a pin needs a name")
 	}
 	request := leaseFor(caller, r)
-	request.Afresh = true
+	request.Afresh, request.Lifetime, request.Like = true, time.Duration(r.LifetimeNanos), r.Like
 	// A pin with a bad subtree is withdrawn, which can't bring back an unclaimed pin that it has ended. So one without a name goes first.
 	var unfit error
 	if request.DespiteRestore && request.Subtree != "" {
 		_, unfit = p.openAndClose(ctx, caller, lease.Request{Subtree: request.Subtree, Owner: request.Owner})
 		request.DespiteRestore = unfit == nil
 	}
-	pin, err := p.openAndClose(ctx, caller, request)
+	grant, err := p.openAndClose(ctx, caller, request)
 	if err != nil {
 		return nil, cmp.Or(unfit, err)
 	}
-	return pin, nil
+	return grant, nil
 }
 
-func (p *pinner) openAndClose(ctx context.Context, caller *local.Caller, r lease.Request) (*pb.Pin, error) {
+func (p *pinner) openAndClose(ctx context.Context, caller *local.Caller, r lease.Request) (*pb.ViewGrant, error) {
 	o, err := p.open(ctx, caller, r, view.Options{})
 	if err != nil {
 		return nil, err
 	}
 	o.view.Close()
-	return o.lease.Pin(), o.lease.Release(ctx)
+	grant := &pb.ViewGrant{View: &pb.AgentView{Pin: o.lease.Pin()}, Outcome: Made}
+	if !o.lease.Made() {
+		grant.Outcome = Joined
+	} else if o.lease.Pin().Replaces != "" {
+		grant.Outcome = Afresh
+	}
+	return grant, o.lease.Release(ctx)
 }

@@ -153,8 +153,7 @@ func (s service) Pin(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, err
 	if err := checkRequest(r); err != nil {
 		return nil, err
 	}
-	pin, err := s.pin(ctx, local.CallerOf(ctx), r)
-	return &pb.ViewGrant{View: &pb.AgentView{Pin: pin}}, err
+	return s.pin(ctx, local.CallerOf(ctx), r)
 }
 
 func (s service) Status(ctx context.Context, _ *pb.Empty) (*pb.AgentStatus, error) {

@@ -44,8 +44,8 @@ type outageError struct{ error }
 // process's mount namespace, and writes the variables that the step should get. The
 // view lasts as long as the step. In an outage, a job whose script has yet to start
 // is requeued if Slurm allows it. For a prolog or an epilog, it writes or retires the
-// job's record.
-func Attach(ctx context.Context, cfg *config.Config, options Options, description io.Reader, variables io.Writer) error {
+// job's record. For a submission, it checks the flags, and needs no config.
+func Attach(ctx context.Context, loadConfig func() (*config.Config, error), options Options, description io.Reader, variables io.Writer) error {
 	if !filepath.IsAbs(options.At) || filepath.Clean(options.At) == "/" {
 		return errors.New("--at must be an absolute path below /; correct it in plugstack.conf")
 	}
@@ -57,7 +57,13 @@ func Attach(ctx context.Context, cfg *config.Config, options Options, descriptio
 	if err != nil {
 		return err
 	}
-	if cfg.Agent == nil {
+	if s.hook == "submit" {
+		return s.checkFlags(options.At)
+	}
+	cfg, err := loadConfig()
+	if err != nil {
+		return err
+	} else if cfg.Agent == nil {
 		return errors.New("the config has no [agent] section; give a worker's config in plugstack.conf")
 	}
 	switch s.hook {
@@ -143,11 +149,9 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 		return nil, nil, fmt.Errorf("job %s wasn't submitted with the subtree %.300q that this step asks for; leave out --farsnap-subtree, and unset %s",
 			s.job, asked, subtreeVariable)
 	}
-	var maxAge config.Duration
-	if asked := cmp.Or(s.env[maxAgeVariable], r.MaxAge); asked != "" {
-		if err := maxAge.Set(asked[:min(len(asked), maxNameBytes)]); err != nil {
-			return nil, nil, fmt.Errorf("--farsnap-max-age: %w", err)
-		}
+	maxAge, err := parseMaxAge(cmp.Or(s.env[maxAgeVariable], r.MaxAge))
+	if err != nil {
+		return nil, nil, err
 	}
 	stepd, err := s.openStepd()
 	if err != nil {

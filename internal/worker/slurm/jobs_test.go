@@ -177,6 +177,14 @@ func TestFlagsAndUsers(t *testing.T) {
 		j.open()
 		j.awaitLines(r.newest(), r.newest())
 	})
+	t.Run("sbatch refuses a bad flag at once", func(t *testing.T) {
+		for flag, reason := range map[string]string{
+			"pin=my pin": "can't name a pin", "pin=@nosuchuser/x": "has no user", "max-age=30": "is not a duration", "subtree=a/../b": "is not a subtree",
+			"writable-size=1GiB": "needs --farsnap-writable",
+		} {
+			refused(t, r.as(t, alice, "sbatch", "--farsnap-"+flag, "--wrap", "true"), reason)
+		}
+	})
 	t.Run("a bad name fails the job and does nothing else", func(t *testing.T) {
 		for _, name := range []string{"--at=/etc", "$(touch " + r.scratch + "/ran)", "a\nuid=0", strings.Repeat("x", 900)} {
 			refused(t, r.as(t, alice, "srun", "--farsnap-pin="+name, "touch", r.scratch+"/ran"), "can't name a pin")

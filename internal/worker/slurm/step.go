@@ -35,7 +35,7 @@ const maxDescription = 2 << 20
 // step is one job step on this node. For the job's prolog or epilog, it has only
 // the first three fields.
 type step struct {
-	hook      string // "prolog", "step", "save" or "epilog"
+	hook      string // "submit", "prolog", "step", "save" or "epilog"
 	job       string
 	submitted record       // without Own
 	alloc     bool         // PrologFlags has Alloc
@@ -80,6 +80,9 @@ func readStep(r io.Reader) (*step, error) {
 		case err == nil:
 			numbers[name] = uint32(number)
 		}
+	}
+	if s.hook == "submit" {
+		return s, nil
 	}
 	needed := []string{"job", "alloc", "batch", "pid", "uid"}
 	if s.hook == "prolog" || s.hook == "epilog" {

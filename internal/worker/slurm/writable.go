@@ -49,33 +49,39 @@ func (w writable) addVariables(flags map[string]string) {
 	}
 }
 
-// askForLayer adds the job's layer, if it has one, to a step's request.
-func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) error {
-	w := s.submitted.Writable
+// request returns nil for a job without a layer.
+func (w writable) request() (*pb.Writable, error) {
 	var size config.Size
 	if w.Size != "" {
 		if err := size.Set(w.Size); err != nil {
-			return fmt.Errorf("--farsnap-writable-size: %w", err)
+			return nil, fmt.Errorf("--farsnap-writable-size: %w", err)
 		}
 	}
+	switch kept := len(w.Dir) > 0 && string(w.Dir) != os.DevNull; {
+	case w.Rebase && !kept:
+		return nil, errors.New("--farsnap-writable-rebase needs --farsnap-writable=DIR")
+	case w.Size != "" && (len(w.Dir) == 0 || size <= 0):
+		return nil, errors.New("--farsnap-writable-size needs --farsnap-writable, and a size such as 10GiB")
+	case len(w.Dir) == 0:
+		return nil, nil
+	case kept:
+		return &pb.Writable{Size: int64(size), Rebase: w.Rebase, Keep: w.Dir}, nil
+	}
+	return &pb.Writable{Size: int64(size)}, nil
+}
+
+// askForLayer adds the job's layer, if it has one, to a step's request.
+func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) (err error) {
+	w := s.submitted.Writable
 	for name, value := range map[string]string{writableVariable: string(w.Dir), sizeVariable: w.Size} {
 		if asked := s.env[name]; asked != "" && asked != value {
 			return fmt.Errorf("job %s wasn't submitted with the layer that this step asks for; give the --farsnap-writable flags to sbatch or salloc only, and don't set %s", s.job, name)
 		}
 	}
-	kept := len(w.Dir) > 0 && string(w.Dir) != os.DevNull
-	switch {
-	case w.Rebase && !kept:
-		return errors.New("--farsnap-writable-rebase needs --farsnap-writable=DIR")
-	case w.Size != "" && (len(w.Dir) == 0 || size <= 0):
-		return errors.New("--farsnap-writable-size needs --farsnap-writable, and a size such as 10GiB")
-	case len(w.Dir) == 0:
-		return nil
+	if r.Writable, err = w.request(); r.Writable == nil {
+		return err
 	}
-	r.Writable = &pb.Writable{Size: int64(size), Rebase: w.Rebase, JobFile: recordPath(cfg, s.job, live)}
-	if kept {
-		r.Writable.Keep = w.Dir
-	}
+	r.Writable.JobFile = recordPath(cfg, s.job, live)
 	r.LookAhead = s.submitted.LookAhead // A step with options of its own would get another view than the layer lies over.
 	if gids := r.Borrower.Gids; len(gids) > 0 && gids[len(gids)-1] != gids[0] {
 		r.Borrower.Gids = append(slices.Clip(gids), gids[0]) // The agent takes the last for the primary group.

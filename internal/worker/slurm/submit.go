@@ -1,0 +1,39 @@
+package slurm
+
+import (
+	"fmt"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/rpc/pb"
+)
+
+// checkFlags runs where a job is submitted, and refuses what is sure to fail once it starts. It asks nobody.
+func (s *step) checkFlags(at string) error {
+	if name := s.env[pinVariable]; name != "" {
+		full, err := lease.ResolveName(name)
+		if _, plain := pb.SplitName(full, 0); err == nil {
+			err = pb.CheckName(plain)
+		}
+		if err != nil {
+			return fmt.Errorf("--farsnap-pin: %w", err)
+		}
+	}
+	if _, err := subtreesOf(s.env[subtreeVariable], at).Clean(); err != nil {
+		return fmt.Errorf("--farsnap-subtree: %w", err)
+	}
+	if _, err := parseMaxAge(s.env[maxAgeVariable]); err != nil {
+		return err
+	}
+	_, err := writable{Dir: []byte(s.env[writableVariable]), Size: s.env[sizeVariable], Rebase: s.env[rebaseVariable] == "1"}.request()
+	return err
+}
+
+func parseMaxAge(text string) (maxAge config.Duration, _ error) {
+	if text != "" {
+		if err := maxAge.Set(text[:min(len(text), maxNameBytes)]); err != nil {
+			return 0, fmt.Errorf("--farsnap-max-age: %w", err)
+		}
+	}
+	return maxAge, nil
+}
