@@ -20,6 +20,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -28,6 +29,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/pulse"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 )
@@ -119,8 +121,12 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		f.site.Close()
 		return nil, err
 	}
+	owner := lease.OwnerOf(uint32(os.Getuid()))
+	var task atomic.Pointer[pulse.Task]
+	task.Store(&pulse.Task{User: owner, Pin: options.Pin})
+	pulse.Start(f.site, func() []pulse.Task { return []pulse.Task{*task.Load()} })
 	f.lease, err = f.leases.Acquire(ctx, lease.Request{
-		Name: options.Pin, Subtree: string(tree.JoinSubtrees(subtrees...)), Owner: lease.OwnerOf(uint32(os.Getuid())), MaxAge: options.MaxAge,
+		Name: options.Pin, Subtree: string(tree.JoinSubtrees(subtrees...)), Owner: owner, MaxAge: options.MaxAge,
 	})
 	if err == nil {
 		host := view.NewHost(f.site, cmp.Or(options.CacheSize, defaultCacheSize))
@@ -132,6 +138,7 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 		f.leases.Finish(f.site.Close)
 		return nil, err
 	}
+	task.Store(&pulse.Task{User: owner, View: f.view, Lease: f.lease})
 	if behind := f.lease.Behind(); behind != "" {
 		slog.Warn("the snapshot is far behind", "how", behind)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -20,24 +22,34 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "unpin NAME... | --all",
+		Use:   "unpin NAME... | --all | --host HOST | --abandoned",
 		Short: "End pins, so that the source can let their snapshots go",
 		Long: `End pins, so that the source can let their snapshots go. Only a pin's owner or
 root may, and root gives another user's as @USER/NAME. A worker that asks for the
-name afterwards gets an error, until pin starts the name afresh.`,
-		Example: "  farsnap unpin job-42\n  farsnap unpin --all --user ada --unrenewed 1h",
+name afterwards gets an error, until pin starts the name afresh.
+
+--host and --abandoned clear up after dead workers. For root they take every user's
+pins. Without --all they spare those that are in use, or kept by pin --for.`,
+		Example: "  farsnap unpin job-42\n  farsnap unpin --all --user ada --unrenewed 1h\n  farsnap unpin --host 'spot-*'",
 	}
 	flags := cmd.Flags()
 	byID := flags.Bool("id", false, "the arguments are pins' ids, which no later pin of that name shares")
-	all := flags.Bool("all", false, "end all of your pins, those of running jobs too")
-	user := flags.String("user", "", "with --all, for root: end this `user`'s pins instead")
-	var unrenewed config.Duration
-	flags.Var(&unrenewed, "unrenewed", "with --all: only the pins that no job has used for this long")
+	var chosen pinChoice
+	flags.BoolVar(&chosen.all, "all", false, "end all of your pins, those of running jobs too")
+	flags.StringArrayVar(&chosen.hosts, "host", nil, "end the pins that were made on this `host`, which may be a glob; may be repeated")
+	flags.BoolVar(&chosen.abandoned, "abandoned", false, "end the pins without a name that their workers have stopped renewing")
+	flags.StringVar(&chosen.user, "user", "", "with those, for root: only this `user`'s pins")
+	flags.Var(&chosen.unrenewed, "unrenewed", "with those: only the pins that no job has used for this long, and that pin --for doesn't keep")
 	cmd.Args = func(_ *cobra.Command, args []string) error {
+		for _, host := range chosen.hosts {
+			if _, err := path.Match(host, ""); err != nil || host == "" {
+				return fmt.Errorf("--host %.80q is neither a host's name nor a glob such as 'gpu-*'", host)
+			}
+		}
 		switch {
-		case *all == (len(args) > 0):
-			return errors.New("give either the names of pins or --all")
-		case !*all && (*user != "" || unrenewed != 0):
+		case chosen.many() == (len(args) > 0):
+			return errors.New("give either the names of pins or --all, --host or --abandoned")
+		case !chosen.many() && (chosen.user != "" || chosen.unrenewed != 0):
 			return errors.New("--user and --unrenewed go with --all; give one pin of another user as @USER/NAME")
 		}
 		return nil
@@ -50,12 +62,8 @@ name afterwards gets an error, until pin starts the name afresh.`,
 		defer conn.Close()
 		defer sayIfWaiting(cmd)()
 		u := unpinner{pb.NewControlClient(conn), lease.OwnerOf(uint32(os.Getuid()))}
-		if *all {
-			count, err := u.all(cmd.Context(), *user, time.Duration(unrenewed))
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "ended", english.Plural(count, "pin", ""))
-			}
-			return err
+		if chosen.many() {
+			return u.many(cmd.Context(), chosen, cmd.OutOrStdout())
 		}
 		for _, arg := range args {
 			err = errors.Join(err, u.one(cmd.Context(), arg, *byID))
@@ -100,18 +108,47 @@ func (u unpinner) checkID(ctx context.Context, id string) error {
 	return agent.Plain(err)
 }
 
-// all ends pins by id, so that a call which is repeated ends none that was made since.
-func (u unpinner) all(ctx context.Context, user string, unrenewed time.Duration) (count int, err error) {
-	uid := u.caller.Uid
-	if user != "" {
-		if uid, err = lease.LookupUser(user); err != nil {
-			return 0, err
+// pinChoice is the flags that choose many pins.
+type pinChoice struct {
+	all, abandoned bool
+	hosts          []string
+	user           string
+	unrenewed      config.Duration
+}
+
+func (c pinChoice) many() bool { return c.all || c.byWorker() }
+
+func (c pinChoice) byWorker() bool { return c.abandoned || len(c.hosts) > 0 }
+
+// matches judges only a pin's worker.
+func (c pinChoice) matches(pin *pb.Pin) bool {
+	madeThere := func(host string) bool {
+		matched, _ := path.Match(host, pin.Owner.GetHost()) // The pattern has been checked.
+		return matched
+	}
+	return (len(c.hosts) == 0 || slices.ContainsFunc(c.hosts, madeThere)) && (!c.abandoned || pin.IsAbandoned(pin.IdleSeconds))
+}
+
+// many ends pins by id, so that a call which is repeated ends none that was made since.
+func (u unpinner) many(ctx context.Context, c pinChoice, out io.Writer) (err error) {
+	uid, everybody := u.caller.Uid, u.caller.Uid == 0 && c.user == "" && c.byWorker()
+	if c.user != "" {
+		if uid, err = lease.LookupUser(c.user); err != nil {
+			return err
 		}
 	}
+	unrenewed := time.Duration(c.unrenewed)
+	if !c.all || c.abandoned {
+		unrenewed = max(unrenewed, time.Nanosecond) // The site knows how long a pin in use can go without a renewal.
+	}
 	listed, err := lease.List(ctx, u.control)
-	request := &pb.UnpinRequest{Caller: u.caller, UnrenewedNanos: int64(unrenewed)}
+	request, spared := &pb.UnpinRequest{Caller: u.caller, UnrenewedNanos: int64(unrenewed)}, 0
 	for _, pin := range listed {
-		if pin.Owner.GetUid() == uid && time.Duration(pin.IdleSeconds)*time.Second >= unrenewed {
+		switch {
+		case !everybody && pin.Owner.GetUid() != uid || !c.matches(pin):
+		case unrenewed > 0 && (time.Duration(pin.IdleSeconds)*time.Second < unrenewed || pin.LifetimeNanos > 0):
+			spared++
+		default:
 			request.Ids = append(request.Ids, pin.Id)
 		}
 	}
@@ -119,5 +156,12 @@ func (u unpinner) all(ctx context.Context, user string, unrenewed time.Duration)
 	if len(request.Ids) > 0 {
 		reply, err = u.control.Unpin(ctx, request)
 	}
-	return len(request.Ids) - len(reply.GetSpared()), agent.Plain(err)
+	if err != nil {
+		return agent.Plain(err)
+	}
+	fmt.Fprintln(out, "ended", english.Plural(len(request.Ids)-len(reply.GetSpared()), "pin", ""))
+	if spared += len(reply.GetSpared()); spared > 0 && !c.all && c.unrenewed == 0 {
+		fmt.Fprintf(out, "spared %d that --for keeps, or that were in use in the last two minutes or so; --all ends those too\n", spared)
+	}
+	return nil
 }

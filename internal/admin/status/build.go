@@ -1,9 +1,9 @@
 package status
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"farsnap/internal/rpc/pb"
@@ -65,6 +65,7 @@ func (r *Report) fromSource(s *pb.SourceReport) {
 		}
 	}
 	r.addSource(s, 0)
+	r.sortJobs()
 }
 
 // addSource comes after the head and the pins.
@@ -102,19 +103,12 @@ func (r *Report) addLink(l *pb.LinkReport) {
 	for _, class := range l.GetClasses() {
 		r.Link.Classes[class.Name] = use(class)
 	}
-	type key struct{ uid, name string }
-	places := map[key]int{}
-	for i, job := range r.Jobs {
-		places[key{fmt.Sprint(job.uid), job.Name}] = i
-	}
+	find := r.jobFinder()
 	for _, job := range l.GetJobs() {
-		if i, pinned := places[key{job.Uid, job.Name}]; pinned {
-			r.Jobs[i].Link = use(job)
-		} else {
-			r.Jobs = append(r.Jobs, Job{Name: job.Name, Link: use(job)})
+		uid, err := strconv.ParseUint(job.Uid, 10, 32)
+		if err != nil { // It is the site's own work.
+			uid = pb.Anybody
 		}
+		find(uint32(uid), job.Name).Link = use(job)
 	}
-	slices.SortStableFunc(r.Jobs, func(a, b Job) int {
-		return cmp.Or(cmp.Compare(b.Link.BytesPerSecond, a.Link.BytesPerSecond), cmp.Compare(b.Link.WireBytes, a.Link.WireBytes))
-	})
 }

@@ -32,11 +32,13 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 	for _, pin := range survey.Pins {
 		r.Jobs = append(r.Jobs, Job{uid: pin.Owner.GetUid(), Name: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()})
 	}
+	r.addFleet(survey.Fleet)
 	var best *pb.ReplicaReport
 	if len(reports) > 0 {
 		best = reports[0]
 		r.addReplication(reports)
 	}
+	r.sortJobs()
 	r.addCatalogs(survey.Catalogs, best)
 	r.addMirrors(survey.Mirrors)
 	r.addStores(survey.Stores, best.GetControl().GetWitnesses())

@@ -24,6 +24,7 @@ type Report struct {
 	Source     *Source   `json:"source"`
 	Link       *Link     `json:"link"`
 	Stores     *Stores   `json:"stores"` // nil at the source
+	Fleet      *Fleet    `json:"fleet"`  // likewise
 	// OldestWaitSeconds is the age of the oldest read that waits for the source.
 	OldestWaitSeconds float64 `json:"oldest_wait_seconds"`
 
@@ -158,4 +159,11 @@ type Job struct {
 	User     string `json:"user"`
 	Snapshot uint64 `json:"snapshot"` // 0 if no pin of it is known
 	Link     Use    `json:"link"`
+
+	Workers int64 `json:"workers"` // that have a view of it
+	Waiting int64 `json:"waiting"` // of those
+	// State is the last of States that any of them has. Host has had it for longest, which is StateSeconds.
+	State        string `json:"state,omitzero"`
+	Host         string `json:"host,omitzero"`
+	StateSeconds int64  `json:"state_seconds,omitzero"`
 }

@@ -33,15 +33,14 @@ func (r *Report) Print(w io.Writer) {
 	for _, fact := range r.Facts() {
 		line(fact.Name, fact.Text)
 	}
-	for _, table := range r.Tables() {
+	for _, table := range r.Tables(maxRows) {
 		line()
 		fmt.Fprintln(out, strings.ToUpper(strings.Join(table.Columns, "\t")))
-		for i, row := range table.Rows {
-			if i == maxRows && table.Long {
-				line(fmt.Sprintf("and %d more; --json lists them all", len(table.Rows)-i))
-				break
-			}
+		for _, row := range table.Rows {
 			line(row...)
+		}
+		if table.More > 0 {
+			line(fmt.Sprintf("and %d more; --json lists them all", table.More))
 		}
 	}
 }

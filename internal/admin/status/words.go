@@ -48,6 +48,10 @@ func (r *Report) Facts() []Fact {
 	if s := r.Stores; s != nil {
 		add("Stores", "%s", s.text())
 	}
+	if f := r.Fleet; f != nil {
+		add("Workers", "%s", f.text())
+		add("Supply", "%s", f.supplyText())
+	}
 	if r.OldestWaitSeconds > 0 {
 		add("Waiting", "the oldest read has waited %s for the source", Span(r.OldestWaitSeconds))
 	}
@@ -140,12 +144,12 @@ type Table struct {
 	Title   string
 	Columns []string
 	Rows    [][]string
-	// Long means that there may be thousands of rows, of which the first matter most.
-	Long bool
+	limit   int // unless 0, there may be thousands of rows, of which the first matter most
+	More    int // rows that were left out
 }
 
-// Tables returns those that have rows. Names from users are quoted.
-func (r *Report) Tables() []Table {
+// Tables returns those that have rows, with at most maxRows of a long one. Names from users are quoted.
+func (r *Report) Tables(maxRows int) []Table {
 	use := func(u Use) []string {
 		return []string{config.Rate(u.BytesPerSecond).String(), size(u.WireBytes), size(u.QueuedBytes)}
 	}
@@ -155,11 +159,12 @@ func (r *Report) Tables() []Table {
 			classes.add(append([]string{name}, use(r.Link.Classes[name])...)...)
 		}
 	}
-	jobs := Table{Title: "Jobs", Long: true, Columns: []string{"Job", "User", "Snapshot", "Rate", "Sent", "Queued"}}
-	for _, j := range r.Jobs {
-		jobs.add(append([]string{strconv.Quote(j.Name), quoted(j.User), number(j.Snapshot)}, use(j.Link)...)...)
+	jobs := Table{Title: "Jobs", limit: maxRows, Columns: []string{"Job", "User", "Snapshot", "Rate", "Sent", "Queued", "Workers", "State"}}
+	jobs.More = max(len(r.Jobs)-maxRows, 0)
+	for _, j := range r.Jobs[:len(r.Jobs)-jobs.More] {
+		jobs.add(slices.Concat([]string{quoted(j.Name), j.userText(), number(j.Snapshot)}, use(j.Link), []string{number(uint64(j.Workers)), j.stateText()})...)
 	}
-	holds := Table{Title: "Holds", Long: true, Columns: []string{"Hold", "Age", "Size", "Frees", "Pins", "Why"}}
+	holds := Table{Title: "Holds", limit: maxRows, Columns: []string{"Hold", "Age", "Size", "Frees", "Pins", "Why"}}
 	for _, h := range r.Holds {
 		holds.add(number(h.Number), Span(h.AgeSeconds), size(h.Bytes), size(h.ExclusiveBytes), strconv.Itoa(len(h.Pins)+h.UnnamedPins), strings.Join(h.Reasons, ", "))
 	}
@@ -175,10 +180,16 @@ func (r *Report) Tables() []Table {
 	if c := r.DiskCache; c != nil {
 		cache.add(size(c.UsedBytes)+" of "+size(c.CapacityBytes), humanize.Comma(c.Blocks))
 	}
-	return slices.DeleteFunc([]Table{classes, jobs, holds, nodes, views, cache}, func(t Table) bool { return len(t.Rows) == 0 })
+	return slices.DeleteFunc([]Table{r.Fleet.table(), jobs, classes, holds, nodes, views, cache}, func(t Table) bool { return len(t.Rows) == 0 })
 }
 
-func (t *Table) add(cells ...string) { t.Rows = append(t.Rows, cells) }
+func (t *Table) add(cells ...string) {
+	if t.limit > 0 && len(t.Rows) == t.limit {
+		t.More++
+	} else {
+		t.Rows = append(t.Rows, cells)
+	}
+}
 
 func (n Node) contents() string {
 	switch {

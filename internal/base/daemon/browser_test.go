@@ -56,7 +56,7 @@ func TestThePageInABrowser(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, _ = s.Hydrate(ctx, site.Ask{Job: name}, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}})
-		return strings.Count(get(t, url), `d="M`) == 8
+		return strings.Count(get(t, url), `d="M`) == 14
 	}, 40*time.Second, 200*time.Millisecond, "every series gets a line")
 	// Only now: with a store down, a read of a block that the source lacks would wait for it.
 	require.NoError(t, l.Kill("store-1"))
@@ -79,8 +79,8 @@ func TestThePageInABrowser(t *testing.T) {
 		}
 	}
 	assert.Equal(t, []string{"farsnap: problems (1)"}, texts["title"])
-	assert.Equal(t, []string{"Lag", "Link use", "Hit rate", "Link", "Jobs", "Holds", "Nodes"}, texts["h2"])
-	assert.Len(t, texts["svg"], 3)
+	assert.Equal(t, []string{"Lag", "Link use", "Hit rate", "Workers", "Workers' bytes, from", "States", "Jobs", "Link", "Holds", "Nodes"}, texts["h2"])
+	assert.Len(t, texts["svg"], 5)
 	assert.Contains(t, fmt.Sprint(texts["strong"]), `store "store-1"`)
 	assert.Subset(t, texts["td"], []string{`"train-7"`, fmt.Sprintf("%q", name), fmt.Sprintf("%q", name+"\x1b"), "leader", "unreachable"})
 	assert.Empty(t, texts["script"])

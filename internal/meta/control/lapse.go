@@ -136,7 +136,7 @@ func (n *Node) keepTime(ctx context.Context) {
 	var lapsing errgroup.Group // It may wait for the stores, and the rest mustn't.
 	lapsing.SetLimit(1)
 	ctx, cancel := context.WithCancel(ctx)
-	defer func() { cancel(); _ = lapsing.Wait() }() // Each tick has tried again.
+	defer func() { cancel(); _ = lapsing.Wait(); n.abandoned.Store(nil) }() // Each tick has tried again.
 	for next := time.Duration(0); ctx.Err() == nil; {
 		var now time.Duration
 		err := n.member.Do(ctx, func(tx *quorum.Tx) error {
@@ -171,11 +171,15 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 	err := n.withPins(ctx, func(tx *quorum.Tx, live pinset.Set) {
 		now, due = uptime(tx), nil
 		stamps, lost := maps.Collect(quorum.List[wrapperspb.Int64Value](tx, renewPrefix)), n.lostUntil(tx)
+		var abandoned []string
 		for _, pin := range live.List() {
-			if tooOld(pin, max(time.Duration(stamps[pin.Id].GetValue()), lost)) && (!pin.Overdue || lapseIsSeen(tx, pin)) {
+			if stamp := max(time.Duration(stamps[pin.Id].GetValue()), lost); tooOld(pin, stamp) && (!pin.Overdue || lapseIsSeen(tx, pin)) {
 				due = append(due, pin)
+			} else if pin.IsAbandoned(int64(n.idle(now, stamp) / time.Second)) {
+				abandoned = append(abandoned, pin.Id)
 			}
 		}
+		n.abandoned.Store(&abandoned)
 	})
 	if err != nil || len(due) == 0 {
 		return err

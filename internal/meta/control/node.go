@@ -78,6 +78,7 @@ type Node struct {
 	site      *siteCopy
 	enrolling chan enrolment
 	granting  *semaphore.Weighted
+	abandoned atomic.Pointer[[]string] // pins' ids, while this node leads
 	live      atomic.Pointer[livePins] // as last read
 	witnesses atomic.Pointer[[]string]
 	source    atomic.Pointer[pb.SourceNews]
@@ -118,6 +119,7 @@ func Start(ctx context.Context, cfg *config.Config, id *wire.Identity) (*Node, e
 func (n *Node) Register(server *wire.Server) {
 	n.member.Register(server)
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
+	server.Register(&pb.Fleet_ServiceDesc, fleet{workers: &n.workers}, wire.Access{"Beat": {pki.Worker}, "Sum": site})
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
 		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site, "ReadSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},

@@ -54,6 +54,7 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 			}
 		}
 		refusals = append(n.room().problems(tx, live), n.amnesiaProblems(tx, unclaimed)...)
+		refusals = append(refusals, n.abandonedProblems(live)...)
 	})
 	report := <-surveyed
 	problem := func(what, remedy string) {

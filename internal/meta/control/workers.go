@@ -21,8 +21,14 @@ import (
 // workers are the agents and library clients that follow the site through this node.
 // Each follows it through one node at a time, so listing them costs them nothing.
 type workers struct {
-	mu  sync.Mutex
-	all map[*pb.Worker]bool
+	mu       sync.Mutex
+	all      map[*pb.Worker]doing
+	newest   map[string]*pb.Worker // by follower
+	supplied pb.Supply
+
+	summing sync.Mutex
+	sum     *pb.FleetReport
+	summed  time.Time
 }
 
 // add lists the caller, if it is a worker, until remove is called.
@@ -35,16 +41,22 @@ func (ws *workers) add(ctx context.Context) (remove func()) {
 	if p, ok := peer.FromContext(ctx); ok {
 		w.Address, _, _ = net.SplitHostPort(p.Addr.String())
 	}
+	return ws.list(w)
+}
+
+func (ws *workers) list(w *pb.Worker) (remove func()) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.all == nil {
-		ws.all = map[*pb.Worker]bool{}
+		ws.all, ws.newest = map[*pb.Worker]doing{}, map[string]*pb.Worker{}
 	}
-	ws.all[w] = true
+	ws.all[w], ws.newest[w.Follower] = doing{}, w
 	return func() {
 		ws.mu.Lock()
 		defer ws.mu.Unlock()
-		delete(ws.all, w)
+		if delete(ws.all, w); ws.newest[w.Follower] == w {
+			delete(ws.newest, w.Follower)
+		}
 	}
 }
 

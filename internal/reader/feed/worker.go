@@ -28,9 +28,14 @@ const (
 	joinTimeout = 5 * time.Second
 )
 
-var servedBytes = promauto.NewCounter(prometheus.CounterOpts{
+var servedBytes atomic.Int64
+
+// PassedOn returns the bytes of feeds that this process has sent to other workers.
+func PassedOn() int64 { return servedBytes.Load() }
+
+var _ = promauto.NewCounterFunc(prometheus.CounterOpts{
 	Name: "farsnap_neighbour_served_bytes_total", Help: "Bytes of feeds that this worker passed on to other workers.",
-})
+}, func() float64 { return float64(PassedOn()) })
 
 // Site is what feeds need of a site.Site.
 type Site interface {
@@ -63,7 +68,7 @@ func NewWorker(ctx context.Context, s Site, network Network) *Worker {
 	w := &Worker{site: s, parents: newParents(network, s.Stretch), members: lru.New[list.Feed, *member](maxJoined)}
 	w.address.Store(new(""))
 	w.Packs = newPacks(ctx, s, 0, w.fetch)
-	w.maySend, w.sent = w.mayPassOn, func(bytes int) { servedBytes.Add(float64(bytes)) }
+	w.maySend, w.sent = w.mayPassOn, func(bytes int) { servedBytes.Add(int64(bytes)) }
 	return w
 }
 

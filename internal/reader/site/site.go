@@ -47,6 +47,8 @@ type Site struct {
 	// unanswered is how long calls have waited for catalog nodes since one last answered.
 	unanswered atomic.Int64
 
+	pulse atomic.Pointer[func() *pb.Pulse] // see SendPulses
+
 	detector detector
 	latency  average // as in Peer, of all stores
 	stretch  stretch
@@ -261,6 +263,9 @@ func (s *Site) pauseSince(began time.Time) time.Duration {
 func (s *Site) follow(p *Peer, follower string, heard *time.Time) error {
 	patience := func() time.Duration { return s.Stretch(min(max(time.Since(*heard)/3, catalogTimeout), maxSlack)) }
 	ctx, cancel := context.WithCancel(s.ctx)
+	var beating sync.WaitGroup
+	beating.Go(func() { s.beat(ctx, p, follower) })
+	defer beating.Wait()
 	defer cancel()
 	silence := time.AfterFunc(patience(), cancel)
 	defer silence.Stop()

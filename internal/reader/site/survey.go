@@ -114,7 +114,11 @@ func (s *Site) survey(ctx context.Context, listPins func(context.Context, pb.Pin
 	}
 
 	var first sync.Once
-	for _, m := range members.Catalogs {
+	fleets := make([]*pb.FleetReport, len(members.Catalogs))
+	for i, m := range members.Catalogs {
+		calls.Go(func() {
+			fleets[i], _, _ = askStatus[pb.FleetReport](ctx, surveyTimeout, s.CatalogNode(m.Address), pb.Fleet_Sum_FullMethodName)
+		})
 		answer := &pb.CatalogAnswer{Member: m}
 		survey.Catalogs = append(survey.Catalogs, answer)
 		calls.Go(func() {
@@ -130,6 +134,7 @@ func (s *Site) survey(ctx context.Context, listPins func(context.Context, pb.Pin
 		})
 	}
 	calls.Wait()
+	survey.Fleet = pb.SumFleets(fleets)
 	markSlow(survey)
 	return survey
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"farsnap/internal/reader/memory"
+	"farsnap/internal/rpc/pb"
 )
 
 // Stats is what a view has done so far.
@@ -61,19 +62,29 @@ type Prefetched struct {
 
 func total(t *memory.Tally) Prefetched { return Prefetched{t.FetchedBytes.Load(), t.ReadBytes.Load()} }
 
-var (
-	suppliedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+// What all views of this process have taken.
+var fromSite, fromDisk, fromPool = suppliedFrom("site"), suppliedFrom("disk"), suppliedFrom("pool")
+
+func suppliedFrom(place string) *atomic.Int64 {
+	var bytes atomic.Int64
+	promauto.NewCounterFunc(prometheus.CounterOpts{
 		Name: "farsnap_view_supplied_bytes_total", Help: "Bytes that this worker's views have taken, by where they came from.",
-	}, []string{"from"})
-	fromSite, fromDisk, fromPool = suppliedBytes.WithLabelValues("site"), suppliedBytes.WithLabelValues("disk"), suppliedBytes.WithLabelValues("pool")
-)
+		ConstLabels: prometheus.Labels{"from": place},
+	}, func() float64 { return float64(bytes.Load()) })
+	return &bytes
+}
+
+// Supplied returns those counts.
+func Supplied() *pb.Supply {
+	return &pb.Supply{Site: fromSite.Load(), Pool: fromPool.Load(), Disk: fromDisk.Load()}
+}
 
 // supplied counts a view's bytes from one place.
 type supplied struct{ atomic.Int64 }
 
-func (s *supplied) add(all prometheus.Counter, bytes int64) {
+func (s *supplied) add(all *atomic.Int64, bytes int64) {
 	s.Add(bytes)
-	all.Add(float64(bytes))
+	all.Add(bytes)
 }
 
 type counters struct {

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/google/uuid"
+
 	"farsnap/internal/model/tree"
 )
 
@@ -119,4 +121,10 @@ func (p *Pin) HasAbandoned(move int64) bool {
 // ChangesPin reports whether the request sets what only a pin's owner may.
 func (r *PinRequest) ChangesPin() bool {
 	return r.Sharing != Sharing_SHARING_UNSET || r.LifetimeNanos != 0
+}
+
+// IsAbandoned reports whether a pin that has been idle so long would have ended with its view, had its
+// worker lived. Jobs' pins have UUIDs, but those that the site makes itself don't.
+func (p *Pin) IsAbandoned(idleSeconds int64) bool {
+	return p.Name == "" && idleSeconds >= AbandonedSeconds && uuid.Validate(p.Id) == nil
 }

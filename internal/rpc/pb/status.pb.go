@@ -29,6 +29,7 @@ type SiteSurvey struct {
 	Stores        []*StoreAnswer         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	Pins          []*Pin                 `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`         // none without a majority
 	Problems      []*Problem             `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"` // of the machine that asked
+	Fleet         *FleetReport           `protobuf:"bytes,17,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +95,13 @@ func (x *SiteSurvey) GetPins() []*Pin {
 func (x *SiteSurvey) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *SiteSurvey) GetFleet() *FleetReport {
+	if x != nil {
+		return x.Fleet
 	}
 	return nil
 }
@@ -503,14 +511,15 @@ var File_farsnap_v2_status_proto protoreflect.FileDescriptor
 const file_farsnap_v2_status_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v2/status.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x18farsnap/v2/replica.proto\x1a\x16farsnap/v2/store.proto\"\xff\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x16farsnap/v2/fleet.proto\x1a\x18farsnap/v2/replica.proto\x1a\x16farsnap/v2/store.proto\"\xae\x02\n" +
 	"\n" +
 	"SiteSurvey\x125\n" +
 	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v2.CatalogAnswerR\bcatalogs\x123\n" +
 	"\amirrors\x18( \x03(\v2\x19.farsnap.v2.CatalogAnswerR\amirrors\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v2.StoreAnswerR\x06stores\x12#\n" +
 	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\"\x98\x01\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12-\n" +
+	"\x05fleet\x18\x11 \x01(\v2\x17.farsnap.v2.FleetReportR\x05fleet\"\x98\x01\n" +
 	"\rCatalogAnswer\x12*\n" +
 	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v2.MemberR\x06member\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v2.ReplicaReportR\x06report\x12\x14\n" +
@@ -572,10 +581,11 @@ var file_farsnap_v2_status_proto_goTypes = []any{
 	(*CatalogAudit)(nil),   // 6: farsnap.v2.CatalogAudit
 	(*Pin)(nil),            // 7: farsnap.v2.Pin
 	(*Problem)(nil),        // 8: farsnap.v2.Problem
-	(*Member)(nil),         // 9: farsnap.v2.Member
-	(*ReplicaReport)(nil),  // 10: farsnap.v2.ReplicaReport
-	(*StoreReport)(nil),    // 11: farsnap.v2.StoreReport
-	(*Empty)(nil),          // 12: farsnap.v2.Empty
+	(*FleetReport)(nil),    // 9: farsnap.v2.FleetReport
+	(*Member)(nil),         // 10: farsnap.v2.Member
+	(*ReplicaReport)(nil),  // 11: farsnap.v2.ReplicaReport
+	(*StoreReport)(nil),    // 12: farsnap.v2.StoreReport
+	(*Empty)(nil),          // 13: farsnap.v2.Empty
 }
 var file_farsnap_v2_status_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v2.SiteSurvey.catalogs:type_name -> farsnap.v2.CatalogAnswer
@@ -583,21 +593,22 @@ var file_farsnap_v2_status_proto_depIdxs = []int32{
 	2,  // 2: farsnap.v2.SiteSurvey.stores:type_name -> farsnap.v2.StoreAnswer
 	7,  // 3: farsnap.v2.SiteSurvey.pins:type_name -> farsnap.v2.Pin
 	8,  // 4: farsnap.v2.SiteSurvey.problems:type_name -> farsnap.v2.Problem
-	9,  // 5: farsnap.v2.CatalogAnswer.member:type_name -> farsnap.v2.Member
-	10, // 6: farsnap.v2.CatalogAnswer.report:type_name -> farsnap.v2.ReplicaReport
-	9,  // 7: farsnap.v2.StoreAnswer.member:type_name -> farsnap.v2.Member
-	11, // 8: farsnap.v2.StoreAnswer.report:type_name -> farsnap.v2.StoreReport
-	12, // 9: farsnap.v2.Surveyor.Survey:input_type -> farsnap.v2.Empty
-	5,  // 10: farsnap.v2.Auditor.Audit:input_type -> farsnap.v2.AuditRequest
-	3,  // 11: farsnap.v2.Comparer.Compare:input_type -> farsnap.v2.CompareRequest
-	0,  // 12: farsnap.v2.Surveyor.Survey:output_type -> farsnap.v2.SiteSurvey
-	6,  // 13: farsnap.v2.Auditor.Audit:output_type -> farsnap.v2.CatalogAudit
-	4,  // 14: farsnap.v2.Comparer.Compare:output_type -> farsnap.v2.CompareReply
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 5: farsnap.v2.SiteSurvey.fleet:type_name -> farsnap.v2.FleetReport
+	10, // 6: farsnap.v2.CatalogAnswer.member:type_name -> farsnap.v2.Member
+	11, // 7: farsnap.v2.CatalogAnswer.report:type_name -> farsnap.v2.ReplicaReport
+	10, // 8: farsnap.v2.StoreAnswer.member:type_name -> farsnap.v2.Member
+	12, // 9: farsnap.v2.StoreAnswer.report:type_name -> farsnap.v2.StoreReport
+	13, // 10: farsnap.v2.Surveyor.Survey:input_type -> farsnap.v2.Empty
+	5,  // 11: farsnap.v2.Auditor.Audit:input_type -> farsnap.v2.AuditRequest
+	3,  // 12: farsnap.v2.Comparer.Compare:input_type -> farsnap.v2.CompareRequest
+	0,  // 13: farsnap.v2.Surveyor.Survey:output_type -> farsnap.v2.SiteSurvey
+	6,  // 14: farsnap.v2.Auditor.Audit:output_type -> farsnap.v2.CatalogAudit
+	4,  // 15: farsnap.v2.Comparer.Compare:output_type -> farsnap.v2.CompareReply
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_status_proto_init() }
@@ -607,6 +618,7 @@ func file_farsnap_v2_status_proto_init() {
 	}
 	file_farsnap_v2_common_proto_init()
 	file_farsnap_v2_control_proto_init()
+	file_farsnap_v2_fleet_proto_init()
 	file_farsnap_v2_replica_proto_init()
 	file_farsnap_v2_store_proto_init()
 	type x struct{}

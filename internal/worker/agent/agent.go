@@ -27,6 +27,7 @@ import (
 	"farsnap/internal/base/goruntime"
 	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/pool"
+	"farsnap/internal/reader/pulse"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/worker/fusefs"
@@ -90,6 +91,7 @@ type agent struct {
 	mu       sync.Mutex
 	views    map[string]*mounted // by id
 	dead     map[string]deadView
+	starting map[*use]string // those that wait for a view, and the names of their pins
 	stopping bool
 }
 
@@ -162,7 +164,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err := os.MkdirAll(dir, 0o711); err != nil {
 		return nil, fmt.Errorf("agent.dir: %w; give a directory that root can write", err)
 	}
-	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}, dead: map[string]deadView{}}
+	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}, dead: map[string]deadView{}, starting: map[*use]string{}}
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}
@@ -202,6 +204,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	a.resume(records, devices)
 	a.layers.Resume()
 	a.leases.EndOrphans()
+	pulse.Start(a.site, a.tasks)
 	return a, mounts.Watch(a.reapUnmounted)
 }
 

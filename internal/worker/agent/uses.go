@@ -108,6 +108,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 
 // join adds u to the view that r asks for, which it mounts if need be.
 func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, u *use) (*mounted, error) {
+	defer a.noteStart(u, r.Pin)()
 	options := optionsOf(r)
 	options.User = caller.UID
 	o, err := a.open(ctx, caller, leaseFor(caller, r), options)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"farsnap/internal/admin/status"
 	"farsnap/internal/base/config"
 )
@@ -20,6 +22,10 @@ const (
 	lag     = "lag"
 	headAge = "age of the head"
 	hitRate = "hit rate"
+
+	connected = "connected"
+	busy      = "with jobs"
+	waiting   = "waiting"
 )
 
 // longestStep is the most time between two samples that a line may bridge.
@@ -41,6 +47,9 @@ func sampleOf(before, now *status.Report) sample {
 			s.values[lag] = now.LagSeconds
 		}
 	}
+	if f := now.Fleet; f != nil {
+		s.values[connected], s.values[busy], s.values[waiting] = float64(f.Workers), float64(f.Workers-f.States["idle"].Workers), float64(f.Waiting)
+	}
 	if before == nil || now.Time.Sub(before.Time) > longestStep {
 		return s
 	}
@@ -49,6 +58,13 @@ func sampleOf(before, now *status.Report) sample {
 		for name, class := range now.Link.Classes {
 			if sent := class.WireBytes - before.Link.Classes[name].WireBytes; sent >= 0 && elapsed > 0 {
 				s.values[name] = float64(sent) / elapsed
+			}
+		}
+	}
+	if b, n := before.Fleet, now.Fleet; b != nil && n != nil && b.CatalogNodes == n.CatalogNodes {
+		for name, supply := range n.Supply {
+			if got := supply.Bytes - b.Supply[name].Bytes; got >= 0 {
+				s.values[name] = float64(got) / now.Time.Sub(before.Time).Seconds()
 			}
 		}
 	}
@@ -72,12 +88,14 @@ type line struct {
 }
 
 func graphs(report *status.Report, samples []sample) []graph {
+	rate := func(v float64) string { return config.Rate(v).String() }
 	all := []graph{
 		plot("Lag", samples, 10, status.Span, lag, headAge),
-		plot("Link use", samples, 125e3, func(v float64) string { return config.Rate(v).String() }, status.Classes...),
+		plot("Link use", samples, 125e3, rate, status.Classes...),
 	}
 	if len(report.Nodes) > 0 { // The source doesn't see the stores.
-		all = append(all, plot("Hit rate", samples, 1, func(float64) string { return "100%" }, hitRate))
+		all = append(all, plot("Hit rate", samples, 1, func(float64) string { return "100%" }, hitRate),
+			plot("Workers", samples, 1, humanize.Commaf, connected, waiting, busy), plot("Workers' bytes, from", samples, 125e3, rate, status.Suppliers...))
 	}
 	return all
 }

@@ -24,6 +24,7 @@ const (
 	freshFor    = 2 * time.Second
 	span        = time.Hour
 	recordPause = 10 * time.Second
+	maxRows     = 50
 )
 
 //go:embed page.html
@@ -85,7 +86,8 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	err := layout.Execute(w, struct {
 		*status.Report
 		Graphs []graph
-	}{report, graphs(report, samples)})
+		Tables []status.Table
+	}{report, graphs(report, samples), report.Tables(maxRows)})
 	if err != nil {
 		slog.Debug("the status page was cut short", "error", err)
 	}
