@@ -80,7 +80,7 @@ func TestTimeLeftDiscountsWhatWasResumed(t *testing.T) {
 func TestTextHasNoControlCharactersAndFitsAScreen(t *testing.T) {
 	const name = "a\x1b[2J\u009b\n\tz"
 	source := &pb.SourceReport{
-		Notes: []string{name}, Problems: []*pb.Problem{{What: name, Remedy: name}}, SecondsUntilFull: 5400,
+		Notes: []string{name}, Problems: []*pb.Problem{{What: name, Remedy: name}}, TotalBytes: 1 << 30, SecondsUntilFull: 5400,
 		Destinations: []*pb.DestinationReport{{Name: name}}, Link: &pb.LinkReport{},
 	}
 	for i := range 300 {
