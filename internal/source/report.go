@@ -86,6 +86,7 @@ func (s *daemon) report() *pb.SourceReport {
 		HeldSnapshots: int64(len(s.held)), HeldBytes: space.Held, FreeBytes: space.Free, TotalBytes: space.Total,
 		HoldBudgetBytes: int64(s.cfg.HoldBudget), FreeFloorBytes: int64(s.cfg.FreeFloor), SecondsUntilFull: s.space.SecondsLeft,
 		Link: link, Notes: append(notes, s.publisher.Notes()...), Problems: s.problemsLocked(), Holds: s.retentionLocked().Holds(), TreePath: []byte(TreePath(s.cfg)),
+		PausedUnix:    s.pause.sinceUnix.Load(),
 		CatalogCopied: s.catalogCopiedLocked(),
 	}
 	for _, name := range s.knownNamesLocked() {
@@ -133,6 +134,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, serve.HungProblems(s.link)...)
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.budgetLocked().ExpiryProblems()...)
+	problems = append(problems, s.pauseProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

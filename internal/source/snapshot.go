@@ -136,6 +136,8 @@ func (s *daemon) round(ctx context.Context) error {
 			remedy := "mend that; the source keeps trying"
 			if errors.Is(err, driver.ErrOlder) {
 				remedy = olderRemedy
+			} else if errors.Is(err, errPaused) { // Only a request for a snapshot has failed.
+				err = nil
 			}
 			s.failures.Note("take a snapshot", remedy, err)
 		}
@@ -244,6 +246,9 @@ func (s *daemon) add(ctx context.Context, next publish.Next) error {
 func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 	s.holding.Lock()
 	defer s.holding.Unlock()
+	if s.pause.on() {
+		return driver.Snapshot{}, errPaused
+	}
 	floor := s.floor()
 	taken, err := s.takeFunc()(ctx)
 	s.mu.Lock()

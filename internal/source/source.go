@@ -72,6 +72,7 @@ type daemon struct {
 	lastFound     uuid.UUID // the newest hold at the start
 	configPath    string
 	started       time.Time
+	pause         pauseState
 	failures      trouble.Log
 
 	mu           monitor.Monitor
@@ -168,6 +169,9 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	if err := s.guard.Load(s.cfg.Dir); err != nil {
 		return err
 	}
+	if err := s.pause.load(s.cfg.Dir); err != nil {
+		return err
+	}
 	if err := s.findElsewhere(); err != nil {
 		return err
 	}
@@ -200,7 +204,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
 		"Sync": destination, "NameJobs": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},
-		"Take": operator, "Holds": operator, "Break": operator, "Forget": operator, "TakeOver": operator,
+		"Take": operator, "Pause": operator, "Holds": operator, "Break": operator, "Forget": operator, "TakeOver": operator,
 	})
 
 	var tasks sync.WaitGroup

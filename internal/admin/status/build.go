@@ -77,6 +77,9 @@ func (r *Report) addSource(s *pb.SourceReport, age time.Duration) {
 		FreeBytes: s.FreeBytes, TotalBytes: s.TotalBytes, SecondsUntilFull: s.SecondsUntilFull,
 		Destinations: []Destination{}, Notes: append([]string{}, s.Notes...), Machines: console.ListMachines(s),
 	}
+	if s.PausedUnix != 0 {
+		r.Source.Paused, r.Source.PausedSeconds = true, max(r.Time.Unix()-s.PausedUnix, 0)
+	}
 	for _, d := range s.Destinations {
 		r.Source.Destinations = append(r.Source.Destinations, Destination{
 			Name: d.Name, Applied: d.Acknowledged.GetNumber(), Offered: d.Offer.GetNumber(), SilentSeconds: d.SilentSeconds,

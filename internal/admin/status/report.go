@@ -79,6 +79,8 @@ type Source struct {
 	SilentSeconds float64  `json:"silent_seconds"`
 	Newest        Snapshot `json:"newest"`
 	Activity      string   `json:"activity"`
+	Paused        bool     `json:"paused"`
+	PausedSeconds int64    `json:"paused_seconds,omitzero"`
 	FilesScanned  int64    `json:"files_scanned"` // since the daemon started
 	ChangesRead   int64    `json:"changes_read"`
 

@@ -31,6 +31,9 @@ func (r *Report) Facts() []Fact {
 		add("Transfer", "%s", r.Transfer.text())
 	}
 	if s := r.Source; s != nil {
+		if s.Paused {
+			add("Paused", "for %s so far; reads go on, but no snapshot is taken until `farsnap resume` at the source", Span(s.PausedSeconds))
+		}
 		add("Source", "%s", s.text())
 		for _, m := range s.Machines {
 			if !s.Stale {

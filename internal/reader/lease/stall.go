@@ -158,6 +158,8 @@ func behind(reply *pb.PinReply, now time.Time) string {
 	switch {
 	case reply.Source.GetUnreachable() && age >= farBehind:
 		why = "the source doesn't answer, so it may have newer ones"
+	case reply.Source.GetPaused() && age >= farBehind:
+		why = "the operator has paused replication"
 	case newest.Number > own.Number && newest.Taken.Sub(own.Taken) >= farBehind:
 		why = fmt.Sprintf("the source has snapshot %d, which is %v newer", newest.Number, newest.Taken.Sub(own.Taken).Round(time.Minute))
 	default:

@@ -856,6 +856,7 @@ type SourceNews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Newest        *Snapshot              `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
 	Unreachable   bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +901,13 @@ func (x *SourceNews) GetNewest() *Snapshot {
 func (x *SourceNews) GetUnreachable() bool {
 	if x != nil {
 		return x.Unreachable
+	}
+	return false
+}
+
+func (x *SourceNews) GetPaused() bool {
+	if x != nil {
+		return x.Paused
 	}
 	return false
 }
@@ -2777,11 +2785,12 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\\\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"t\n" +
 	"\n" +
 	"SourceNews\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12 \n" +
-	"\vunreachable\x18\x02 \x01(\bR\vunreachable\"<\n" +
+	"\vunreachable\x18\x02 \x01(\bR\vunreachable\x12\x16\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\"<\n" +
 	"\fWorkersReply\x12,\n" +
 	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v2.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +

@@ -870,6 +870,94 @@ func (x *TakeReply) GetSnapshot() *Snapshot {
 	return nil
 }
 
+type PauseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paused        bool                   `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseRequest) Reset() {
+	*x = PauseRequest{}
+	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseRequest) ProtoMessage() {}
+
+func (x *PauseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
+func (*PauseRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PauseRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+type PauseReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changed       bool                   `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseReply) Reset() {
+	*x = PauseReply{}
+	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseReply) ProtoMessage() {}
+
+func (x *PauseReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseReply.ProtoReflect.Descriptor instead.
+func (*PauseReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PauseReply) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
 type DestinationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -879,7 +967,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	mi := &file_farsnap_v2_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +979,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	mi := &file_farsnap_v2_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +992,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -926,7 +1014,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	mi := &file_farsnap_v2_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1026,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	mi := &file_farsnap_v2_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1039,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -984,7 +1072,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[12]
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1084,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[12]
+	mi := &file_farsnap_v2_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1097,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -1036,7 +1124,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[13]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1136,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[13]
+	mi := &file_farsnap_v2_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1149,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -1130,7 +1218,7 @@ type SourceReportRequest struct {
 
 func (x *SourceReportRequest) Reset() {
 	*x = SourceReportRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1230,7 @@ func (x *SourceReportRequest) String() string {
 func (*SourceReportRequest) ProtoMessage() {}
 
 func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v2_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1243,7 @@ func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReportRequest.ProtoReflect.Descriptor instead.
 func (*SourceReportRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceReportRequest) GetNamePins() bool {
@@ -1194,6 +1282,7 @@ type SourceReport struct {
 	Notes            []string         `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"` // the driver's
 	Problems         []*Problem       `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
 	Holds            []*Hold          `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`                                       // oldest first
+	PausedUnix       int64            `protobuf:"varint,35,opt,name=paused_unix,json=pausedUnix,proto3" json:"paused_unix,omitempty"`          // since when it takes no snapshots; 0 if it does
 	TreePath         []byte           `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
 	CatalogCopied    bool             `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
 	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                                 // none for a single source
@@ -1204,7 +1293,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1305,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v2_source_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1318,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1365,6 +1454,13 @@ func (x *SourceReport) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *SourceReport) GetPausedUnix() int64 {
+	if x != nil {
+		return x.PausedUnix
+	}
+	return 0
+}
+
 func (x *SourceReport) GetTreePath() []byte {
 	if x != nil {
 		return x.TreePath
@@ -1405,7 +1501,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1513,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v2_source_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1526,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1475,7 +1571,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[17]
+	mi := &file_farsnap_v2_source_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1583,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[17]
+	mi := &file_farsnap_v2_source_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1596,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1561,7 +1657,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[18]
+	mi := &file_farsnap_v2_source_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1669,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[18]
+	mi := &file_farsnap_v2_source_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1682,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1653,7 +1749,7 @@ type DestinationLedger struct {
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[19]
+	mi := &file_farsnap_v2_source_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1761,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[19]
+	mi := &file_farsnap_v2_source_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1774,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1850,7 +1946,12 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\vallow_older\x18\x02 \x01(\bR\n" +
 	"allowOlder\"=\n" +
 	"\tTakeReply\x120\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\bsnapshot\"(\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\bsnapshot\"&\n" +
+	"\fPauseRequest\x12\x16\n" +
+	"\x06paused\x18\x01 \x01(\bR\x06paused\"&\n" +
+	"\n" +
+	"PauseReply\x12\x18\n" +
+	"\achanged\x18\x01 \x01(\bR\achanged\"(\n" +
 	"\x12DestinationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
 	"\fBreakRequest\x12\x1c\n" +
@@ -1872,7 +1973,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"P\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
 	"\tname_pins\x18\x01 \x01(\bR\bnamePins\x12\x1c\n" +
-	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xb3\a\n" +
+	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xd4\a\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -1896,7 +1997,9 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v2.LinkReportR\x04link\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
 	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12&\n" +
-	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1b\n" +
+	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1f\n" +
+	"\vpaused_unix\x18# \x01(\x03R\n" +
+	"pausedUnix\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
 	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
 	"\bmachines\x18Z \x03(\v2\x19.farsnap.v2.MachineReportR\bmachines\x12\x1b\n" +
@@ -1938,13 +2041,14 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
-	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\x9e\x04\n" +
+	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\xd9\x04\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x123\n" +
 	"\bNameJobs\x12\x14.farsnap.v2.JobNames\x1a\x11.farsnap.v2.Empty\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x12C\n" +
 	"\x06Report\x12\x1f.farsnap.v2.SourceReportRequest\x1a\x18.farsnap.v2.SourceReport\x126\n" +
-	"\x04Take\x12\x17.farsnap.v2.TakeRequest\x1a\x15.farsnap.v2.TakeReply\x122\n" +
+	"\x04Take\x12\x17.farsnap.v2.TakeRequest\x1a\x15.farsnap.v2.TakeReply\x129\n" +
+	"\x05Pause\x12\x18.farsnap.v2.PauseRequest\x1a\x16.farsnap.v2.PauseReply\x122\n" +
 	"\x05Holds\x12\x11.farsnap.v2.Empty\x1a\x16.farsnap.v2.HoldsReply\x129\n" +
 	"\x05Break\x12\x18.farsnap.v2.BreakRequest\x1a\x16.farsnap.v2.HoldsReply\x12@\n" +
 	"\x06Forget\x12\x1e.farsnap.v2.DestinationRequest\x1a\x16.farsnap.v2.HoldsReply\x12=\n" +
@@ -1962,7 +2066,7 @@ func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_source_proto_rawDescData
 }
 
-var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_farsnap_v2_source_proto_goTypes = []any{
 	(*SyncRequest)(nil),         // 0: farsnap.v2.SyncRequest
 	(*PinMark)(nil),             // 1: farsnap.v2.PinMark
@@ -1974,84 +2078,88 @@ var file_farsnap_v2_source_proto_goTypes = []any{
 	(*TunnelData)(nil),          // 7: farsnap.v2.TunnelData
 	(*TakeRequest)(nil),         // 8: farsnap.v2.TakeRequest
 	(*TakeReply)(nil),           // 9: farsnap.v2.TakeReply
-	(*DestinationRequest)(nil),  // 10: farsnap.v2.DestinationRequest
-	(*BreakRequest)(nil),        // 11: farsnap.v2.BreakRequest
-	(*HoldsReply)(nil),          // 12: farsnap.v2.HoldsReply
-	(*Hold)(nil),                // 13: farsnap.v2.Hold
-	(*SourceReportRequest)(nil), // 14: farsnap.v2.SourceReportRequest
-	(*SourceReport)(nil),        // 15: farsnap.v2.SourceReport
-	(*FoldReport)(nil),          // 16: farsnap.v2.FoldReport
-	(*DestinationReport)(nil),   // 17: farsnap.v2.DestinationReport
-	(*SourceLedger)(nil),        // 18: farsnap.v2.SourceLedger
-	(*DestinationLedger)(nil),   // 19: farsnap.v2.DestinationLedger
-	nil,                         // 20: farsnap.v2.JobNames.JobsEntry
-	nil,                         // 21: farsnap.v2.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),            // 22: farsnap.v2.Snapshot
-	(*Problem)(nil),             // 23: farsnap.v2.Problem
-	(*CatalogSet)(nil),          // 24: farsnap.v2.CatalogSet
-	(*LinkReport)(nil),          // 25: farsnap.v2.LinkReport
-	(*MachineReport)(nil),       // 26: farsnap.v2.MachineReport
-	(*Empty)(nil),               // 27: farsnap.v2.Empty
+	(*PauseRequest)(nil),        // 10: farsnap.v2.PauseRequest
+	(*PauseReply)(nil),          // 11: farsnap.v2.PauseReply
+	(*DestinationRequest)(nil),  // 12: farsnap.v2.DestinationRequest
+	(*BreakRequest)(nil),        // 13: farsnap.v2.BreakRequest
+	(*HoldsReply)(nil),          // 14: farsnap.v2.HoldsReply
+	(*Hold)(nil),                // 15: farsnap.v2.Hold
+	(*SourceReportRequest)(nil), // 16: farsnap.v2.SourceReportRequest
+	(*SourceReport)(nil),        // 17: farsnap.v2.SourceReport
+	(*FoldReport)(nil),          // 18: farsnap.v2.FoldReport
+	(*DestinationReport)(nil),   // 19: farsnap.v2.DestinationReport
+	(*SourceLedger)(nil),        // 20: farsnap.v2.SourceLedger
+	(*DestinationLedger)(nil),   // 21: farsnap.v2.DestinationLedger
+	nil,                         // 22: farsnap.v2.JobNames.JobsEntry
+	nil,                         // 23: farsnap.v2.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),            // 24: farsnap.v2.Snapshot
+	(*Problem)(nil),             // 25: farsnap.v2.Problem
+	(*CatalogSet)(nil),          // 26: farsnap.v2.CatalogSet
+	(*LinkReport)(nil),          // 27: farsnap.v2.LinkReport
+	(*MachineReport)(nil),       // 28: farsnap.v2.MachineReport
+	(*Empty)(nil),               // 29: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
-	22, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
+	24, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
 	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
-	22, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
+	24, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
 	6,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
-	23, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
+	25, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
 	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	24, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
+	26, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
 	3,  // 7: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	20, // 8: farsnap.v2.JobNames.jobs:type_name -> farsnap.v2.JobNames.JobsEntry
+	22, // 8: farsnap.v2.JobNames.jobs:type_name -> farsnap.v2.JobNames.JobsEntry
 	3,  // 9: farsnap.v2.HeldJob.claim:type_name -> farsnap.v2.Claim
-	22, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	22, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	23, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
+	24, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
+	24, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
+	25, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
 	1,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	22, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	13, // 15: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
+	24, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
+	15, // 15: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
 	3,  // 16: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	22, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	17, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	16, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	16, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	25, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	23, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	13, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	26, // 24: farsnap.v2.SourceReport.machines:type_name -> farsnap.v2.MachineReport
-	22, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	22, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	23, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	21, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	24, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
+	19, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
+	18, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
+	18, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
+	27, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
+	25, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
+	15, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
+	28, // 24: farsnap.v2.SourceReport.machines:type_name -> farsnap.v2.MachineReport
+	24, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	24, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	25, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	23, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
 	2,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	22, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	22, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	24, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	24, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
 	2,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	22, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	24, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
 	1,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	24, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	26, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
 	5,  // 36: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
-	19, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	21, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
 	0,  // 38: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
 	4,  // 39: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
 	7,  // 40: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	14, // 41: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
+	16, // 41: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
 	8,  // 42: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	27, // 43: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	11, // 44: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	10, // 45: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	10, // 46: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	6,  // 47: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	27, // 48: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
-	7,  // 49: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	15, // 50: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	9,  // 51: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	12, // 52: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	12, // 53: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	12, // 54: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	27, // 55: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	47, // [47:56] is the sub-list for method output_type
-	38, // [38:47] is the sub-list for method input_type
+	10, // 43: farsnap.v2.Source.Pause:input_type -> farsnap.v2.PauseRequest
+	29, // 44: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	13, // 45: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	12, // 46: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	12, // 47: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	6,  // 48: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	29, // 49: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
+	7,  // 50: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	17, // 51: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	9,  // 52: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	11, // 53: farsnap.v2.Source.Pause:output_type -> farsnap.v2.PauseReply
+	14, // 54: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	14, // 55: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	14, // 56: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	29, // 57: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	48, // [48:58] is the sub-list for method output_type
+	38, // [38:48] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name
@@ -2072,7 +2180,7 @@ func file_farsnap_v2_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

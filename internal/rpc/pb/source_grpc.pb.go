@@ -24,6 +24,7 @@ const (
 	Source_Lend_FullMethodName     = "/farsnap.v2.Source/Lend"
 	Source_Report_FullMethodName   = "/farsnap.v2.Source/Report"
 	Source_Take_FullMethodName     = "/farsnap.v2.Source/Take"
+	Source_Pause_FullMethodName    = "/farsnap.v2.Source/Pause"
 	Source_Holds_FullMethodName    = "/farsnap.v2.Source/Holds"
 	Source_Break_FullMethodName    = "/farsnap.v2.Source/Break"
 	Source_Forget_FullMethodName   = "/farsnap.v2.Source/Forget"
@@ -49,6 +50,8 @@ type SourceClient interface {
 	Report(ctx context.Context, in *SourceReportRequest, opts ...grpc.CallOption) (*SourceReport, error)
 	// The operator's calls need the source's own certificate.
 	Take(ctx context.Context, in *TakeRequest, opts ...grpc.CallOption) (*TakeReply, error)
+	// Pause stops or restarts the taking of snapshots.
+	Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*PauseReply, error)
 	Holds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*HoldsReply, error)
 	// Break and Forget return the holds that they give up.
 	Break(ctx context.Context, in *BreakRequest, opts ...grpc.CallOption) (*HoldsReply, error)
@@ -118,6 +121,16 @@ func (c *sourceClient) Take(ctx context.Context, in *TakeRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *sourceClient) Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*PauseReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseReply)
+	err := c.cc.Invoke(ctx, Source_Pause_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sourceClient) Holds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*HoldsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldsReply)
@@ -177,6 +190,8 @@ type SourceServer interface {
 	Report(context.Context, *SourceReportRequest) (*SourceReport, error)
 	// The operator's calls need the source's own certificate.
 	Take(context.Context, *TakeRequest) (*TakeReply, error)
+	// Pause stops or restarts the taking of snapshots.
+	Pause(context.Context, *PauseRequest) (*PauseReply, error)
 	Holds(context.Context, *Empty) (*HoldsReply, error)
 	// Break and Forget return the holds that they give up.
 	Break(context.Context, *BreakRequest) (*HoldsReply, error)
@@ -207,6 +222,9 @@ func (UnimplementedSourceServer) Report(context.Context, *SourceReportRequest) (
 }
 func (UnimplementedSourceServer) Take(context.Context, *TakeRequest) (*TakeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Take not implemented")
+}
+func (UnimplementedSourceServer) Pause(context.Context, *PauseRequest) (*PauseReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pause not implemented")
 }
 func (UnimplementedSourceServer) Holds(context.Context, *Empty) (*HoldsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Holds not implemented")
@@ -320,6 +338,24 @@ func _Source_Take_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Source_Pause_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SourceServer).Pause(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Source_Pause_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SourceServer).Pause(ctx, req.(*PauseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Source_Holds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -414,6 +450,10 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Take",
 			Handler:    _Source_Take_Handler,
+		},
+		{
+			MethodName: "Pause",
+			Handler:    _Source_Pause_Handler,
 		},
 		{
 			MethodName: "Holds",
