@@ -38,8 +38,6 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/pierrec/lz4/v4 v4.1.34
-
 require github.com/zeebo/blake3 v0.3.0
 
 require github.com/tidwall/btree v1.8.2
