@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -87,7 +88,7 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	defer lent.Release()
 	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
-			pack = make([]byte, 0, rest.Length)
+			pack = goruntime.Bulk(int(rest.Length))[:0]
 		}
 		if len(lent.Bytes) > cap(pack)-len(pack) {
 			return nil, errBadPack

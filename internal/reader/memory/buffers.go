@@ -3,6 +3,7 @@ package memory
 import (
 	"sync"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/block"
 )
 
@@ -18,7 +19,7 @@ func takeBuffer(length int) *[]byte {
 	if buffer, ok := buffers[steps].Get().(*[]byte); ok {
 		return buffer
 	}
-	return new(make([]byte, steps*bufferStep))
+	return new(goruntime.Bulk(steps * bufferStep))
 }
 
 func giveBuffer(buffer *[]byte) { buffers[len(*buffer)/bufferStep].Put(buffer) }

@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	debug.SetGCPercent(gcPercent)
+	goruntime.UseHugePages()
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {
