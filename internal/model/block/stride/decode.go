@@ -44,7 +44,8 @@ func Decode(dst, src []byte) error {
 	}
 	end := n + int(steps)*stepSize
 	at := cursor{step: n, literal: end}
-	for ok := true; ; {
+	for {
+		var ok bool
 		if at = at.run(dst, src, end); at.out > len(dst) {
 			return ErrDamaged
 		} else if at.step == end {
