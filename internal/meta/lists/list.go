@@ -22,6 +22,8 @@ const (
 	maxFrontLag = 2048
 	// challengeInterval is about what a new front needs to take a region.
 	challengeInterval = 2 * time.Second
+	// firstFill is about what the first front needs to bring a cold one.
+	firstFill = 2 * challengeInterval
 	// crowdLifetime is the pause in arrivals after which a crowd is counted afresh.
 	crowdLifetime    = 30 * time.Second
 	maxFurtherLeases = 15
@@ -177,6 +179,7 @@ func (l *readingList) lacks(cursor int64) bool {
 // mayExtend decides whether a view may add blocks, which makes it a front. Followers that find
 // the fronts slow all offer at once, and one is enough. Cold fronts are slow for a whole crowd that
 // would do no better, so there a job that has one of maxFronts gets no more of its manner.
+// Nor does one whose front is still bringing its first region across the link.
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
@@ -184,7 +187,8 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 		return false
 	}
 	for _, f := range l.fronts {
-		if f.job == r.Job && f.user == r.User && f.manner == mannerOf(r) && len(l.fronts) >= maxFronts && l.isCold(now) {
+		filling := f.lookAhead && now.Sub(l.created) < firstFill
+		if f.job == r.Job && f.user == r.User && f.manner == mannerOf(r) && (filling || len(l.fronts) >= maxFronts) && l.isCold(now) {
 			return false
 		}
 	}

@@ -503,3 +503,12 @@ func TestFollowersGoOverToAnotherListWithTheirFront(t *testing.T) {
 		assert.False(t, place.Front)
 	})
 }
+
+func TestAJobGetsNoSecondFrontWhileItsFirstFillsARegion(t *testing.T) {
+	now := time.Now()
+	l, offer := &readingList{fronts: map[uint64]front{}, created: now}, &pb.PathReport{View: 1, LookAhead: true}
+	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, now))
+	assert.False(t, l.mayExtend(offer, 1, now))
+	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, now.Add(firstFill)))
+	assert.True(t, l.mayExtend(offer, 1, now.Add(firstFill)))
+}
