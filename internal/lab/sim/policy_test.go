@@ -153,7 +153,8 @@ func TestLookAheadStaysWithinItsBudget(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
 		var files []*tree.Entry
 		r.layOut(func(t madeTree) { files = t.files("%d", 12_000, 1<<20) })
-		r.readAll(0, files[len(files)-300:])
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+		r.readAll(0, files[:300])
 		stats, link := r.settled(0)
 		assert.Greater(t, link, int64(1<<30))
 		assert.Less(t, link, 2<<30+3*stats.ReadBytes)
@@ -204,7 +205,9 @@ func TestAFillFromTheStoresStaysWithinItsBudget(t *testing.T) {
 func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
 	withRig(t, Scenario{Workers: 8, Files: 1e5}, func(r rig) {
 		var files []*tree.Entry
-		r.layOut(func(t madeTree) { files = append(t.files("%d", 10, 1<<10), t.files("long%d", 60, 60<<20)...) })
+		r.layOut(func(t madeTree) {
+			files = append(t.files("%d", 10, 1<<10), t.files("long%d", 900, 4<<20)...)
+		})
 		r.together(func(worker int) { r.readAll(worker, files[:4]) })
 		_, link := r.settled(0)
 		assert.Greater(t, link, int64(1<<30), "the region is 1.3 GB, and one view's budget under half of that")

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"debug/elf"
 	"path"
 	"syscall"
 
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 )
 
@@ -26,6 +28,20 @@ func (r rig) layOut(build func(madeTree)) {
 		}
 	}
 	r.files, r.wan.files = t.namespace, t.namespace
+}
+
+// makeCode has files begin as programs and libraries do.
+func (r rig) makeCode(files []*tree.Entry) {
+	start, isStart := append([]byte(elf.ELFMAG), make([]byte, block.Size)...), map[block.ID]bool{}
+	for _, file := range files {
+		isStart[block.ID{Stub: file.Stub()}] = true
+	}
+	r.frame = func(id block.ID) block.Frame {
+		if isStart[id] {
+			return block.Seal(nil, id, start[:id.Len()], block.Plain)
+		}
+		return hole(id)
+	}
 }
 
 // file adds a file, and the directories above it.

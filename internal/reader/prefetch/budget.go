@@ -27,6 +27,9 @@ const (
 	// readAheadReserve is the part of the link's balance that only read-ahead may spend, so
 	// that a useless prefetch of other files can't slow a stream.
 	readAheadReserve = 16 << 20
+	// Patience earns one part in patientShare of what the link could have carried during the view's waits,
+	// and patientFactor times the blocks that it has read.
+	patientShare, patientFactor = 8, 4
 )
 
 // Account is one of a budget's balances.
@@ -41,8 +44,8 @@ const (
 	Site
 	// List is that balance, and a reserve for the packs of a reading list.
 	List
-	// Unlimited always has enough.
-	Unlimited
+	// Patience is for the rests of files that are read at random. It starts empty, and has no upper limit.
+	Patience
 )
 
 // Account returns the one that pays for read-ahead of this urgency.
@@ -51,7 +54,7 @@ func (u Urgency) Account() Account {
 	case Whole:
 		return Link
 	case Rest:
-		return Unlimited
+		return Patience
 	default:
 		return ReadAhead
 	}
@@ -60,16 +63,17 @@ func (u Urgency) Account() Account {
 // Budget counts bytes as they travel. A prefetch takes its full length in advance, and gets
 // back what compression saved and what didn't travel for its sake. The zero value is a new view's.
 type Budget struct {
-	mu         sync.Mutex
-	link, site int64 // apart from the openings
-	crowd      int64 // views beside this one
-	waits      waits
+	mu                   sync.Mutex
+	link, site, patience int64 // apart from the openings
+	crowd                int64 // views beside this one
+	waits                waits
 }
 
 // Earn credits bytes that the job has read.
 func (b *Budget) Earn(read int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.patience += patientFactor * read
 	b.link, b.site = b.link+2*read, min(b.site+read-read/8, maxSiteBalance)
 }
 
@@ -89,7 +93,10 @@ func (b *Budget) Lead(crowd int64) {
 
 // Charge counts what a read pulled over the link beyond the bytes that it wanted. That was
 // no choice, so it leaves no debt.
-func (b *Budget) Charge(n int64) { b.Take(ReadAhead, max(n, 0)) }
+func (b *Budget) Charge(n int64) {
+	b.Take(ReadAhead, max(n, 0))
+	b.Refund(Patience, patientFactor*max(n, 0))
+}
 
 // Take takes up to n bytes, and returns how many it got.
 func (b *Budget) Take(p Account, n int64) int64 {
@@ -118,8 +125,8 @@ func (b *Budget) balance(p Account) *int64 {
 	switch p {
 	case Site, List:
 		return &b.site
-	case Unlimited:
-		return new(int64(maxOffset))
+	case Patience:
+		return &b.patience
 	default:
 		return &b.link
 	}
@@ -132,6 +139,8 @@ func (b *Budget) spareLocked(p Account) int64 {
 		opening = siteOpening * min(1+b.crowd, maxSiteCrowd)
 	case List:
 		opening = siteOpening*min(1+b.crowd, maxSiteCrowd) + listReserve
+	case Patience:
+		opening = b.waits.earned / patientShare
 	case Link:
 		opening -= readAheadReserve
 	}

@@ -21,7 +21,7 @@ const (
 	Far
 	// Whole is all of a file that look-ahead finds read out of order, which the stores hydrate.
 	Whole
-	// Rest is the same without look-ahead, and on far more evidence. It needs no budget.
+	// Rest is the same without look-ahead, and on far more evidence.
 	Rest
 )
 
@@ -46,6 +46,7 @@ type File struct {
 	// LookAhead is the view's setting.
 	LookAhead  bool
 	Executable bool
+	Loading    bool // as in Miss
 }
 
 // eager reports whether look-ahead would fetch all of the file anyway. It then needs no credit.
@@ -95,6 +96,9 @@ func (f *Files) Cold(ino tree.Ino) bool {
 	return found && state.cold
 }
 
+// Code notes that a file is a program or a shared library, whatever its mode.
+func (f *Files) Code(ino tree.Ino) { f.state(ino).code = true }
+
 // FoundCold notes that read-ahead had to cross the link.
 func (f *Files) FoundCold(ino tree.Ino) { f.state(ino).cold = true }
 
@@ -105,8 +109,9 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	state := f.state(file.Ino)
 	r := f.note(file, state, start, end)
-	if !r.head && r.reads == 1 {
-		f.fetchWhole(file, state, fetch) // This read will probably wait too.
+	if r.reads == 1 { // This read will probably wait too.
+		f.fetchAround(file, state, start, fetch)
+		f.fetchWhole(file, state, fetch)
 	}
 	to, likely, known := r.widening(f.nearLimit), int64(0), false
 	if !r.head {

@@ -59,3 +59,14 @@ func TestALongStreamDoesNotPayForAFloodOfSmallFiles(t *testing.T) {
 	b.Earn(1 << 40)
 	assert.EqualValues(t, 1<<30+8<<20, b.Spare(Site))
 }
+
+func TestTheRestOfAFileIsPaidForByWaitsAndReads(t *testing.T) {
+	var b Budget
+	assert.Zero(t, b.Take(Rest.Account(), 1<<40))
+	for i := range 100 {
+		b.Waited(start.Add(time.Duration(i)*time.Second), 80*time.Millisecond)
+	}
+	assert.InEpsilon(t, 1<<30, b.Take(Rest.Account(), 1<<40), 0.01, "an eighth of 8 s of the link")
+	b.Earn(1 << 20)
+	assert.EqualValues(t, 4<<20, b.Take(Rest.Account(), 1<<40))
+}

@@ -21,6 +21,8 @@ const (
 	busyStores = 4
 	// A front's wait counts once for each view that it holds up, up to maxCrowd.
 	maxCrowd = 32
+	// A program that is being loaded is sure to wait many more times, so it gets a region for a part of the price.
+	loadingRebate = 4
 	// fileCost is what handling one more file is worth, in bytes.
 	fileCost = 2 << 10
 	// A fill takes the start of every file, which sets its price, and then the rest of
@@ -45,6 +47,9 @@ type Miss struct {
 	Long  bool
 	Cold  bool  // the store had to ask the source
 	Crowd int64 // views that it held up
+	Code  bool  // the file is a program or a shared library
+	// Loading says that the job is loading a cold program from the view.
+	Loading bool
 	// Following says that a list brings the view's files, of which this one wasn't hydrated or has changed.
 	Following bool
 	// Since, unless zero, is the newest snapshot in the list. The file's contents are newer.
@@ -52,10 +57,10 @@ type Miss struct {
 }
 
 // Counts reports whether a miss says anything about the file's neighbours. One wait is a
-// small part of reading a long file.
+// small part of reading a long file, unless that is a library which is being loaded.
 func (m Miss) Counts(file tree.Stub, lookAhead bool) bool {
 	switch {
-	case !m.First || file.Size > opening:
+	case !m.First || file.Size > opening && (!m.Loading || !m.Code):
 		return false
 	case m.Cold:
 		return lookAhead
@@ -65,9 +70,11 @@ func (m Miss) Counts(file tree.Stub, lookAhead bool) bool {
 
 // Fill is an order to fetch the files of a subtree.
 type Fill struct {
-	Dir   tree.Ino
-	Since uint64 // only contents that appeared after this snapshot
-	Long  bool   // only the long files
+	Dir       tree.Ino
+	Since     uint64 // only contents that appeared after this snapshot
+	Long      bool   // only the long files
+	Followers int64  // views that wait for this one
+	Loading   bool   // as in Miss
 	// HydrateOnly leaves the files in the stores, since a list or read-ahead will bring them from there.
 	HydrateOnly bool
 }
@@ -179,6 +186,9 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fi
 			bytes = 0 // Changed files are taken to be few, so the price is that of the walk.
 		}
 		price := files*fileCost + min(bytes, 4*spare)
+		if m.Loading {
+			price /= loadingRebate
+		}
 		if r.filled && r.rounds == 0 && !m.Long && minHitShare*(hits-r.hits) < int64(r.misses) {
 			price *= unreadPenalty
 		}
@@ -194,7 +204,7 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fi
 			}
 		}
 		r.filling, r.filled, r.hits = true, m.Since == 0, hits
-		return Fill{Dir: r.dir, Since: m.Since, Long: m.Long, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
+		return Fill{Dir: r.dir, Since: m.Since, Long: m.Long, Followers: min(m.Crowd, maxCrowd) - 1, Loading: m.Loading, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
 	}
 	return fill, false
 }

@@ -51,7 +51,7 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 		fill   Fill
 	}{
 		"cold":           {cold, 1 << 30, 22, Fill{Dir: env}},
-		"for a crowd":    {front, 1 << 30, minMisses, Fill{Dir: env}},
+		"for a crowd":    {front, 1 << 30, minMisses, Fill{Dir: env, Followers: maxCrowd - 1}},
 		"hydrated":       {warm, 1 << 30, 1329, Fill{Dir: env}},
 		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, Fill{Dir: env}},
 		"small budget":   {warm, 8 << 20, 111, Fill{Dir: env}},

@@ -1,6 +1,8 @@
 package prefetch
 
-import "farsnap/internal/model/block"
+import (
+	"farsnap/internal/model/block"
+)
 
 const (
 	// restWaits come before the rest of a file does: one may be a look at the header.
@@ -23,14 +25,27 @@ func (s *fileState) scattered(size int64) bool {
 	return atRandom || s.waits.count >= max(minScatter, block.Count(size)/5)
 }
 
+// isProgram reports whether a file may be run or mapped as code, and has been read from its header.
+func (s *fileState) isProgram(file File) bool {
+	return (file.Executable || s.code) && s.headed && file.Size <= maxProgram
+}
+
 // worthWhole reports whether look-ahead should take all of a cold file that is read out of order, as a mapped library is.
-// It should once readers have waited as long as that takes. A program is sure to get there, so it needn't wait.
+// It should once readers have waited as long as that takes. A program is sure to get there, so one jump is enough.
+// While the job is loading others, the header of one that isn't large is.
 func (s *fileState) worthWhole(file File) bool {
-	if !file.LookAhead || !s.cold || len(s.runs) < 2 {
-		return false
+	jumped := len(s.runs) > 1
+	if file.Loading && s.isProgram(file) {
+		return jumped || file.eager()
 	}
-	program := file.Executable && s.runs[0].start == 0 && file.Size <= maxProgram
-	return program || s.waits.earned >= file.Size && (file.eager() || s.toAndFro())
+	return file.LookAhead && s.cold && jumped && (s.isProgram(file) || s.waits.earned >= file.Size && (file.eager() || s.toAndFro()))
+}
+
+// fetchAround takes an opening's worth around a jump in a cold program, since all of it may take many round trips.
+func (f *Files) fetchAround(file File, state *fileState, at int64, fetch Fetcher) {
+	if at > 0 && file.Loading && state.isProgram(file) {
+		f.advance(stretch{file, false, blockEnd(max(at-opening/2, 0)), at + opening/2}, 1, free, Opening, fetch)
+	}
 }
 
 // fetchWhole reports whether it has asked for more of such a file.

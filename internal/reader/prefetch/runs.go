@@ -124,9 +124,11 @@ func (p parts) likelyEnd(r *run) (end int64, ok bool) {
 
 type fileState struct {
 	runs    []*run // the latest last
-	indexed bool   // a part has reached its end, where Parquet, zip and others keep an index
-	cold    bool   // some of it wasn't hydrated
-	read    int64  // the length of the blocks that reads have touched
+	headed  bool   // its first read was of its start
+	code    bool
+	indexed bool  // a part has reached its end, where Parquet, zip and others keep an index
+	cold    bool  // some of it wasn't hydrated
+	read    int64 // the length of the blocks that reads have touched
 	waits   waits
 	latest  int64 // where the latest read started
 	returns int64 // runs that started below the read before them
@@ -140,6 +142,7 @@ func (s *fileState) extend(start, end, now int64, trustHeads bool) *run {
 		return start > 0 && !r.backward && r.reads == 1 && r.start == end || r.backward && r.continuedBy(-end)
 	})
 	head := start == 0 && trustHeads && !s.indexed
+	s.headed = s.headed || start == 0 && len(s.runs) == 0
 	var r *run
 	switch {
 	case head && (forward < 0 || !s.runs[forward].head):

@@ -55,7 +55,11 @@ func (c candidate) familiar() bool { return *c.alike > 0 }
 
 // NewSelection returns an empty one.
 func NewSelection(fill Fill) *Selection {
-	return &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[kind]*int{}}
+	s := &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[kind]*int{}}
+	if fill.Loading {
+		s.kinds[kind{extension: "so"}] = new(1)
+	}
+	return s
 }
 
 // Add takes an entry of the subtree, after that of its directory. opened says that the job has read from it.
@@ -116,8 +120,27 @@ func (s *Selection) withoutForeign(files []candidate, from int) []candidate {
 	return files[:from+len(slices.DeleteFunc(files[from:], func(file candidate) bool { return !file.familiar() }))]
 }
 
+// withRests returns the files that come whole. Waits for short files say little of long ones, which are most of a
+// data set's bytes. So those may add as much as the short ones have, for each view that a missing one would hold up.
+func (s *Selection) withRests(files []candidate) (whole []candidate) {
+	allowance := int64(wholeBelow)
+	for _, file := range files {
+		if file.Size <= opening {
+			allowance += file.Size * (1 + s.fill.Followers)
+		}
+	}
+	for _, file := range files {
+		if isLong(file.Size) && (file.Size <= allowance) {
+			whole, allowance = append(whole, file), allowance-file.Size
+		} else if file.Size > fileStart && file.Size <= opening {
+			whole = append(whole, file)
+		}
+	}
+	return whole
+}
+
 // Blocks yields the fill's blocks, which may be millions, without the holes. It takes the start of each file, and then
-// the rest of those that aren't large. Small files of the kinds that the job reads come first: each saves a round
+// the rest of some. Small files of the kinds that the job reads come first: each saves a round
 // trip, so those give the most for their bytes. Long files come whole and by name, as they tend to be read.
 func (s *Selection) Blocks() iter.Seq[block.ID] {
 	files, start := s.gather(nil, s.folders[s.fill.Dir], 0), int64(wholeBelow)
@@ -144,8 +167,8 @@ func (s *Selection) Blocks() iter.Seq[block.ID] {
 				return
 			}
 		}
-		for _, file := range files {
-			if file.Size > start && file.Size <= wholeBelow && !span(file, start, wholeBelow) {
+		for _, file := range s.withRests(files) {
+			if !span(file, start, wholeBelow) {
 				return
 			}
 		}

@@ -54,6 +54,7 @@ func (v *View) readAhead(file prefetch.File, dir tree.Ino, start, end int64, lis
 	v.files.Lock()
 	defer v.files.Unlock()
 	v.files.At(now)
+	file.Loading = v.loading(now)
 	v.files.holes = file.Holes
 	if listed {
 		v.files.ReadListed(file, start, end)
@@ -78,7 +79,12 @@ func (v *View) noteMiss(file prefetch.File, id block.ID, m prefetch.Miss) {
 		v.budget.Waited(now, m.Waited)
 	}
 	v.updateList(func(time.Time) {
-		if m := v.follow.Missed(id, m); m.Counts(file.Stub, v.looksAhead()) {
+		m := v.follow.Missed(id, m)
+		if m.Cold {
+			v.fills.cold.renew(now)
+			m.Loading = v.loading(now)
+		}
+		if m.Counts(file.Stub, v.looksAhead()) {
 			v.fills.offer(m)
 		}
 	})

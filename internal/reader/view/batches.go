@@ -90,10 +90,7 @@ func (b *batcher) wanted(fill prefetch.Fill) iter.Seq[block.ID] {
 	v, selection := b.view, prefetch.NewSelection(fill)
 	// After an error, part of the subtree is still worth having.
 	_ = v.Walk(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) (bool, error) {
-		v.follow.Lock()
-		opened := v.follow.Seen(block.ID{Stub: e.Stub()})
-		v.follow.Unlock()
-		selection.Add(e, opened)
+		selection.Add(e, v.hasOpened(e.Stub()))
 		return true, nil
 	})
 	return func(yield func(block.ID) bool) {

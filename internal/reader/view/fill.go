@@ -19,9 +19,13 @@ const (
 // filling carries out what prefetch.Regions decides.
 type filling struct {
 	misses chan prefetch.Miss
+	latest chan missedFile
+	// The job has waited for a file that no front brings across the link; it has read the start of a program or library.
+	cold, code spell
 
 	sync.Mutex
 	*prefetch.Regions
+	nearby        prefetch.Nearby
 	lookedAhead   map[tree.Ino]lookedAhead
 	asked, unread int64 // bytes of look-ahead
 }
@@ -48,6 +52,7 @@ func (f *filling) offer(m prefetch.Miss) {
 func (f *filling) noteOpened(ino tree.Ino) {
 	f.Lock()
 	defer f.Unlock()
+	f.nearby.Opened(ino)
 	if file, found := f.lookedAhead[ino]; found && !file.read {
 		f.unread, f.lookedAhead[ino] = f.unread-int64(file.bytes), lookedAhead{file.bytes, true}
 	}

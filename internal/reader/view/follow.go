@@ -46,10 +46,19 @@ func (v *View) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, l
 	return first, listed
 }
 
-// noteStart tells the policy if bytes that have been read begin a program or a shared library.
+// beginsCode reports whether bytes of a file are the start of a program or a shared library.
+func beginsCode(read []byte, offset int64) bool {
+	return offset == 0 && bytes.HasPrefix(read, []byte(elf.ELFMAG))
+}
+
+// noteStart tells the policies if bytes that have been read begin code.
 func (v *View) noteStart(file *tree.Entry, read []byte, offset int64) {
-	if offset == 0 && file.Size > block.Size && bytes.HasPrefix(read, []byte(elf.ELFMAG)) {
+	if file.Size > block.Size && beginsCode(read, offset) {
 		v.updateList(func(now time.Time) { v.follow.Code(file.Ino, now) })
+		v.fills.code.renew(time.Now())
+		v.files.Lock()
+		defer v.files.Unlock()
+		v.files.Code(file.Ino)
 	}
 }
 

@@ -177,6 +177,9 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		return nil
 	}
 	v, started := r.view, time.Now()
+	if r.first && r.part.Start == 0 {
+		v.expectMiss(r.file.Stub, r.dir, started)
+	}
 	var once sync.Once
 	var damage error
 	ask := site.Ask{Class: r.class, Job: v.job, Part: r.partToAsk(ids)}
@@ -200,7 +203,9 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	}
 	v.stats.storeWaits.Add(1)
 	v.budget.Charge(outcome.PulledWireBytes - r.part.Len())
-	v.noteMiss(r.file, ids[0], prefetch.Miss{Dir: r.dir, Waited: time.Since(started), First: r.first && r.part.Start == 0, Cold: outcome.ColdBytes > 0})
+	v.noteMiss(r.file, ids[0], prefetch.Miss{
+		Dir: r.dir, Waited: time.Since(started), First: r.first && r.part.Start == 0, Cold: outcome.ColdBytes > 0, Code: beginsCode(r.into, r.part.Start),
+	})
 	return nil
 }
 

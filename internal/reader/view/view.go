@@ -205,6 +205,10 @@ func (h *Host) newView(l Lease, options Options) *View {
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
 	v.follow.Follower = prefetch.NewFollower(v.job, h.memory.Capacity())
 	v.background.Go(v.planFills)
+	v.fills.latest = make(chan missedFile, 1)
+	for range guessesOut {
+		v.background.Go(v.guess)
+	}
 	v.background.Go(func() {
 		select {
 		case <-l.Ended():
