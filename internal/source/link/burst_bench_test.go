@@ -59,12 +59,17 @@ func onCores(b *testing.B, from, to int, start func()) {
 func newFirstSeconds(b *testing.B) *firstSeconds {
 	stores, err := strconv.Atoi(cmp.Or(os.Getenv("STORES"), "56"))
 	require.NoError(b, err)
-	spec := synthetic.Spec{Files: 6_000_000, Seed: uint64(time.Now().UnixNano()) % 1e6}
+	return newPinnedLab(b, synthetic.Spec{Files: 6_000_000}, sourceCores, stores, linkRate)
+}
+
+func newPinnedLab(b *testing.B, spec synthetic.Spec, sourceCores, stores int, linkRate config.Rate) *firstSeconds {
+	spec.Seed = uint64(time.Now().UnixNano()) % 1e6
 	f, ctx := &firstSeconds{b: b}, b.Context()
+	var err error
 	f.model, err = synthetic.New(spec)
 	require.NoError(b, err)
 	f.Cluster, err = lab.Create(labtest.Dir(b), lab.Options{
-		Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed, Changes: []int64{3_000_000}},
+		Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed, Similar: spec.Similar, Changes: []int64{3_000_000}},
 		RTT:       config.Duration(60 * time.Millisecond), Rate: linkRate, Catalogs: 1, Stores: stores, Copies: 1,
 		StoreCache: 64 << 20, Interval: config.Duration(time.Hour), Program: labtest.Program(b),
 	})
@@ -156,10 +161,7 @@ func (f *firstSeconds) timed(name string, steps map[string]func() error) {
 
 // sharedSet returns what hydrates the shared set, as look-ahead with no budget would.
 func (f *firstSeconds) sharedSet() func() error {
-	var ids []block.ID
-	for _, file := range f.files(synthetic.SharedSet) {
-		ids = block.Span(ids, file, 0, 64<<20)
-	}
+	ids := blocksOf(f.files(synthetic.SharedSet), 64<<20)
 	return func() error {
 		var batches errgroup.Group
 		for batch := range slices.Chunk(ids, 4096) {
