@@ -3,15 +3,17 @@ package link
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
-// A read that hangs can't be cancelled. After longRead it is set aside: it gives up its slot and its part
+// A read that hangs can't be cancelled. Once it has taken far longer than others it is set aside: it gives up its slot and its part
 // of the windows, so that other files cross. It still has a thread and a buffer, so such reads are bounded
 // for each block, for each file and in all. A request beyond those bounds is postponed, which costs neither.
 
 const (
-	longRead = 10 * time.Second
+	// A read is set aside after hungFactor times the usual time, within these bounds. After longRead it is reported.
+	shortestHang, longRead, hungFactor = time.Second, 10 * time.Second, 8
 	// maxAside bounds the reads that are set aside. Any more keep their slots.
 	maxAside = 1024
 	// maxTrials bounds the running reads of a file that began after one of them hung. Repetitions
@@ -21,6 +23,21 @@ const (
 	maxTries = 3
 )
 
+// readTime is the mean of the last few hundred reads. Server.mu guards it, but get needs no lock.
+type readTime struct {
+	mean      time.Duration
+	published atomic.Int64
+}
+
+func (t *readTime) add(took time.Duration) { t.mean += (min(took, longRead) - t.mean) / 256 }
+
+func (t *readTime) publish() time.Duration {
+	t.published.Store(int64(t.mean))
+	return t.mean
+}
+
+func (t *readTime) get() time.Duration { return time.Duration(t.published.Load()) }
+
 // hungFile is a file with reads that are set aside. Server.mu guards it.
 type hungFile struct {
 	path   string
@@ -29,10 +46,11 @@ type hungFile struct {
 	tries  map[int64]int // by block
 }
 
-// setAsideHungLocked sets aside the reads that have taken longRead.
+// setAsideHungLocked sets aside the reads that have taken too long.
 func (s *Server) setAsideHungLocked(now time.Time) {
-	for r := range s.started {
-		if now.Sub(r.since) >= longRead && s.aside < maxAside {
+	patience := min(max(hungFactor*s.usualRead.publish(), shortestHang), longRead)
+	for _, r := range slices.Backward(s.started) { // Each one's slot goes to a later one.
+		if now.Sub(r.since) >= patience && s.aside < maxAside {
 			s.setAsideLocked(r)
 		}
 	}

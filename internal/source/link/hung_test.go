@@ -86,9 +86,10 @@ func TestReadsThatHangStopNoOthersAndDoNotPileUp(t *testing.T) {
 
 				for range 6 {
 					ask(1000, c.hung)
-					time.Sleep(longRead + time.Second)
+					time.Sleep(2 * shortestHang)
 					ask(1, c.sound)
 					require.Len(t, answered(), len(c.sound))
+					time.Sleep(longRead - shortestHang)
 				}
 				assert.Len(t, hanging, c.most)
 				paths, longest := s.Hung(time.Now())

@@ -89,9 +89,11 @@ type request struct {
 	terms
 	job    *account
 	owner  owner
-	urgent bool // it ranks above streams, on its owner's allowance
-	aside  bool // it is being read without a slot
-	trial  bool // that read began after another of its file had hung
+	urgent bool          // it ranks above streams, on its owner's allowance
+	slot   int           // its index in Server.started
+	took   time.Duration // its last read
+	aside  bool          // it is being read without a slot
+	trial  bool          // that read began after another of its file had hung
 	// places lists this and the requests that hold the same ticket's place in others' queues.
 	// The first to be served ends them all.
 	places *[]*request
@@ -126,6 +128,8 @@ type part struct {
 	class   pb.Class
 	head    bool
 }
+
+func (r *request) part() part { return part{r.session, r.class, r.id.Offset() < fileHead} }
 
 func (s *Server) flow(sh share) *fair.Flow[*request] {
 	return s.queue.Child(sh, s.shareWeightLocked(sh))
@@ -197,9 +201,7 @@ func (s *Server) reweighLocked() {
 }
 
 func (s *Server) enqueueBlockLocked(r *request, class pb.Class, o owner, now time.Time) {
-	s.placeLocked(r, class, o, now)
-	r.session.requests[r.ticket] = r
-	r.regainTurn(now)
+	s.enqueueBlocksLocked([]*request{r}, class, o, now)
 }
 
 // regainTurn gives a queued stream its last turn back if that went to this block, or to one just after it. Its
@@ -234,14 +236,22 @@ func (s *Server) alsoLocked(r *request, class pb.Class, o owner, now time.Time) 
 	if r.postponed == nil && len(*r.places) <= pb.MaxAlso && s.queued < maxQueued/2 {
 		other := &request{session: r.session, ticket: r.ticket, id: r.id, terms: r.terms, cost: r.cost, places: r.places}
 		*r.places = append(*r.places, other)
-		s.placeLocked(other, class, o, now)
+		other.class, other.owner, other.job, other.urgent = class, o, s.ledger.job(o), s.isUrgentLocked(o, class, r.cost)
+		s.joinFlowLocked(other, s.partFlowLocked(other), now)
 	}
 }
 
-func (s *Server) placeLocked(r *request, class pb.Class, o owner, now time.Time) {
-	r.class, r.owner, r.job = class, o, s.ledger.job(o)
-	r.urgent = class > pb.Class_CLASS_AHEAD && s.allowances.take(o, class, r.cost)
-	s.enqueueLocked(r, s.jobFlowLocked(r.share(), o).Child(part{r.session, class, r.id.Offset() < fileHead}, 1), now)
+// isUrgentLocked charges the owner's allowance if it reports true.
+func (s *Server) isUrgentLocked(o owner, class pb.Class, cost int64) bool {
+	return class > pb.Class_CLASS_AHEAD && s.allowances.take(o, class, cost)
+}
+
+func (s *Server) partFlowLocked(r *request) *fair.Flow[*request] {
+	return s.jobFlowLocked(r.share(), r.owner).Child(r.part(), 1)
+}
+
+func (s *Server) joinFlowLocked(r *request, flow *fair.Flow[*request], now time.Time) {
+	s.enqueueLocked(r, flow, now)
 	s.queued++
 	if r.sequential() {
 		key := streamKey{r.owner, r.id}
@@ -313,6 +323,8 @@ func (s *Server) dequeueLocked(r *request) {
 	if r.session != nil {
 		delete(r.session.requests, r.ticket)
 		s.queued--
+	}
+	if r.sequential() {
 		key := streamKey{r.owner, r.id}
 		if others := slices.DeleteFunc(s.streamed[key], func(other *request) bool { return other == r }); len(others) > 0 {
 			s.streamed[key] = others

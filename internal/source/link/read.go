@@ -13,6 +13,9 @@ import (
 	"farsnap/internal/source/driver"
 )
 
+// hopelessWait for a core shows that even light frames take too long.
+const hopelessWait = 2 * block.OverloadedWait
+
 var readWarnings = rate.Sometimes{Interval: time.Second}
 
 // read reads and seals one block. It reads to the place of a frame's payload, so
@@ -23,27 +26,16 @@ func (s *Server) read(r *request) reply {
 	buffer := pool.Get(block.HeaderSize + r.id.Len())
 	data := (*buffer)[block.HeaderSize:]
 	audience, err := s.files.read(s.ctx, r.id, data)
+	r.took = time.Since(r.since) - waited
 	if err == nil {
 		if answer, ok := s.spare(r, data, audience); ok {
 			pool.Put(buffer)
 			return answer
 		}
+		return reply{ticket: r.ticket, frame: s.seal(r, buffer, waited)}
 	}
-	if err == nil && looksRandom(data) {
-		*buffer = block.Seal((*buffer)[:0], r.id, data, block.Plain)
-		return reply{ticket: r.ticket, frame: mem.NewBuffer(buffer, pool)}
-	}
-	defer pool.Put(buffer)
+	pool.Put(buffer)
 	switch {
-	case err == nil:
-		if !r.express() || len(data) >= block.QuickSeal {
-			waited += s.cores.Take()
-			defer s.cores.Give()
-		}
-		scratch := pool.Get(block.SealRoom(len(data)))
-		defer pool.Put(scratch)
-		frame := block.Seal((*scratch)[:0], r.id, data, block.EffortFor(r.id, waited, r.session.busy.Load()))
-		return reply{ticket: r.ticket, frame: mem.Copy(frame, pool)}
 	case errors.Is(err, driver.ErrGone) && s.IsLost(r.session.destination, r.id.Stub) && s.Vouches(s.ctx):
 		return reply{ticket: r.ticket, err: err}
 	case errors.Is(err, driver.ErrUnreadable) && s.Vouches(s.ctx):
@@ -57,4 +49,28 @@ func (s *Server) read(r *request) reply {
 	default:
 		return reply{ticket: r.ticket, err: errDoubt}
 	}
+}
+
+// seal takes over a buffer that has a block after the room for its header.
+func (s *Server) seal(r *request, buffer *[]byte, waited time.Duration) mem.Buffer {
+	pool, data, effort := wire.Buffers(), (*buffer)[block.HeaderSize:], block.Plain
+	if !looksRandom(data) {
+		if !r.express() || len(data) >= block.QuickSeal {
+			waited += s.cores.Take()
+			defer s.cores.Give()
+		}
+		// If light frames don't drain the line, and the link has room, they only hold it back.
+		// A store would keep such a block uncompressed anyway.
+		if waited <= hopelessWait || !s.roomy.Load() || r.id.Stub.Size <= block.SharedFile || hasZeroPage(data) {
+			effort = block.EffortFor(r.id, waited, r.session.busy.Load())
+		}
+	}
+	if effort == block.Plain {
+		*buffer = block.Seal((*buffer)[:0], r.id, data, effort)
+		return mem.NewBuffer(buffer, pool)
+	}
+	defer pool.Put(buffer)
+	scratch := pool.Get(block.SealRoom(len(data)))
+	defer pool.Put(scratch)
+	return mem.Copy(block.Seal((*scratch)[:0], r.id, data, effort), pool)
 }

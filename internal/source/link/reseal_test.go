@@ -85,3 +85,19 @@ func TestABusyStoreIsLeftNoCompressing(t *testing.T) {
 	assert.Len(t, frame, f.WireBytes())
 	assert.True(t, frame.Compressed())
 }
+
+func TestOnlyALargeFileOnARoomyLinkGoesUncompressed(t *testing.T) {
+	s := NewServer(nil, 0, 0)
+	compressed := func(size int64, waited time.Duration, roomy bool, zeros int) bool {
+		r := &request{session: &session{}, id: blockOf(text, 1, size, 0)}
+		buffer := slices.Concat(make([]byte, block.HeaderSize+zeros), contents(r.id)[zeros:])
+		s.roomy.Store(roomy)
+		return block.Frame(s.seal(r, &buffer, waited).ReadOnlyData()).Compressed()
+	}
+	const large = block.SharedFile + 1
+	assert.False(t, compressed(large, time.Second, true, 0))
+	assert.True(t, compressed(large, -time.Hour, true, 0), "there are cores to spare")
+	assert.True(t, compressed(large, time.Second, false, 0), "the link is full")
+	assert.True(t, compressed(large, time.Second, true, block.Size/2), "it would swell on the store's disk")
+	assert.True(t, compressed(block.SharedFile, time.Second, true, 0), "all workers may read it")
+}

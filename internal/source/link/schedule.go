@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"farsnap/internal/rpc/pb"
@@ -14,6 +15,13 @@ const maxReads, maxReadBytes = 512, 64 << 20
 // dispatchLocked starts all the work that may start now. Whatever frees room or
 // adds work calls it.
 func (s *Server) dispatchLocked() {
+	if s.chooseLocked(); len(s.starting) > 0 {
+		s.wake(&run{requests: slices.Clone(s.starting)})
+		s.starting = s.starting[:0]
+	}
+}
+
+func (s *Server) chooseLocked() {
 	for now := time.Now(); s.ctx.Err() == nil; {
 		r, ok := s.queue.Next()
 		switch {
@@ -87,47 +95,13 @@ func (s *Server) startLocked(r *request, now time.Time) {
 	if r.urgent {
 		s.rush.begin(now)
 	}
-	s.started[r] = struct{}{}
+	r.slot, s.started = len(s.started), append(s.started, r)
 	s.readBytes += r.cost
 	r.since = now
 	if r.trial = hung != nil; r.trial {
 		s.setAsideLocked(r)
 	}
-	select {
-	case s.idleReaders <- r:
-	default:
-		s.readers.Go(func() { s.readFrom(r) })
-	}
-}
-
-// readFrom reads r, and then whatever it is handed. A new goroutine for each block
-// would grow its stack each time, to look the file up.
-func (s *Server) readFrom(r *request) {
-	for ; r != nil; r = <-s.idleReaders {
-		s.finish(r, s.read(r))
-	}
-}
-
-// outcome is a read that has ended.
-type outcome struct {
-	request *request
-	answer  reply
-}
-
-// finish settles an outcome, or leaves it to the reader that is settling others.
-// Hundreds of readers in line for the lock would pass it on one wake-up at a time.
-func (s *Server) finish(r *request, answer reply) {
-	s.outcomes <- outcome{r, answer}
-	for len(s.outcomes) > 0 && s.settling.CompareAndSwap(false, true) {
-		s.mu.Lock()
-		for range len(s.outcomes) {
-			o := <-s.outcomes
-			s.settleLocked(o.request, o.answer)
-		}
-		s.dispatchLocked()
-		s.mu.Unlock()
-		s.settling.Store(false)
-	}
+	s.starting = append(s.starting, r)
 }
 
 // vacateLocked gives back the slot and the part of the windows that startLocked took.
@@ -135,36 +109,40 @@ func (s *Server) vacateLocked(r *request) {
 	if r.urgent {
 		s.rush.end()
 	}
-	delete(s.started, r)
+	last := s.started[len(s.started)-1]
+	s.started[r.slot], last.slot = last, r.slot
+	s.started = s.started[:len(s.started)-1]
 	s.readBytes -= r.cost
 	s.addLoadLocked(r.session, load{inFlight: -r.cost, reading: -r.cost})
 }
 
 // settleLocked accounts for a block at its true size, and hands it to a lane.
-func (s *Server) settleLocked(r *request, answer reply) {
+func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 	if r.aside {
 		s.endAsideLocked(r)
 	} else {
 		s.vacateLocked(r)
 	}
-	refund := answer.size() - r.cost
+	s.usualRead.add(r.took)
+	size := answer.size()
+	refund := size - r.cost
 	r.item.Flow().Charge(refund)
-	s.linkCap.spend(time.Now(), refund)
-	s.addLoadLocked(r.session, load{inFlight: answer.size()})
+	s.linkCap.spend(now, refund)
+	s.addLoadLocked(r.session, load{inFlight: size})
 	// An error that the server's own end caused is no answer.
 	if r.session.ctx.Err() != nil || s.ctx.Err() != nil {
 		return
 	}
 	if answer.err == nil {
-		s.ledger.sent(r, int64(r.id.Len()), answer.size())
+		s.ledger.sent(r, int64(r.id.Len()), size)
 	} else if errors.Is(answer.err, errReferred) {
-		s.ledger.referred(r, answer.size())
+		s.ledger.referred(r, size)
 	}
 	silent := errors.Is(answer.err, errStillDoubt)
 	if silent || errors.Is(answer.err, errDoubt) {
 		r.doubted = true
-		s.readCap.spend(time.Now(), -int64(r.id.Len()))
-		s.postponeLocked(r, time.Now())
+		s.readCap.spend(now, -int64(r.id.Len()))
+		s.postponeLocked(r, now)
 	}
 	if !silent {
 		r.session.chooseLane(r.express()).post(answer)

@@ -43,9 +43,11 @@ type Server struct {
 	ctx         context.Context // ends with Run
 	cancel      context.CancelFunc
 	readers     sync.WaitGroup
-	idleReaders chan *request // closed with ctx, under mu
+	idleReaders chan *run
+	usualRead   readTime
+	roomy       atomic.Bool // the link would carry more
 
-	outcomes chan outcome // has room for all running reads
+	outcomes atomic.Pointer[outcome] // newest first
 	settling atomic.Bool
 	rush     rush
 	treeTime atomic.Int64 // see TreeTime
@@ -70,8 +72,9 @@ type Server struct {
 	load       // without that of stalled stores
 
 	hung             map[tree.Stub]*hungFile
-	aside            int                   // their reads
-	started          map[*request]struct{} // the other running reads, each of which has a slot
+	aside            int        // their reads
+	started          []*request // the other running reads, each of which has a slot
+	starting         []*request // those of the dispatch under way
 	readBytes        int64
 	linkCap, readCap rateCap
 	capTimer         *time.Timer
@@ -90,12 +93,12 @@ type service struct {
 // on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), sent: sent.NewMemory(), cores: block.NewCores(), idleReaders: make(chan *request), outcomes: make(chan outcome, 2*maxReads+maxAside),
+		files: newFiles(open), sent: sent.NewMemory(), cores: block.NewCores(), idleReaders: make(chan *run),
 		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey][]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack, minWindow), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
 		ledger: newLedger(), IsLost: func(string, tree.Stub) bool { return true }, PathOf: func(tree.Stub) string { return "" },
-		started: map[*request]struct{}{}, hung: map[tree.Stub]*hungFile{},
+		hung: map[tree.Stub]*hungFile{},
 	}
 	s.Vouches, s.MayLimit = func(context.Context) bool { return true }, func() error { return nil }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -124,6 +127,8 @@ func (s *Server) Run(ctx context.Context) {
 			s.mu.Lock()
 			s.checkLossLocked(now)
 			s.retryLocked(now)
+			s.setAsideHungLocked(now)
+			s.roomy.Store(s.window.roomy && s.linkCap.rate == 0)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)
 				session.usualInFlight += (session.inFlight - session.usualInFlight) / 4
@@ -135,7 +140,6 @@ func (s *Server) Run(ctx context.Context) {
 			s.files.closeIdle(now.Add(-fileIdleTime))
 			s.measure(now)
 			s.mu.Lock()
-			s.setAsideHungLocked(now)
 			s.allowances.refill(time.Second)
 			s.ageStreamsLocked(time.Second, s.ledger.rate())
 			s.meterLocked(now.Sub(last))
@@ -152,10 +156,9 @@ func (s *Server) Run(ctx context.Context) {
 		case <-ctx.Done():
 			s.mu.Lock()
 			s.cancel()
-			close(s.idleReaders)
 			s.capTimer.Stop()
 			s.mu.Unlock()
-			s.readers.Wait()
+			s.endReaders()
 			s.CloseFiles()
 			return
 		}

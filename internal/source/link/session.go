@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
@@ -119,56 +118,6 @@ func (s service) Ask(stream pb.Link_AskServer) error {
 		}
 		return err
 	})
-}
-
-func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if se.ctx.Err() != nil {
-		return errSessionEnded
-	}
-	defer s.dispatchLocked()
-	now := time.Now()
-	if se.destination == "" && batch.Destination != "" {
-		se.destination = batch.Destination
-	}
-	se.backlog = batch.Backlog
-	se.busy.Store(batch.Busy)
-	se.unpark()
-	for _, ticket := range batch.Cancelled {
-		if r := se.requests[ticket]; r != nil {
-			s.withdrawLocked(r)
-		}
-	}
-	for _, ask := range batch.Asks {
-		ids, err := block.UnpackIDs(ask.Ids)
-		missed, missedErr := block.UnpackIDs(ask.Missed)
-		termsFit := (len(ask.Digests) == 0 || len(ask.Digests) == len(ids)*block.DigestSize) && (len(missed) == 0 || len(missed) == len(ids))
-		if err != nil || missedErr != nil || !termsFit || len(ids) > 0 && len(ids) != len(ask.Tickets) || ask.Class != pb.BlockClass(ask.Class) {
-			return status.Error(codes.InvalidArgument, "malformed request for blocks; run the same release at both sites")
-		}
-		if len(se.requests)+len(ids) > pb.BlockClasses*pb.MaxAsked || s.queued+len(ids) > maxQueued {
-			return status.Error(codes.ResourceExhausted, "the source's queue of blocks is full; ask again later")
-		}
-		var o owner
-		o.user, o.job = pb.SplitAccount(pb.LinkName(ask.Account))
-		for i, ticket := range ask.Tickets {
-			r := se.requests[ticket]
-			if r != nil && ask.Also {
-				s.alsoLocked(r, ask.Class, o, now)
-				continue
-			} else if r != nil {
-				s.withdrawLocked(r)
-			}
-			if len(ids) > 0 {
-				r = &request{session: se, ticket: ticket, id: ids[i], cost: int64(block.HeaderSize + ids[i].Len()), terms: termsOf(ask, missed, i)}
-			}
-			if r != nil {
-				s.enqueueBlockLocked(r, ask.Class, o, now)
-			}
-		}
-	}
-	return nil
 }
 
 // limit returns how many bytes the store may have in flight.

@@ -26,7 +26,7 @@ func (s *Server) stalls(se *session, overdue []uint64, now time.Time) *pb.LinkSt
 			moving[r.ticket] = true
 		}
 	}
-	for r := range s.started {
+	for _, r := range s.started {
 		note(r)
 	}
 	for _, f := range s.hung {

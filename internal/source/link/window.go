@@ -43,6 +43,7 @@ type window struct {
 	size   int64
 	shrunk bool // it has been too large
 	filled bool // more than a trickle has met a queue, so growth is slower
+	roomy  bool // it is large, and the last period still met no queue
 	// ceiling is set by loss. carried is the most bytes that have lately crossed in a round trip.
 	ceiling  int64
 	carried  float64
@@ -132,6 +133,7 @@ func (w *window) observe(now time.Time, trip time.Duration, then, present load) 
 		if now.Sub(w.began) > probeInterval {
 			w.probed = now // A quiet time has drained the queue, and a probe would slow the burst that ends it.
 		}
+		w.roomy = !w.probing && w.size > firstWindow && w.quickest < w.base+aim/2
 		w.endPeriod(now, swollen || w.quickest > min(w.base+aim*3/2, longest))
 	}
 }

@@ -1,0 +1,90 @@
+package link
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Server.mu is held to choose reads and to account for them, a batch at a time. Waking a goroutine takes
+// longer than either, so the readers do that for each other, and they report back without a lock.
+
+// run is the reads that one dispatch has started. Readers take them in order.
+type run struct {
+	requests     []*request
+	taken, woken atomic.Int32
+}
+
+// wake adds a reader to the run, unless it has one for each read.
+func (s *Server) wake(work *run) {
+	if int(work.woken.Add(1)) > len(work.requests) {
+		return
+	}
+	select {
+	case s.idleReaders <- work:
+	default:
+		s.readers.Go(func() { s.readFrom(work) })
+	}
+}
+
+// readFrom works on one run after another. A new goroutine for each would grow its stack each time, to look files up.
+func (s *Server) readFrom(work *run) {
+	for ; work != nil; work = <-s.idleReaders {
+		for first := true; ; first = false {
+			next := int(work.taken.Add(1))
+			if next > len(work.requests) {
+				break
+			}
+			if first && next < len(work.requests) { // Its read may hang, and no other may wait for that.
+				s.wake(work)
+				s.wake(work)
+			}
+			r := work.requests[next-1]
+			s.finish(r, s.read(r))
+		}
+	}
+}
+
+// endReaders follows the last dispatch.
+func (s *Server) endReaders() {
+	ended := make(chan struct{})
+	go func() {
+		s.readers.Wait()
+		close(ended)
+	}()
+	for {
+		select {
+		case s.idleReaders <- nil:
+		case <-ended:
+			return
+		}
+	}
+}
+
+// outcome is a read that has ended.
+type outcome struct {
+	request *request
+	answer  reply
+	next    *outcome
+}
+
+// finish settles an outcome, or leaves it to the reader that is settling others.
+// Hundreds of readers in line for the lock would pass it on one wake-up at a time.
+func (s *Server) finish(r *request, answer reply) {
+	own := &outcome{r, answer, s.outcomes.Load()}
+	for !s.outcomes.CompareAndSwap(own.next, own) {
+		own.next = s.outcomes.Load()
+	}
+	for s.outcomes.Load() != nil && s.settling.CompareAndSwap(false, true) {
+		s.mu.Lock()
+		var oldest *outcome
+		for o := s.outcomes.Swap(nil); o != nil; {
+			o.next, oldest, o = oldest, o, o.next
+		}
+		for now := time.Now(); oldest != nil; oldest = oldest.next {
+			s.settleLocked(oldest.request, oldest.answer, now)
+		}
+		s.dispatchLocked()
+		s.mu.Unlock()
+		s.settling.Store(false)
+	}
+}
