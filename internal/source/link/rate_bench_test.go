@@ -73,8 +73,7 @@ func BenchmarkSimilar(b *testing.B) {
 	}
 	each := len(files) / synthetic.Programs
 	one := f.warm(blocksOf(files[:each], block.SharedFile))
-	f.timed("others", map[string]func() error{"others": func() error {
-		b.ReportMetric(1+f.warm(blocksOf(files[each:], block.SharedFile))/one, "times-one")
-		return nil
-	}})
+	start := time.Now()
+	b.ReportMetric(1+f.warm(blocksOf(files[each:], block.SharedFile))/one, "times-one")
+	b.ReportMetric(time.Since(start).Seconds(), "others-s")
 }
