@@ -28,7 +28,8 @@ type Client struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	cores   block.Cores
+	// A block that a reader waits for has a line of its own, apart from the thousands of a prefetch.
+	cores, waitedCores block.Cores
 	// When the source last sent a reply, answered a ping, and failed to answer one.
 	delivered, heard, unheard atomic.Pointer[time.Time]
 
@@ -87,7 +88,7 @@ const (
 // stores, or 0 if that isn't known yet. It connects in the background, and again
 // whenever it has to.
 func Dial(id *wire.Identity, address, destination string, stores int) (*Client, error) {
-	c := &Client{destination: destination, id: id, cores: block.NewCores()}
+	c := &Client{destination: destination, id: id, cores: block.NewCores(), waitedCores: block.NewCores()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.SetStores(stores)
 	return c, c.SetMachines([]string{address})

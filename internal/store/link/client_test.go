@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"testing"
@@ -65,6 +66,18 @@ func TestANearlyEmptyBlockOfALargeFileIsStoredCompressed(t *testing.T) {
 	contents, err := stored.Contents(make([]byte, block.Size))
 	require.NoError(t, err)
 	assert.Equal(t, data, contents)
+}
+
+func TestAWaitedBlockIsResealedAheadOfAPrefetch(t *testing.T) {
+	c := (&Client{cores: make(block.Cores, 1), waitedCores: make(block.Cores, 1)}).newMachine("")
+	c.cores.Take()
+	defer c.cores.Give()
+	id, stored := block.ID{Stub: tree.Stub{Size: block.Size}}, make(chan block.Frame, 1)
+	c.asked[1] = &Fetch{id: id, ticket: 1, class: pb.Class_CLASS_WAITED, done: func(frame block.Frame, _ error) { stored <- frame }}
+	light := block.Seal(nil, id, bytes.Repeat([]byte("text"), block.Size/4), block.Light)
+	require.True(t, light.Light())
+	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{light}}))
+	require.Eventually(t, func() bool { return len(stored) == 1 }, 40*time.Second, time.Millisecond)
 }
 
 func TestTheSourceIsToldWhenResealingFallsBehindAndCatchesUp(t *testing.T) {

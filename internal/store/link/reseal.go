@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -40,17 +41,27 @@ func resealed(light block.Frame) bool {
 // reseal compresses a block that the source had no cores for, and ends its fetch.
 func (c *Client) reseal(f *Fetch, plain []byte) {
 	c.addResealing(f.id.Len())
+	line := c.lineOf(f)
 	c.running.Go(func() {
-		c.cores.Take()
+		line.Take()
 		scratch := wire.Buffers().Get(block.SealRoom(f.id.Len()))
 		data, _ := block.Frame(plain).Contents(nil) // A frame that unpack made has nothing left to fail.
 		frame := slices.Clone(block.Seal((*scratch)[:0], f.id, data, block.Fast))
 		wire.Buffers().Put(scratch)
 		wire.Buffers().Put(&plain)
-		c.cores.Give()
+		line.Give()
 		c.addResealing(-f.id.Len())
 		f.done(frame, nil)
 	})
+}
+
+func (c *Client) lineOf(f *Fetch) block.Cores {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f.class == pb.Class_CLASS_WAITED {
+		return c.waitedCores
+	}
+	return c.cores
 }
 
 func (c *Client) addResealing(bytes int) {
