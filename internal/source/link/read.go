@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
 )
@@ -56,8 +57,12 @@ func (s *Server) seal(r *request, buffer *[]byte, waited time.Duration) mem.Buff
 	pool, data, effort := wire.Buffers(), (*buffer)[block.HeaderSize:], block.Plain
 	if !looksRandom(data) {
 		if !r.express() || len(data) >= block.QuickSeal {
-			waited += s.cores.Take()
-			defer s.cores.Give()
+			line := s.cores
+			if r.class == pb.Class_CLASS_WAITED {
+				line = s.waitedCores
+			}
+			waited += line.Take()
+			defer line.Give()
 		}
 		// If light frames don't drain the line, and the link has room, they only hold it back.
 		// A store would keep such a block uncompressed anyway.

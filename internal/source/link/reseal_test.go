@@ -68,6 +68,12 @@ func TestAStoreCompressesWhatABusySourceDidNot(t *testing.T) {
 	}
 }
 
+func TestAWaitedBlockIsCompressedAheadOfAPrefetch(t *testing.T) {
+	r := newRig(t, nearby)
+	defer occupy(r.server.cores)()
+	fetchAll(t, r.store(), waited, "job", []block.ID{blockOf(text, 1, 30<<20, 7)}).wait()
+}
+
 func TestABusyStoreIsLeftNoCompressing(t *testing.T) {
 	r := newRig(t, nearby)
 	c := r.store()

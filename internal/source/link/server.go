@@ -40,6 +40,7 @@ type Server struct {
 	files       *files
 	sent        *sent.Memory
 	cores       block.Cores
+	waitedCores block.Cores     // a line apart, for blocks that a reader waits for
 	ctx         context.Context // ends with Run
 	cancel      context.CancelFunc
 	readers     sync.WaitGroup
@@ -93,7 +94,7 @@ type service struct {
 // on the link and on reads; zero is none.
 func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), linkRate, readRate int64) *Server {
 	s := &Server{
-		files: newFiles(open), sent: sent.NewMemory(), cores: block.NewCores(), idleReaders: make(chan *run),
+		files: newFiles(open), sent: sent.NewMemory(), cores: block.NewCores(), waitedCores: block.NewCores(), idleReaders: make(chan *run),
 		sessions: map[uint64]*session{}, weights: map[string]float64{}, streamed: map[streamKey][]*request{},
 		queue: fair.New[*request](shareCredit, userCredit, jobCredit, partCredit), allowances: newAllowances(),
 		window: newWindow(linkSlack, minWindow), linkCap: rateCap{rate: linkRate}, readCap: rateCap{rate: readRate},
