@@ -2,7 +2,7 @@
 # Runs variants of the burst on this machine with $MOUNTS mounts (60), 5M files and caches of 1 GiB,
 # and prints a line for each. It needs root and jq.
 #
-#   bench/variants.sh LAB 'plain mixed similar again checkpoint faults rack shard real-1 real-20' [FLAG...]
+#   bench/variants.sh LAB 'plain mixed similar again checkpoint faults rack warmed kept shard real-1 real-20' [FLAG...]
 #
 # LAB is this checkout's binary. The flags go to `lab burst`, such as --program OTHER.
 # The real variants need btrfs-progs, and a Python environment at $PYTHON_ENV.
@@ -16,6 +16,8 @@ status=0
 for variant in $variants; do
   flags=(--variant "$variant" --files 5M --workers "${MOUNTS:-60}" --mounts "${MOUNTS:-60}" --look-ahead)
   case $variant in
+  warmed) flags=("${flags[@]:2}" --warm) ;;
+  kept) flags=("${flags[@]:2:6}" --keep) ;; # without look-ahead
   shard) flags=(--variant shard --files 1M --workers 5 --mounts 5) ;;
   real-*)
     if ! mountpoint -q "$scratch/btrfs"; then

@@ -34,6 +34,8 @@ status 1.`,
 	flags.StringVar(&options.Plan.Env, "env", "", "the `directory` of the real variant's Python environment, with bin/python3")
 	script := flags.String("script", "", "the Python `code` that the real variant runs (default: import numpy, scipy, pandas, scikit-learn and matplotlib)")
 	flags.BoolVar(&options.LookAhead, "look-ahead", false, "have every job ask for look-ahead")
+	flags.BoolVar(&options.Keep, "keep", false, "keep the shared set beforehand")
+	flags.BoolVar(&options.Warm, "warm", false, "warm the shared set beforehand")
 	flags.IntVar(&options.Mounts, "mounts", 0, "workers that are kernel mounts, each with its own agent; the rest are library clients")
 	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
 	flags.Var(&options.CacheSize, "cache", "of each worker (default: an equal part of a quarter of the free memory, 256 MiB at most)")
@@ -60,6 +62,8 @@ status 1.`,
 	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "pool-after", "btrfs", "zfs", "guarded"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
+	cmd.MarkFlagsMutuallyExclusive("keep", "warm")
+	cmd.MarkFlagsMutuallyExclusive("keep", "cluster")
 	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs", "guarded")
 	report := reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

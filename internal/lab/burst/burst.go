@@ -26,12 +26,13 @@ import (
 // Options describe a burst on one machine.
 type Options struct {
 	// Plan needs no DiffSnapshot or MaxSize. A Diff of zero ships none.
-	Plan      workload.Plan
-	Mounts    int // the first workers; the rest are library clients
-	LookAhead bool
-	Processes int         // for library clients; zero: one for every two cores
-	CacheSize config.Size // of each worker; zero: an equal part of a quarter of the free memory
-	Kill      bool        // a store and a catalog node, at the peak
+	Plan       workload.Plan
+	Mounts     int // the first workers; the rest are library clients
+	LookAhead  bool
+	Keep, Warm bool        // that verb hydrates the shared set beforehand
+	Processes  int         // for library clients; zero: one for every two cores
+	CacheSize  config.Size // of each worker; zero: an equal part of a quarter of the free memory
+	Kill       bool        // a store and a catalog node, at the peak
 	// Fault, if set, stands in for those of the Faults variant.
 	Fault   lab.Fault
 	Timeout time.Duration
@@ -175,6 +176,9 @@ func (r *run) run(ctx context.Context) error {
 		r.say("%d workers on %d files, with seed %d.", r.Plan.Workers, r.Plan.Files, r.Plan.Seed)
 	}
 	if err := r.setUp(ctx); err != nil {
+		return err
+	}
+	if err := r.hydrate(ctx); err != nil {
 		return err
 	}
 	var earlier []*workload.Report

@@ -20,6 +20,7 @@ type Report struct {
 	*workload.Report
 	SeedSeconds       *workload.Seconds `json:"seed_seconds"`
 	ScanSeconds       *workload.Seconds `json:"source_scan_seconds"`
+	HydratedSeconds   *workload.Seconds `json:"hydrated_beforehand_seconds,omitempty"`
 	TreeBytesPerEntry float64           `json:"tree_bytes_per_entry,omitzero"`
 	DiffSeconds       *workload.Seconds `json:"diff_applied_seconds"`
 	DiffFiles         int64             `json:"diff_changed_files"` // as the source's driver reported them

@@ -79,6 +79,7 @@ var faults = []fault{
 	{name: movePool, targets: []string{lab.Source}, extra: 1, lossy: true, do: (*rig).movePool},
 	{name: "break-holds", targets: []string{"the source's holds"}, alone: true, do: (*rig).breakHolds},
 	{name: "eviction", targets: []string{"store"}, alone: true, do: (*rig).shrinkStore},
+	{name: "keep", targets: []string{"a rule"}, alone: true, do: (*rig).keepThrough},
 	{name: "evacuation", targets: []string{lab.Source}, alone: true, do: (*rig).evacuate},
 	{name: "blackout", targets: []string{lab.Destination}, alone: true, do: (*rig).blackout},
 	{name: "restore-catalogs", targets: []string{"all catalog nodes"}, alone: true, do: (*rig).restoreCatalogs},
@@ -120,6 +121,9 @@ func (r *rig) chooseFaults() (deck []fault, err error) {
 		}
 	}
 	for _, f := range faults {
+		if slices.Equal(f.targets, daemons) || slices.Equal(f.targets, withDisks) && r.leftOut[f.needs] == "" {
+			r.overlapping = append(r.overlapping, f)
+		}
 		switch why, limited := r.leftOut[f.needs]; {
 		case len(r.options.Faults) > 0 && !slices.Contains(r.options.Faults, f.name):
 		case f.name == movePool && r.options.Source != zfsSource:

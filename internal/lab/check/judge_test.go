@@ -186,6 +186,7 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"a latecomer waits for its parents", "hints-only", func(s *sample) { s.waitBehindParents(parentsDelay + time.Second) }},
 		{"a latecomer leaves its parents in time", "", func(s *sample) { s.waitBehindParents(parentsDelay) }},
 		{"status overlooks a dead store", "true-status", func(s *sample) { s.note(event{Kind: misreported}) }},
+		{"a kept file stays cold", "kept-stays", func(s *sample) { s.note(event{Kind: unkept}) }},
 		{"a crowd gets other bytes", "right-bytes", func(s *sample) { s.views[0].Crowd = true; s.first(read).Answer.Sum++ }},
 		{"an error beside a bad parent", "pinned-stays", func(s *sample) {
 			s.views[0].Crowd = true

@@ -28,7 +28,7 @@ const (
 )
 
 // labOnly has the checks that rest on the lab's own record.
-var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "browses-offline", "hints-only", "users-apart", "true-status", "no-crash", "no-leak"}
+var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "kept-stays", "browses-offline", "hints-only", "users-apart", "true-status", "no-crash", "no-leak"}
 
 // canTest reports whether the records could show that a promise was broken.
 func (t *trial) canTest(name string) bool {
@@ -51,6 +51,7 @@ var promises = []struct {
 	{"hydrated-stays", "what was read still reads after a restart with the link cut", func(t *trial) findings {
 		return t.faultless(func(v *viewEntry) bool { return v.Hydrated })
 	}},
+	{"kept-stays", "kept files return after faults, and can't be evicted until their rule goes", func(t *trial) findings { return t.noted(unkept) }},
 	{"browses-offline", "a new pin can be had and browsed with the link cut", func(t *trial) findings {
 		return t.faultless(func(v *viewEntry) bool { return v.Offline })
 	}},

@@ -92,6 +92,7 @@ const (
 	heldUp       eventKind = "held up"       // Who, a bad member of a crowd, kept others waiting: What
 	intruded     eventKind = "intruded"      // Who, a user, did What to another
 	misreported  eventKind = "misreported"   // status said What, which was untrue
+	unkept       eventKind = "unkept"        // a rule of `keep` fell short: What
 )
 
 type event struct {

@@ -89,6 +89,8 @@ type rig struct {
 	takes     atomic.Int32 // the taker, among the source's machines
 	handovers int
 
+	overlapping []fault // those that this machine can have beside any other
+
 	mayEnd     map[string]bool // processes whose death this round explains
 	unverified string          // a store with flipped bits
 	budgetEnds time.Time
