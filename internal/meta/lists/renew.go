@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -135,10 +137,26 @@ func resolve(t Tree, reads []read) (found []read) {
 		if r.Path == "" {
 			r.Path, _ = t.Path(r.Stub.Ino) // After an error it names no file.
 			r.Block = r.Index
+		} else if dir := entry(path.Dir(r.Path)); !dir.IsDir() {
+			if now, err := t.Path(r.Stub.Ino); err == nil && new(entry(now)).Stub() == r.Stub {
+				r.Step = moved(r.Step, now)
+			}
 		}
 		if file := entry(r.Path); file.IsRegular() && r.Block < block.Count(file.Size) && len(r.Path) <= list.MaxPathBytes {
 			found = append(found, read{block.ID{Stub: file.Stub(), Index: r.Block}, r.Step})
 		}
 	}
 	return found
+}
+
+// moved returns a step whose directory has been renamed, given the new path of its file.
+func moved(s list.Step, file string) list.Step {
+	s.Looks = slices.Clone(s.Looks)
+	for i, look := range s.Looks {
+		if rest, below := strings.CutPrefix(look.Path+"/", path.Dir(s.Path)+"/"); below {
+			s.Looks[i].Path = path.Join(path.Dir(file), rest)
+		}
+	}
+	s.Path, s.Looks = file, slices.DeleteFunc(s.Looks, func(l list.Look) bool { return len(l.Path) > list.MaxPathBytes })
+	return s
 }

@@ -90,6 +90,26 @@ func TestAListOfAnEarlierReleaseGainsNames(t *testing.T) {
 	})
 }
 
+// renamed is an environment that used to be called old.
+type renamed struct{ environment }
+
+func (r renamed) Lookup(dir tree.Ino, name string) (tree.Entry, error) {
+	if name == "old" {
+		return tree.Entry{}, fs.ErrNotExist
+	}
+	return r.environment.Lookup(dir, name)
+}
+
+func TestARenewedListKeepsTheFilesOfARenamedDirectory(t *testing.T) {
+	before, after := named(files(100, 20)), named(files(100, 20))
+	for i := range before {
+		before[i].Path = fmt.Sprint("old/", i)
+		before[i].Looks[0].Path = before[i].Path + ".so"
+	}
+	after[19].Stub.Version.Number++ // Another file has taken its inode number.
+	assert.Equal(t, after[:19], resolve(renamed{after}, before))
+}
+
 func TestAListSurvivesAnUpdateOfItsFiles(t *testing.T) {
 	for name, update := range map[string]struct {
 		from   int

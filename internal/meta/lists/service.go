@@ -61,7 +61,7 @@ func New(home pb.ListsClient) *Service {
 // Register serves s.
 func (s *Service) Register(server *wire.Server) {
 	server.Register(&pb.Lists_ServiceDesc, s, wire.Access{
-		"Report": {pki.Worker}, "Join": {pki.Worker}, "JoinPool": {pki.Worker}, "Follow": {pki.Worker, pki.Catalog}, "Blocks": {pki.Store},
+		"Report": {pki.Worker}, "Join": {pki.Worker}, "JoinPool": {pki.Worker}, "Follow": {pki.Worker, pki.Catalog}, "Blocks": {pki.Store, pki.Worker},
 	})
 }
 

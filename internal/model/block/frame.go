@@ -119,6 +119,9 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 // Light reports whether f has the encoding that Light gives.
 func (f Frame) Light() bool { return f[encodingAt] == encodingS2 }
 
+// Slow reports whether f takes longer to unpack than another core takes to wake.
+func (f Frame) Slow() bool { return f[encodingAt] == encodingZstd }
+
 // Parse checks the frame at the start of src, and returns it and the bytes
 // after it. The frame shares src's memory. The caller still has to see that
 // its ID is the one asked for.

@@ -13,13 +13,13 @@ func (c *Cache) Copy(id block.ID, skip int, into []byte, streaming bool) bool {
 			s.chunk.moveTo(&c.passed)
 		}
 	}
-	return c.copyAndUnlock(s, skip, into, streaming)
+	return c.copyAndUnlock(s, skip, into, func(f block.Frame) error { return c.Unpack(f, skip, into, streaming) })
 }
 
-// Lend is Copy that doesn't count as a read.
+// Lend is Copy that doesn't count as a read, and unpacks no other frame.
 func (c *Cache) Lend(id block.ID, skip int, into []byte) bool {
 	c.mu.Lock()
-	return c.copyAndUnlock(c.index[id], skip, into, false)
+	return c.copyAndUnlock(c.index[id], skip, into, func(f block.Frame) error { return c.unpacker.copyOut(into, f, skip, false) })
 }
 
 // Touch counts a block as read to its end.
@@ -45,7 +45,7 @@ func (c *Cache) noteReadLocked(s *slot, id block.ID, finished bool) {
 }
 
 // copyAndUnlock becomes a user of the slot's memory before it lets go of the lock, and copies after that.
-func (c *Cache) copyAndUnlock(s *slot, skip int, into []byte, streaming bool) bool {
+func (c *Cache) copyAndUnlock(s *slot, skip int, into []byte, unpack func(block.Frame) error) bool {
 	switch {
 	case s == nil:
 		c.mu.Unlock()
@@ -66,6 +66,6 @@ func (c *Cache) copyAndUnlock(s *slot, skip int, into []byte, streaming bool) bo
 		s.chunk.users.Add(1)
 		c.mu.Unlock()
 		defer s.chunk.release()
-		return c.Unpack(s.frame, skip, into, streaming) == nil
+		return unpack(s.frame) == nil
 	}
 }

@@ -119,6 +119,28 @@ func TestADamagedJointIsForgotten(t *testing.T) {
 	assert.False(t, c.Has(smallFile(1)))
 }
 
+func TestBlocksAreUnpackedAheadOnlyOfAReaderThatTakesThemInARow(t *testing.T) {
+	c, file := New(1<<30), tree.Stub{Ino: 5, Size: 20*block.Size - 100}
+	for _, id := range block.Span(nil, file, 0, file.Size) {
+		c.Put(Arrival{Frames: []block.Frame{block.Seal(nil, id, contentsOf(id), block.Fast)}}, new(Tally), false)
+	}
+	unpacksNext := func(index int64) bool {
+		_, right := reads(c, block.ID{Stub: file, Index: index}, 0, false)
+		require.True(t, right)
+		next := block.ID{Stub: file, Index: index + 1}
+		r := c.unpacker.roomOf(next)
+		r.Lock()
+		defer r.Unlock()
+		return r.id == next
+	}
+	for _, index := range []int64{12, 3, 17, 0} {
+		assert.False(t, unpacksNext(index), index)
+	}
+	for index := int64(1); index < 20; index++ {
+		assert.Equal(t, index < 19, unpacksNext(index), index)
+	}
+}
+
 func putLent(c *Cache, id block.ID) {
 	frame := block.Seal(nil, id, contentsOf(id), block.Plain)
 	c.Put(Arrival{Frames: []block.Frame{frame}, Size: int64(len(frame)), Lent: true}, nil, false)

@@ -13,6 +13,9 @@ const (
 	// A stream has one room in streamShare, for blocks that are unpacked ahead of it.
 	// At most that is about 5 ms of reading, which outlasts a wait for a core.
 	streamShare = 10
+	// A file that came ahead of its reader never becomes a stream. So once runStart of its blocks have
+	// been read in a row, one more is unpacked ahead for each, up to maxRunLead.
+	runStart, maxRunLead = 2, 6
 )
 
 // room holds one unpacked block.
@@ -29,6 +32,14 @@ type room struct {
 type unpacker struct {
 	seed  maphash.Seed
 	rooms []room
+	runs  [16]run // by inode number
+}
+
+// run is the blocks of one file that have just been read in a row.
+type run struct {
+	sync.Mutex
+	first int64
+	last  block.ID
 }
 
 func newUnpacker(cacheBytes int64) *unpacker {
@@ -37,10 +48,28 @@ func newUnpacker(cacheBytes int64) *unpacker {
 
 // Unpack is Copy from a frame that the caller has.
 func (c *Cache) Unpack(frame block.Frame, skip int, into []byte, streaming bool) error {
-	if streaming && skip == 0 {
-		c.unpackAhead(frame.ID())
+	id, lead := frame.ID(), int64(len(c.unpacker.rooms)/streamShare)
+	from, to := id.Index+lead, id.Index+lead
+	if !streaming && frame.Slow() && id.Stub.Size > runStart*block.Size {
+		ahead := min(c.unpacker.runTo(id)-runStart+1, maxRunLead, lead)
+		from, to, streaming = id.Index+1, id.Index+ahead, ahead > 0
+	}
+	for id.Index = from; streaming && skip == 0 && lead > 0 && id.Index <= to; id.Index++ {
+		c.unpackAhead(id)
 	}
 	return c.unpacker.copyOut(into, frame, skip, streaming)
+}
+
+// runTo notes a read of a block, and returns how many of its file have been read in a row.
+func (u *unpacker) runTo(id block.ID) int64 {
+	r := &u.runs[uint64(id.Stub.Ino)%uint64(len(u.runs))]
+	r.Lock()
+	defer r.Unlock()
+	if step := id.Index - r.last.Index; id.Stub != r.last.Stub || step < 0 || step > 1 {
+		r.first = id.Index
+	}
+	r.last = id
+	return id.Index - r.first + 1
 }
 
 // copyOut copies the frame's contents from skip on, as far as into has space.
@@ -86,26 +115,26 @@ func (r *room) hold(frame block.Frame) (err error) {
 	return err
 }
 
-// unpackAhead has another core unpack the block that a stream will reach soon after
-// id. One core unpacks text more slowly than the link brings it.
+// unpackAhead has another core unpack a block that a reader will soon reach.
+// One core unpacks text more slowly than the link brings it.
 func (c *Cache) unpackAhead(id block.ID) {
-	lead := len(c.unpacker.rooms) / streamShare
-	if lead == 0 {
-		return
-	}
-	id.Index += int64(lead)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.index[id]
 	if s == nil || !s.frame.Compressed() || s.frame.Joined() {
 		return
 	}
-	if r := c.unpacker.roomOf(id); r.TryLock() {
-		s.chunk.users.Add(1)
-		go func() {
-			defer r.Unlock()
-			defer s.chunk.release()
-			_ = r.hold(s.frame) // The reader will meet the error.
-		}()
+	r := c.unpacker.roomOf(id)
+	if !r.TryLock() {
+		return
+	} else if r.id == id {
+		r.Unlock()
+		return
 	}
+	s.chunk.users.Add(1)
+	go func() {
+		defer r.Unlock()
+		defer s.chunk.release()
+		_ = r.hold(s.frame) // The reader will meet the error.
+	}()
 }

@@ -103,7 +103,7 @@ func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (
 
 // mapRoute fetches the names of a list from a place on, and sends the stops of each segment.
 func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- []stop) {
-	m := mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}}
+	m := mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
 	for request := (&pb.FollowRequest{List: place.List, Home: place.Home, From: place.Cursor, Names: true}); ; {
 		call, cancel := context.WithTimeout(ctx, listTimeout)
 		reply, err := v.host.site.Lists().Follow(call, request)
@@ -119,8 +119,10 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 				return
 			}
 			var leg []stop
+			segment := list.Segment{Feed: list.Feed{List: place.List}, From: at, To: at + int64(len(steps))}
 			for _, step := range steps {
 				if at >= request.From {
+					m.seekMove(ctx, segment, at, step)
 					leg = append(leg, m.stopOf(ctx, at, step))
 				}
 				at++
@@ -163,6 +165,9 @@ func (v *View) bringChanged(legs [][]stop, since uint64) {
 type mapper struct {
 	view *View
 	dirs map[string]tree.Ino // by their paths in the view; zero for what is no directory
+
+	moved  map[string]string // directories' paths in the view, by those on the list
+	sought map[string]bool   // the list's directories that seekMove has asked for
 }
 
 func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
@@ -187,8 +192,14 @@ func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
 	return s
 }
 
-// within returns the path in the view of one in the tree.
+// within returns the path that the view now has for one on the list.
 func (m mapper) within(path string) (string, bool) {
+	path, within := m.inView(path)
+	return m.current(path), within
+}
+
+// inView returns the path in the view of one in the tree.
+func (m mapper) inView(path string) (string, bool) {
 	if m.view.several {
 		return path, m.view.pin.Subtrees().Contain(path)
 	}

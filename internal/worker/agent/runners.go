@@ -61,9 +61,11 @@ func (m *mounted) unheard() bool {
 
 // crowded reports whether the machine has more views than cores. Those then idle only while the jobs wait
 // for their bytes, and a runner would take what the jobs are about to need.
-func crowded() bool {
+func (rs *runners) crowded() bool {
 	table, _ := mounts.Read() // After an error it is empty.
-	return table.CountViews() > runtime.NumCPU()
+	views := table.CountViews()
+	rs.cores.Views.Store(int64(views))
+	return views > runtime.NumCPU()
 }
 
 // guide gives a view runners. Each works as the user who is reading, which on a `mount` needn't be the mounter.
@@ -77,7 +79,7 @@ func (rs *runners) guide(m *mounted) {
 		if time.Since(failed) < runnerRetry || !rs.cores.Worth() || m.unheard() {
 			return nil
 		}
-		if !rs.cores.Always && crowded() {
+		if !rs.cores.Always && rs.crowded() {
 			failed = time.Now()
 			return nil
 		}

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -231,21 +232,55 @@ func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
 	closed := func(path string) bool { return path >= "env/p18" }
 	order = append(slices.DeleteFunc(slices.Clone(order[:40]), closed), order[40:]...)
 	r.learn(t, order)
-	r.restart(t)
-	p, open := r.runProgram(t, alice, ""), slices.DeleteFunc(order, closed)
-	rest := r.readUntilAhead(t, p, open)
-	p.read(t, rest[:len(rest)-10]...)
-	assert.LessOrEqual(t, r.unreadModules(t), 10)
-	for _, pid := range r.runners() {
-		if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); err == nil { // On a machine that stalls, it gives up.
-			assert.Contains(t, string(status), "Uid:\t0\t4001\t0\t4001", "the real user's limit on processes counts its threads")
-			assert.Contains(t, string(status), "CapEff:\t0000000000000000")
+	open := slices.DeleteFunc(order, closed)
+	// On a machine that stalls, a runner gives up. Such a job shows nothing, so another is run.
+	for tries, seen := 0, false; !seen; tries++ {
+		require.Less(t, tries, 5, "no runner has outlived its checks")
+		r.restart(t)
+		p := r.runProgram(t, alice, "")
+		rest := r.readUntilAhead(t, p, open)
+		p.read(t, rest[:len(rest)-10]...)
+		assert.LessOrEqual(t, r.unreadModules(t), 10)
+		for _, pid := range r.runners() {
+			seen = checkRights(t, pid) || seen
+			_ = unix.Kill(pid, unix.SIGKILL)
 		}
-		assert.Error(t, as(alice, exec.Command("cat", fmt.Sprintf("/proc/%d/maps", pid))).Run())
-		assert.Error(t, as(alice, exec.Command("kill", "-STOP", fmt.Sprint(pid))).Run(), "it would then outlive its agent")
-		_ = unix.Kill(pid, unix.SIGKILL)
+		p.read(t, rest[len(rest)-10:]...)
+		r.end(t, p)
 	}
-	p.read(t, rest[len(rest)-10:]...)
+}
+
+// checkRights checks those of alice's runner, and reports whether it was still there afterwards.
+func checkRights(t *testing.T, pid int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	look := as(alice, exec.Command("cat", fmt.Sprintf("/proc/%d/maps", pid))).Run()
+	stop := as(alice, exec.Command("kill", "-STOP", fmt.Sprint(pid))).Run()
+	if !isRunner(pid) {
+		return false
+	}
+	require.NoError(t, err)
+	assert.Error(t, look)
+	assert.Error(t, stop, "it would then outlive its agent")
+	assert.Contains(t, string(status), "Uid:\t0\t4001\t0\t4001", "the real user's limit on processes counts its threads")
+	assert.Contains(t, string(status), "CapEff:\t0000000000000000")
+	return true
+}
+
+func TestARunnerFollowsDirectoriesThatHaveMoved(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, fill)
+	r.learn(t, order)
+	next := mkdir(t, filepath.Dir(r.source)+"/next", 0o755, root)
+	ok(t, exec.Command("cp", "-al", r.source+"/env", next+"/new"))
+	require.NoError(t, os.Rename(next+"/new/p07", next+"/q07"))
+	require.NoError(t, errors.Join(os.Symlink("new", next+"/env"), os.Symlink("../q07", next+"/new/p07")))
+	require.NoError(t, lab.FinishCopy(next))
+	require.NoError(t, os.Rename(next, filepath.Dir(next)+"/snapshot-2"))
+	ok(t, r.Command("source", "snapshot", "--wait"))
+	r.restart(t)
+	p := r.runProgram(t, alice, "")
+	r.readBehindRunner(t, p, order)
+	assert.Greater(t, r.stats(t).Prefetch.List.ReadBytes, modules/2*moduleBytes)
 	r.end(t, p)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,8 +25,8 @@ const (
 	// A wider margin would do harm: with fewer threads, each request costs the waking of two cores.
 	leastIdle = 0.4
 	idleShare = 32
-	// One core in startShare must be spare before a runner starts, or goes on after full cores have stopped it.
-	// Otherwise a crowd of them would take every moment that its jobs wait for their front.
+	// In a crowd, one core in startShare must be spare before a runner starts, or goes on after full cores have
+	// stopped it. Otherwise the crowd's runners would take every moment that its jobs wait for their front.
 	startShare = 5
 	// It must have been spare on average, over up to maxOwed.
 	maxOwed = 5 * time.Second
@@ -37,6 +38,8 @@ const (
 type Cores struct {
 	// Always has enough count as spare, whatever the machine does.
 	Always bool
+	// Views is how many the machine has lately had, of any agent.
+	Views atomic.Int64
 
 	mu    sync.Mutex
 	at    time.Time // of the last look
@@ -103,15 +106,17 @@ type pace struct {
 
 func (p *pace) next() int {
 	if spare, at := p.cores.Spare(); at != p.looked {
-		p.see(spare, min(at.Sub(p.looked), staleLook), runtime.NumCPU())
+		p.see(spare, min(at.Sub(p.looked), staleLook), plentyOf(runtime.NumCPU(), int(p.cores.Views.Load())))
 		p.looked = at
 	}
 	return p.threads
 }
 
+// plentyOf returns the cores that must be spare. It falls to none where all views' runners together need only part of the machine.
+func plentyOf(cores, views int) float64 { return float64(min(views*views/cores, cores/startShare)) }
+
 // see follows one look at the cores. A thread keeps about one busy, with the agent's answers.
-func (p *pace) see(spare float64, over time.Duration, cores int) {
-	plenty := float64(cores / startShare)
+func (p *pace) see(spare float64, over time.Duration, plenty float64) {
 	if p.threads == 0 {
 		p.owed = min(max(p.owed+(plenty-spare)*over.Seconds(), 0), maxOwed.Seconds()*plenty)
 	}

@@ -14,11 +14,21 @@ import (
 	"farsnap/internal/model/tree"
 )
 
+func TestAFewRunnersGoOnAsSoonAsCoresAreSpare(t *testing.T) {
+	p := pace{threads: maxThreads}
+	for range 100 {
+		p.see(-1, lookInterval, plentyOf(32, 5))
+	}
+	assert.Zero(t, p.threads)
+	p.see(2, lookInterval, plentyOf(32, 5))
+	assert.Equal(t, 2, p.threads)
+}
+
 func TestARunnerTakesOnlySpareCores(t *testing.T) {
 	var p pace
 	after := func(looks int, spare float64) int {
 		for range looks {
-			p.see(spare, lookInterval, 32)
+			p.see(spare, lookInterval, plentyOf(32, 20))
 		}
 		return p.threads
 	}
