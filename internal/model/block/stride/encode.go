@@ -8,9 +8,12 @@ import (
 
 const (
 	hashBits = 14
-	// leastRepeat is the shortest that is worth a step.
+	// leastRepeat is the shortest that is worth a step, and what is hashed.
 	leastRepeat = 4
-	// A core stalls on reading what it has just written in other pieces. So a repeat from within near must be goodRepeat long.
+	// depth is how many earlier places are tried for each repeat.
+	depth = 4
+	// A repeat that is shorter than goodRepeat gives way to a longer one at the next byte. Nor is it
+	// taken from within near, since a core stalls on reading what it has just written in other pieces.
 	goodRepeat, near = 16, 64
 	// A long step takes about as long as maxSplit others.
 	maxSplit = 4
@@ -20,9 +23,10 @@ const (
 
 // encoder is too large to make for each block.
 type encoder struct {
-	// These have the last position of each hash of eight bytes, and of four. They keep only
-	// a position's low bits, so a candidate may be anything, and is compared.
-	long, short     [1 << hashBits]uint16
+	// latest has the last position of each hash, and before the one before each position. They
+	// keep only a position's low bits, so a candidate may be anything, and is compared.
+	latest          [1 << hashBits]uint16
+	before          [maxDistance + 1]uint16
 	steps, literals []byte
 }
 
@@ -32,52 +36,58 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 func Append(dst, src []byte) []byte {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	*e = encoder{steps: e.steps[:0], literals: e.literals[:0]}
-	done := 0
+	clear(e.latest[:])
+	e.steps, e.literals = e.steps[:0], e.literals[:0]
+	done, noted := 0, 0
 	for at, last := 0, len(src)-8; at < last; {
-		here := load(src, at)
-		distance, other := e.note(here, at)
-		if !begins(src, at, distance, here) {
-			if distance = other; !begins(src, at, distance, here) {
-				at += 1 + int(uint(at-done)/skipAfter)
-				continue
-			}
-		}
-		length := shared(src[at:], src[at-distance:])
-		if distance < near && length < goodRepeat {
-			at++
+		length, distance := e.longest(src, at, leastRepeat-1)
+		if noted = at + 1; distance == 0 {
+			at += 1 + (at-done)/skipAfter
 			continue
 		}
-		inside := at + 1
+		for length < goodRepeat && at+1 < last {
+			longer, further := e.longest(src, at+1, length+1)
+			if noted++; further == 0 {
+				break
+			}
+			at, length, distance = at+1, longer, further
+		}
 		for at > done && at > distance && src[at-1] == src[at-1-distance] {
 			at, length = at-1, length+1
 		}
 		at += e.emit(done, src[done:at], length, distance)
-		if done = at; max(at, inside+1) < last {
-			e.note(load(src, inside), inside)
-			e.note(load(src, inside+1), inside+1)
-			e.note(load(src, at-2), at-2)
-			e.note(load(src, at-1), at-1)
+		for done = at; noted < min(at, last); noted++ {
+			e.note(src, noted)
 		}
 	}
 	e.emit(done, src[done:], 0, 0)
 	return append(append(binary.AppendUvarint(dst, uint64(len(e.steps)/stepSize)), e.steps...), e.literals...)
 }
 
-func load(src []byte, at int) uint64 { return binary.LittleEndian.Uint64(src[at : at+8 : at+8]) }
-
-// note enters the bytes at a position, and returns the distances to the last with each of their hashes.
-func (e *encoder) note(bytes uint64, at int) (int, int) {
-	const odd = 0x9e3779b185ebca87
-	long, short := &e.long[bytes*odd>>(64-hashBits)], &e.short[bytes<<(64-8*leastRepeat)*odd>>(64-hashBits)]
-	a, b := *long, *short
-	*long, *short = uint16(at), uint16(at)
-	return int(uint16(at) - a), int(uint16(at) - b)
+// note enters a position, and returns the last one with its hash.
+func (e *encoder) note(src []byte, at int) uint16 {
+	hash := binary.LittleEndian.Uint32(src[at:at+4:at+4]) * 0x9e3779b1 >> (32 - hashBits)
+	earlier := e.latest[hash]
+	e.latest[hash], e.before[at&maxDistance] = uint16(at), earlier
+	return earlier
 }
 
-// begins reports whether a repeat of the bytes at a position begins at a distance before it.
-func begins(src []byte, at, distance int, bytes uint64) bool {
-	return uint(distance-1) < uint(min(at, maxDistance)) && uint32(load(src, at-distance)) == uint32(bytes)
+// longest notes a position, and returns its best repeat of more than length bytes. The distance is zero if there is none.
+func (e *encoder) longest(src []byte, at, length int) (_, distance int) {
+	candidate := e.note(src, at)
+	for range depth {
+		back := int(uint16(at) - candidate)
+		if uint(back-1) >= uint(min(at, maxDistance)) || at+length >= len(src) {
+			break
+		}
+		if src[at+length] == src[at+length-back] {
+			if n := shared(src[at:], src[at-back:]); n > length && (back >= near || n >= goodRepeat) {
+				length, distance = n, back
+			}
+		}
+		candidate = e.before[candidate&maxDistance]
+	}
+	return length, distance
 }
 
 // shared counts the bytes with which both begin. b is no shorter than a.
