@@ -72,6 +72,23 @@ func TestALibraryNeedsNoModeToComeWhole(t *testing.T) {
 	})
 }
 
+func TestAFileComesWholeAtItsFirstJumpIfTheLastWasReadAllOver(t *testing.T) {
+	const size, fault = 300 << 20, 128 << 10
+	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
+		touch := func(number, faults int) int64 {
+			file := ownFile(0, number, size)
+			r.read(0, file, 0, fault)
+			for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(size / fault)[:faults] {
+				r.read(0, file, int64(i)*fault, int64(i+1)*fault)
+			}
+			return r.crossed([]*tree.Entry{file})
+		}
+		assert.EqualValues(t, size, touch(0, 60))
+		assert.EqualValues(t, size, touch(1, 1))
+		assert.Less(t, touch(2, 1), int64(size/20), "that guess was wrong")
+	})
+}
+
 func TestAProgramThatIsBeingLoadedGetsItsEnvironmentSooner(t *testing.T) {
 	for _, isCode := range []bool{false, true} {
 		withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {

@@ -68,6 +68,7 @@ type Files struct {
 	parts        parts
 	ledger       ledger
 	leftOpenings int
+	lastWhole    *fileState // the latest that look-ahead has taken whole
 	// Of the files that readers have waited for more than once: their length, and how much was read.
 	waitedSize, waitedRead int64
 }

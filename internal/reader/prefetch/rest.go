@@ -31,14 +31,16 @@ func (s *fileState) isProgram(file File) bool {
 }
 
 // worthWhole reports whether look-ahead should take all of a cold file that is read out of order, as a mapped library is.
-// It should once readers have waited as long as that takes. A program is sure to get there, so one jump is enough.
-// While the job is loading others, the header of one that isn't large is.
-func (s *fileState) worthWhole(file File) bool {
+// It should once readers have waited as long as that takes. A program is sure to get there, so one jump is enough,
+// as it is if the last such file was read all over. While the job is loading others, the header of one that isn't large is.
+func (f *Files) worthWhole(file File, s *fileState) bool {
 	jumped := len(s.runs) > 1
 	if file.Loading && s.isProgram(file) {
 		return jumped || file.eager()
 	}
-	return file.LookAhead && s.cold && jumped && (s.isProgram(file) || s.waits.earned >= file.Size && (file.eager() || s.toAndFro()))
+	habit := s.headed && file.Size <= maxProgram && f.lastWhole != nil && f.lastWhole.returns >= minScatter
+	sure := s.isProgram(file) || habit || s == f.lastWhole
+	return file.LookAhead && s.cold && jumped && (sure || s.waits.earned >= file.Size && (file.eager() || s.toAndFro()))
 }
 
 // fetchAround takes an opening's worth around a jump in a cold program, since all of it may take many round trips.
@@ -50,10 +52,11 @@ func (f *Files) fetchAround(file File, state *fileState, at int64, fetch Fetcher
 
 // fetchWhole reports whether it has asked for more of such a file.
 func (f *Files) fetchWhole(file File, state *fileState, fetch Fetcher) bool {
-	if !state.worthWhole(file) {
+	if !f.worthWhole(file, state) {
 		return false
 	}
 	from := state.fetched
+	f.lastWhole = state
 	state.fetched = f.advance(stretch{file, false, from, from + maxOpening}, 1, free, Whole, fetch)
 	return state.fetched > from
 }
