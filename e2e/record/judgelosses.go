@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// mayHaveLost reports whether something in that time may have cost a site's pins their files. No name means any site.
+func (j *judge) mayHaveLost(site string, start, end int64) bool {
+	return j.during(start, end, "source", "break", "takeover") || j.restored(site, start, end)
+}
+
+// heldSince returns the first time at which the view's snapshot is known to have existed.
+func (j *judge) heldSince(v event) int64 {
+	made := v.Start
+	if v.Lease != "" {
+		made = j.leases[v.Lease]["pin"].Start
+	}
+	if truth := j.truths[v.View]; truth != nil {
+		made = min(made, truth.End)
+	}
+	return made
+}
+
+func (j *judge) checkFailure(e, v event) {
+	made := j.heldSince(v)
+	if strings.HasPrefix(e.Err, signalled) {
+		j.counts["reads ended by a signal"]++
+	}
+	eio := e.Kind == "read" && strings.HasSuffix(e.Err, "input/output error")
+	switch {
+	case j.mayHaveEnded(v.Lease, e.End) && (eio || strings.HasSuffix(e.Err, "stale file handle")):
+		j.counts["calls failed by an unpin"]++
+	case strings.HasSuffix(e.Err, "input/output error") && v.Timeout > 0 && e.End-e.Start >= v.Timeout: // It bounds listings too.
+		j.counts["calls failed by a timeout"]++
+	case v.Check != "" && eio && j.lastFetches(e, v):
+		j.counts["fresh fetches lost with a disk"]++
+	case v.Check != "" && eio && j.restored(v.Site, 0, e.End): // Even a later pin may have had it from a worker's cache.
+		j.counts["hydrated files lost in a restore"]++
+	case v.Check != "":
+		j.fail(v.Check, e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
+	case eio && (j.during(made, e.End, "source", "takeover") || j.during(made, e.End, "source", "break") && j.mayHaveChanged(e, v)):
+		j.counts["calls failed by a broken hold"]++
+	case eio && j.restored(v.Site, made, e.End) && j.mayHaveChanged(e, v):
+		j.counts["calls failed by a restore"]++
+	default:
+		j.fail("pinned-stays", e, "%s of %s from chunk %d:", e.Kind, e.Path, e.First)
+	}
+}
+
+// mayHaveChanged reports whether a later snapshot than the view's had another file at that path, by the time of the call.
+// Huge files are only sampled, so they always may have.
+func (j *judge) mayHaveChanged(e, v event) bool {
+	truth, path := j.truths[v.View], filepath.Join(v.Subtree, e.Path)
+	if truth == nil {
+		return true
+	}
+	dir, name := filepath.Dir(path), filepath.Base(path)
+	var size int64
+	_, rest, _ := strings.Cut(truth.Dirs[dir][name], " size=")
+	_, _ = fmt.Sscan(rest, &size) // A path that isn't a file fails another check.
+	return size > hugeFile || slices.ContainsFunc(j.kinds["truth"], func(t event) bool {
+		return t.Generation >= truth.Generation && t.End <= e.End+5000 && (t.Dirs[dir][name] != truth.Dirs[dir][name] || !slices.Equal(t.Files[path], truth.Files[path]))
+	})
+}
+
+// lastFetches reports whether the chunk that failed may have had only one copy when a store's disk was lost:
+// its pin got it in the 10 s before that, and not after.
+func (j *judge) lastFetches(again, v event) bool {
+	var last event
+	for _, e := range slices.Concat(j.kinds["read"], j.kinds["warm"]) {
+		at, lease := again.First+len(again.Sums), cmp.Or(e.Lease, j.views[e.View].Lease)
+		if e.Err == "" && e.Path == again.Path && lease == v.Lease && e.First <= at && at < e.First+e.Count && last.End < e.End && e.End < again.Start {
+			last = e
+		}
+	}
+	return slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+		kind, _, _ := strings.Cut(f.Name, "/")
+		return f.Site == v.Site && f.Check == "store" && slices.Contains([]string{"lose-node", "lose-machine", "lose-rack", "lose-disk", "retire-dead", "lose-catalogs-and-store"}, kind) && last.Start <= f.Start+1000 && f.Start <= last.End+10000
+	})
+}
+
+// checkOffline takes a call that outlasted an outage for one that needed the source.
+func (j *judge) checkOffline() {
+	for _, outage := range j.kinds["offline"] {
+		if j.counts["outages"]++; !j.restored(outage.Site, 0, outage.End) {
+			j.counts["outages before any restore"]++
+		}
+		for _, e := range slices.Concat(j.kinds["list"], j.kinds["read"]) {
+			if v := j.views[e.View]; v.Site == outage.Site && v.Check != "" && outage.Start <= e.Start && e.Start < outage.End && outage.End < e.End && e.Err == "" {
+				e.Err, e.Sums, e.End = "it waited for the source: input/output error", nil, outage.End
+				j.checkFailure(e, v)
+			}
+		}
+		for _, v := range j.kinds["view"] {
+			if v.Site == outage.Site && v.Check != "" && outage.Start <= v.Start && v.Start < outage.End && outage.End < v.End {
+				j.fail("browses-offline", v, "it waited for the source")
+			}
+		}
+	}
+}
+
+// checkLosses lets `verify` say that pins have lost files only if their holds were broken, and their reads then showed it.
+func (j *judge) checkLosses() {
+	for _, e := range j.kinds["hurt"] {
+		hurt, named := map[string]bool{}, false
+		for _, read := range j.kinds["read"] {
+			v := j.views[read.View]
+			if v.Site == e.Site && v.Lease != "" && e.Start <= read.Start && read.End <= e.End && strings.HasSuffix(read.Err, "input/output error") &&
+				j.mayHaveLost(v.Site, j.heldSince(v), e.Start) {
+				pin := j.leases[v.Lease]["pin"]
+				hurt[v.Lease], named = true, named || e.Name == cmp.Or(pin.Name, pin.PinID)
+			}
+		}
+		revived := 0
+		if j.restored(e.Site, 0, e.Start) {
+			unread := j.unreadPins(e)
+			revived, named = len(unread), named || slices.Contains(unread, e.Name)
+		} else {
+			j.counts["pins that verify calls hurt"] += e.Count
+		}
+		if !named || len(hurt)+revived < e.Count {
+			j.fail("verifies", e, "it calls %d pins hurt, such as %s, and broken holds explain %v", e.Count, e.Name, slices.Sorted(maps.Keys(hurt)))
+		}
+	}
+}
