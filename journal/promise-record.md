@@ -462,7 +462,7 @@ Seed 180011, whose crowds were lowered to 3 and 8 for that reason, had 313, 695,
 
 **Seed 180010.** The backups had an earlier pin of a name, and the present one was made after them. `pin --claim` gave the earlier, so one name showed snapshot 31 and then 4.
 The tester took that for the judge's mistake, and had it compare such views with the claimed pin (4c9ce78b). A second reader found that this excused too much, such as a pin that had ended before every backup.
-The judge is strict again (6aa43733), and the fault is open.
+The judge is strict again (6aa43733), and [a claim now says which pin it means](claims.md#a-claim-says-which-pin).
 
 **Seed 180012.** No answer was wrong, and nothing hung. But each read of a file that a takeover had lost took 1.0 s to give `EIO`, with all nodes up. Two jobs that go on after errors
 were still at the program's 240 files when the two minutes ended. The likely cause is that `Store.search` sleeps 62.5 ms for each store that it has asked, after every round. That is 250 ms with five stores,
@@ -485,7 +485,7 @@ The first three had the lenient judge, which differs only after a claim, and the
 In seed 180003, workers read 866 MB from their disks and 256 MB from pools, and passed on 39 MB of feeds. 186 reads of a cache failed, as did 92 calls to a pool. 66 of 193 runners were killed or stopped, and repair asked about 85,411 blocks.
 
 **Seed 180012** broke in a second way. After the source's directory and all catalog nodes were restored, reads of lost files waited up to 165 s, with all nodes up, and then gave `EIO` together.
-For 161 s of that, one store logged that it had "yet to hear of the last change" to the list of stores (`checkRoster`). Why it heard so late isn't known.
+For 161 s of that, one store logged that it had "yet to hear of the last change" to the list of stores (`checkRoster`). That message was stale: [both causes are fixed](bugs/lost-files-wait-out-a-restores-grace.md).
 
 | Seed | Options, beside `-caches -sparse=false`, and `-leaks=false` for all but 180009 |
 |---|---|

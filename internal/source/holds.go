@@ -113,7 +113,7 @@ func (s *daemon) refreshLocked() {
 	// If the newest is gone, the snapshot that is being taken may have its files.
 	_, keepsRecords := s.driver.(driver.Reholder)
 	replacing := keepsRecords && s.isGoneLocked(s.history.Newest()) && s.loop.outlived != s.history.Newest().UUID
-	holds.Incomplete = s.unknownHolds || s.unsure || replacing || s.spare != nil
+	holds.Incomplete, holds.Unlisted = s.unsure || replacing || s.spare != nil, s.unknownHolds
 	s.files.Update(holds)
 	s.mu.NotifyLocked()
 }

@@ -36,6 +36,30 @@ func (s *daemon) isLost(destination string, stub tree.Stub) bool {
 	if !strangers {
 		return known
 	}
+	return s.anyHas(trees, stub)
+}
+
+// rulesOutUnlisted reports whether a stub is lost though snapshots are held that the catalog doesn't list. After a
+// restore those stay for a pin lifetime, but they serve nothing unless a site lends their trees or has pins on them.
+// The stub must be in a tree that is in use: any other may be that of a pin which has yet to be handed back.
+func (s *daemon) rulesOutUnlisted(stub tree.Stub) bool {
+	if !s.KnowsAllTreesInUse() {
+		return false
+	}
+	var trees tree.History
+	settled := true
+	s.mu.Update(func() {
+		for name, c := range s.contacts {
+			if d := s.ledger.Destinations[name]; !d.GetRetired() {
+				settled = settled && !c.unvouched && !slices.ContainsFunc(s.foreignTreesLocked(c.Theirs), s.mayHoldLocked(c.Theirs))
+				trees = trees.With(s.treesLocked(d)...)
+			}
+		}
+	})
+	return settled && s.anyHas(trees, stub)
+}
+
+func (s *daemon) anyHas(trees tree.History, stub tree.Stub) bool {
 	return slices.ContainsFunc(trees, func(snapshot tree.Snapshot) bool {
 		return s.files.Index.Find(snapshot, stub, func(tree.Link, driver.Ref) error { return nil }) == nil
 	})

@@ -122,6 +122,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	if s.backup.Shelter, err = chooseShelter(cfg, s.driver); err != nil {
 		return err
 	}
+	s.files.RulesOut = s.rulesOutUnlisted
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
 	s.link.IsLost, s.link.PathOf = s.isLost, s.files.PathOf
 	if s.catalog, err = m.openCatalog(s.link); err != nil {

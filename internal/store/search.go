@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// searchCallsPerTick bounds a store's searches on average, however many stores and readers there are.
-	searchCallsPerTick = 8
+	// These bound a store's searches on average, however many stores and readers there are. The first is for those
+	// that are only due again. The second is for those that the source's answer calls for, since a reader waits for each.
+	searchCallsPerTick, promptCallsPerTick = 8, 512
 	// A block is searched for again after half its age, within these many ticks.
 	minSearchTicks, maxWaitedSearchTicks, maxSearchTicks = 2, 16, 240
 	// A source that answers pings, but has sent this store nothing for so many ticks, counts as unreachable.
@@ -49,7 +50,7 @@ func (t *searchTimer) due(now time.Time, tick time.Duration, urgent bool) bool {
 type round struct {
 	flights []*flight
 	calls   []*call
-	refused bool // some flight is, whether or not it is due
+	refused bool // some flight is, and waits for nothing but a search, whether or not that is due
 	// The blocks to ask every store about, and those to ask only their likely holders about.
 	everywhere, likely map[block.ID]bool
 }
@@ -62,17 +63,19 @@ type round struct {
 //   - Those that a stand-in fetched while this store was paused or cut off. Their jobs have read them,
 //     so they come first in the files' order, and each would take a turn from the block that is needed.
 func (s *Store) search(ctx context.Context) {
-	ticker := time.NewTicker(s.timing.tick)
-	defer ticker.Stop()
+	tick := s.timing.tick
+	next := time.NewTimer(tick)
+	defer next.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.flights.refused:
-		case <-ticker.C:
+		case <-next.C:
 		}
-		calls := s.runRound(ctx, s.flights.due(s.timing.tick, s.sourceUnreachable(ctx)))
-		monitor.Sleep(ctx, time.Duration(calls)*s.timing.tick/searchCallsPerTick)
+		calls := time.Duration(s.runRound(ctx, s.flights.due(tick, s.sourceUnreachable(ctx))))
+		next.Reset(max(tick, calls*tick/searchCallsPerTick))
+		monitor.Sleep(ctx, calls*tick/promptCallsPerTick)
 	}
 }
 
@@ -114,7 +117,7 @@ func (fs *flights) due(tick time.Duration, unreachable bool) *round {
 	defer fs.mu.Unlock()
 	for _, f := range fs.byID {
 		refused := f.refusal != nil
-		r.refused = r.refused || refused
+		r.refused = r.refused || refused && !f.mapping
 		stuck := f.fetch != nil && (unreachable || f.fetch.Doubted())
 		if (refused || stuck) && f.search.due(now, tick, refused || f.class == pb.Class_CLASS_WAITED) {
 			r.flights, r.everywhere[f.id] = append(r.flights, f), true

@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver"
 )
 
 // counted is a store that has nothing, and counts the searches and heartbeats that reach it.
@@ -162,4 +163,19 @@ func TestWhatTheSiteHasDoesNotWaitForASourceInDoubt(t *testing.T) {
 	require.False(t, ended.Load(), "a block that no store has still waits")
 	r.fates.Delete(nowhere.Stub.Ino)
 	r.eventually("the source's answer", ended.Load)
+}
+
+// At the pace of repeated searches these would take minutes, far past the rig's limit.
+func TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick = time.Second })
+	lost := files(200, 100)
+	r.doom(lost, driver.ErrGone)
+	ctx, cancel := context.WithTimeout(r.ctx, hang)
+	defer cancel()
+	for one := range slices.Chunk(lost, 1) {
+		outcome, err := r.tryRead(ctx, site.Ask{Class: waited, Job: "job"}, one)
+		require.NoError(t, err)
+		require.Equal(t, one, outcome.Gone)
+	}
 }

@@ -19,4 +19,4 @@ and then the stores started. No job started until the site made another copy.
 
 The second place replaced the file, but says nothing once it is lost too. The script went on passing only because its agent ran on and told the source of 2 before the offer. Under load the agent was late. With the agent stopped too, it failed every time.
 
-The flag is now `young` in the ledger, and ends as the file did. It counts only in the original ledger, so that no backup passes for new. After a reboot in that time, jobs therefore still wait for the next copy.
+The flag is now `young` in the ledger, and ends as the file did. It counts only in the original ledger, so that no backup passes for new. After a reboot in that time, jobs therefore still wait for the next copy. `status` asks for one whenever the source is behind too.

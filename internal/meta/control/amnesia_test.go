@@ -337,3 +337,14 @@ func TestEveryAgentIsToldOfEachHeadAndOfWhatNamesWaitFor(t *testing.T) {
 	stores[0].start()
 	<-pinned
 }
+
+func TestStatusPromisesNoCatchingUpWithASourceThatIsBehindToo(t *testing.T) {
+	t.Parallel()
+	n, _ := witnessed(t, 1)
+	_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{HighWater: 5})
+	require.NoError(t, err)
+	for newest, remedy := range map[uint64]string{1: "publishing a new copy", 5: "catches up by itself"} {
+		n.NoteSource(&pb.SourceNews{Newest: pb.FromSnapshot(snapshot(newest))})
+		n.c.eventually(func(t *assert.CollectT) { assert.Contains(t, n.Report(n.c.ctx).String(), remedy) })
+	}
+}

@@ -79,6 +79,9 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 	}
 	if restore.Seen > head.GetNumber() {
 		remedy := "let it reach the source; it catches up by itself"
+		if news := n.source.Load(); !news.GetUnreachable() && news.GetNewest().GetNumber() > 0 && news.Newest.Number < restore.Seen {
+			remedy = fmt.Sprintf("the source's newest is only %d, so if this lasts, run `farsnap snapshot` there, after publishing a new copy if it follows a directory", news.Newest.Number)
+		}
 		if restore.Witness != theSource {
 			remedy += fmt.Sprintf("; if that number is from another site, run `farsnap dismiss %d` on a catalog node", restore.Seen)
 		}

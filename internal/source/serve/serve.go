@@ -46,6 +46,8 @@ type Holds struct {
 	Seen      time.Time           // when the others last were
 	// Incomplete says that a stub which none of them has may yet turn up.
 	Incomplete bool
+	// Unlisted says that others are held, whose trees the index lacks. Files.RulesOut then decides.
+	Unlisted bool
 
 	Spare  Index        // if set, it serves while the usual one is rebuilt
 	Spared tree.History // held, and in Spare
@@ -55,6 +57,8 @@ type Holds struct {
 type Files struct {
 	Driver driver.Opener
 	Index  Index
+	// RulesOut reports whether no unlisted hold will come to serve a stub.
+	RulesOut func(tree.Stub) bool
 
 	holds  atomic.Pointer[Holds]
 	damage damage
@@ -83,11 +87,12 @@ func (f *Files) Open(ctx context.Context, stub tree.Stub) (driver.Reader, error)
 				return file, nil
 			}
 		}
+		mayTurnUp := driver.IsGone(err) && (holds.Incomplete || holds.Unlisted && !f.RulesOut(stub))
 		damaged := f.Index.Damaged()
 		switch {
 		case f.Holds() != holds && ctx.Err() == nil:
 			continue // a release or a recovery raced with the search
-		case damaged, holds.Incomplete && driver.IsGone(err), errors.Is(err, driver.ErrDeleted):
+		case damaged, mayTurnUp, errors.Is(err, driver.ErrDeleted):
 			return nil, ErrUnsure
 		}
 		return nil, f.judge(stub, err)
