@@ -103,6 +103,12 @@ func (w *agentWorker) cpuSeconds() (total float64) {
 	for _, name := range must(w.cluster.Names(lab.All)) {
 		total += cpuOf(w.cluster.PID(name))
 	}
+	agent := w.cluster.PID("worker-0")
+	for _, p := range must(procfs.AllProcs()) {
+		if stat, err := p.Stat(); err == nil && stat.PPID == agent { // its porter and runner
+			total += stat.CPUTime()
+		}
+	}
 	return total
 }
 

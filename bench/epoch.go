@@ -115,7 +115,7 @@ func laterEpochs(r *run, name string) {
 	w := r.cachingWorker(name, top, cache)
 	var at string
 	measure := func(figure string, units, bytes float64, work func()) {
-		cpu, taken := ownCPU()+w.cpuSeconds(), w.fetchedBytes()
+		taken, cpu := w.fetchedBytes(), w.cpuSeconds()+ownCPU()
 		elapsed := seconds(work)
 		cpu = ownCPU() + w.cpuSeconds() - cpu
 		r.report(figure+"_per_s", units/elapsed)

@@ -35,18 +35,6 @@ func Read(fd uintptr, p []byte) (int, syscall.Errno) {
 	return int(n), errno
 }
 
-// TransferAt is like Read, for the system call pread64 or pwrite64.
-//
-//go:nosplit
-//go:norace
-func TransferAt(call, fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
-	start := unsafe.Pointer(&p[0])
-	entersyscallblock()
-	n, _, errno := syscall.RawSyscall6(call, fd, uintptr(start), uintptr(len(p)), uintptr(offset), 0, 0)
-	exitsyscall()
-	return int(n), errno
-}
-
 const (
 	// monitorSlack is how late the kernel may end each of the monitor's sleeps.
 	monitorSlack  = 5 * time.Millisecond

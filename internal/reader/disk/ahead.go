@@ -40,14 +40,24 @@ func (c *Cache) readAhead(job evict.Job, id block.ID) {
 	from, to := id.Index+max(min(before-1, maxLead), 1), min(id.Index+min(before, maxLead), block.Count(id.Stub.Size)-1)
 	for id.Index = from; id.Index <= to; id.Index++ {
 		n := c.nameOf(id)
-		if r, found := c.find(n); found {
-			f := newFetch(job, id, n, r, 0, id.Len())
-			if c.recent.add(f, abandoned) {
-				c.start(f)
+		if r, found := c.find(n); found && c.recent.wants(id) {
+			if f := startFetch(job, id, n, r, 0, r.pages()*payloadSize); f != nil {
+				c.keepAhead(f)
 			}
-			f.release()
 		}
 	}
+}
+
+// keepAhead takes over a fetch that nobody waits for yet.
+func (c *Cache) keepAhead(f *fetch) {
+	if c.recent.add(f); !f.is(packed) {
+		f.release()
+		return
+	}
+	go func() {
+		defer f.release()
+		f.unpacking.Do(f.unpack)
+	}()
 }
 
 // recent has fetches of whole blocks, until those have been copied.
@@ -72,18 +82,24 @@ func (r *recent) get(id block.ID) *fetch {
 	return f
 }
 
-// add reports whether it took a fetch. It doesn't if it has the block, or would have to drop one below that age.
-func (r *recent) add(f *fetch, age time.Duration) bool {
+// wants reports whether it lacks a block, and has room for it or an abandoned one to drop.
+func (r *recent) wants(id block.ID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, oldest, _ := r.fetches.GetOldest()
+	return !r.fetches.Contains(id) && (r.fetches.Len() < maxRecent || time.Since(oldest.began) >= abandoned)
+}
+
+// add takes a fetch, unless it has the block.
+func (r *recent) add(f *fetch) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, oldest, _ := r.fetches.GetOldest(); r.fetches.Contains(f.id) || r.fetches.Len() == maxRecent && now.Sub(oldest.began) < age {
-		return false
+	if !r.fetches.Contains(f.id) {
+		f.began = now
+		f.users.Add(1)
+		r.fetches.Add(f.id, f)
 	}
-	f.began = now
-	f.users.Add(1)
-	r.fetches.Add(f.id, f)
-	return true
 }
 
 func (r *recent) remove(f *fetch) {

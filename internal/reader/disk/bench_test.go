@@ -28,7 +28,7 @@ func BenchmarkIndex(b *testing.B) {
 // BenchmarkStream reads a file from the temporary directory's disk, in the kernel's pieces.
 func BenchmarkStream(b *testing.B) {
 	const size = 512 << 20
-	options, ids := Options{Dirs: []string{b.TempDir()}, Capacity: 2 * size}, blocksOf(noise, size)
+	options, ids := Options{Dirs: []string{b.TempDir()}, Capacity: 2 * size, Porter: process.Command}, blocksOf(noise, size)
 	c := Open(options)
 	for ; c.Usage().Blocks < int64(len(ids)); c = Open(options) {
 		put(c, 1, ids...)

@@ -11,13 +11,12 @@ package disk
 
 import (
 	"context"
+	"os/exec"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"farsnap/internal/base/goruntime"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/block"
@@ -35,8 +34,10 @@ type Options struct {
 	Capacity int64
 	// Deployment tells this farsnap from any other that has used the disks.
 	Deployment [32]byte
+	// Porter returns a command that calls Porter. Its arguments only show in lists of processes.
+	Porter func(args ...string) *exec.Cmd
 
-	transferAt func(call, fd uintptr, p []byte, offset int64) (int, syscall.Errno) // default: the system's
+	writeFault func() error // if set, comes before each write
 }
 
 // Cache is safe for concurrent use. A nil one holds nothing.
@@ -56,9 +57,6 @@ type Cache struct {
 func Open(options Options) *Cache {
 	if len(options.Dirs) == 0 {
 		return nil
-	}
-	if options.transferAt == nil {
-		options.transferAt = goruntime.TransferAt
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Cache{options: options, index: newIndex(), recent: newRecent(), stop: stop}

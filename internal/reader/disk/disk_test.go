@@ -22,7 +22,10 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/evict"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/worker/helper"
 )
+
+var process = helper.Define("farsnap-porter", func([]string) error { return Porter() })
 
 // A file's inode number says what it holds.
 const noise, text, zeros, kinds = 0, 1, 2, 3
@@ -83,7 +86,7 @@ type rig struct {
 }
 
 func test(t *testing.T, dirs int, capacity int64, run func(*testing.T, *rig)) {
-	options := Options{Capacity: capacity, Deployment: [32]byte{1}}
+	options := Options{Capacity: capacity, Deployment: [32]byte{1}, Porter: process.Command}
 	for range dirs {
 		options.Dirs = append(options.Dirs, t.TempDir())
 	}
@@ -284,7 +287,7 @@ func TestAFolderIsPrivateOrUnused(t *testing.T) {
 func TestFrozen(t *testing.T) {
 	use := func(t *testing.T, dir string, do func(*testing.T, *Cache)) {
 		bubble(t, func(t *testing.T) {
-			c := Open(Options{Dirs: []string{dir}, Capacity: 64 << 20, Deployment: [32]byte{1}})
+			c := Open(Options{Dirs: []string{dir}, Capacity: 64 << 20, Deployment: [32]byte{1}, Porter: process.Command})
 			defer c.Close()
 			do(t, c)
 		})

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -15,16 +16,16 @@ const (
 	batchWait = 20 * time.Millisecond
 
 	remedy = "jobs read from the stores meanwhile; root must mend that disk, or take it out of agent.disk.dirs"
-	// A process keeps its locks and ports until its last call has returned.
-	hangRemedy = "jobs read from the stores meanwhile; don't restart the agent, since no other can start while the disk hangs: root must mend that disk, or take it out of agent.disk.dirs and reboot"
 )
 
-// drive is one of the cache's directories. One goroutine makes all of its calls but reads,
+// drive is one of the cache's directories. One goroutine gives its porter all orders,
 // so a disk that hangs stops nothing else.
 type drive struct {
 	cache      *Cache
 	dir        string
 	watch      *watch
+	shared     *shared                // set before its first folder
+	porter     *hired                 // nil while none runs
 	folder     atomic.Pointer[folder] // nil while it can't be opened
 	writable   atomic.Bool
 	damage     damage
@@ -39,7 +40,7 @@ type drive struct {
 }
 
 func newDrive(c *Cache, dir string) *drive {
-	d := &drive{cache: c, dir: dir, watch: newWatch(), wake: make(chan struct{}, 1)}
+	d := &drive{cache: c, dir: dir, watch: &watch{}, wake: make(chan struct{}, 1)}
 	d.due = time.AfterFunc(batchWait, func() { monitor.Signal(d.wake) })
 	return d
 }
@@ -63,31 +64,64 @@ func (d *drive) run(ctx context.Context, loaded func()) {
 	for d.writeNext(0) {
 		d.writable.Store(false)
 	}
-	d.detach()
+	d.dismiss()
 }
 
 // upkeep opens the folder if need be, and gives way to the file system's other users.
 func (d *drive) upkeep() {
 	d.watch.upkeep.begin()
 	defer d.watch.upkeep.end()
-	f := d.folder.Load()
-	if f == nil || f.replaced() {
-		if f != nil && f.outOfReach() {
-			_, _ = empty(f.root) // Its disk may be gone.
-		}
-		d.detach()
-		var err error
-		if f, err = openFolder(d); err != nil {
-			d.note(err)
-			return
-		}
-		d.folder.Store(f)
+	f, err := d.attach()
+	if err == nil {
+		err = f.makeRoom(pageSize)
 	}
-	err := f.makeRoom(pageSize)
 	if err == nil && !d.writable.Load() {
-		err = f.probe()
+		_, err = f.change(probeOrder{})
+	}
+	if errors.Is(err, errPorterGone) {
+		d.dismiss()
 	}
 	d.note(err)
+	if s := d.shared; s != nil {
+		s.rooms.trim(s.room)
+		s.batches.trim(s.batch)
+	}
+}
+
+// attach returns the folder that the directory has now.
+func (d *drive) attach() (f *folder, err error) {
+	if f = d.folder.Load(); f != nil {
+		looked, err := d.porter.do(lookOrder{})
+		if err != nil {
+			return nil, err
+		} else if !looked.Replaced {
+			f.free = looked.Free
+			return f, nil
+		}
+		d.detach()
+	}
+	if d.shared == nil {
+		if d.shared, err = newShared(); err != nil {
+			return nil, err
+		}
+		d.watch.shared.Store(d.shared)
+	}
+	if d.porter == nil {
+		if d.porter, err = hire(d.cache.options.Porter(d.dir), d.shared); err != nil {
+			return nil, err
+		}
+	}
+	if f, err = openFolder(d); err == nil {
+		d.folder.Store(f)
+	}
+	return f, err
+}
+
+func (d *drive) dismiss() {
+	if d.detach(); d.porter != nil {
+		d.porter.dismiss(d.shared.memory)
+		d.porter = nil
+	}
 }
 
 func (d *drive) detach() {
@@ -113,10 +147,7 @@ func (d *drive) writeNext(wait time.Duration) bool {
 	if f := d.folder.Load(); f == b.folder {
 		d.watch.upkeep.begin()
 		defer d.watch.upkeep.end()
-		began := time.Now()
-		err := f.write(b)
-		d.writeNanos.Add((int64(time.Since(began)) - d.writeNanos.Load()) / maxQueued)
-		if err != nil {
+		if err := f.write(b); err != nil {
 			droppedBytes.Add(float64(len(b.pages)))
 			d.note(err)
 		}

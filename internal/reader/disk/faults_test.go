@@ -3,9 +3,9 @@ package disk
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/base/goruntime"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 )
@@ -59,44 +58,83 @@ func TestDamageGivesMissesUntilTheBlocksAreWrittenAgain(t *testing.T) {
 	}
 }
 
-// withFault restarts the cache on a disk that calls fault before each system call of that kind, while the switch is on.
-func (r *rig) withFault(kind uintptr, fault func() syscall.Errno) *atomic.Bool {
+// withFault restarts the cache on a disk that calls fault before each write, while the switch is on.
+func (r *rig) withFault(fault func() error) *atomic.Bool {
 	var on atomic.Bool
-	r.options.transferAt = func(call, fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
-		if call == kind && on.Load() {
-			if errno := fault(); errno != 0 {
-				return 0, errno
-			}
+	r.options.writeFault = func() error {
+		if on.Load() {
+			return fault()
 		}
-		return goruntime.TransferAt(call, fd, p, offset)
+		return nil
 	}
 	r.restart()
 	on.Store(true)
 	return &on
 }
 
-func (r *rig) hang(kind uintptr) (mend func()) {
+func (r *rig) hang() (mend func()) {
 	mended := make(chan struct{})
-	r.withFault(kind, func() syscall.Errno {
+	r.withFault(func() error {
 		<-mended
-		return 0
+		return nil
 	})
 	return func() { close(mended) }
 }
 
+// stopPorter returns once all its threads have stopped. The fake clock then stands still at the next call to it.
+func (r *rig) stopPorter() *os.Process {
+	process := r.drives[0].folder.Load().porter.cmd.Process
+	require.NoError(r.t, process.Signal(unix.SIGSTOP))
+	require.NoError(r.t, unix.Waitid(unix.P_PID, process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	return process
+}
+
+// readsUnderWay waits until there are some, or none.
+func (r *rig) readsUnderWay(some bool) {
+	for r.drives[0].watch.readOverdue(-1) != some {
+		runtime.Gosched()
+	}
+}
+
 func TestReadersLeaveADiskThatHangsUntilItAnswers(t *testing.T) {
 	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
+		look := func(d time.Duration) {
+			for range d / watchInterval {
+				r.drives[0].watch.look()
+			}
+		}
 		r.put(sample()...)
-		mend, began, into := r.hang(unix.SYS_PREAD64), time.Now(), []byte{42}
-		assert.False(t, r.Copy(1, sample()[0], 0, into))
-		assert.Zero(t, r.hits(sample()...))
-		assert.Less(t, time.Since(began), 2*time.Second, "only the first read waits")
-		pass(time.Minute)
+		porter, into, copied := r.stopPorter(), []byte{42}, make(chan bool)
+		go func() { copied <- r.Copy(1, sample()[0], 0, into) }()
+		r.readsUnderWay(true)
+		look(1500 * time.Millisecond)
+		assert.False(t, <-copied)
+		assert.Zero(t, r.hits(sample()...), "only the first read waits")
+		look(time.Minute)
 		assert.False(t, r.Has(sample()[0]))
 		assert.Contains(t, r.problem(), "hasn't answered")
-		mend()
+		assert.Len(t, r.drives[0].watch.left, 1, "no other read gets its room")
+
+		require.NoError(t, porter.Signal(unix.SIGCONT))
+		r.readsUnderWay(false)
 		pass(10 * time.Second)
 		assert.Equal(t, []byte{42}, into, "the late read has memory of its own")
+		assert.Empty(t, r.drives[0].watch.left)
+		assert.Empty(t, r.Problems())
+		assert.Equal(t, len(sample()), r.hits(sample()...))
+	})
+}
+
+func TestAPorterThatDiesIsReplaced(t *testing.T) {
+	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
+		r.put(sample()...)
+		porter, id := r.stopPorter(), sample()[0]
+		found, _ := r.find(r.nameOf(id))
+		unanswered := startFetch(1, id, r.nameOf(id), found, 0, 1)
+		defer unanswered.release()
+		require.NoError(t, porter.Kill())
+		pass(2 * upkeepInterval)
+		assert.Nil(t, unanswered.checked(0, 1))
 		assert.Empty(t, r.Problems())
 		assert.Equal(t, len(sample()), r.hits(sample()...))
 	})
@@ -105,7 +143,7 @@ func TestReadersLeaveADiskThatHangsUntilItAnswers(t *testing.T) {
 func TestWritesThatHangHoldUpNobodyAndTakeBoundedMemory(t *testing.T) {
 	test(t, 1, 1<<30, func(t *testing.T, r *rig) {
 		r.put(sample()...)
-		mend, began := r.hang(unix.SYS_PWRITE64), time.Now()
+		mend, began := r.hang(), time.Now()
 		data, frame := contentsOf(blocksOf(noise, block.Size)[0]), block.Frame{}
 		for _, id := range blocksOf(noise, (maxQueued+10)*batchSize/block.Size*block.Size) {
 			frame = block.Seal(frame[:0], id, data, block.Plain)
@@ -123,7 +161,7 @@ func TestWritesThatHangHoldUpNobodyAndTakeBoundedMemory(t *testing.T) {
 
 func TestADiskThatGivesErrorsIsUsedAgainOnceMended(t *testing.T) {
 	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
-		failing := r.withFault(unix.SYS_PWRITE64, func() syscall.Errno { return unix.EROFS })
+		failing := r.withFault(func() error { return unix.EROFS })
 		r.put(sample()...)
 		pass(time.Minute)
 		assert.Contains(t, r.problem(), "read-only")
@@ -134,9 +172,12 @@ func TestADiskThatGivesErrorsIsUsedAgainOnceMended(t *testing.T) {
 		r.put(sample()...)
 		assert.Equal(t, len(sample()), r.hits(sample()...))
 
-		r.withFault(unix.SYS_PREAD64, func() syscall.Errno { return unix.EIO })
+		r.restart()
+		for _, path := range r.files("*" + pagesSuffix) {
+			require.NoError(t, os.Truncate(path, 0))
+		}
 		assert.Zero(t, r.hits(sample()...))
-		assert.Contains(t, r.problem(), "input/output error")
+		assert.Contains(t, r.problem(), "unexpected EOF")
 		pass(damageShown + time.Second)
 		assert.Empty(t, r.Problems())
 	})
@@ -199,7 +240,7 @@ func TestTheCacheGivesWayToTheFileSystemsOtherUsers(t *testing.T) {
 func TestAFastDiskSetsThePaceAndASlowOneIsLeftBehind(t *testing.T) {
 	for _, took := range []time.Duration{fastWrite / 2, 100 * fastWrite} {
 		test(t, 1, 1<<30, func(t *testing.T, r *rig) {
-			slow := r.withFault(unix.SYS_PWRITE64, func() syscall.Errno { time.Sleep(took); return 0 })
+			slow := r.withFault(func() error { time.Sleep(took); return nil })
 			ids, began := blocksOf(noise, (maxQueued+10)*batchSize/block.Size*block.Size), time.Now()
 			data, frame := contentsOf(ids[0]), block.Frame{}
 			for _, id := range ids {

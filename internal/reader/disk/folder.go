@@ -1,16 +1,8 @@
 package disk
 
 import (
-	"cmp"
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
+	"time"
 
 	"farsnap/internal/model/evict"
 )
@@ -18,14 +10,12 @@ import (
 // folder is the cache on one disk, while that is in use. Only the drive's goroutine changes it.
 type folder struct {
 	drive  *drive
-	root   *os.Root
-	lock   *os.File
-	self   fs.FileInfo
-	label  fs.FileInfo
+	porter *hired
 	secret uint64
 	policy *evict.Policy[*segment]
 
 	share, segmentSize int64
+	free               int64 // on its file system, after the last write or upkeep
 	segments           map[*segment]struct{}
 	open               [lanes]*segment // take the next writes
 	freeing            freeing
@@ -37,61 +27,31 @@ type folder struct {
 }
 
 // openFolder locks a drive's folder, and lists its blocks in the index.
-func openFolder(d *drive) (_ *folder, err error) {
-	if err := os.MkdirAll(d.dir, 0o755); err != nil {
+func openFolder(d *drive) (*folder, error) {
+	opened, err := d.porter.do(openOrder{d.dir, d.cache.options.Deployment[:]})
+	if err != nil {
 		return nil, err
 	}
-	if err := os.Mkdir(filepath.Join(d.dir, Folder), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
-	f := &folder{drive: d, segments: map[*segment]struct{}{}}
-	if f.root, err = openPrivate(d.dir); err != nil {
-		return nil, err
-	}
-	for _, step := range []func() error{f.takeLock, f.readLabel, f.takeShare, f.load} {
-		if err := step(); err != nil {
-			f.close()
-			return nil, err
-		}
+	f := &folder{drive: d, porter: d.porter, secret: opened.Secret, free: opened.Free, segments: map[*segment]struct{}{}}
+	f.takeShare(opened.Total)
+	for _, found := range opened.Segments {
+		f.load(found)
 	}
 	return f, nil
 }
 
-func (f *folder) takeLock() (err error) {
-	if f.lock, err = f.root.Open("."); err != nil {
-		return err
-	} else if f.self, err = f.lock.Stat(); err != nil {
-		return err
+// load deletes a segment that it can't use.
+func (f *folder) load(found listed) {
+	f.drive.watch.upkeep.begin()
+	f.lastSerial = found.Serial
+	seg := &segment{folder: f, serial: found.Serial}
+	loaded, err := f.porter.do(loadOrder(found))
+	if rows := seg.parseRows(loaded.Rows, min(found.Size, maxSegmentSize)); err != nil || len(rows) == 0 {
+		_ = seg.delete() // The next start tries again.
+	} else {
+		f.adopt(seg)
+		f.grow(seg, 0, rows, found.Size)
 	}
-	if err = unix.Flock(int(f.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return errors.New("another agent is using it, or it is listed twice")
-	} else if err != nil {
-		return err
-	}
-	return f.lock.Chmod(0o700)
-}
-
-// load takes the segments oldest first, and deletes those that it can't use.
-func (f *folder) load() error {
-	entries, err := fs.ReadDir(f.root.FS(), ".")
-	for _, entry := range entries {
-		f.drive.watch.upkeep.begin()
-		digits, _ := strings.CutSuffix(entry.Name(), pagesSuffix)
-		serial, _ := strconv.ParseUint(digits, 16, 63)
-		seg := &segment{folder: f, serial: serial}
-		info, err := entry.Info()
-		if err != nil || entry.Name() != seg.name(pagesSuffix) {
-			continue
-		}
-		f.lastSerial = serial
-		if rows, _ := seg.readRows(min(info.Size(), maxSegmentSize)); len(rows) == 0 || seg.open(os.O_RDONLY) != nil {
-			_ = seg.delete() // The next start tries again.
-		} else {
-			f.adopt(seg)
-			f.grow(seg, 0, rows, info.Size())
-		}
-	}
-	return err
 }
 
 func (f *folder) adopt(seg *segment) {
@@ -122,15 +82,12 @@ func (f *folder) forget(seg *segment) {
 	delete(f.segments, seg)
 	f.used.Add(-seg.size)
 	f.rows.Add(-seg.rows)
-	seg.file.Close()
 }
 
 func (f *folder) close() {
 	for seg := range f.segments {
 		f.forget(seg)
 	}
-	f.lock.Close()
-	f.root.Close()
 }
 
 func (f *folder) write(b *batch) error {
@@ -141,11 +98,6 @@ func (f *folder) write(b *batch) error {
 	if open := f.open[b.lane]; open == nil || open.size+size > f.segmentSize {
 		f.lastSerial = (f.lastSerial/uint64(lanes)+1)*uint64(lanes) + uint64(b.lane)
 		seg := &segment{folder: f, serial: f.lastSerial}
-		if err := seg.delete(); err != nil { // A crash may have left rows without their pages.
-			return err
-		} else if err := seg.open(os.O_RDWR | os.O_CREATE | os.O_EXCL); err != nil {
-			return err
-		}
 		f.adopt(seg)
 		f.open[b.lane] = seg
 	}
@@ -153,23 +105,31 @@ func (f *folder) write(b *batch) error {
 	for i := range b.rows {
 		b.rows[i].extent += extent(seg.size / pageSize)
 	}
-	if err := seg.append(b.pages, b.rows); err != nil {
+	written, err := f.change(appendOrder{seg.serial, seg.size, b.slot, len(b.pages), seg.formatRows(b.rows)})
+	if err != nil {
 		if f.open[b.lane] = nil; seg.size == 0 {
 			f.forget(seg)
 			_ = seg.delete() // The next start tries again.
 		}
 		return err
 	}
+	f.free = written.Free
 	f.grow(seg, b.job, b.rows, size)
 	writtenBytes.Add(float64(size))
 	return nil
 }
 
-// probe finds out whether the disk takes writes. No segment has the serial number 0.
-func (f *folder) probe() error {
-	seg := &segment{folder: f}
-	if err := seg.open(os.O_RDWR | os.O_CREATE); err != nil {
-		return err
+// change gives an order that writes pages, and notes the disk's pace.
+func (f *folder) change(o order) (answer, error) {
+	began := time.Now()
+	if fault := f.drive.cache.options.writeFault; fault != nil {
+		if err := fault(); err != nil {
+			return answer{}, err
+		}
 	}
-	return cmp.Or(seg.transfer(unix.SYS_PWRITE64, alignedPages(1), 0), seg.file.Close(), seg.delete())
+	delay := time.Since(began)
+	a, err := f.porter.do(o)
+	pace := &f.drive.writeNanos
+	pace.Add((int64(delay+a.Took) - pace.Load()) / maxQueued)
+	return a, err
 }

@@ -66,11 +66,10 @@ func checkIsCache(root *os.Root) error {
 }
 
 // readLabel empties a folder whose label is missing, damaged or another deployment's, and gives it a new one.
-func (f *folder) readLabel() error {
+func (f *files) readLabel(deployment []byte) (secret uint64, _ error) {
 	// The folder's own path may lead elsewhere by now.
 	path := fmt.Sprintf("/proc/self/fd/%d/%s", f.lock.Fd(), labelName)
 	var l label
-	deployment := f.drive.cache.options.Deployment[:]
 	err := durable.Load(path, format, &l)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) || err == nil && !bytes.Equal(l.Deployment, deployment) {
 		if _, err = empty(f.root); err == nil {
@@ -79,21 +78,20 @@ func (f *folder) readLabel() error {
 		}
 	}
 	if err != nil {
-		return errors.New(strings.ReplaceAll(err.Error(), filepath.Dir(path), Folder))
+		return 0, errors.New(strings.ReplaceAll(err.Error(), filepath.Dir(path), Folder))
 	}
-	f.secret = l.Secret
 	f.label, err = f.root.Stat(labelName)
-	return err
+	return l.Secret, err
 }
 
 // replaced reports whether the folder has been erased, or its path leads elsewhere, as when a disk is mounted late.
-func (f *folder) replaced() bool {
-	return hasLeft(f.label, filepath.Join(f.drive.dir, Folder, labelName))
+func (f *files) replaced() bool {
+	return hasLeft(f.label, filepath.Join(f.dir, Folder, labelName))
 }
 
 // outOfReach reports whether its path leads to another folder, or to none. Erase would then miss it.
-func (f *folder) outOfReach() bool {
-	return hasLeft(f.self, filepath.Join(f.drive.dir, Folder))
+func (f *files) outOfReach() bool {
+	return hasLeft(f.self, filepath.Join(f.dir, Folder))
 }
 
 func hasLeft(file fs.FileInfo, path string) bool {

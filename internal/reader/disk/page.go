@@ -2,7 +2,6 @@ package disk
 
 import (
 	"encoding/binary"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -60,10 +59,4 @@ func copyPayload(into, pages []byte, skip int) {
 		n := copy(into, page[skip%payloadSize:payloadSize])
 		into, skip = into[n:], skip+n
 	}
-}
-
-// alignedPages returns memory that suits direct I/O.
-func alignedPages(count int) []byte {
-	room := make([]byte, (count+1)*pageSize)
-	return room[-uintptr(unsafe.Pointer(&room[0]))%pageSize:][:count*pageSize]
 }

@@ -15,9 +15,8 @@ const (
 	// damageShown is how long a failed read stays a problem.
 	damageShown = 10 * time.Minute
 
-	// rowMemory is the most that the index takes for a block, and bufferMemory what reads and writes may.
-	rowMemory    = 34
-	bufferMemory = maxQueued*batchSize + maxRecent*maxPages*pageSize
+	// rowMemory is the most that the index takes for a block.
+	rowMemory = 34
 )
 
 var (
@@ -52,12 +51,12 @@ func (c *Cache) Usage() (u Usage) {
 	return u
 }
 
-// Memory returns the most that the cache takes, with the blocks that it now holds.
+// Memory returns the most that the cache takes of the heap, with the blocks that it now holds.
 func (c *Cache) Memory() int64 {
 	if c == nil {
 		return 0
 	}
-	return bufferMemory + rowMemory*c.Usage().Blocks
+	return rowMemory * c.Usage().Blocks
 }
 
 // Problems lists what is wrong with the disks, without touching them.
@@ -68,7 +67,7 @@ func (c *Cache) Problems() []*pb.Problem {
 	problems := c.failures.List()
 	for _, d := range c.drives {
 		if d.watch.stuck() {
-			problems = append(problems, &pb.Problem{What: fmt.Sprintf("the cache's disk at %q hasn't answered for over %v", d.dir, stuckLooks*watchInterval), Remedy: hangRemedy})
+			problems = append(problems, &pb.Problem{What: fmt.Sprintf("the cache's disk at %q hasn't answered for over %v", d.dir, stuckLooks*watchInterval), Remedy: remedy})
 		}
 		if count, last := d.damage.lately(); count > 0 {
 			problems = append(problems, &pb.Problem{

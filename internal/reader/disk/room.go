@@ -4,8 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"farsnap/internal/model/evict"
 )
 
@@ -22,32 +20,20 @@ const (
 
 var errNoRoom = errors.New("its file system is full")
 
-func (f *folder) takeShare() error {
-	total, _, err := f.space()
+func (f *folder) takeShare(total int64) {
 	options := f.drive.cache.options
 	if f.share = min(options.Capacity/int64(len(options.Dirs)), total); options.Capacity == 0 {
 		f.share = total / 5 * 4
 	}
 	f.segmentSize = min(max(f.share/segmentsInShare, batchSize), maxSegmentSize)
 	f.policy = evict.New[*segment](f.share)
-	return err
-}
-
-func (f *folder) space() (total, free int64, err error) {
-	var stat unix.Statfs_t
-	err = unix.Fstatfs(int(f.lock.Fd()), &stat)
-	return int64(stat.Blocks) * stat.Frsize, int64(stat.Bavail) * stat.Frsize, err
 }
 
 // makeRoom evicts until so many more bytes fit in the share, in the index and on the file system.
 func (f *folder) makeRoom(bytes int64) error {
-	_, free, err := f.space()
-	if err != nil {
-		return err
-	}
 	// The room falls only as far as is certain. Otherwise each eviction would call for another.
 	reserve := f.share / freePart
-	least := f.used.Load() + free - reserve
+	least := f.used.Load() + f.free - reserve
 	f.room.Store(max(min(max(f.room.Load(), least), least+f.freeing.total(), f.share), 0))
 	for {
 		left := min(f.room.Load()-f.used.Load(), (max(f.share/bytesPerRow, minRows)-f.rows.Load())*pageSize)
@@ -55,7 +41,7 @@ func (f *folder) makeRoom(bytes int64) error {
 		f.spare.Store(left - f.segmentSize)
 		// Each start and each failed write leaves a short segment.
 		if left >= bytes && int64(len(f.segments)) <= f.share/f.segmentSize+4*segmentsInShare {
-			if free < reserve/2 {
+			if f.free < reserve/2 {
 				return errNoRoom
 			}
 			return nil

@@ -32,10 +32,11 @@ func (c *Cache) GetSigned(job evict.Job, ids []block.ID, buffers mem.BufferPool)
 	var fetches []*fetch
 	for _, id := range ids {
 		n := c.nameOf(id)
+		var f *fetch
 		if r, listed := c.find(n); listed && r.is(signed) {
-			f := newFetch(job, id, n, r, 0, r.pages()*payloadSize)
-			f.unpacks = false
-			c.start(f)
+			f = startFetch(job, id, n, r, 0, r.pages()*payloadSize)
+		}
+		if f != nil {
 			fetches = append(fetches, f)
 		} else {
 			lacking = append(lacking, id)
@@ -55,15 +56,16 @@ func (c *Cache) GetSigned(job evict.Job, ids []block.ID, buffers mem.BufferPool)
 
 // signed returns nil if the fetch has failed. Plain contents make the same frame again.
 func (f *fetch) signed(buffers mem.BufferPool) mem.Buffer {
-	if !f.wait() {
+	pages := f.checked(0, f.count*payloadSize)
+	if pages == nil {
 		return nil
 	}
 	buffer := buffers.Get(block.HeaderSize + f.count*payloadSize)
 	if f.is(packed) {
-		copyPayload((*buffer)[:f.count*payloadSize], f.room.pages, 0)
+		copyPayload((*buffer)[:f.count*payloadSize], pages, 0)
 	} else {
 		payload := (*buffer)[block.HeaderSize:]
-		copyPayload(payload, f.room.pages, 0)
+		copyPayload(payload, pages, 0)
 		block.Seal((*buffer)[:0], f.id, payload[:f.id.Len()], block.Plain)
 	}
 	_, _, padding, err := block.ParseSigned(*buffer)

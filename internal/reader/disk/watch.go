@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,9 +16,6 @@ const (
 	restLooks = 20
 	// After stuckLooks, it is a problem.
 	stuckLooks = 40
-
-	// maxReads bounds the threads that one disk can hold.
-	maxReads = 128
 )
 
 // stopwatch has the age of a call in looks, plus one, or else zero.
@@ -35,61 +34,51 @@ func (s *stopwatch) advance() {
 
 // watch notices a disk that hangs, which gives no error. It spares each read a timer of its own.
 type watch struct {
-	upkeep stopwatch // of the drive's goroutine
-	reads  [maxReads]stopwatch
-	idle   chan *stopwatch
-
+	upkeep  stopwatch // of the drive's goroutine
+	reads   [maxRooms]stopwatch
+	shared  atomic.Pointer[shared]
 	resting atomic.Bool
-	alarm   atomic.Pointer[chan struct{}] // closed while it rests
-	rest    int                           // looks that are left of that
+
+	mu   sync.Mutex
+	rest int   // looks that are left of that
+	left []int // rooms whose readers have gone, and in which the porter may still write
 }
 
-func newWatch() *watch {
-	w := &watch{idle: make(chan *stopwatch, maxReads)}
-	for i := range w.reads {
-		w.idle <- &w.reads[i]
+// leave frees a room as soon as its read has ended.
+func (w *watch) leave(room int) {
+	if s := w.shared.Load(); !s.free(room) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.left = append(w.left, room)
 	}
-	w.alarm.Store(new(make(chan struct{})))
-	return w
 }
 
-func (w *watch) stalled() <-chan struct{} { return *w.alarm.Load() }
-
-// read makes a call in its turn, unless the disk stalls first.
-func (w *watch) read(call func()) (made bool) {
-	select {
-	case s := <-w.idle:
-		s.begin()
-		call()
-		s.end()
-		w.idle <- s
-		return true
-	case <-w.stalled():
-		return false
+func (s *shared) free(room int) (freed bool) {
+	if freed = s.state(room).Load() < reading; freed {
+		s.rooms.give(room)
 	}
+	return freed
 }
 
 func (w *watch) look() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.upkeep.advance()
 	for i := range w.reads {
 		w.reads[i].advance()
 	}
-	switch {
-	case w.readOverdue(patience):
-		if w.rest = restLooks; !w.resting.Swap(true) {
-			close(*w.alarm.Load())
-		}
-	case w.rest > 0:
-		if w.rest--; w.rest == 0 {
-			w.alarm.Store(new(make(chan struct{})))
-			w.resting.Store(false)
-		}
+	w.left = slices.DeleteFunc(w.left, w.shared.Load().free)
+	if w.readOverdue(patience) {
+		w.rest = restLooks + 1
 	}
+	w.rest = max(w.rest-1, 0)
+	w.resting.Store(w.rest > 0)
 }
 
+// readOverdue looks at a state first, since a stopwatch runs on from the end of its room's read to the start of the next.
 func (w *watch) readOverdue(looks int32) bool {
-	for i := range w.reads {
-		if w.reads[i].overdue(looks) {
+	for s, i := w.shared.Load(), 0; s != nil && i < maxRooms; i++ {
+		if s.state(i).Load() >= reading && w.reads[i].overdue(looks) {
 			return true
 		}
 	}

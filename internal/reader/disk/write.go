@@ -22,14 +22,13 @@ const (
 type batch struct {
 	folder  *folder
 	lane    lane
+	slot    int // in the shared memory
 	pages   []byte
 	rows    []row
 	job     evict.Job // of the last
 	began   time.Time
 	filling sync.WaitGroup // the callers that are still copying into it
 }
-
-var batches = sync.Pool{New: func() any { return &batch{pages: alignedPages(batchSize / pageSize)[:0]} }}
 
 // Care is how much it matters that a block is kept.
 type Care int
@@ -156,8 +155,8 @@ func (d *drive) batchForLocked(f *folder, l lane, size int) *batch {
 	} else if len(d.queue) > queueShares[l]/len(d.cache.drives) {
 		return nil
 	}
-	b := batches.Get().(*batch)
-	b.folder, b.lane, b.began = f, l, time.Now()
+	slot, _ := d.shared.batches.take() // There is one for each place in the queue, and one that is being written.
+	b := &batch{folder: f, lane: l, slot: slot, pages: d.shared.batch(slot)[:0], began: time.Now()}
 	d.queue, d.open[l] = append(d.queue, b), b
 	monitor.Signal(d.wake)
 	return b
@@ -186,6 +185,5 @@ func (d *drive) takeBatch(wait time.Duration) *batch {
 
 func (d *drive) recycle(b *batch) {
 	d.mu.Update(func() { d.queued.Add(-int64(len(b.pages))) })
-	b.folder, b.pages, b.rows = nil, b.pages[:0], b.rows[:0]
-	batches.Put(b)
+	d.shared.batches.give(b.slot)
 }

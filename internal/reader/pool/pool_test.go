@@ -24,7 +24,10 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/rpc/wire/wiretest"
+	"farsnap/internal/worker/helper"
 )
+
+var porter = helper.Define("farsnap-porter", func([]string) error { return disk.Porter() })
 
 const pin, ample, pause = "pin", 2 * time.Minute, 20 * time.Millisecond
 
@@ -50,7 +53,7 @@ func newJob(t *testing.T, workers int, capacity int64) *job {
 	lists.New(nil).Register(catalog)
 	home, _ := j.Serve(catalog)
 	for range workers {
-		id, cache := j.Identity(pki.Worker), disk.Open(disk.Options{Dirs: []string{t.TempDir()}, Capacity: capacity})
+		id, cache := j.Identity(pki.Worker), disk.Open(disk.Options{Dirs: []string{t.TempDir()}, Capacity: capacity, Porter: porter.Command})
 		t.Cleanup(cache.Close)
 		p, server, w := New(cache, pb.NewListsClient(j.Dial(home, pki.Worker, pki.Catalog)), id), id.NewServer(), &worker{}
 		p.Register(server, "")

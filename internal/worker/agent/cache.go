@@ -14,7 +14,10 @@ import (
 	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/pool"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/helper"
 )
+
+var porter = helper.Define("farsnap-porter", func([]string) error { return disk.Porter() })
 
 // poolAfter is longer than a job takes to start, in a burst.
 const poolAfter = 30 * time.Second
@@ -22,7 +25,7 @@ const poolAfter = 30 * time.Second
 // openCache gives the views their cache on disk, if the config has one.
 func (a *agent) openCache(cfg *config.Agent) {
 	id := a.site.Identity()
-	a.cache = disk.Open(disk.Options{Dirs: cfg.Disk.Dirs, Capacity: int64(cfg.Disk.Capacity), Deployment: id.Deployment()})
+	a.cache = disk.Open(disk.Options{Dirs: cfg.Disk.Dirs, Capacity: int64(cfg.Disk.Capacity), Deployment: id.Deployment(), Porter: porter.Command})
 	if a.cache != nil && cfg.PeerListen != "" {
 		a.pool = pool.New(a.cache, a.site.HomeLists(), id)
 	}
