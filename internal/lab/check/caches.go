@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/loopdisk"
 	"farsnap/internal/reader/disk"
+	"farsnap/internal/worker/local"
 )
 
 const (
@@ -81,11 +82,26 @@ func (r *rig) fillCache(_ context.Context, who string) (func() error, error) {
 	return r.caches[who].Fill()
 }
 
-// hangCache holds up every call by which an agent reads or writes its cache.
+// hangCache holds up every call by which an agent's porter reads or writes its cache.
 func (r *rig) hangCache(ctx context.Context, who string) (func() error, error) {
 	const calls = "pread64,pwrite64"
+	var porter int
+	if err := r.await(ctx, healTimeout, func(context.Context) error {
+		agent := r.lab.PID(who)
+		if agent == 0 {
+			return errors.New("the agent isn't running")
+		}
+		for _, porter = range local.Descendants(agent) {
+			if name, _ := os.ReadFile(fmt.Sprint("/proc/", porter, "/comm")); string(name) == "farsnap-porter\n" {
+				return nil
+			}
+		}
+		return errors.New("the agent has no porter")
+	}); err != nil {
+		return nil, err
+	}
 	hanging, mend := context.WithCancel(ctx)
-	wait, err := r.trace(hanging, who, "-e", "trace="+calls, "-e", fmt.Sprintf("inject=%s:delay_enter=%d", calls, healTimeout.Microseconds()))
+	wait, err := r.trace(hanging, porter, "-e", "trace="+calls, "-e", fmt.Sprintf("inject=%s:delay_enter=%d", calls, healTimeout.Microseconds()))
 	monitor.Sleep(ctx, hangTime)
 	return func() error { mend(); return wait() }, err
 }

@@ -43,7 +43,7 @@ func (r *rig) failReads(ctx context.Context, _ string) (func() error, error) {
 			}
 			return nil // The store may have just deleted it.
 		})
-		wait, err := r.trace(failing, who, args...)
+		wait, err := r.trace(failing, r.lab.PID(who), args...)
 		if err != nil {
 			return nil, err
 		}
@@ -64,8 +64,8 @@ func (r *rig) failReads(ctx context.Context, _ string) (func() error, error) {
 }
 
 // trace has strace tamper with a process's calls until ctx ends.
-func (r *rig) trace(ctx context.Context, who string, args ...string) (wait func() error, err error) {
-	tracer := exec.CommandContext(ctx, "strace", append([]string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(r.lab.PID(who))}, args...)...)
+func (r *rig) trace(ctx context.Context, pid int, args ...string) (wait func() error, err error) {
+	tracer := exec.CommandContext(ctx, "strace", append([]string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(pid)}, args...)...)
 	tracer.Cancel = func() error { return tracer.Process.Signal(syscall.SIGTERM) }
 	return func() error {
 		if ended := tracer.Wait(); ctx.Err() == nil {

@@ -1,0 +1,12 @@
+# A paused agent keeps a reader unkillable
+
+Open, as a limit of Linux. In `request_wait_answer` (`fs/fuse/dev.c`) a fatal signal withdraws a request only while no server has read it. After that the thread waits for the answer, and takes no signal.
+`e2e/bugs/remaining/paused-agent-keeps-a-reader-unkillable.sh` shows both halves: its control pauses the agent before the request, and the reader dies at once. It also checks the remedy, that killing the agent frees the reader.
+
+Only the keeper could act meanwhile. None of these was built:
+
+| It could | Why not |
+|---|---|
+| Have the requests sent again, and fail those of dying threads, as for a dead agent | The agent wakes up with its own copies. It relies on a thread not ending before its request is answered (`fusefs/failure.go`), so it could signal, or fail the job of, whoever has that id by then |
+| Resume or kill the agent | Only root can have paused it, and meant to |
+| Have the kernel time requests out | That aborts the whole mount, also during a long cut of the link |
