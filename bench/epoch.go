@@ -93,6 +93,8 @@ func readMapped(f dataFile, fd int, _ []byte) {
 	check(unix.Munmap(data))
 }
 
+func dropFile(_ dataFile, fd int, _ []byte) { check(unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)) }
+
 func readAtRandom(top string, files []dataFile) {
 	var fds []int
 	for _, f := range files {

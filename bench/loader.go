@@ -7,12 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/lab"
 )
 
 //go:embed loader.py
@@ -27,22 +25,11 @@ func dataLoader(r *run, format string) {
 	top, python := r.path("source/tree"), []string{filepath.Join(*pyenv, "bin/python3"), "-Bc", loaderScript}
 	check(os.MkdirAll(top, 0o755))
 	r.output(append(python, "write", format, top)...)
-	check(lab.FinishCopy(top))
-	s := r.up("directory:"+filepath.Dir(top)+"/*", fmt.Sprint("--workers=", ranks))
-	s.warm()
-	var mounts []string
-	for rank := range ranks {
-		s.configure(rank, func(a *config.Agent) {
-			if a.CacheSize = 32 << 20; !diskless {
-				a.Disk = config.DiskCache{Dirs: []string{r.newCacheDir()}, Capacity: 400e6, PoolAfter: config.Duration(time.Second)}
-			}
-		})
-		s.restartAgent(rank)
+	disk := config.Size(400e6)
+	if diskless {
+		disk = 0
 	}
-	for rank := range ranks {
-		mounts = append(mounts, r.newDir())
-		r.output(*program, "mount", mounts[rank], "--pin=training", "--config", s.cluster.WorkerConfig(rank))
-	}
+	s, mounts := r.training(top, ranks, disk)
 	var fetched float64
 	for epoch := range epochs {
 		var took, read [ranks]float64

@@ -45,6 +45,7 @@ var rows = map[string]struct {
 	"format":    {format, "parquet"},
 	"epoch":     {laterEpochs, "farsnap"},
 	"loader":    {dataLoader, "files"},
+	"pool":      {pooledEpochs, "32"},
 	"edits":     {edits, "3m"},
 	"copies":    {copies, "medium"},
 	"names":     {names, "1M"},
