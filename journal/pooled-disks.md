@@ -54,6 +54,30 @@ The figures are bytes from the site over bytes read, in epochs one to three.
 - The first epoch's blocks are signed, sent on, checked and written twice. With everything on four cores that took 2.0 to 4.0 s, against 1.3 to 3.8 s.
 - A worker that finishes early closes its view, and its share then comes from the stores.
 - A file that is popular enough for a feed comes by that, and not from the pool.
-- No run had more than five workers on a pin, or a real network. With a thousand, most calls would need a new connection, since idle ones close after 5 s.
-- **A program that starts once the pool has begun takes three times as long.** A cold burst of five mounts, with look-ahead and a round trip of 2 ms on four busy cores, took 14.3 s twice with `--pool-after 1s`,
-  4.1 and 4.7 s with the default, and 4.1 and 5.2 s with no disks. Agents and stores each used 19 CPU-s, against 5 to 8. The likely cause is a signature for each small file of a fill, but nobody has profiled it.
+- No run had a real network. With a thousand workers, most calls would need a new connection, since idle ones close after 5 s.
+
+## A program that starts once the pool has begun
+
+That took three times as long. `lab burst` with five mounts, 1M files, look-ahead and a round trip of 2 ms, on four cores of a busy machine, with two seeds:
+
+| | p99, s | Agents' CPU-s |
+|---|---|---|
+| The pool hasn't begun | 4.5, 4.6 | 5.1, 4.8 |
+| It has (`--pool-after 10ms`) | 8.6, 18.0 | 17.1, 25.4 |
+| A block from the pool no longer makes a view do without its list | 7.3, 12.9 | 10.2, 15.3 |
+| **Look-ahead bypasses the pool** | 4.5, 4.5 | 6.0, 5.9 |
+| Both | 7.5, 5.1 | 8.4, 6.1 |
+
+The guess had been the signatures. Those were a few percent of a profile, whose top was copies and TLS: each block of a whole environment went to its home and on to the others.
+Fills of hydrated files still use the pool, since they may be a job's data. Without look-ahead the start took 32.9 s against 28.7 s, and 30.4 s if those bypassed it too.
+
+## Many workers
+
+`bench pool:N` deals 8,000 files of 100 KB out anew in each epoch, and checks every page. The disks together hold twice that. The figures are bytes from the site over bytes read.
+
+| Workers on the pin | Epochs 1 to 4 | The same, if all fills bypass the pool, as for a job with look-ahead |
+|---|---|---|
+| 4 | 1.06, 0.25, 0.064, 0.016 | 1.06, 0.26, 0.066, 0.018 |
+| 32 | 1.32, 0.064, 0.003, 0.000 | 1.39, 0.083, 0.002, 0.000 |
+
+The four begin to read before their pool does.

@@ -55,7 +55,7 @@ func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome,
 			v.host.flights.end(frame.ID())
 		}
 	}
-	if w.pooled = v.pool.Active(); w.pooled {
+	if w.pooled = v.pool.Active() && !w.looksAhead(); w.pooled {
 		w.fromPeer = true
 		lacking := v.pool.Get(ctx, ids, v.hintWait(pool.Patience), deliver)
 		if ids, w.Signed, w.fromPeer = lacking.IDs, lacking.Giver(), false; len(ids) == 0 {

@@ -8,6 +8,7 @@ import (
 	"farsnap/internal/model/evict"
 	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/pool"
+	"farsnap/internal/rpc/pb"
 )
 
 // UseDisk has the host's views keep contents in a cache on disk, and share that in the pool, unless it is nil.
@@ -37,6 +38,10 @@ func (v *View) leaveDisk() {
 	}
 	v.host.disk.End(v.diskJob)
 }
+
+// looksAhead is true of what bypasses the pool. All of a job's workers look ahead to the same program at once, and read
+// a fraction of it. Signing and passing on each such block would triple their start.
+func (w want) looksAhead() bool { return w.Class == pb.Class_CLASS_LOOK_AHEAD && !w.HydratedOnly }
 
 // keepOnDisk is lent each frame that lands.
 func (v *View) keepOnDisk(w want, frame block.Frame) {
