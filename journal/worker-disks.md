@@ -13,7 +13,7 @@ Only the chosen options were built, unless one has a measurement.
 |---|---|---|
 | Where the sums lie | At the end of each 4 KiB page, so a read of 4 KiB moves 8 | One for each 32 KiB moves 36, or takes two reads |
 | What is written first | The frame as it came. It is written again unpacked when the disk first gives it | Unpacking at once costs a starting worker up to 1.1 CPU-s. Waiting for idle cores loses the program, which streams push out of memory |
-| A disk that hangs | Each read has its own goroutine and buffer, and one watcher lets all readers go | Reading straight into the reply saves a copy, 11% of the agent, but can't be abandoned |
+| A disk that hangs | Each read has its own buffer, [another process](#the-porter) makes it, and one watcher lets all readers go | Reading straight into the reply saves a copy, 11% of the agent, but can't be abandoned |
 | The index | Go maps with 12 bytes an entry. 40M blocks took 22 bytes each and 12 s to list, on busy cores; 4M and 16M took 28 | A mapped file would stop the whole process on a page fault of a hung disk |
 | The source's identity | The CA's key, with the block's id | The control state's origin changes at a wipe and survives a restore, which is the wrong way round |
 
@@ -55,6 +55,13 @@ for its own copy, and a twentieth for the sums. The reader has the rest. So only
 **The burst.** Five mounts on 1M files and four busy cores took 4.8 and 5.0 s with the cache, and 4.9 and 5.2 s without. Their agents used 4.7 to 5.2 CPU-s against 4.0 to 4.4, and 125 MB more each.
 A larger comparison was lost to the overloaded host.
 
+## The porter
+
+The agent makes no call on a cache's disk, so that [it can always end](bugs/hung-cache-keeps-the-next-agent-out.md). The buffers lie in memory that it shares with a child. A read is 16 bytes in a pipe, and its answer is a word
+in that memory, with a futex only if somebody waits. So read-ahead needs no goroutine, and each reader checks its pages just before it copies them. A buffer is used again only once its read has ended, or the porter has been reaped.
+
+At first the disk's pace was timed in the agent. On busy cores the two waits for a core made tmpfs pass for a slow disk, and 21% of the second epoch came from the stores. The porter now times its own call.
+
 ## What is left
 
 - A real disk gives 40 to 75% of what ext4 does, against a target of 90. Direct reads of this virtual disk reach only 80% of buffered ones, by `fio`. A small read also pays for
@@ -73,7 +80,7 @@ Somebody who wrote none of this tried it on real processes.
 | Erasing reported success for a disk that wasn't mounted | A missing folder is an error |
 | A pipe with the folder's name hung the erasing, since `os.OpenRoot` opens anything | The path ends in a slash |
 | A directory's owner could give a folder of root's that name, and so have its `*.pages` and `cache.json` deleted | Only the cache's own names are deleted, and a foreign folder is refused |
-| With a frozen disk, no agent can follow one that ends | [Open](bugs/hung-cache-keeps-the-next-agent-out.md) |
+| With a frozen disk, no agent can follow one that ends | [The porter](bugs/hung-cache-keeps-the-next-agent-out.md) |
 
 No byte was wrong after a restore or a rebuild of both sites gave snapshot numbers again, on btrfs or from a `directory` source. Nor was any in 58 GB that four workers read, three of them pooled,
 while readers, agents and stores were killed or paused, and caches damaged, erased or overwritten with each other's.

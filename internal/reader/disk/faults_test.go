@@ -98,9 +98,15 @@ func (r *rig) readsUnderWay(some bool) {
 
 func TestReadersLeaveADiskThatHangsUntilItAnswers(t *testing.T) {
 	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
+		w := r.drives[0].watch
+		left := func() []int {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			return slices.Clone(w.left)
+		}
 		look := func(d time.Duration) {
 			for range d / watchInterval {
-				r.drives[0].watch.look()
+				w.look()
 			}
 		}
 		r.put(sample()...)
@@ -113,13 +119,13 @@ func TestReadersLeaveADiskThatHangsUntilItAnswers(t *testing.T) {
 		look(time.Minute)
 		assert.False(t, r.Has(sample()[0]))
 		assert.Contains(t, r.problem(), "hasn't answered")
-		assert.Len(t, r.drives[0].watch.left, 1, "no other read gets its room")
+		assert.Len(t, left(), 1, "no other read gets its room")
 
 		require.NoError(t, porter.Signal(unix.SIGCONT))
 		r.readsUnderWay(false)
 		pass(10 * time.Second)
 		assert.Equal(t, []byte{42}, into, "the late read has memory of its own")
-		assert.Empty(t, r.drives[0].watch.left)
+		assert.Empty(t, left())
 		assert.Empty(t, r.Problems())
 		assert.Equal(t, len(sample()), r.hits(sample()...))
 	})
