@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -22,9 +23,13 @@ type lane struct {
 	used    bool            // since then
 	express bool
 	wake    chan struct{}
+	unacked []*replyBatch // sent or not
+	bytes   int64         // of those
+
+	// mu guards the rest instead, and a batch that is being filled as well. It is taken after Server.mu.
+	mu      sync.Mutex
 	outbox  []*replyBatch // not yet sent
-	unacked []*replyBatch
-	bytes   int64 // of both
+	awaited int           // receipts
 }
 
 // replyBatch is the replies that share one message and one receipt.
@@ -74,7 +79,7 @@ func (s *Server) addLane(se *session, l *lane) error {
 // join a batch that has yet to leave. Among idle lanes it is always the first,
 // whose TCP window is then the likeliest to be open.
 func (se *session) chooseLane(express bool) *lane {
-	if l := se.filling; l != nil && l.express == express && l.open() != nil {
+	if l := se.filling; l != nil && l.express == express && l.hasOpen() {
 		return l
 	}
 	var best *lane
@@ -90,8 +95,14 @@ func (se *session) chooseLane(express bool) *lane {
 	return best
 }
 
-// open returns the unsent batch that has room, if there is one.
-func (l *lane) open() *replyBatch {
+func (l *lane) hasOpen() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.openLocked() != nil
+}
+
+// openLocked returns the unsent batch that has room, if there is one.
+func (l *lane) openLocked() *replyBatch {
 	if n := len(l.outbox); n > 0 && l.outbox[n-1].bytes < batchSize {
 		return l.outbox[n-1]
 	}
@@ -99,15 +110,18 @@ func (l *lane) open() *replyBatch {
 }
 
 func (l *lane) post(answer reply) {
-	p := l.open()
+	size := answer.size()
+	l.mu.Lock()
+	p := l.openLocked()
 	if p == nil {
 		p = &replyBatch{}
-		l.outbox = append(l.outbox, p)
-		monitor.Signal(l.wake)
+		l.outbox, l.unacked = append(l.outbox, p), append(l.unacked, p)
+		defer monitor.Signal(l.wake)
 	}
 	p.replies = append(p.replies, answer)
-	p.bytes += answer.size()
-	l.bytes += answer.size()
+	p.bytes += size
+	l.bytes += size
+	l.mu.Unlock()
 }
 
 func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
@@ -128,30 +142,42 @@ func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
 }
 
 func (s *Server) takeBatch(se *session, l *lane) replies {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.settle()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if len(l.outbox) == 0 {
 		return nil
 	}
 	p := l.outbox[0]
-	l.outbox, l.unacked = l.outbox[1:], append(l.unacked, p)
-	l.used = true
-	p.sent, p.link, p.store = time.Now(), s.load, se.load
-	if se.unacked++; se.unacked == 1 {
-		se.heard = p.sent
-	}
+	l.outbox, p.sent = l.outbox[1:], time.Now()
+	l.awaited++
+	s.events.add(func(time.Time) {
+		l.used, p.link, p.store = true, s.load, se.load
+		if se.unacked++; se.unacked == 1 {
+			se.heard = p.sent
+		}
+	})
 	return p.replies
 }
 
 func (s *Server) acknowledge(se *session, l *lane) error {
 	now := time.Now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.settle()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if se.ctx.Err() != nil {
 		return errSessionEnded
-	}
-	if len(l.unacked) == 0 {
+	} else if l.awaited == 0 {
 		return status.Error(codes.InvalidArgument, "a receipt for no batch; run the same release at both sites")
+	}
+	l.awaited--
+	s.events.add(func(time.Time) { s.acknowledgeLocked(se, l, now) })
+	return nil
+}
+
+func (s *Server) acknowledgeLocked(se *session, l *lane, now time.Time) {
+	if se.ctx.Err() != nil {
+		return
 	}
 	p := l.unacked[0]
 	l.unacked, l.bytes = l.unacked[1:], l.bytes-p.bytes
@@ -166,6 +192,4 @@ func (s *Server) acknowledge(se *session, l *lane) error {
 		se.window.observe(now, trip, p.store, se.load)
 	}
 	se.unpark()
-	s.dispatchLocked()
-	return nil
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Server.mu is held to choose reads and to account for them, a batch at a time. Waking a goroutine takes
-// longer than either, so the readers do that for each other, and they report back without a lock.
+// longer than either, so the readers do that for each other.
 
 // run is the reads that one dispatch has started. Readers take them in order.
 type run struct {
@@ -39,7 +39,9 @@ func (s *Server) readFrom(work *run) {
 				s.wake(work)
 			}
 			r := work.requests[next-1]
-			s.finish(r, s.read(r))
+			answer := s.read(r)
+			s.events.add(func(now time.Time) { s.settleLocked(r, answer, now) })
+			s.settle()
 		}
 	}
 }
@@ -57,34 +59,5 @@ func (s *Server) endReaders() {
 		case <-ended:
 			return
 		}
-	}
-}
-
-// outcome is a read that has ended.
-type outcome struct {
-	request *request
-	answer  reply
-	next    *outcome
-}
-
-// finish settles an outcome, or leaves it to the reader that is settling others.
-// Hundreds of readers in line for the lock would pass it on one wake-up at a time.
-func (s *Server) finish(r *request, answer reply) {
-	own := &outcome{r, answer, s.outcomes.Load()}
-	for !s.outcomes.CompareAndSwap(own.next, own) {
-		own.next = s.outcomes.Load()
-	}
-	for s.outcomes.Load() != nil && s.settling.CompareAndSwap(false, true) {
-		s.mu.Lock()
-		var oldest *outcome
-		for o := s.outcomes.Swap(nil); o != nil; {
-			o.next, oldest, o = oldest, o, o.next
-		}
-		for now := time.Now(); oldest != nil; oldest = oldest.next {
-			s.settleLocked(oldest.request, oldest.answer, now)
-		}
-		s.dispatchLocked()
-		s.mu.Unlock()
-		s.settling.Store(false)
 	}
 }

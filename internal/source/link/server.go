@@ -48,8 +48,7 @@ type Server struct {
 	usualRead   readTime
 	roomy       atomic.Bool // the link would carry more
 
-	outcomes atomic.Pointer[outcome] // newest first
-	settling atomic.Bool
+	events   events
 	rush     rush
 	treeTime atomic.Int64 // see TreeTime
 

@@ -35,7 +35,7 @@ func (s *Server) stalls(se *session, overdue []uint64, now time.Time) *pb.LinkSt
 		}
 	}
 	for _, l := range se.lanes {
-		for _, batch := range slices.Concat(l.outbox, l.unacked) {
+		for _, batch := range l.unacked {
 			for _, answer := range batch.replies {
 				moving[answer.ticket] = true
 			}
