@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LinkNews has the results of sent.Memory.News. A request has only `next`.
+type LinkNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Notes         []byte                 `protobuf:"bytes,1,opt,name=notes,proto3" json:"notes,omitempty"`
+	Next          uint64                 `protobuf:"fixed64,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkNews) Reset() {
+	*x = LinkNews{}
+	mi := &file_farsnap_v2_link_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkNews) ProtoMessage() {}
+
+func (x *LinkNews) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_link_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkNews.ProtoReflect.Descriptor instead.
+func (*LinkNews) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LinkNews) GetNotes() []byte {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+func (x *LinkNews) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 // LinkAsks is a batch, applied in the order of its fields. A ticket is the
 // store's own number for one request.
 type LinkAsks struct {
@@ -38,7 +91,7 @@ type LinkAsks struct {
 
 func (x *LinkAsks) Reset() {
 	*x = LinkAsks{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[0]
+	mi := &file_farsnap_v2_link_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +103,7 @@ func (x *LinkAsks) String() string {
 func (*LinkAsks) ProtoMessage() {}
 
 func (x *LinkAsks) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[0]
+	mi := &file_farsnap_v2_link_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +116,7 @@ func (x *LinkAsks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsks.ProtoReflect.Descriptor instead.
 func (*LinkAsks) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LinkAsks) GetSession() uint64 {
@@ -125,7 +178,7 @@ type LinkStalls struct {
 
 func (x *LinkStalls) Reset() {
 	*x = LinkStalls{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	mi := &file_farsnap_v2_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +190,7 @@ func (x *LinkStalls) String() string {
 func (*LinkStalls) ProtoMessage() {}
 
 func (x *LinkStalls) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	mi := &file_farsnap_v2_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +203,7 @@ func (x *LinkStalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStalls.ProtoReflect.Descriptor instead.
 func (*LinkStalls) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkStalls) GetTickets() []uint64 {
@@ -178,7 +231,7 @@ type LinkAsk struct {
 
 func (x *LinkAsk) Reset() {
 	*x = LinkAsk{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[2]
+	mi := &file_farsnap_v2_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +243,7 @@ func (x *LinkAsk) String() string {
 func (*LinkAsk) ProtoMessage() {}
 
 func (x *LinkAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[2]
+	mi := &file_farsnap_v2_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +256,7 @@ func (x *LinkAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsk.ProtoReflect.Descriptor instead.
 func (*LinkAsk) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkAsk) GetClass() Class {
@@ -274,7 +327,7 @@ type LinkReceipt struct {
 
 func (x *LinkReceipt) Reset() {
 	*x = LinkReceipt{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[3]
+	mi := &file_farsnap_v2_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +339,7 @@ func (x *LinkReceipt) String() string {
 func (*LinkReceipt) ProtoMessage() {}
 
 func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[3]
+	mi := &file_farsnap_v2_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +352,7 @@ func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReceipt.ProtoReflect.Descriptor instead.
 func (*LinkReceipt) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkReceipt) GetSession() uint64 {
@@ -334,7 +387,7 @@ type LinkReplies struct {
 
 func (x *LinkReplies) Reset() {
 	*x = LinkReplies{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[4]
+	mi := &file_farsnap_v2_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +399,7 @@ func (x *LinkReplies) String() string {
 func (*LinkReplies) ProtoMessage() {}
 
 func (x *LinkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[4]
+	mi := &file_farsnap_v2_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +412,7 @@ func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
 func (*LinkReplies) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkReplies) GetTickets() []uint64 {
@@ -437,7 +490,7 @@ type LinkLimits struct {
 
 func (x *LinkLimits) Reset() {
 	*x = LinkLimits{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[5]
+	mi := &file_farsnap_v2_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +502,7 @@ func (x *LinkLimits) String() string {
 func (*LinkLimits) ProtoMessage() {}
 
 func (x *LinkLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[5]
+	mi := &file_farsnap_v2_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +515,7 @@ func (x *LinkLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLimits.ProtoReflect.Descriptor instead.
 func (*LinkLimits) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkLimits) GetLinkBytesPerSecond() int64 {
@@ -506,7 +559,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[6]
+	mi := &file_farsnap_v2_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +571,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[6]
+	mi := &file_farsnap_v2_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +584,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkReport) GetLimits() *LinkLimits {
@@ -628,7 +681,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[7]
+	mi := &file_farsnap_v2_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +693,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[7]
+	mi := &file_farsnap_v2_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +706,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkUse) GetName() string {
@@ -717,7 +770,10 @@ var File_farsnap_v2_link_proto protoreflect.FileDescriptor
 const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v2/link.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"\xd5\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"4\n" +
+	"\bLinkNews\x12\x14\n" +
+	"\x05notes\x18\x01 \x01(\fR\x05notes\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xd5\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
@@ -784,11 +840,12 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\x0fqueued_requests\x18\x05 \x01(\x03R\x0equeuedRequests\x12!\n" +
 	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12%\n" +
 	"\x0ereferred_bytes\x18\x1e \x01(\x03R\rreferredBytes\x12\x10\n" +
-	"\x03uid\x18\x14 \x01(\tR\x03uid2\xb7\x01\n" +
+	"\x03uid\x18\x14 \x01(\tR\x03uid2\xeb\x01\n" +
 	"\x04Link\x127\n" +
 	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x16.farsnap.v2.LinkStalls(\x010\x01\x12=\n" +
 	"\x05Carry\x12\x17.farsnap.v2.LinkReceipt\x1a\x17.farsnap.v2.LinkReplies(\x010\x01\x127\n" +
-	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimitsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimits\x122\n" +
+	"\x04Sent\x12\x14.farsnap.v2.LinkNews\x1a\x14.farsnap.v2.LinkNewsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_farsnap_v2_link_proto_rawDescOnce sync.Once
@@ -802,37 +859,40 @@ func file_farsnap_v2_link_proto_rawDescGZIP() []byte {
 	return file_farsnap_v2_link_proto_rawDescData
 }
 
-var file_farsnap_v2_link_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_farsnap_v2_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_farsnap_v2_link_proto_goTypes = []any{
-	(*LinkAsks)(nil),    // 0: farsnap.v2.LinkAsks
-	(*LinkStalls)(nil),  // 1: farsnap.v2.LinkStalls
-	(*LinkAsk)(nil),     // 2: farsnap.v2.LinkAsk
-	(*LinkReceipt)(nil), // 3: farsnap.v2.LinkReceipt
-	(*LinkReplies)(nil), // 4: farsnap.v2.LinkReplies
-	(*LinkLimits)(nil),  // 5: farsnap.v2.LinkLimits
-	(*LinkReport)(nil),  // 6: farsnap.v2.LinkReport
-	(*LinkUse)(nil),     // 7: farsnap.v2.LinkUse
-	nil,                 // 8: farsnap.v2.LinkLimits.WeightsEntry
-	(Class)(0),          // 9: farsnap.v2.Class
+	(*LinkNews)(nil),    // 0: farsnap.v2.LinkNews
+	(*LinkAsks)(nil),    // 1: farsnap.v2.LinkAsks
+	(*LinkStalls)(nil),  // 2: farsnap.v2.LinkStalls
+	(*LinkAsk)(nil),     // 3: farsnap.v2.LinkAsk
+	(*LinkReceipt)(nil), // 4: farsnap.v2.LinkReceipt
+	(*LinkReplies)(nil), // 5: farsnap.v2.LinkReplies
+	(*LinkLimits)(nil),  // 6: farsnap.v2.LinkLimits
+	(*LinkReport)(nil),  // 7: farsnap.v2.LinkReport
+	(*LinkUse)(nil),     // 8: farsnap.v2.LinkUse
+	nil,                 // 9: farsnap.v2.LinkLimits.WeightsEntry
+	(Class)(0),          // 10: farsnap.v2.Class
 }
 var file_farsnap_v2_link_proto_depIdxs = []int32{
-	2, // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
-	9, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
-	8, // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
-	5, // 3: farsnap.v2.LinkReport.limits:type_name -> farsnap.v2.LinkLimits
-	7, // 4: farsnap.v2.LinkReport.classes:type_name -> farsnap.v2.LinkUse
-	7, // 5: farsnap.v2.LinkReport.jobs:type_name -> farsnap.v2.LinkUse
-	0, // 6: farsnap.v2.Link.Ask:input_type -> farsnap.v2.LinkAsks
-	3, // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
-	5, // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
-	1, // 9: farsnap.v2.Link.Ask:output_type -> farsnap.v2.LinkStalls
-	4, // 10: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkReplies
-	5, // 11: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
+	10, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
+	9,  // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
+	6,  // 3: farsnap.v2.LinkReport.limits:type_name -> farsnap.v2.LinkLimits
+	8,  // 4: farsnap.v2.LinkReport.classes:type_name -> farsnap.v2.LinkUse
+	8,  // 5: farsnap.v2.LinkReport.jobs:type_name -> farsnap.v2.LinkUse
+	1,  // 6: farsnap.v2.Link.Ask:input_type -> farsnap.v2.LinkAsks
+	4,  // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
+	6,  // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
+	0,  // 9: farsnap.v2.Link.Sent:input_type -> farsnap.v2.LinkNews
+	2,  // 10: farsnap.v2.Link.Ask:output_type -> farsnap.v2.LinkStalls
+	5,  // 11: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkReplies
+	6,  // 12: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
+	0,  // 13: farsnap.v2.Link.Sent:output_type -> farsnap.v2.LinkNews
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_link_proto_init() }
@@ -841,14 +901,14 @@ func file_farsnap_v2_link_proto_init() {
 		return
 	}
 	file_farsnap_v2_common_proto_init()
-	file_farsnap_v2_link_proto_msgTypes[5].OneofWrappers = []any{}
+	file_farsnap_v2_link_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_link_proto_rawDesc), len(file_farsnap_v2_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

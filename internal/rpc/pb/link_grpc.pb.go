@@ -22,6 +22,7 @@ const (
 	Link_Ask_FullMethodName   = "/farsnap.v2.Link/Ask"
 	Link_Carry_FullMethodName = "/farsnap.v2.Link/Carry"
 	Link_Limit_FullMethodName = "/farsnap.v2.Link/Limit"
+	Link_Sent_FullMethodName  = "/farsnap.v2.Link/Sent"
 )
 
 // LinkClient is the client API for Link service.
@@ -36,6 +37,8 @@ type LinkClient interface {
 	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkReplies], error)
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(ctx context.Context, in *LinkLimits, opts ...grpc.CallOption) (*LinkLimits, error)
+	// Sent is for the source's other machines. It waits until this one has sent new contents.
+	Sent(ctx context.Context, in *LinkNews, opts ...grpc.CallOption) (*LinkNews, error)
 }
 
 type linkClient struct {
@@ -82,6 +85,16 @@ func (c *linkClient) Limit(ctx context.Context, in *LinkLimits, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *linkClient) Sent(ctx context.Context, in *LinkNews, opts ...grpc.CallOption) (*LinkNews, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LinkNews)
+	err := c.cc.Invoke(ctx, Link_Sent_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LinkServer is the server API for Link service.
 // All implementations must embed UnimplementedLinkServer
 // for forward compatibility.
@@ -94,6 +107,8 @@ type LinkServer interface {
 	Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(context.Context, *LinkLimits) (*LinkLimits, error)
+	// Sent is for the source's other machines. It waits until this one has sent new contents.
+	Sent(context.Context, *LinkNews) (*LinkNews, error)
 	mustEmbedUnimplementedLinkServer()
 }
 
@@ -112,6 +127,9 @@ func (UnimplementedLinkServer) Carry(grpc.BidiStreamingServer[LinkReceipt, LinkR
 }
 func (UnimplementedLinkServer) Limit(context.Context, *LinkLimits) (*LinkLimits, error) {
 	return nil, status.Error(codes.Unimplemented, "method Limit not implemented")
+}
+func (UnimplementedLinkServer) Sent(context.Context, *LinkNews) (*LinkNews, error) {
+	return nil, status.Error(codes.Unimplemented, "method Sent not implemented")
 }
 func (UnimplementedLinkServer) mustEmbedUnimplementedLinkServer() {}
 func (UnimplementedLinkServer) testEmbeddedByValue()              {}
@@ -166,6 +184,24 @@ func _Link_Limit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Link_Sent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LinkNews)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LinkServer).Sent(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Link_Sent_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LinkServer).Sent(ctx, req.(*LinkNews))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Link_ServiceDesc is the grpc.ServiceDesc for Link service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -176,6 +212,10 @@ var Link_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Limit",
 			Handler:    _Link_Limit_Handler,
+		},
+		{
+			MethodName: "Sent",
+			Handler:    _Link_Sent_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

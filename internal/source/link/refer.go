@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"time"
 
 	"farsnap/internal/model/access"
@@ -65,3 +66,15 @@ func (s *Server) spare(r *request, data []byte, audience access.Audience) (_ rep
 	}
 	return reply{ticket: r.ticket, err: errReferred, referral: &block.Referral{First: first, Digest: digest}}, found
 }
+
+// Sent implements pb.LinkServer.
+func (s service) Sent(ctx context.Context, request *pb.LinkNews) (*pb.LinkNews, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	notes, next := s.sent.News(ctx, request.Next)
+	return &pb.LinkNews{Notes: notes, Next: next}, ctx.Err()
+}
+
+// Learn takes another machine's answer to Sent.
+func (s *Server) Learn(news *pb.LinkNews) { s.sent.Learn(news.Notes) }

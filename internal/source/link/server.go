@@ -113,7 +113,7 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 // Register adds the Link service.
 func (s *Server) Register(server *wire.Server) {
 	server.Register(&pb.Link_ServiceDesc, service{Server: s}, wire.Access{
-		"Ask": {pki.Store}, "Carry": {pki.Store}, "Limit": {pki.Source},
+		"Ask": {pki.Store}, "Carry": {pki.Store}, "Limit": {pki.Source}, "Sent": {pki.Source},
 	})
 }
 

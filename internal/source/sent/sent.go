@@ -6,8 +6,8 @@
 package sent
 
 import (
-	"hash/maphash"
-	"math/rand/v2"
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,8 +22,8 @@ const MinLength = 64
 // Small, medium and large files are remembered apart, so that a stream makes nobody forget an environment.
 // These bytes hold a million files of one block, 0.5 TB of files up to block.SharedFile, and 2.7 TB of larger ones.
 const (
-	smallBytes, mediumBytes, largeBytes = 84 << 20, 44 << 20, 212 << 20
-	smallTables                         = 16
+	smallBytes, mediumBytes, largeBytes  = 84 << 20, 44 << 20, 212 << 20
+	smallTables, mediumTable, largeTable = 16, 16, 17
 )
 
 // Block is one that the source has read for a destination.
@@ -36,19 +36,17 @@ type Block struct {
 
 // Memory is what has been sent lately. Its methods may be called at once.
 type Memory struct {
-	dataSeed      uint64
-	keySeed       maphash.Seed
-	small         [smallTables]table
-	medium, large table
+	tables [largeTable + 1]table
+	news   news
 }
 
 // NewMemory returns an empty memory, which grows with use.
 func NewMemory() *Memory {
-	m := &Memory{dataSeed: rand.Uint64(), keySeed: maphash.MakeSeed()}
-	for i := range m.small {
-		m.small[i].limit = smallBytes / smallTables
+	m := &Memory{}
+	for i := range smallTables {
+		m.tables[i].limit = smallBytes / smallTables
 	}
-	m.medium.limit, m.large.limit = mediumBytes, largeBytes
+	m.tables[mediumTable].limit, m.tables[largeTable].limit = mediumBytes, largeBytes
 	return m
 }
 
@@ -59,31 +57,37 @@ func (m *Memory) First(b Block, now time.Time, usable func(block.ID) bool) (firs
 	if !b.Audience.Known || len(b.Data) < MinLength || b.ID.IsMap() {
 		return first, false
 	}
-	type scoped struct {
-		contents    uint64
-		index       int64
-		audience    access.Audience
-		destination string
-	}
-	contents := xxh3.HashSeed(b.Data, m.dataSeed)
-	keyFor := func(audience access.Audience) key {
-		sum := maphash.Comparable(m.keySeed, scoped{contents, b.ID.Index, audience, b.Destination})
-		return key{uint32(sum), uint32(sum >> 32)}
-	}
-	own, other := keyFor(access.Audience{Owner: b.Audience.Owner, Guards: b.Audience.Guards}), keyFor(access.Audience{Public: true})
+	contents := xxh3.Hash(b.Data)
+	own, other := b.key(contents, uint64(b.Audience.Owner), b.Audience.Guards), b.key(contents, everybody, 0)
 	if b.Audience.Public {
 		own, other = other, own
 	}
-	t := &m.large
+	table := largeTable
 	if size := b.ID.Stub.Size; size <= block.Size {
-		t = &m.small[contents%smallTables]
+		table = int(contents % smallTables)
 	} else if size <= block.SharedFile {
-		t = &m.medium
+		table = mediumTable
 	}
 	first.Index = b.ID.Index
-	found = t.match(own, other, file{b.ID.Stub, b.Audience}, now, func(f file) bool {
+	found, entered := m.tables[table].match(own, other, file{b.ID.Stub, b.Audience}, now, func(f file) bool {
 		first.Stub = f.stub
 		return f.audience.Matches(b.Audience) && usable(first)
 	})
+	if entered {
+		m.news.add(table, own, file{b.ID.Stub, b.Audience})
+	}
 	return first, found
+}
+
+// everybody is no user's id.
+const everybody = 1 << 32
+
+// key hides the fingerprint, which can be forged, behind a hash that can't. So nobody can aim at another audience's key.
+func (b *Block) key(contents, owner, guards uint64) key {
+	text := make([]byte, 0, 128)
+	for _, n := range [...]uint64{contents, uint64(b.ID.Index), owner, guards} {
+		text = binary.BigEndian.AppendUint64(text, n)
+	}
+	sum := sha256.Sum256(append(text, b.Destination...))
+	return key{binary.BigEndian.Uint32(sum[:]), binary.BigEndian.Uint32(sum[4:])}
 }

@@ -1,6 +1,7 @@
 package sent
 
 import (
+	"context"
 	"encoding/binary"
 	"io/fs"
 	"runtime"
@@ -60,7 +61,7 @@ func TestOnlyTheOwnersPrivateAndPublicFilesMatch(t *testing.T) {
 
 func TestAStreamDisplacesOnlyOlderStreams(t *testing.T) {
 	m, now := NewMemory(), time.Now()
-	m.large.limit = 1000 * blockBytes
+	m.tables[largeTable].limit = 1000 * blockBytes
 	m.firstIno(blockOf(1, 100, 0, 0), now, 0)
 	for i := range int64(5000) {
 		m.firstIno(blockOf(2, 1<<40, i, 0), now, 0)
@@ -68,6 +69,28 @@ func TestAStreamDisplacesOnlyOlderStreams(t *testing.T) {
 	assert.EqualValues(t, 2, m.firstIno(blockOf(3, 1<<40, 4400, 0), now, 0))
 	assert.Zero(t, m.firstIno(blockOf(3, 1<<40, 3900, 0), now, 0))
 	assert.EqualValues(t, 1, m.firstIno(blockOf(4, 100, 0, 0), now, 0))
+}
+
+func TestMachinesLearnWhatTheOthersHaveSent(t *testing.T) {
+	a, b, now := NewMemory(), NewMemory(), time.Now()
+	ended, end := context.WithCancel(t.Context())
+	end()
+	notes, next := a.News(ended, 0)
+	assert.Empty(t, notes)
+	for _, size := range []int64{100, 1 << 20, 1 << 30} {
+		original := blockOf(1, size, size/block.Size/2, 7)
+		original.Audience = access.Audience{Known: true, Owner: 5, Guards: 9, Public: size == 100}
+		a.firstIno(original, now, 0)
+		notes, next = a.News(t.Context(), next)
+		assert.Len(t, notes, noteSize)
+		b.Learn(notes)
+		original.ID.Stub.Ino = 2
+		assert.EqualValues(t, 1, b.firstIno(original, now, 0))
+		original.Audience.Owner++
+		assert.Equal(t, original.Audience.Public, b.firstIno(original, now, 0) == 1)
+	}
+	notes, _ = a.News(t.Context(), next+1000)
+	assert.Len(t, notes, 3*noteSize, "a number from before a restart")
 }
 
 // chain is a snapshot in which each directory lies in the one before, and has those permissions.

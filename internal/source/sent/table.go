@@ -53,26 +53,30 @@ type successor struct {
 	due  time.Time
 }
 
-// match reports whether either key has another file that suits. f is then own's successor, and otherwise its file.
-func (t *table) match(own, other key, f file, now time.Time, suits func(file) bool) bool {
+// match reports whether either key has another file that suits. Unless own has, f is entered as its file.
+func (t *table) match(own, other key, f file, now time.Time, suits func(file) bool) (found, entered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for ; len(t.successors) > 0 && now.After(t.successors[0].due); t.successors = t.successors[1:] {
-		_, g := t.getLocked(t.successors[0].key)
-		t.setLocked(g, t.successors[0].key, t.successors[0].file)
+		t.replaceLocked(t.successors[0].key, t.successors[0].file)
 	}
 	first, g := t.getLocked(own)
 	if g != nil && first.stub != f.stub && suits(first) {
 		if len(t.successors) < t.limit/bytesPerSuccessor {
 			t.successors = append(t.successors, successor{own, f, now.Add(settled)})
 		}
-		return true
+		return true, false
 	}
 	if t.setLocked(g, own, f); g != nil {
-		return false
+		return false, true
 	}
 	first, g = t.getLocked(other)
-	return g != nil && first.stub != f.stub && suits(first)
+	return g != nil && first.stub != f.stub && suits(first), true
+}
+
+func (t *table) replaceLocked(k key, f file) {
+	_, g := t.getLocked(k)
+	t.setLocked(g, k, f)
 }
 
 func (t *table) getLocked(k key) (file, *generation) {

@@ -45,6 +45,7 @@ type peer struct {
 	load              *pb.MachineLoad
 	wireRate, rawRate float64
 	report            *pb.MachineReport
+	nextNote          uint64 // only learnFrom uses it
 }
 
 func newPeers(m *Member, server *link.Server, takes bool) *peers {
@@ -134,6 +135,9 @@ func (p *peers) watch(ctx context.Context, machine *pb.SourceMachine, other *pee
 		return
 	}
 	defer conn.Close()
+	var learning sync.WaitGroup
+	defer learning.Wait()
+	learning.Go(func() { p.learnFrom(ctx, pb.NewLinkClient(conn), other) })
 	client := pb.NewMachinesClient(conn)
 	for turn := 0; ctx.Err() == nil; turn++ {
 		call, cancel := context.WithTimeout(ctx, downAfter)
