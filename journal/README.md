@@ -93,6 +93,7 @@ Each file here records one design decision: the problem, the options with their 
 |---|---|
 | [look-ahead](look-ahead.md) | A view fetches a subtree once it has waited about as long as that would take |
 | [cold-starts](cold-starts.md) | Libraries come whole, waits add to the budget, and a fill leaves out foreign files |
+| [nearby-first](nearby-first.md) | A burst's timeline; a cold wait brings what lies around it, and a fill takes fewer long files |
 | [reading-lists](reading-lists.md) | Fronts report their order, and the crowd follows it |
 | [runners](runners.md) | A process goes ahead of the job and fills the kernel's caches; lists have names, and outlive updates |
 | [feeds](feeds.md) | Workers pass on packs that a store has signed |
