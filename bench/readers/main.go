@@ -48,10 +48,11 @@ var (
 
 const (
 	fileBytes = 1 << 30 // far more than the processor's caches
+	waiters   = 8       // for each user, so that some are with any machine that fails
 	warmUp    = 2 * time.Second
 )
 
-// depths is how many blocks each of two users keeps asked for. Their shares should be equal all the same.
+// depths is how many blocks each of two users keeps asked for, for each machine. Their shares should be equal all the same.
 var depths = [2]int{3000, 1000}
 
 func main() {
@@ -220,8 +221,10 @@ func (l *load) take() (t tally) {
 func (l *load) measure(ctx context.Context, c *lab.Cluster) error {
 	monitor.Sleep(ctx, warmUp/2)
 	for user, depth := range depths {
-		l.fetch(pb.Class_CLASS_WAITED, user)
-		for range depth {
+		for range waiters {
+			l.fetch(pb.Class_CLASS_WAITED, user)
+		}
+		for range depth * *machines {
 			l.fetch(pb.Class_CLASS_AHEAD, user)
 		}
 	}

@@ -17,8 +17,8 @@ func (r *Replica) watchMachines(ctx context.Context) {
 	r.finder.Run(ctx, func(m sources.Machines) { r.mu.Update(func() { r.machines = m }) })
 }
 
-// noteLink takes the outcome of a call to the source, or to its taker.
-func (r *Replica) noteLink(err error) {
+// noteLink takes the outcome of a call to the source, or to its taker. It reports whether only the taker is out of reach.
+func (r *Replica) noteLink(err error) bool {
 	machines := r.finder.Machines()
 	silent, others := r.finder.Silent()
 	var whole, taker, readers error
@@ -42,4 +42,5 @@ func (r *Replica) noteLink(err error) {
 		"start it, or run `farsnap handover` on another; meanwhile jobs see the head, and the others serve their reads", taker)
 	r.readerFailure.Note("reach some of the source's machines",
 		"check their source.advertise, and the firewalls on the way; meanwhile the others serve their reads", readers)
+	return taker != nil
 }

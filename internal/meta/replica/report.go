@@ -94,7 +94,7 @@ func (r *Replica) watchSource(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		r.noteLink(err)
+		servesReads := r.noteLink(err)
 		sourceUp.Set(1)
 		if err != nil {
 			sourceUp.Set(0)
@@ -114,7 +114,7 @@ func (r *Replica) watchSource(ctx context.Context) {
 		ownNewest.Set(float64(r.history.Newest().Number))
 		lagSeconds.Set(r.lagLocked().Seconds())
 		if r.mirrored == nil {
-			r.control.NoteSource(&pb.SourceNews{Newest: r.report.GetNewest(), Unreachable: err != nil, Paused: r.report.GetPausedUnix() != 0})
+			r.control.NoteSource(&pb.SourceNews{Newest: r.report.GetNewest(), Unreachable: err != nil, ServesReads: servesReads, Paused: r.report.GetPausedUnix() != 0})
 		}
 		r.mu.Unlock()
 	}

@@ -109,7 +109,7 @@ func (m *Manager) stall(l *Lease) *pb.Problem {
 			longest[w.what] = max(longest[w.what], time.Since(w.since))
 		}
 	}
-	sourceSilent := m.source.GetUnreachable()
+	sourceSilent := m.source.GetUnreachable() && !m.source.GetServesReads()
 	m.mu.Unlock()
 	catalogUp, storeUp := m.site.Answering()
 	switch listing, contents := longest[ForListing], longest[ForContents]; {

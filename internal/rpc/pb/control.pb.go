@@ -857,6 +857,7 @@ type SourceNews struct {
 	Newest        *Snapshot              `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
 	Unreachable   bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	ServesReads   bool                   `protobuf:"varint,10,opt,name=serves_reads,json=servesReads,proto3" json:"serves_reads,omitempty"` // though it is unreachable, since only the machine that takes snapshots is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +909,13 @@ func (x *SourceNews) GetUnreachable() bool {
 func (x *SourceNews) GetPaused() bool {
 	if x != nil {
 		return x.Paused
+	}
+	return false
+}
+
+func (x *SourceNews) GetServesReads() bool {
+	if x != nil {
+		return x.ServesReads
 	}
 	return false
 }
@@ -2785,12 +2793,14 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"t\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\x97\x01\n" +
 	"\n" +
 	"SourceNews\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\bR\vunreachable\x12\x16\n" +
-	"\x06paused\x18\x03 \x01(\bR\x06paused\"<\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\x12!\n" +
+	"\fserves_reads\x18\n" +
+	" \x01(\bR\vservesReads\"<\n" +
 	"\fWorkersReply\x12,\n" +
 	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v2.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +

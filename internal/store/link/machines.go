@@ -179,7 +179,7 @@ func (m *machine) emptyLocked() {
 func (m *machine) setDown(down bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.down = down; !slices.ContainsFunc(m.machines, func(other *machine) bool { return !other.down }) {
+	if m.down = down; m.ctx.Err() != nil || !slices.ContainsFunc(m.machines, func(other *machine) bool { return !other.down }) {
 		return
 	}
 	for _, other := range m.machines {

@@ -218,6 +218,9 @@ func marksOf(path string) (marks [3]int64, err error) {
 	case isAutomount(path):
 		return marks, nil
 	}
+	if under(path, ".snap") {
+		st.Ino &= 1<<cephInodeBits - 1
+	}
 	marks = [3]int64{int64(st.Ino), birthOf(&st)}
 	// The tops of btrfs snapshots differ only in their fsid.
 	var fsys unix.Statfs_t

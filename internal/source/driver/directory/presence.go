@@ -113,9 +113,11 @@ func (h *hold) openAt(path string) (*top, error) {
 	}
 	// A copy's top may be touched, since each of its files has checks of its own. A rename
 	// sets the ctime of even a read-only subvolume, until the kernel forgets it.
-	same := t.Inode == h.TopInode && (t.ctime == h.TopCtime || h.kind() == plainCopy || h.Identity.Subvolume != none)
+	same := t.Inode == t.steady(h.TopInode) && (t.ctime == h.TopCtime || h.kind() == plainCopy || h.Identity.Subvolume != none)
 	if same && h.Way != nil {
-		same = t.is(h.Identity)
+		recorded := h.Identity
+		recorded.Inode = t.steady(recorded.Inode) // c593eaaa kept all of it.
+		same = t.is(recorded)
 	} else if same && hasPlace(h.UUID) {
 		var marks [3]int64
 		if marks, err = marksOf(path); err == nil {

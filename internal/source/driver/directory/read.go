@@ -105,7 +105,7 @@ func (r *heldReader) ReadAt(p []byte, offset int64) (int, error) {
 func (t *top) openFile(path string, r *record) (*os.File, error) {
 	gone := fmt.Errorf("%w: %q in %q was deleted or replaced", driver.ErrGone, path, filepath.Clean(t.Name()))
 	check := func(info os.FileInfo, err error) error {
-		if isMissing(err) || errors.Is(err, syscall.ELOOP) || err == nil && (!info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Ino != r.inode) {
+		if isMissing(err) || errors.Is(err, syscall.ELOOP) || err == nil && (!info.Mode().IsRegular() || t.steady(info.Sys().(*syscall.Stat_t).Ino) != t.steady(r.inode)) {
 			return gone
 		}
 		return err

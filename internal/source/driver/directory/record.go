@@ -114,7 +114,7 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 		monitor.Sleep(ctx, s.top.tick())
 	}
 	if fresh || h.Summed {
-		if err := d.confirm(ctx, s, h, &found); err != nil {
+		if err := d.confirm(ctx, s, h, previous, &found); err != nil {
 			return found, err
 		}
 	}
@@ -201,7 +201,7 @@ func changeMark(e entry) tree.Digest {
 
 // confirm walks the tree again, which shows one that is still being written, and reads its files
 // into checksums if it needs them.
-func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findings) error {
+func (d *Driver) confirm(ctx context.Context, s *subject, h, previous *hold, found *findings) error {
 	m, marks := d.manifests.of(h), found.marks
 	sums := newSummer(ctx, m, true)
 	err := walk(ctx, s.top, func(e entry) error {
@@ -212,6 +212,11 @@ func (d *Driver) confirm(ctx context.Context, s *subject, h *hold, found *findin
 		}
 		if same, err := m.identify(e); !same {
 			return cmp.Or(err, errChanging)
+		}
+		if taken := previous.Identity.CephSnapshot; taken != 0 && s.top.CephSnapshot != 0 {
+			if carried, err := sums.carry(d.manifests.of(previous), min(taken, s.top.CephSnapshot), e.record); carried || err != nil {
+				return err
+			}
 		}
 		return sums.add(e)
 	})

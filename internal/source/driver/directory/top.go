@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -42,17 +43,25 @@ type identity struct {
 	// Handle is a hash of its file handle. That has the inode's generation, and on NFS its snapshot.
 	Handle    uint64    `json:"handle,omitempty"`
 	Subvolume uuid.UUID `json:"subvolume,omitzero"`
+	// CephSnapshot is when the CephFS snapshot that has it was taken. Nothing else tells those apart.
+	CephSnapshot int64 `json:"ceph_snapshot,omitempty"`
 }
 
 // isUnique reports whether a later directory with the same inode number would differ.
 func (a identity) isUnique() bool {
-	return a.Birth != 0 || a.Handle != 0 || a.Subvolume != none
+	return a.Birth != 0 || a.Handle != 0 || a.Subvolume != none || a.CephSnapshot != 0
 }
 
 // is passes over what only one of them has, since a new kernel may tell more.
 func (a identity) is(b identity) bool {
 	return a.Inode == b.Inode && a.Subvolume == b.Subvolume &&
-		(a.Birth == b.Birth || a.Birth == 0 || b.Birth == 0) && (a.Handle == b.Handle || a.Handle == 0 || b.Handle == 0)
+		(a.Birth == b.Birth || a.Birth == 0 || b.Birth == 0) && (a.Handle == b.Handle || a.Handle == 0 || b.Handle == 0) &&
+		(a.CephSnapshot == b.CephSnapshot || a.CephSnapshot == 0 || b.CephSnapshot == 0)
+}
+
+// String is what the hashes in a saved state are of, so it stays the same as fields are added.
+func (a identity) String() string {
+	return fmt.Sprintf("{%d %d %d %v}", a.Inode, a.Birth+a.CephSnapshot, a.Handle, a.Subvolume)
 }
 
 // top is an open snapshot. What is read through it is of that snapshot, whatever its name has come to mean.
@@ -107,6 +116,13 @@ func (t *top) identify(path string) error {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC: // Others' handles may not outlast a mount.
 		if handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH); err == nil {
 			t.Handle = hash(handle.Bytes())
+		}
+	case unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
+		if under(path, ".snap") {
+			var err error
+			t.CephSnapshot, err = cephSnapshotTime(fd)
+			t.Inode = t.steady(t.Inode)
+			return err
 		}
 	case zfsMagic:
 		// Where its mount fails, ZFS shows the empty mount point, which is on the live file system.

@@ -73,7 +73,7 @@ func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(
 	if err != nil {
 		return err
 	}
-	w := &walker{dir: dir, device: t.device, btrfs: t.Subvolume != none, fuse: fuse, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
+	w := &walker{dir: dir, top: t.identity, device: t.device, btrfs: t.Subvolume != none, fuse: fuse, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
 	defer func() { w.dir.Close() }()
 	r, err := w.stat(".")
 	if err == nil {
@@ -103,6 +103,7 @@ func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(
 }
 
 type walker struct {
+	top     identity
 	device  uint64
 	btrfs   bool
 	fuse    map[string]bool // see fuseNames
@@ -167,7 +168,7 @@ func (w *walker) step(name string, want subdir) error {
 func (w *walker) checkDir(dir *os.File, want subdir) error {
 	var st unix.Stat_t
 	err := unix.Fstatat(int(dir.Fd()), ".", &st, 0)
-	if err == nil && (st.Dev != w.device || st.Ino != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
+	if err == nil && (st.Dev != w.device || w.top.steady(st.Ino) != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
 		return errChanging
 	}
 	return err
@@ -228,11 +229,14 @@ func (w *walker) stat(name string) (r record, err error) {
 	if err := unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st); err != nil {
 		return r, err
 	}
-	r = record{inode: st.Ino, birth: birthOf(&st), Attr: tree.Attr{
+	r = record{inode: w.top.steady(st.Ino), birth: birthOf(&st), Attr: tree.Attr{
 		Mode: uint32(st.Mode), UID: st.Uid, GID: st.Gid, Nlink: st.Nlink, Rdev: unix.Mkdev(st.Rdev_major, st.Rdev_minor),
 		Size: int64(st.Size), Blocks: int64(st.Blocks), Mtime: timeOf(st.Mtime), Ctime: timeOf(st.Ctime),
 	}}
 	device := unix.Mkdev(st.Dev_major, st.Dev_minor)
+	if r.IsDir() && w.top.CephSnapshot != 0 { // Its size is that of all below it, and goes on changing in a snapshot.
+		r.Size, r.Blocks = 0, 0
+	}
 	if r.IsDir() && name != "." {
 		// btrfs shows a snapshot's nested subvolumes as directories with made-up times.
 		if w.btrfs && r.inode == 2 && !isMountRoot(&st) {
