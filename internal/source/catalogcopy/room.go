@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -43,6 +44,8 @@ func (c *Copy) mayGrow(dir string) (int64, error) {
 	space, err := driver.SpaceOf(dir)
 	if err != nil || c.Shelter.Cramped() {
 		return 0, err
+	} else if space.Total == 0 { // It doesn't say, as CephFS without a manager.
+		return math.MaxInt64 / 2, nil
 	}
 	has := backup.Footprint(dir)
 	return max(min((space.Free+has)/freeShare, (space.Free+has-c.floor())/floorShare)-has, 0), nil

@@ -103,8 +103,8 @@ func (t *Taker) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		t.failures.Note("take or release snapshots at "+t.self.Address, PlaceRemedy, err)
 		if !errors.Is(err, reign.ErrLost) {
+			t.failures.Note("take or release snapshots at "+t.self.Address, PlaceRemedy, err)
 			continue
 		}
 		if holder, err := t.Look(ctx); err == nil && holder.Number != t.reign.Number && holder.Machine.Address == t.self.Address {
