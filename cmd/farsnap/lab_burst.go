@@ -87,6 +87,8 @@ status 1.`,
 		if *fault != "" {
 			if options.Fault, err = lab.ParseFault(*fault, burst.Roles); err != nil {
 				return usageError{err}
+			} else if options.Fault.Role == lab.Reader && options.Lab.Readers == 0 && options.Cluster == "" {
+				return usageError{errors.New("that fault needs --readers")}
 			}
 		}
 		options.Lab.Program, options.Lab.Foreign = string(found), *program != ""

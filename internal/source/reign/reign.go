@@ -20,6 +20,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
@@ -32,6 +34,8 @@ const (
 	wholeFile = "whole"
 	// maxTries bounds the races that a successor may lose to a busy taker.
 	maxTries = 100
+	// parallelLinks hides a network file system's round trips.
+	parallelLinks = 16
 )
 
 var (
@@ -205,20 +209,30 @@ func linkFiles(from, parent string) error {
 		} else if err := errors.Join(err, os.RemoveAll(to), os.Mkdir(to, 0o700)); err != nil {
 			return err
 		}
+		var links errgroup.Group
+		links.SetLimit(parallelLinks)
 		for _, e := range entries {
-			if !e.Type().IsRegular() {
-				continue
+			if e.Type().IsRegular() {
+				links.Go(func() error { return link(from, to, e.Name()) })
 			}
-			if err := os.Link(filepath.Join(from, e.Name()), filepath.Join(to, e.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		}
+		if err := links.Wait(); err != nil {
+			return err
 		}
 		after, err := os.ReadDir(from)
 		if err != nil || slices.EqualFunc(entries, after, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }) {
-			return errors.Join(err, durable.SyncDir(to))
+			return err
 		}
 	}
 	return fmt.Errorf("%q keeps changing; stop the source that writes it", from)
+}
+
+// link syncs each name, since CephFS would otherwise keep the next waiting for its journal, up to 5 s.
+func link(from, to, name string) error {
+	if err := os.Link(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(to)
 }
 
 func touch(dir, name string) error { return durable.WriteFile(filepath.Join(dir, name), nil, 0o600) }

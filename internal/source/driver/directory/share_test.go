@@ -1,0 +1,42 @@
+package directory
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/reign"
+)
+
+func TestADeposedTakerRunsNoCommand(t *testing.T) {
+	dir := t.TempDir()
+	top, marker := filepath.Join(dir, "copies", "1"), filepath.Join(dir, "held")
+	require.NoError(t, os.MkdirAll(filepath.Join(top, "data"), 0o755))
+	_, err := Publish(t.Context(), top)
+	require.NoError(t, err)
+	d, err := Open(config.Directory{Follow: dir + "/copies/*", Hold: []string{"sh", "-c", "touch " + marker}, Release: []string{"sh", "-c", "rm " + marker}}, t.TempDir())
+	require.NoError(t, err)
+	defer d.Close()
+	place := reign.Place(filepath.Join(dir, "machines"))
+	first, err := place.Found(&pb.SourceMachine{}, "")
+	require.NoError(t, err)
+	d.UseFence(first)
+	taken, err := d.Take(t.Context())
+	require.NoError(t, err)
+
+	var second *reign.Reign
+	require.NoError(t, first.Release(t.Context(), fenceKey(top), func() (err error) {
+		second, err = place.Succeed(first.Number, &pb.SourceMachine{})
+		return err
+	}))
+	assert.ErrorIs(t, d.Release(t.Context(), taken.UUID), reign.ErrLost)
+	assert.FileExists(t, marker)
+	assert.ErrorIs(t, d.holdCommand(t.Context(), top), reign.ErrLost)
+	d.UseFence(second)
+	assert.ErrorIs(t, d.holdCommand(t.Context(), top), errBarred)
+}
