@@ -54,11 +54,10 @@ func (c *Cluster) FoundReign() error {
 	if err != nil {
 		return err
 	}
-	single := driver.ChosenFolder(cfg.Source, deployment)
-	place := reign.PlaceBeside(single)
+	place := reign.PlaceBeside(driver.ChosenFolder(cfg.Source, deployment))
 	if err := os.RemoveAll(string(place)); err != nil {
 		return err
 	}
-	_, err = place.Found(&pb.SourceMachine{Address: cfg.Source.Advertise, PeerAddress: cfg.Source.PeerAdvertise}, single)
+	_, err = place.Found(&pb.SourceMachine{Address: cfg.Source.Advertise, PeerAddress: cfg.Source.PeerAdvertise})
 	return err
 }

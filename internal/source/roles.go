@@ -110,8 +110,9 @@ func (m *machine) openCatalog(server *link.Server) (*catalog.Catalog, error) {
 	return catalog.OpenOrEmpty(filepath.Join(m.cfg.Source.Dir, "catalog"), catalog.Options{CacheSize: catalogCacheSize, GiveWay: server.GiveWay, ReadIfFull: true})
 }
 
-// configFor puts the shelter in the reign's folder, if there is a reign.
-func (m *machine) configFor(r *reign.Reign) *config.Config {
+// driverConfig puts the driver's shelter, with its copy of the holds, in the reign's folder. The daemon's own stays where
+// it is, since the catalog's copy is too large to move. A deposed taker's late write there is mended in the next round.
+func (m *machine) driverConfig(r *reign.Reign) *config.Config {
 	if r == nil {
 		return m.cfg
 	}

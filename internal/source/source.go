@@ -104,7 +104,7 @@ type daemon struct {
 
 // take runs the daemon, until ctx or the reign ends. A single source has no reign.
 func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reign) (err error) {
-	cfg := m.configFor(r)
+	cfg := m.cfg
 	s := &daemon{
 		cfg: cfg.Source, id: m.id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
@@ -115,7 +115,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	}
 	s.original, s.highestBefore = ledger.IsOriginal(s.cfg.Dir, s.ledger), s.ledger.Highest
 	s.loop.young = s.ledger.Young && s.original
-	if s.driver, err = m.open(cfg, filepath.Join(s.cfg.Dir, driverDir), true); err != nil {
+	if s.driver, err = m.open(m.driverConfig(r), filepath.Join(s.cfg.Dir, driverDir), true); err != nil {
 		return err
 	}
 	defer s.driver.Close()
@@ -146,10 +146,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.team.Run(ctx) })
 	group.Go(func() error { return s.serve(ctx, listener, s.team.Register) })
-	if err = group.Wait(); errors.Is(err, driver.ErrNoShelter) { // A successor has removed the reign's folder.
-		return team.ErrDeposed
-	}
-	return err
+	return group.Wait()
 }
 
 // indexOf wakes the snapshot loop, which drops a damaged catalog.

@@ -29,6 +29,6 @@ type Fence interface {
 	Release(ctx context.Context, key uint64, release func() error) error
 	// Barred reports whether an earlier taker may yet finish that release, which would end any new hold.
 	Barred(key uint64) bool
-	// Folder returns a directory whose subdirectories the next taker inherits. Their files may only be replaced whole.
+	// Folder returns a directory whose subdirectories the next taker inherits. Their files are few and small, and are replaced whole.
 	Folder() string
 }

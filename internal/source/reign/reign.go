@@ -12,15 +12,12 @@ package reign
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
@@ -34,8 +31,6 @@ const (
 	wholeFile = "whole"
 	// maxTries bounds the races that a successor may lose to a busy taker.
 	maxTries = 100
-	// parallelLinks hides a network file system's round trips.
-	parallelLinks = 16
 )
 
 var (
@@ -48,8 +43,8 @@ var (
 // Place is the directory that has the reigns' folders.
 type Place string
 
-// PlaceBeside returns the place of a source that, with one machine, has that shelter.
-func PlaceBeside(single driver.Folder) Place { return Place(single + "-machines") }
+// PlaceBeside returns the place of a source that has that shelter.
+func PlaceBeside(shelter driver.Folder) Place { return Place(shelter + "-machines") }
 
 // Holder says whose a reign is.
 type Holder struct {
@@ -103,8 +98,8 @@ func (p Place) Look() (Holder, error) {
 	return h, durable.Load(filepath.Join(p.folder(number), takerFile), takerFormat, h.Machine)
 }
 
-// Found begins the first reign, which inherits a single source's shelter. It fails if the place has any folder.
-func (p Place) Found(machine *pb.SourceMachine, single driver.Folder) (*Reign, error) {
+// Found begins the first reign. It fails if the place has any folder.
+func (p Place) Found(machine *pb.SourceMachine) (*Reign, error) {
 	staging, err := os.MkdirTemp(filepath.Dir(string(p)), filepath.Base(string(p))+"-")
 	if err != nil {
 		return nil, err
@@ -116,7 +111,7 @@ func (p Place) Found(machine *pb.SourceMachine, single driver.Folder) (*Reign, e
 	if err := prepare(dir, machine); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(linkFiles(string(single), dir), touch(dir, wholeFile), touch(dir, token{}.name())); err != nil {
+	if err := errors.Join(touch(dir, wholeFile), touch(dir, token{}.name())); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(staging, string(p)); err != nil {
@@ -150,13 +145,11 @@ func (p Place) Succeed(last uint64, machine *pb.SourceMachine) (*Reign, error) {
 	return newReign(p, Holder{number, machine}, t), nil
 }
 
-// prepare tries a hard link too, so that a file system without them fails before anyone is deposed.
 func prepare(dir string, machine *pb.SourceMachine) error {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, takerFile)
-	err := cmp.Or(durable.Save(path+"~", takerFormat, machine), os.Link(path+"~", path), os.Remove(path+"~"), durable.SyncDir(filepath.Dir(dir)))
+	err := errors.Join(durable.Save(filepath.Join(dir, takerFile), takerFormat, machine), durable.SyncDir(filepath.Dir(dir)))
 	if err != nil {
 		_ = os.RemoveAll(dir) // The next reign tries again.
 	}
@@ -176,7 +169,7 @@ func seize(from, to string) (t token, err error) {
 	return tokenIn(to) // NFS may repeat a rename, and report the failure of the second.
 }
 
-// inherit gives dir the shelters of the newest whole folder.
+// inherit gives dir the subdirectories of the newest whole folder.
 func (p Place) inherit(numbers []uint64, dir string) error {
 	for _, number := range numbers {
 		entries, err := os.ReadDir(p.folder(number))
@@ -187,7 +180,7 @@ func (p Place) inherit(numbers []uint64, dir string) error {
 		}
 		for _, e := range entries {
 			if e.IsDir() {
-				err = errors.Join(err, linkFiles(filepath.Join(p.folder(number), e.Name()), dir))
+				err = errors.Join(err, copyFiles(filepath.Join(p.folder(number), e.Name()), dir))
 			}
 		}
 		if err != nil {
@@ -198,41 +191,25 @@ func (p Place) inherit(numbers []uint64, dir string) error {
 	return touch(dir, wholeFile)
 }
 
-// linkFiles makes in parent a directory with the name and the files of another. A shelter's files are replaced and
-// never changed, so links are as good as copies. It starts again if the last taker has changed the list meanwhile.
-func linkFiles(from, parent string) error {
+// copyFiles makes in parent a directory with the name and the files of another. Those are few and small, and are replaced whole.
+func copyFiles(from, parent string) error {
 	to := filepath.Join(parent, filepath.Base(from))
-	for range maxTries {
-		entries, err := os.ReadDir(from)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		} else if err := errors.Join(err, os.RemoveAll(to), os.Mkdir(to, 0o700)); err != nil {
-			return err
-		}
-		var links errgroup.Group
-		links.SetLimit(parallelLinks)
-		for _, e := range entries {
-			if e.Type().IsRegular() {
-				links.Go(func() error { return link(from, to, e.Name()) })
-			}
-		}
-		if err := links.Wait(); err != nil {
-			return err
-		}
-		after, err := os.ReadDir(from)
-		if err != nil || slices.EqualFunc(entries, after, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }) {
-			return err
-		}
-	}
-	return fmt.Errorf("%q keeps changing; stop the source that writes it", from)
-}
-
-// link syncs each name, since CephFS would otherwise keep the next waiting for its journal, up to 5 s.
-func link(from, to, name string) error {
-	if err := os.Link(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := os.ReadDir(from)
+	if err := errors.Join(err, os.Mkdir(to, 0o700)); err != nil {
 		return err
 	}
-	return durable.SyncDir(to)
+	for _, e := range entries {
+		text, err := os.ReadFile(filepath.Join(from, e.Name()))
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(to, e.Name()), text, 0o600)
+		} else if errors.Is(err, fs.ErrNotExist) { // It was the last taker's temporary file.
+			continue
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func touch(dir, name string) error { return durable.WriteFile(filepath.Join(dir, name), nil, 0o600) }

@@ -21,11 +21,11 @@ func machine(name string) *pb.SourceMachine {
 }
 
 func found(t *testing.T, dir string) (Place, *Reign) {
-	single := driver.Folder(filepath.Join(dir, "shelter"))
-	require.NoError(t, errors.Join(os.Mkdir(string(single), 0o700), touch(string(single), "roll")))
-	r, err := PlaceBeside(single).Found(machine("a"), single)
+	place := PlaceBeside(driver.Folder(filepath.Join(dir, "shelter")))
+	r, err := place.Found(machine("a"))
 	require.NoError(t, err)
-	return PlaceBeside(single), r
+	require.NoError(t, errors.Join(os.Mkdir(r.Folder()+"/shelter", 0o700), touch(r.Folder()+"/shelter", "roll")))
+	return place, r
 }
 
 func TestADeposedTakerMakesNoStep(t *testing.T) {
@@ -41,7 +41,7 @@ func TestADeposedTakerMakesNoStep(t *testing.T) {
 	assert.ErrorIs(t, a.Release(t.Context(), 1, func() error { t.Error("it released"); return nil }), ErrLost)
 	_, err = place.Succeed(a.Number, machine("a"))
 	assert.ErrorIs(t, err, ErrLost, "as after a look that is out of date")
-	_, err = place.Found(machine("a"), "")
+	_, err = place.Found(machine("a"))
 	assert.Error(t, err)
 
 	holder, err := place.Look()

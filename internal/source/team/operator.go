@@ -42,7 +42,7 @@ func (r *reader) Handover(ctx context.Context, request *pb.HandoverRequest) (*pb
 		}
 		err = r.claim(func() (*reign.Reign, error) { return r.place.Succeed(holder.Number, r.self) })
 	case errors.Is(err, reign.ErrNone) && request.First:
-		err = r.claim(func() (*reign.Reign, error) { return r.place.Found(r.self, r.single) })
+		err = r.claim(func() (*reign.Reign, error) { return r.place.Found(r.self) })
 	default:
 		return nil, status.Errorf(codes.FailedPrecondition, "%v; %s", err, PlaceRemedy)
 	}

@@ -42,12 +42,11 @@ const (
 
 // Member is this machine, in either role.
 type Member struct {
-	cfg    *config.Source
-	id     *wire.Identity
-	self   *pb.SourceMachine
-	single driver.Folder // its shelter from when it was alone
-	place  reign.Place
-	looks  singleflight.Group
+	cfg   *config.Source
+	id    *wire.Identity
+	self  *pb.SourceMachine
+	place reign.Place
+	looks singleflight.Group
 
 	mu     monitor.Monitor
 	roster *pb.SourceMachines // replaced, never changed
@@ -61,10 +60,9 @@ func Join(cfg *config.Config, id *wire.Identity) (*Member, error) {
 	}
 	s := cfg.Source
 	m := &Member{
-		cfg: s, id: id, single: driver.ChosenFolder(s, deployment), roster: &pb.SourceMachines{},
+		cfg: s, id: id, place: reign.PlaceBeside(driver.ChosenFolder(s, deployment)), roster: &pb.SourceMachines{},
 		self: &pb.SourceMachine{Address: s.Advertise, PeerAddress: cmp.Or(s.PeerAdvertise, s.Advertise)},
 	}
-	m.place = reign.PlaceBeside(m.single)
 	err = durable.Load(filepath.Join(s.Dir, rosterFile), rosterFormat, m.roster)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) { // The machines enrol again.
 		err = nil
@@ -86,7 +84,7 @@ func (m *Member) Look(ctx context.Context) (reign.Holder, error) {
 
 // CheckAlone refuses a config without source.advertise if its source has several machines. Nothing would keep it from being a second taker.
 func (m *Member) CheckAlone(ctx context.Context) error {
-	if m.single == "" {
+	if m.cfg.CatalogCopy == "" {
 		return nil
 	}
 	if holder, err := m.Look(ctx); err == nil {
@@ -108,7 +106,7 @@ func (m *Member) resume(holder reign.Holder, unseen error) (*reign.Reign, error)
 		return m.place.Succeed(holder.Number, m.self)
 	}
 	if errors.Is(unseen, reign.ErrNone) && m.WasAlone() {
-		return m.place.Found(m.self, m.single)
+		return m.place.Found(m.self)
 	}
 	return nil, unseen
 }

@@ -39,7 +39,9 @@ func TestOnlyAFileThatWasLongStillKeepsItsChecksums(t *testing.T) {
 		{-time.Hour, func(manifest, *record) {}, false},
 		{time.Hour, func(_ manifest, r *record) { r.Ctime.Nsec++ }, false},
 		{time.Hour, func(_ manifest, r *record) { r.inode++ }, false},
-		{time.Hour, func(last manifest, r *record) { require.NoError(t, last.db.Delete(last.blockKey(r.Ino, 3), pebble.NoSync)) }, false},
+		{time.Hour, func(last manifest, r *record) {
+			require.NoError(t, last.db.Delete(last.blockKey(r.Ino, 3), pebble.NoSync))
+		}, false},
 	} {
 		last, next := d.manifests.of(&hold{Manifest: uuid.New()}), d.manifests.of(&hold{Manifest: uuid.New()})
 		r := &record{inode: 9, Attr: tree.Attr{FileID: tree.FileID{Ino: 5}, Mode: unix.S_IFREG, Nlink: 1, Size: 1 << 20, Ctime: tree.Time{Sec: taken.Add(-c.age).Unix()}}}

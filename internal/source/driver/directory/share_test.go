@@ -23,7 +23,7 @@ func TestADeposedTakerRunsNoCommand(t *testing.T) {
 	require.NoError(t, err)
 	defer d.Close()
 	place := reign.Place(filepath.Join(dir, "machines"))
-	first, err := place.Found(&pb.SourceMachine{}, "")
+	first, err := place.Found(&pb.SourceMachine{})
 	require.NoError(t, err)
 	d.UseFence(first)
 	taken, err := d.Take(t.Context())
