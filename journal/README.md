@@ -37,7 +37,8 @@ Each file here records one design decision: the problem, the options with their 
 | [source-recovery](source-recovery.md) | What is held at a start stays until the destination has listed its pins |
 | [second-place](second-place.md) | The source refuses to run without a second place for its state |
 | [source-packages](source-packages.md) | Serving, publishing, retention and recovery are packages, and drivers have one contract |
-| [source-machines](source-machines.md) | Readers follow the catalog, and a rename fences the taker. *Not built* |
+| [source-machines](source-machines.md) | Readers copy the taker's state, and a rename fences the taker |
+| [cephfs](cephfs.md) | Snapshots are known alike through every mount, and only changed files are read |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
 | [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
 

@@ -1,78 +1,88 @@
 # A source of several machines
 
-**This is a design. None of it is built or measured**, except that [`serve`](source-packages.md) needs no catalog or ledger.
-
 ## The problem
 
-Every cold byte comes from one process. Killed for 30 s, it took a burst from 9.4 s to 41.8 s. At 5 Gb/s a core for random data and 1.3 for text, 100 Gb/s needs 20 to 77 cores.
+Every cold byte came from one process. Killed for 30 s, it took a burst from 9.4 s to 41.8 s. At 5 Gb/s a core for random data and 1.3 for text, 100 Gb/s needs 20 to 77 cores.
 The aim is that any machine which sees the snapshots serves reads, that reads go on within 2 s when any one dies, and that one command moves the taking of snapshots.
-
-It applies only to shared file systems, so to `directory` and a later `command` driver. A btrfs or a ZFS pool is on one machine.
-
-## Roles
-
-One machine is the *taker*. It takes snapshots, owns the holds and answers `Sync`, as today. Each is also a *reader*: a `link.Server` over a `serve.Files`.
-`source.machine` names a machine. A config without it is a single source, and nothing below applies.
+It applies only to shared file systems. A driver takes part by being a `driver.Sharer`.
 
 ## How a reader finds a stub's file
+
+Only the last was built. The others were rejected on paper.
 
 | Option | Verdict |
 |---|---|
 | Ask the taker for each file | Reads stop with the taker, and it still does the work of each small file |
-| The store sends the path | Stores have no tree, so each cold file costs a call to a catalog node, just when those are busiest. A store could also name any path |
-| Open the catalog's copy in the second place | No disk of its own, but each lookup is a random read of the shared file system, and a save deletes files under it |
-| **Follow the taker's catalog with `transfer.Receiver`, as a mirror does** | It costs 60 bytes an entry on each reader. The code exists, and a handover needs that catalog anyway |
+| The store sends the path | Each cold file costs a call to a catalog node, just when those are busiest. A store could also name any path |
+| Open the catalog's copy in the second place | Each lookup is a random read of the shared file system, and a save deletes files under it |
+| Follow the catalog, and open by path with checks of its own | A second way to read, and the next taker must walk each hold to get its manifest |
+| **Keep `source.dir` a copy of the taker's: catalog, driver's state and ledger** | The same driver reads, with the same checks. A handover is a start on a restored backup, which the daemon already survives, so it needs no new case of recovery |
 
-With each change, the taker streams its `serve.Holds`, and each hold's path and identity. A reader saves them, so that it can restart while the taker is down.
-It opens by path, and compares size, mtime and ctime with its catalog. After each read it compares the ctime again, and looks for the snapshot's identity, since a removed snapshot can read as zeros.
-Copies, images and CephFS also need the manifest's checksums of blocks, so those travel too. Until a reader has a hold's, it doesn't serve from it.
-
-Old word is harmless: a stub never names two contents, and a released snapshot fails those checks. So a reader needs no lease.
-Its `Holds.Incomplete` is always set, and it passes on no `ErrUnreadable`. It answers `doubted`, and the store asks the taker, who alone says "gone".
+An old copy is harmless, so a reader has no lease. It never says "gone" or "unreadable". The copy leaves out holds that aren't ready: the next taker would sweep one that had been offered since.
+Each manifest is sent whole, as the walk that made it is. A driver whose round costs only what changed must export only that.
 
 ## Stores
 
-`SyncReply` lists the readers, and `Site` passes them on, so `destination.source` needs only to reach any one machine. A store has a session with each, and ranks them for a block by `model/place`'s hash.
-That keeps a stripe's reads, and the stores that want it, on one page cache. Each session gets its part of the store's connections.
+Each node asks all the machines for the list every second, and saves it. The first design passed it through `SyncReply` and `Site`, which needed a new version of the control state.
+The price is that a node with an empty disk needs the machine at `destination.source`.
 
-A reader that is silent for a second while it has tickets loses them to the next in rank, and gets none until it answers a probe. The store cancels them first, and a second answer is ignored, as it is today.
-A second allows for ten round trips, and leaves one for the retry. A reader that is merely busy still sends receipts, so overload moves nothing.
+A block goes to a machine by its file's size and its stripe, so that copies meet where they can be seen to be the same. A data set of equal sizes would all go to one, so a machine with twice another's fetches is passed over.
+A doubted fetch goes to the next machine, and round again every 2 s. So a store needn't know which is the taker.
 
 ## One link, several schedulers
 
 | Option | Verdict |
 |---|---|
 | The taker grants each send | A round trip for each batch, and it stops with the taker |
-| Equal parts of the cap | One busy reader would get 1/N of an idle link |
-| **Readers tell each other, every 100 ms, what each class and user has queued and sent** | Each takes the cap in proportion to its queue, and charges its fair queue for the others' sending. A silent reader's part returns after a second |
+| Equal parts of the cap | One busy machine would get 1/N of an idle link |
+| Each charges its fair queue with what the others sent | Not needed, since each user's blocks are spread over all |
+| **The machines with a queue split what the others leave, every 100 ms** | Three machines under a cap of 500 Mb/s sent 500 |
 
-The windows need no agreement, since each is sized from the delay that all of them cause. Whether they share that delay evenly must be measured. Readers that are cut from each other, and not from the stores, can exceed the cap.
+I feared that three windows, each sized by the delay that all cause, would overfill the link's queue. They didn't: see the table.
 
 ## Handover
 
-Starting a second source beside a paused one isn't safe today, by reading: the first may wake, and run `release` on a snapshot that the second holds.
-A lock on the second place would stop that, but an open file keeps a site from unmounting, and a paused holder never lets go.
+A lock would never be let go by a paused holder. A look at a file, or a rename of a whole folder, is answered from an NFS client's cache. So one empty file, the token, lies in the folder of the present *reign*.
+The taker renames it before each number, hold, release, answer to `Sync` and "gone". Its successor renames it into its own folder. The name has the last number, and the release under way, whose snapshot the successor then never holds.
 
-So the second place, which all machines must share, has a folder for each *reign*, named by a rising number and the taker's name. `farsnap handover`, on the new machine:
-
-1. Makes the next reign's folder. `mkdir` of the number decides between two at once.
-2. **Renames `.farsnap-given-N` out of the last reign's folder into its own.** This is the commit point. If it is interrupted before, it is run again.
-3. Copies the roll and the records of the holds, and starts as after a loss of `source.dir`, but with its catalog. Every hold is in doubt until each destination has listed its pins.
-
-A taker gives a number by renaming that same file within its own folder. Of the two renames only one succeeds, so the old taker gets no further number, however long it was paused, and the new one knows the last.
-Its late writes land in a folder that nobody reads. **Unlike a single source, it offers nothing while the place hangs.** That is the price of never using a number twice.
-
-A check before `release` can't be made atomic with it. So the taker first renames the hold's own marker within its folder, from `held` to `releasing`, and step 2 moves the `held` markers too.
-The new taker runs the release of each `releasing` one itself, and never adopts that snapshot again. A late release then ends only a hold that nobody has.
-
-`SyncReply` carries the reign, and catalog nodes ignore a lower one than they have seen. A deposed taker goes on as a reader, and refers callers to its successor.
-With the manifests that it has been sent, the new taker needs no walk but that of the next snapshot.
+- The first design had catalog nodes remember the highest reign. A rename before each answer makes that needless. A leader only drops the last offer before it speaks to another taker, which may release it.
+- "Gone" needs the fence too, which that design missed: a woken taker lacks the newer snapshots.
+- Each start of the taker begins a reign, so two machines with one config can't both take.
+- **A failure:** the whole second place was at first in the reign's folder, and was inherited by hard links (8aa7d122). That took 0.09 s on a local disk, and 14 to 19 s on CephFS, where a lookup after a link waited for the metadata server's journal.
+  Syncing each link left 11 s (the commit "Sync each link of a handover"). Now only the copy of the holds is fenced, and is copied. CEPHHANDOVER A late write can spoil the catalog's copy until the next snapshot.
 
 Handover isn't automatic. That needs a majority among the source's machines, and without a taker only new snapshots wait.
 
-## Order of work
+## Figures
 
-1. Readers of trusted snapshots, the stores' ranking and `lab up --readers`. That ends the stall in a burst.
-2. The shared cap and shares. Until then, refuse `link_rate` with readers.
-3. Manifests and checksums, and a trial on CephFS.
-4. Handover, with `lab check` pausing the taker between each two of its steps.
+`bench/readers`, three runs on a quiet 32-core machine. The source's machines are real daemons on two cores each, with the `directory` driver on a random file in memory.
+The stores are only their end of the link, and compare each block instead of writing it. No block was wrong.
+
+| Machines | Gb/s, on loopback | Cores used |
+|---|---|---|
+| 1 | 11.3 to 13.3 | 2 |
+| 2 | 23.2 to 26.2 | 4 |
+| 4 | 41.3 to 46.1 | 8 |
+| 8 | 67.2 to 72.2 | 16 |
+
+So 100 Gb/s of data that doesn't compress needs 16 to 24 cores.
+
+| Through 10 Gb/s and 60 ms | Gb/s | Slowest waited read | Share of a user with three times the other's requests |
+|---|---|---|---|
+| 1 machine of six cores | 9.3 to 9.5 | 0.24 to 0.46 s | 50% |
+| 3 of two cores | 9.9 | 0.08 to 0.12 s | 50% |
+| The taker is killed | 9.8 to 9.9 | 0.10 to 0.14 s | 50% |
+| The taker is paused | 9.8 | 0.38 to 1.04 s | 50% |
+
+On loopback that user got up to 73%. The other's 1,000 blocks were probably all being read or sent, so that it had no queue. The benchmark now asks for more with each machine. SHARES
+
+BURSTS
+
+`lab check --readers 2 --source directory --rate 200` passed with kills, pauses, cuts and six handovers (seed 11). With every kind of fault (seed 12) it kept each promise, but failed `enough-load`: too few bytes came by pooled disks.
+
+## Left
+
+- Where names rotate, a deposed taker's `release` that was already starting can hit a later snapshot of that name.
+- A reader whose mount hangs keeps its fetches until they count as stalled, which takes 10 s or more.
+- The rate that evacuation can count on is the taker's alone, so it may start early.
+- NFS and CephFS's kernel client are untested.
