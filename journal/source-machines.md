@@ -49,7 +49,7 @@ The taker renames it before each number, hold, release, answer to `Sync` and "go
 - "Gone" needs the fence too, which that design missed: a woken taker lacks the newer snapshots.
 - Each start of the taker begins a reign, so two machines with one config can't both take.
 - **A failure:** the whole second place was at first in the reign's folder, and was inherited by hard links (8aa7d122). That took 0.09 s on a local disk, and 14 to 19 s on CephFS, where a lookup after a link waited for the metadata server's journal.
-  Syncing each link left 11 s (the commit "Sync each link of a handover"). Now only the copy of the holds is fenced, and is copied. CEPHHANDOVER A late write can spoil the catalog's copy until the next snapshot.
+  Syncing each link left 11 s (the commit "Sync each link of a handover"). Now only the copy of the holds is fenced, and is copied. I expected that to end the wait. It still takes 4 to 10 s on an idle CephFS, but the number of calls no longer grows with the catalog. A late write can spoil the catalog's copy until the next snapshot.
 
 Handover isn't automatic. That needs a majority among the source's machines, and without a taker only new snapshots wait.
 

@@ -201,9 +201,9 @@ func TestUnfinishedCopyIsNotAdopted(t *testing.T) {
 	walked := &subject{top: top, kind: plainCopy}
 	found, err := d.list(t.Context(), walked, first, &hold{})
 	require.NoError(t, err)
-	require.NoError(t, d.confirm(t.Context(), walked, first, &found))
+	require.NoError(t, d.confirm(t.Context(), walked, first, &hold{}, &found))
 	s.shell("echo more >snaps/0/f")
-	require.ErrorIs(t, d.confirm(t.Context(), walked, first, &found), errChanging)
+	require.ErrorIs(t, d.confirm(t.Context(), walked, first, &hold{}, &found), errChanging)
 
 	s.shell("mv snaps/0 snaps/.0")
 	_, err = h.Driver.Take(t.Context())
