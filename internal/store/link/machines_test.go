@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +14,7 @@ import (
 
 // threeMachines returns a client without connections.
 func threeMachines() *Client {
-	c := &Client{quota: maxBatch}
+	c := &Client{quota: maxBatch, ctx: context.Background()}
 	for _, address := range []string{"a", "b", "c"} {
 		m := c.newMachine(address)
 		m.down, c.machines = false, append(c.machines, m)
