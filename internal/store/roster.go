@@ -29,8 +29,9 @@ type roster struct {
 	site     *pb.Site
 	members  []member // as ring numbers them
 	ring     place.Ring
-	unlisted []*peer // that the catalog nodes have forgotten
-	retiring bool    // this store is
+	unlisted []*peer   // that the catalog nodes have forgotten
+	retiring bool      // this store is
+	grew     time.Time // when this run last saw a store join
 }
 
 type member struct {
@@ -223,6 +224,9 @@ func (s *Store) findTwin(ctx context.Context) error {
 func (s *Store) arrange(site *pb.Site) *roster {
 	old := s.roster.Load()
 	r, known := &roster{site: site, retiring: old.retiring}, old.others()
+	if r.grew = old.grew; old.known() && len(site.Stores) > len(old.members) {
+		r.grew = time.Now()
+	}
 	for _, m := range site.Stores {
 		var p *peer
 		if i := slices.IndexFunc(known, func(p *peer) bool { return p.name == m.Name && p.address == m.Address }); i >= 0 {
