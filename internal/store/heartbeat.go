@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -23,7 +22,8 @@ const tellAtOnce = 8
 // dialsPerTick bounds the connections that are made for news which can wait.
 const dialsPerTick = 2
 
-// steadyTicks is how long a site counts as growing after a store has joined.
+// steadyTicks is how long first meetings wait after a store has joined a large site. While many are
+// enrolling, most calls would reach a store that hasn't heard of the caller, and be made again.
 const steadyTicks = 5
 
 // talk is the state of the heartbeats between this store and another.
@@ -72,33 +72,28 @@ func (s *Store) sendHeartbeats(ctx context.Context) {
 				up = append(up, p)
 			}
 		}
-		s.tellThoseDue(ctx, &calls, turns, up, down, time.Since(r.grew) < steadyTicks*s.timing.tick)
+		if len(up) > tellAtOnce && time.Since(r.grew) < steadyTicks*s.timing.tick {
+			up = slices.DeleteFunc(up, func(p *peer) bool { return p.run.Load() == 0 })
+		}
+		s.tellThoseDue(ctx, &calls, turns, up, down)
 	}
 }
 
 // tellThoseDue starts one tick's calls. While all turns are taken, it leaves out those that can wait.
-//
-// A first meeting can wait while the site is growing, since the other store may not have heard of this
-// one yet. Then each store calls its own half of the others, and after that whoever hasn't called it.
-func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns chan struct{}, up []*peer, down []string, growing bool) {
+func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns chan struct{}, up []*peer, down []string) {
 	run, dials, busy := s.run(), 0, len(turns) == cap(turns)
-	waits := func() bool { dials++; return busy || dials > dialsPerTick }
 	rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
-	meeting := slices.ContainsFunc(up, func(p *peer) bool { return p.isStranger() && callsFirst(s.name, p.name) })
 	for i, p := range up {
 		chosen := i == 0 && !busy
 		told, now := p.told.Load(), p.news(run, s.unlinked.Load())
 		switch {
-		case chosen:
-		case told == nil && p.run.Load() == 0:
-			if due := p.isStranger() && !growing && (!meeting || callsFirst(s.name, p.name)); !due && waits() {
-				continue
-			}
-		case told == nil || told.run != run || told.unlinked != now.unlinked:
+		case chosen || told == nil || told.run != run || told.unlinked != now.unlinked:
 		case *told == now:
 			continue
-		case !p.called.Load() && waits():
-			continue // It will most likely call first.
+		case !p.called.Load():
+			if dials++; busy || dials > dialsPerTick {
+				continue // It will most likely call first.
+			}
 		}
 		if p.telling.CompareAndSwap(false, true) {
 			calls.Go(func() {
@@ -110,14 +105,6 @@ func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns c
 			})
 		}
 	}
-}
-
-// isStranger reports whether neither store has called the other yet.
-func (p *peer) isStranger() bool { return !p.called.Load() && p.run.Load() == 0 }
-
-// callsFirst picks one of two stores, so that each is picked in about half of its pairs.
-func callsFirst(name, other string) bool {
-	return (name < other) == ((xxh3.HashString(name)^xxh3.HashString(other))&1 == 0)
 }
 
 func (p *peer) news(run uint64, unlinked bool) news {
@@ -146,7 +133,7 @@ func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 
 // hear takes another store's call or answer.
 func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
-	run, empty := s.run(), s.hasNothingToOffer()
+	run := s.run()
 	p.order.Lock()
 	defer p.order.Unlock()
 	if heartbeat.Run == 0 || heartbeat.Run == p.run.Load() && heartbeat.Sequence < p.heard {
@@ -157,9 +144,6 @@ func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
 	p.groups.Store(heartbeat.Groups)
 	p.regrouped.Store(heartbeat.Regrouped)
 	p.run.Store(heartbeat.Run)
-	if empty { // The answer says so. After a pass, this store would need a connection of its own for that.
-		p.offered.Store(heartbeat.Run)
-	}
 	p.settled.Store(heartbeat.OfferedRun == run)
 	if heartbeat.WholeAt != 0 && heartbeat.WholeAt == s.roster.Load().site.GetRevision() {
 		s.knowsAll.Store(true)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -53,31 +52,4 @@ func TestTheAnswerToAHeartbeatIsNewsUnlessItIsLate(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, n.run(), answer.Run)
 	assert.NotZero(t, answer.Sequence)
-}
-
-func TestAnEmptyStoreSaysInItsFirstAnswerThatItOwesNothing(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2, 2)
-	n := r.nodes[0]
-	r.nodes[1].kill()
-	run := uint64(1)
-	r.eventually("an answer that needs no later call", func() bool { // A pass that is under way may spoil one.
-		run += 2
-		answer, err := service{s: n.Store}.Heartbeat(r.ctx, &pb.StoreHeartbeat{Name: r.nodes[1].name, Store: n.name, Run: run, Sequence: 1})
-		return err == nil && answer.OfferedRun == run
-	})
-}
-
-func TestEachStoreCallsAboutHalfOfTheOthersFirst(t *testing.T) {
-	t.Parallel()
-	for i := range 256 {
-		name, calls := fmt.Sprint("store-", i), 0
-		for j := range 256 {
-			if other := fmt.Sprint("store-", j); i != j && callsFirst(name, other) {
-				calls++
-				require.False(t, callsFirst(other, name))
-			}
-		}
-		require.InDelta(t, 128, calls, 40)
-	}
 }

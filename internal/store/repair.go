@@ -78,9 +78,6 @@ func (s *Store) owesPass(r *roster) bool {
 	return len(r.others()) > 0 && r.layout(lostAfter).placement() != *s.placed.Load() || len(r.behind(lostAfter)) > 0
 }
 
-// hasNothingToOffer reports whether a pass would end at once, since the disks are known to be empty.
-func (s *Store) hasNothingToOffer() bool { return !s.disk.Stats().Indexing && s.disk.Empty() }
-
 // offerAll compares groups with the stores that are behind and up. One that
 // is full gets no more, since it would evict only copies to take second ones.
 func (s *Store) offerAll(ctx context.Context, l *layout) (failures error) {
