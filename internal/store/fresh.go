@@ -107,7 +107,8 @@ func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
 	return batch
 }
 
-// copyFresh gives fresh blocks to their other holders.
+// copyFresh gives fresh blocks to their other holders. It doesn't ask what they lack, since
+// pullCopies did so before the fetch.
 func (s *Store) copyFresh(ctx context.Context) {
 	for batch := s.nextCopies(ctx); batch != nil; batch = s.nextCopies(ctx) {
 		ids := make([]block.ID, len(batch))
@@ -120,7 +121,7 @@ func (s *Store) copyFresh(ctx context.Context) {
 		var offers sync.WaitGroup
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			offers.Go(func() {
-				if err := s.offer(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
+				if err := s.give(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
 					p.owed.Store(true)
 				}
 			})
