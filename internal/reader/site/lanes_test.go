@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/connectivity"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
@@ -60,5 +61,31 @@ func TestColdCallsLeaveRoomForHydratedOnes(t *testing.T) {
 		time.Sleep(time.Second)
 		assert.EqualValues(t, coldCalls, store.waiting.Load())
 		require.NoError(t, read(1))
+	})
+}
+
+func TestAWorkerKeepsOnlyTheConnectionsToStoresThatItUses(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		server := n.ca.Identity(pki.Store).NewServer()
+		server.Register(&pb.Store_ServiceDesc, &cutOffStore{}, wire.Access{"Read": {pki.Worker}})
+		s, store := n.connect("nobody"), n.serve(server)
+		s.layout.Store(s.arrange(&pb.Site{Copies: 1, Stores: []*pb.Member{{Name: "only", Address: store.address}}}))
+		read := func() {
+			_, err := s.Read(t.Context(), Ask{}, []block.ID{{Stub: tree.Stub{Ino: 1, Version: tree.Version{Number: 1}, Size: 1}}}, func(block.Frame) {})
+			require.NoError(t, err)
+		}
+		for range 4 {
+			read()
+			time.Sleep(storeIdleTime / 2)
+		}
+		assert.EqualValues(t, 1, store.dials.Load())
+
+		time.Sleep(2 * storeIdleTime)
+		assert.Equal(t, connectivity.Idle, s.StorePeer(store.address).conn.GetState())
+		began := time.Now()
+		read()
+		assert.Zero(t, time.Since(began), "it isn't taken for down")
+		assert.EqualValues(t, 2, store.dials.Load())
 	})
 }

@@ -77,12 +77,24 @@ func (s *Site) peer(address string, role pki.Role) *Peer {
 		p = &Peer{site: s, address: address, role: role}
 		p.streams.init(s, address, role)
 		var err error
-		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial), wire.Patient); err != nil {
+		if p.conn, err = s.id.Dial(address, role, grpc.WithContextDialer(p.dial), wire.Patient, grpc.WithIdleTimeout(s.idleTime(role))); err != nil {
 			panic(err) // Dial fails only on its options, which are constants here.
 		}
 		s.peers[key] = p
 	}
 	return p
+}
+
+// storeIdleTime is how long a worker keeps a connection to a store without a call. A stream takes 4 MiB
+// from one store at a time, so a store's connections follow what it can send in that time, and not the workers.
+const storeIdleTime = 20 * time.Second
+
+// idleTime is zero for connections that stay: those between nodes, and those to the few catalog nodes.
+func (s *Site) idleTime(server pki.Role) time.Duration {
+	if server != pki.Store || pki.HasRole(s.id.Certificate(), pki.Store, pki.Catalog) {
+		return 0
+	}
+	return storeIdleTime
 }
 
 func (p *Peer) dial(ctx context.Context, _ string) (net.Conn, error) {
