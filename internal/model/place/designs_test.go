@@ -54,7 +54,7 @@ func topDown(stores []Store) func(block.ID) [2]int {
 	return func(id block.ID) (holders [2]int) {
 		draws := make([]float64, len(domains))
 		for i, domain := range domains {
-			draws[i] = math.Log(float64(mix(stripeKey(id)^domain))/math.MaxUint64) / sizes[domain]
+			draws[i] = math.Log(float64(mix(ungroupedKey(id)^domain))/math.MaxUint64) / sizes[domain]
 		}
 		for n := range holders {
 			won := slices.Index(draws, slices.Max(draws))
@@ -71,7 +71,7 @@ func inGroups(groups uint64) design {
 		for g := range table {
 			table[g] = holders(block.ID{Stub: tree.Stub{Ino: tree.Ino(g), Version: tree.Version{Tag: 1}}})
 		}
-		return func(id block.ID) [2]int { return table[stripeKey(id)%groups] }
+		return func(id block.ID) [2]int { return table[ungroupedKey(id)%groups] }
 	}
 }
 

@@ -8,11 +8,11 @@ const Groups = 1 << 16
 // Group is a set of blocks that have the same stores, and the same disk in each.
 type Group uint16
 
-// In a file over stripedSize, stripeBlocks neighbouring blocks share a group, so that a stream makes
-// fewer calls. Other files of several blocks go block by block, which spreads a popular set more evenly.
+// In a file over stripedSize, stripeBlocks neighbouring blocks share a group, so that a stream makes fewer
+// calls and connections. Other files of several blocks go block by block, which spreads a popular set more evenly.
 const (
-	stripedSize  = 64 << 20
-	stripeBlocks = 4
+	stripeBlocks = 16
+	stripedSize  = stripeBlocks * block.Size
 )
 
 // Files that were made together have close inode numbers, and are often read together. So files
@@ -31,8 +31,10 @@ func GroupOf(id block.ID) Group {
 		return Group(mix(ino | (smallRun - 1)))
 	case id.Stub.Size <= block.Size:
 		return Group(mix(ino | (mediumRun - 1)))
+	case id.Stub.Size <= stripedSize:
+		return Group(stripeKey(id, 1))
 	}
-	return Group(stripeKey(id))
+	return Group(stripeKey(id, stripeBlocks))
 }
 
 // Score ranks something, such as a disk, for the group. The highest comes first.
@@ -40,10 +42,15 @@ func (g Group) Score(seed uint64) uint64 { return mix(g.key() ^ seed) }
 
 func (g Group) key() uint64 { return mix(Groups + uint64(g)) }
 
-func stripeKey(id block.ID) uint64 {
-	stripe := id.Index
-	if id.Stub.Size > stripedSize {
-		stripe /= stripeBlocks
+// ungroupedKey is that by which release c593eaaa ranked the stores.
+func ungroupedKey(id block.ID) uint64 {
+	if id.Stub.Size > 64<<20 {
+		return stripeKey(id, 4)
 	}
+	return stripeKey(id, 1)
+}
+
+func stripeKey(id block.ID, blocks int64) uint64 {
+	stripe := id.Index / blocks
 	return mix(mix(mix(uint64(id.Stub.Ino))+id.Stub.Version.Tag) + uint64(stripe))
 }

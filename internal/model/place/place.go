@@ -104,7 +104,7 @@ func (r Ring) Ungrouped() Ring {
 
 func (r Ring) key(id block.ID) uint64 {
 	if r.ungrouped {
-		return stripeKey(id)
+		return ungroupedKey(id)
 	}
 	return GroupOf(id).key()
 }

@@ -40,7 +40,7 @@ func byInodes(run tree.Ino) func(*tree.Entry, block.ID) block.ID {
 		if id.Stub.Size <= block.Size {
 			id = block.ID{Stub: tree.Stub{Ino: id.Stub.Ino / run}}
 		}
-		return nth(int(stripeKey(id) % 65536))
+		return nth(int(ungroupedKey(id) % 65536))
 	}
 }
 
