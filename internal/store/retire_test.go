@@ -69,6 +69,7 @@ func TestALongHandOverDoesNotReportWhatHeldItUpBefore(t *testing.T) {
 	n, heir := r.nodes[0], r.nodes[1]
 	heir.kill()
 	n.plant(files(1, 1000))
+	n.roster.Load().others()[0].owed.Store(true) // So a pass copies it first, even before the heir's restart is heard of.
 	r.eventually("it to miss its heir", func() bool { return !slices.ContainsFunc(n.roster.Load().members, member.active) })
 	n.beginRetiring()
 	n.awaitProblem("no other store is up")
