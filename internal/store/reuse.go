@@ -42,7 +42,7 @@ type cachedVersions struct {
 }
 
 // otherVersions returns the file's other versions that this store has some of, nearest first.
-// A large file is spread over all stores, so none has to ask another.
+// The versions of a block have the same stores, so none has to ask another.
 func (s *Store) otherVersions(file tree.Stub) []tree.Stub {
 	if file.Size <= reusedFile {
 		return nil

@@ -42,15 +42,16 @@ func (g Group) Score(seed uint64) uint64 { return mix(g.key() ^ seed) }
 
 func (g Group) key() uint64 { return mix(Groups + uint64(g)) }
 
-// ungroupedKey is that by which release c593eaaa ranked the stores.
-func ungroupedKey(id block.ID) uint64 {
-	if id.Stub.Size > 64<<20 {
-		return stripeKey(id, 4)
-	}
-	return stripeKey(id, 1)
+// stripeKey leaves the version out, so that a block's store also has the older ones that it could reuse.
+func stripeKey(id block.ID, blocks int64) uint64 {
+	return mix(mix(uint64(id.Stub.Ino)) + uint64(id.Index/blocks))
 }
 
-func stripeKey(id block.ID, blocks int64) uint64 {
-	stripe := id.Index / blocks
+// ungroupedKey is that by which release c593eaaa ranked the stores.
+func ungroupedKey(id block.ID) uint64 {
+	stripe := id.Index
+	if id.Stub.Size > 64<<20 {
+		stripe /= 4
+	}
 	return mix(mix(mix(uint64(id.Stub.Ino))+id.Stub.Version.Tag) + uint64(stripe))
 }
