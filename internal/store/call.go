@@ -180,8 +180,11 @@ func (s *Store) reads(id block.ID) bool {
 	return sound
 }
 
-// note tells the disk of this reader, if that is news to it.
+// note tells the disk of this reader, if that is news to it, and the reader of a mark.
 func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
+	if use.Marked() && c.withFrames {
+		c.out.Fields().Marked = true
+	}
 	if use.Shared || use.Job == c.jobHash || c.jobHash == 0 {
 		return use, false
 	}

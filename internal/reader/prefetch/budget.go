@@ -67,6 +67,7 @@ type Budget struct {
 	link, site, patience int64 // apart from the openings
 	crowd                int64 // views beside this one
 	waits                waits
+	kept                 bool
 }
 
 // Earn credits bytes that the job has read.
@@ -89,6 +90,14 @@ func (b *Budget) Lead(crowd int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.crowd = max(b.crowd, crowd-1)
+}
+
+// ReadsKept notes that a rule of `farsnap keep` has some of the job's files. Somebody has thus
+// said that they are worth having, and the view takes as freely from the stores as with look-ahead.
+func (b *Budget) ReadsKept() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.kept = true
 }
 
 // Charge counts what a read pulled over the link beyond the bytes that it wanted. That was
@@ -143,6 +152,9 @@ func (b *Budget) spareLocked(p Account) int64 {
 		opening = b.waits.earned / patientShare
 	case Link:
 		opening -= readAheadReserve
+	}
+	if b.kept && (p == Site || p == List) {
+		opening += maxOpening
 	}
 	return max(*b.balance(p)+opening, 0)
 }

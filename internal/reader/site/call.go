@@ -150,6 +150,7 @@ func (c *call) take(reply *pb.BlockReply) error {
 	defer c.mu.Unlock()
 	o := &c.outcome
 	o.ColdBytes += reply.ColdBytes
+	o.Marked = o.Marked || reply.Marked
 	o.PulledBytes += reply.PulledBytes
 	o.PulledWireBytes += reply.PulledWireBytes
 	return errors.Join(c.settleInto(&o.Missing, reply.Missing), c.settleInto(&o.Gone, reply.Gone), c.settleInto(&o.Failed, reply.Failed),

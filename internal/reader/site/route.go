@@ -32,6 +32,7 @@ type Ask struct {
 type Outcome struct {
 	Missing, Gone, Failed                   []block.ID
 	ColdBytes, PulledBytes, PulledWireBytes int64
+	Marked                                  bool
 	// Unasked says that other workers had all of the blocks.
 	Unasked bool
 }

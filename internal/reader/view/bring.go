@@ -63,6 +63,9 @@ func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome,
 		}
 	}
 	outcome, err := v.host.site.Read(ctx, w.Ask, ids, deliver)
+	if outcome.Marked {
+		v.budget.ReadsKept()
+	}
 	if err == nil {
 		ids = slices.Concat(outcome.Missing, outcome.Gone, outcome.Failed)
 	}

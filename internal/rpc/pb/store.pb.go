@@ -350,6 +350,7 @@ type BlockReply struct {
 	Proofs [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"` // wire.Identity.Prove of each frame, if they were asked for
 	// Hydrate, for another store: block.PackIDs of those that aren't listed as missing only because a disk can't be read.
 	Unsure        []byte `protobuf:"bytes,45,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Marked        bool   `protobuf:"varint,70,opt,name=marked,proto3" json:"marked,omitempty"` // Read: a rule of `farsnap keep` has covered some of the frames
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +467,13 @@ func (x *BlockReply) GetUnsure() []byte {
 		return x.Unsure
 	}
 	return nil
+}
+
+func (x *BlockReply) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
 }
 
 type HoldingsRequest struct {
@@ -1339,7 +1347,7 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
 	"\vpart_length\x18\x0f \x01(\x05R\n" +
-	"partLength\"\xd8\x02\n" +
+	"partLength\"\xf0\x02\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -1356,7 +1364,8 @@ const file_farsnap_v2_store_proto_rawDesc = "" +
 	"\x04done\x18\n" +
 	" \x01(\fR\x04done\x12\x16\n" +
 	"\x06proofs\x18\x14 \x03(\fR\x06proofs\x12\x16\n" +
-	"\x06unsure\x18- \x01(\fR\x06unsure\"2\n" +
+	"\x06unsure\x18- \x01(\fR\x06unsure\x12\x16\n" +
+	"\x06marked\x18F \x01(\bR\x06marked\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
 	"inodeSteps\"!\n" +

@@ -55,7 +55,7 @@ var ErrClosed = errors.New("the store is shutting down")
 type Options struct {
 	Capacity int64
 	FS       vfs.FS
-	// Displaced is told of each block that was dropped or moved, and so has lost
+	// Displaced is told of each block that was dropped, moved or marked, and so has lost
 	// its Use. It must not call the Disk.
 	Displaced func(block.ID)
 	// Covered returns those of some marked blocks that a rule still covers. Eviction waits for it.

@@ -18,6 +18,7 @@ const markedJob = 1<<32 - 2
 func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
+	var changed []block.ID
 	for some := range slices.Chunk(ids, editRows) {
 		d.edit(func(x *index) {
 			x.write(func(b *pebble.Batch) {
@@ -26,12 +27,15 @@ func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
 						continue
 					}
 					if found = append(found, some[i]); at.use.Job != markedJob {
-						at.use.Job = markedJob
+						at.use.Job, changed = markedJob, append(changed, some[i])
 						_ = b.Set(blockKey(some[i]), at.encode(), nil)
 					}
 				}
 			})
 		})
+	}
+	for _, id := range changed {
+		d.opts.Displaced(id)
 	}
 	return found
 }
