@@ -6,15 +6,19 @@ import (
 	"errors"
 	"io/fs"
 	"reflect"
+	"time"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 )
 
+// A diff holds up all rules. So once it has taken diffPatience, each further directory that it touches is listed again in its rule's turns.
+const diffPatience = 2 * time.Second
+
 // advance moves the index to a later snapshot. It reads the diff once, however many rules there are.
 // Steps that have yet to be taken watch nothing, and will find the new tree. After an error the index is of no use.
-func (x *index) advance(ctx context.Context, to tree.Snapshot) error {
-	from := x.snapshot
+func (x *index) advance(ctx context.Context, to tree.Snapshot, patience time.Duration) error {
+	from, began := x.snapshot, time.Now()
 	if x.snapshot = to; len(x.watchers) == 0 {
 		return nil
 	}
@@ -28,7 +32,7 @@ func (x *index) advance(ctx context.Context, to tree.Snapshot) error {
 		err := x.catalog.Diff(ctx, from, to, names, func(key, _ []byte) bool {
 			k, _ := catalog.ParseKey(key)
 			if x.watchers[tree.Link{Parent: k.Parent}] != nil || x.watchers[tree.Link{Parent: k.Parent, Name: string(k.Name)}] != nil {
-				failure = x.change(before, tree.Link{Parent: k.Parent, Name: string(k.Name)})
+				failure = x.change(before, tree.Link{Parent: k.Parent, Name: string(k.Name)}, began.Add(patience))
 			}
 			return failure == nil
 		})
@@ -37,7 +41,7 @@ func (x *index) advance(ctx context.Context, to tree.Snapshot) error {
 }
 
 // change repeats what has depended on one name.
-func (x *index) change(before *catalog.Reader, link tree.Link) error {
+func (x *index) change(before *catalog.Reader, link tree.Link, deadline time.Time) error {
 	old, oldErr := entryOf(before, link)
 	now, err := entryOf(x.reader, link)
 	if err = cmp.Or(oldErr, err); err != nil || reflect.DeepEqual(essence(old.Attr), essence(now.Attr)) {
@@ -45,12 +49,14 @@ func (x *index) change(before *catalog.Reader, link tree.Link) error {
 	}
 	for _, s := range x.watchers.of(link) {
 		if s.done {
-			x.watchers.undo(s)
-			s.rule.todo = append(s.rule.todo, s)
+			x.repeat(s)
 		}
 	}
 	for _, s := range x.watchers.of(tree.Link{Parent: link.Parent}) {
 		if s.dropped || !s.done && link.Name > s.after {
+			continue
+		} else if time.Now().After(deadline) {
+			x.repeat(s)
 			continue
 		}
 		if x.watchers.drop(s, link.Name); old.IsRegular() {
@@ -61,6 +67,13 @@ func (x *index) change(before *catalog.Reader, link tree.Link) error {
 		}
 	}
 	return err
+}
+
+func (x *index) repeat(s *step) {
+	if s.done {
+		s.rule.todo = append(s.rule.todo, s)
+	}
+	x.watchers.undo(s)
 }
 
 // entryOf returns the zero entry for a name that the snapshot lacks.

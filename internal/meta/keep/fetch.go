@@ -18,6 +18,8 @@ const (
 	batchBytes, batchBlocks, batchesOut = 8 << 20, 1024, 48
 	// A batch that takes batchTimeout is checked against the head, which may no longer want it.
 	batchTimeout = 5 * time.Minute
+	// coverPatience is less than a store waits.
+	coverPatience = 300 * time.Millisecond
 	// A pass that left something undone is repeated after a rest, which doubles each time.
 	firstRest, longestRest = 10 * time.Second, time.Hour
 )
@@ -145,8 +147,9 @@ func (t *term) cover(ctx context.Context, ids []block.ID) []block.ID {
 		return ids
 	}
 	t.readLocked(func() (failure error) {
+		deadline := time.Now().Add(coverPatience)
 		ids = slices.DeleteFunc(ids, func(id block.ID) bool {
-			covered, err := t.index.covers(id.Stub)
+			covered, err := t.index.covers(id.Stub, deadline)
 			failure = cmp.Or(failure, err)
 			return !covered && err == nil && id.Stub.Version.Number <= t.index.snapshot.Number
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/access"
@@ -12,8 +13,14 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// listedAtOnce bounds one turn of a listing, so that a huge directory holds nobody up.
-const listedAtOnce = 4096
+const (
+	// listedAtOnce, or a turn, bounds one part of a listing. So a huge directory or a slow pattern holds nobody up.
+	listedAtOnce = 4096
+	// maxLookups bounds those of one step, which braces multiply.
+	maxLookups = 1 << 16
+)
+
+var errLookups = &glob.DeadEnd{Why: errors.New("too many lookups")}
 
 // index is what all rules match in one snapshot. Its memory follows their directories, and not their files.
 type index struct {
@@ -125,15 +132,17 @@ func (x *index) settle(r *rule) {
 
 // list gives a listing its next entries, or only the regular files among them.
 func (x *index) list(s *step, after string, all bool, found func(*tree.Attr)) (last string, ended bool, failure error) {
-	listed, e := 0, &tree.Entry{Link: tree.Link{Parent: s.dir}}
+	ended = true
+	listed, began, e := 0, time.Now(), &tree.Entry{Link: tree.Link{Parent: s.dir}}
 	err := x.reader.List(s.dir, after, func(name []byte, a *tree.Attr) bool {
 		if e.Name, e.Attr = string(name), *a; all || a.IsRegular() {
 			failure = x.visit(s, e, found)
 		}
 		listed++
-		return failure == nil && listed < listedAtOnce
+		ended = listed < listedAtOnce && (listed%32 != 0 || time.Since(began) < turn)
+		return failure == nil && ended
 	})
-	return e.Name, listed < listedAtOnce, cmp.Or(err, failure)
+	return e.Name, ended, cmp.Or(err, failure)
 }
 
 // visit gives a listing one entry. A regular file leads to no further step.
@@ -142,8 +151,8 @@ func (x *index) visit(s *step, e *tree.Entry, found func(*tree.Attr)) error {
 	return s.each(e)
 }
 
-// covers reports whether any rule has a file with that stub.
-func (x *index) covers(stub tree.Stub) (covered bool, err error) {
+// covers reports whether any rule has a file with that stub. After the deadline, any in a rule's directories counts.
+func (x *index) covers(stub tree.Stub, deadline time.Time) (covered bool, err error) {
 	links, err := x.reader.Links(stub.Ino)
 	for _, link := range links {
 		for _, s := range x.watchers.of(link) {
@@ -158,8 +167,8 @@ func (x *index) covers(stub tree.Stub) (covered bool, err error) {
 			return false, err
 		}
 		for _, s := range listings {
-			if err := x.visit(s, &e, func(*tree.Attr) { covered = true }); err != nil || covered {
-				return covered, err
+			if err := x.visit(s, &e, func(*tree.Attr) { covered = true }); err != nil || covered || time.Now().After(deadline) {
+				return true, err
 			}
 		}
 	}
@@ -180,6 +189,10 @@ func (t ruleTree) Root() tree.Entry {
 }
 
 func (t ruleTree) Lookup(_ context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	if len(t.at.watches) > maxLookups {
+		t.at.rule.memory = indexBytes + 1 // It then doesn't fit.
+		return tree.Entry{}, errLookups
+	}
 	t.watchers.add(t.at, tree.Link{Parent: dir, Name: name})
 	e, err := t.reader.Lookup(dir, name)
 	if err == nil && e.IsCovered() {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -115,7 +116,7 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 			}
 			vary(m, state, random)
 			state = m.Fold(t, c, catalog.Changes)
-			require.NoError(t, x.advance(t.Context(), state.Snapshot))
+			require.NoError(t, x.advance(t.Context(), state.Snapshot, []time.Duration{-1, time.Hour, time.Hour, time.Hour}[random.IntN(4)]))
 			// At times the next diff finds the rules half counted.
 			steps, entries, covered := []int{1, 3, 1 << 30}[random.IntN(3)], modelTree(state.Entries()), map[tree.Stub]bool{}
 			require.NoError(t, x.reading(func() error {
@@ -148,7 +149,7 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 				}
 				for _, e := range slices.Concat(old.Entries(), entries) {
 					if e.IsRegular() && covered != nil {
-						got, err := x.covers(e.Stub())
+						got, err := x.covers(e.Stub(), time.Now().Add(time.Hour))
 						require.NoError(t, err)
 						require.Equal(t, covered[e.Stub()], got)
 					}
@@ -197,11 +198,11 @@ func TestAChangeInAHugeDirectoryRepeatsOnlyItself(t *testing.T) {
 		m.Overwrite(dir + 1 + i)
 		m.Rename(dir+100+i, tree.Link{Parent: dir, Name: fmt.Sprintf("%x.dat", i)})
 	}
-	require.NoError(t, x.advance(t.Context(), m.Fold(t, c, catalog.Changes).Snapshot))
+	require.NoError(t, x.advance(t.Context(), m.Fold(t, c, catalog.Changes).Snapshot, time.Hour))
 	require.Equal(t, files, finish())
 
 	m.Overwrite(dir + 1)
-	require.NoError(t, x.advance(t.Context(), m.Fold(t, c, catalog.Changes).Snapshot))
+	require.NoError(t, x.advance(t.Context(), m.Fold(t, c, catalog.Changes).Snapshot, time.Hour))
 	require.True(t, r.counted())
 	require.Equal(t, 1, finish())
 }

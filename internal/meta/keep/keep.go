@@ -169,7 +169,7 @@ var errMoved = errors.New("the source has the tree at another path")
 func (t *term) watchHead(ctx context.Context) {
 	for head, path, ok := t.NextHead(ctx, tree.Snapshot{}); ok; head, path, ok = t.NextHead(ctx, head) {
 		t.mu.Update(func() {
-			if t.recoverLocked(t.index.advance(ctx, head)); path != t.index.sourcePath && len(t.index.watchers) > 0 {
+			if t.recoverLocked(t.index.advance(ctx, head, diffPatience)); path != t.index.sourcePath && len(t.index.watchers) > 0 {
 				t.recoverLocked(errMoved)
 			}
 			t.index.sourcePath = path

@@ -140,7 +140,7 @@ func (w watchers) undo(top *step) {
 		if s.rule.memory -= watchBytes * int64(len(s.watches)); s != top {
 			s.dropped, s.rule.memory = true, s.rule.memory-stepBytes
 		}
-		s.watches, s.below, s.found, s.done = nil, nil, nil, false
+		s.watches, s.below, s.found, s.after, s.done = nil, nil, nil, "", false
 	})
 }
 

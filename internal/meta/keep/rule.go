@@ -76,7 +76,7 @@ func (r *rule) wantAll() {
 // take returns some of the rule's unfetched files, as the snapshot has them now.
 func (x *index) take(r *rule) (files []file, err error) {
 	found := func(a *tree.Attr) { files = append(files, file{a.Stub(), a.Holes}) }
-	for pieces := 0; len(r.unfetched) > 0 && len(files)+pieces < listedAtOnce && err == nil; pieces++ {
+	for began := time.Now(); len(r.unfetched) > 0 && len(files) < listedAtOnce && err == nil && time.Since(began) < slice; {
 		p, ended := &r.unfetched[0], true
 		if p.name == "" && p.after == "" {
 			p.step.unfetched = false

@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -70,36 +71,39 @@ func (t *term) watchStores(ctx context.Context) {
 // note takes the answers of the stores that are staying, and reports whether a check is due.
 func (f *fleet) note(site *pb.Site, states []*pb.MarkState) (due bool) {
 	due = site.GetRevision() != f.revision || time.Since(f.checked) > checkEvery
-	var room, up int64
 	byName := map[string]*standing{}
-	f.known = true
 	for i, m := range site.Staying() {
-		s := f.byName[m.Name]
-		if s == nil {
-			s = &standing{heard: time.Now()}
-		}
+		s := cmp.Or(f.byName[m.Name], &standing{heard: time.Now()})
 		if state := states[i]; state != nil {
 			due = due || state.Run != s.GetRun() || state.ShedBytes != s.shed && time.Since(f.checked) > shedRest
 			s.MarkState, s.heard = state, time.Now()
 		}
-		lost := time.Since(s.heard) > lostAfter || s.MarkState == nil
-		if due, s.lost, byName[m.Name] = due || lost != s.lost, lost, s; !lost {
-			room, up = room+s.RoomBytes, up+1
-		}
+		lost := time.Since(s.heard) > lostAfter
+		due, s.lost, byName[m.Name] = due || lost != s.lost, lost, s
 	}
-	// One that has yet to answer for the first time is taken to be like the others.
 	for _, s := range byName {
-		if s.MarkState == nil && time.Since(s.heard) <= lostAfter {
-			if f.known = up > 0; f.known {
-				room, up = room+room/up, up+1
-			}
-		}
 		if due {
 			s.shed, f.checked = s.GetShedBytes(), time.Now()
 		}
 	}
-	f.byName, f.revision, f.room = byName, site.GetRevision(), room/max(min(int64(site.GetCopies()), up), 1)
+	f.byName, f.revision = byName, site.GetRevision()
+	f.measure(int64(site.GetCopies()))
 	return due
+}
+
+// measure counts a silent store too, as it last was or else like the others. Otherwise
+// each reboot would take all protection from the newest rules.
+func (f *fleet) measure(copies int64) {
+	var room, heard, lost int64
+	for _, s := range f.byName {
+		if s.MarkState != nil {
+			room, heard = room+s.RoomBytes, heard+1
+		} else if s.lost {
+			lost++
+		}
+	}
+	all := int64(len(f.byName))
+	f.known, f.room = heard > 0 || lost == all, room/max(heard, 1)*all/max(min(copies, all), 1)
 }
 
 // problems names the stores that have evicted what a rule covers.
