@@ -26,6 +26,7 @@ func TestFrozen(t *testing.T) {
 		return n
 	}
 	store := &pb.Member{Name: "store", Address: nowhere}
+	rule := &pb.Rule{Owner: alice, Name: []byte("list\xff"), Gids: []uint32{7}, Paths: pb.PackPaths([]string{"/a", "/b/*"})}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			n := nodeIn(t, dir)
@@ -36,6 +37,7 @@ func TestFrozen(t *testing.T) {
 			n.pin("ended")
 			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
 			n.publish(1, 2)
+			require.NoError(t, n.changeRules(&pb.RuleChange{Put: []*pb.Rule{rule}}))
 			require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 3, nil) }))
 			_, err = retry(n.c.ctx, n.as(pki.Store).Enrol, store)
 			require.NoError(t, err)
@@ -61,7 +63,7 @@ func TestFrozen(t *testing.T) {
 			require.True(t, proto.Equal(pin, &pb.Pin{
 				Id: "live-id", Name: "live", Snapshot: pb.FromSnapshot(snapshot(1)), Subtree: []byte("projects/\xff"), Owner: alice,
 				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing, Site: pin.Site, Changed: pin.Changed,
-				Unclaimed: true,
+				Unclaimed: true, LapsesInSeconds: pin.LapsesInSeconds,
 			}), "%v", pin)
 			require.Greater(t, state.Revision, pin.Revision)
 			require.Equal(t, "live-id", n.granted(&pb.PinRequest{Name: "live", Claim: "live-id"}).Id)
@@ -70,6 +72,12 @@ func TestFrozen(t *testing.T) {
 			if siteWide := strings.HasSuffix(t.Name(), "/1.zip"); siteWide { // Bob's job may have begun on it, so he gets neither it nor another tree.
 				_, err = n.pinAs(bob, "live", asItIs)
 				requireRefusal(t, err, codes.FailedPrecondition, "is now its owner's")
+			} else if !strings.HasSuffix(t.Name(), "/2.zip") {
+				require.Equal(t, rule.Gids, n.rules().ByKey[rule.Key()].GetGids())
+				var packed map[string][]byte
+				require.NoError(t, settle(func() (err error) { packed, err = n.RulePaths(n.c.ctx, []string{rule.Key()}); return err }))
+				paths, _ := pb.UnpackPaths(packed[rule.Key()])
+				require.Equal(t, []string{"/a", "/b/*"}, paths)
 			}
 			_, err = n.pinAs(bob, "@1001/live", asItIs)
 			requireRefusal(t, err, codes.PermissionDenied, "isn't shared")

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+)
+
+// mark repeats itself, as the leader does, if a store was passed over.
+func (r *rig) mark(ids []block.ID, astray bool) {
+	r.eventually("the blocks are marked", func() bool {
+		short, err := Keeper{r.worker}.Mark(r.ctx, "7:(keep)", ids)
+		return err == nil && short.Astray == astray
+	})
+}
+
+func (r *rig) marksOf(id block.ID) (marks int) {
+	for _, n := range r.live() {
+		if use, _ := n.disk.Has(id); use.Marked() {
+			marks++
+		}
+	}
+	return marks
+}
+
+func TestBothCopiesAreMarkedAndStayWhileNobodyAnswersForTheRules(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 2, 2), files(40, 1000)
+	assert.False(t, r.read("job", ids[:10]).Marked)
+	r.mark(ids[:20], false)
+	for _, n := range r.nodes {
+		_, err := r.worker.Store(n.address).Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})
+		require.NoError(t, err)
+	}
+	for _, id := range ids[:20] {
+		require.Equal(t, 2, r.marksOf(id))
+	}
+	assert.True(t, r.read("job", ids[:10]).Marked)
+
+	r.nodes[0].kill()
+	r.mark(ids, true)
+	for _, id := range ids {
+		require.Equal(t, 1, r.marksOf(id))
+	}
+}
