@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -45,9 +46,10 @@ func NewRoot(ctx context.Context, s Site, network Network, address string, capac
 	return r.packs
 }
 
-// storeOrder returns the stores in the order of a segment's tree.
+// storeOrder returns the stores in the order of a segment's tree. Each segment has another, that of a made-up file.
 func storeOrder(s Site, segment list.Segment) []string {
-	return s.Stores(block.ID{Stub: tree.Stub{Ino: segment.File.Ino + tree.Ino(segment.List)}, Index: segment.From})
+	ino := rand.NewPCG(uint64(segment.File.Ino)+segment.List, uint64(segment.From)).Uint64()
+	return s.Stores(block.ID{Stub: tree.Stub{Ino: tree.Ino(ino)}})
 }
 
 // depth returns the number of stores above a position in a tree.
