@@ -84,6 +84,7 @@ Each file here records one design decision: the problem, the options with their 
 | [store-serving](store-serving.md) | How a store serves hot blocks and merges fetches |
 | [library-caches](library-caches.md) | Plain caches come from a library; the store's hot cache doesn't |
 | [fair-eviction](fair-eviction.md) | A scan displaces its own data |
+| [keep](keep.md) | Stores ask the leader about marked blocks before evicting them, within one budget |
 | [full-stores](full-stores.md) | A full store evicts nothing for a repair |
 | [large-files](large-files.md) | Reads of a popular large file are spread over both copies |
 | [route](route.md) | Readers have one route and one failure detector |

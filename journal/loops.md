@@ -60,4 +60,4 @@ and its new blocks go to segments that are evicted first, but for a 32nd of the 
 | Uneven blocks (Zipf 1.05) of 10 | 74 | 74 | |
 
 Two cases miss 70%. A loop isn't seen across pins. And for a day [fair eviction](fair-eviction.md) spares about a fifth of the disk for an ended job, which leaves one loop 61% at 1.25 and 37% at 2.
-One budget for all that the stores protect wasn't built.
+[One budget](keep.md#one-budget) for all that the stores protect came later.
