@@ -129,6 +129,10 @@ Each file here records one design decision: the problem, the options with their 
 | [writable-layers](writable-layers.md) | A job's writes go to an overlay that the agent owns |
 | [repeated-flags](repeated-flags.md) | A second value for a flag is refused |
 | [telling-jobs](telling-jobs.md) | News of the source rides on a pin's renewals |
+| [why-slow](why-slow.md) | A clock of waits gives the closing line, and a recorded job has its own view |
+| [several-subtrees](several-subtrees.md) | One view prunes the directories that lead to them |
+| [rerunning](rerunning.md) | A pin's own lifetime, and heirs of evacuated pins |
+| [fleet](fleet.md) | Workers send pulses to one catalog node; a pause stops only the taking of snapshots |
 | [slurm](slurm.md) | A job's first step makes its pin, and a sweep ends it |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
