@@ -134,6 +134,7 @@ Each file here records one design decision: the problem, the options with their 
 | [rerunning](rerunning.md) | A pin's own lifetime, and heirs of evacuated pins |
 | [fleet](fleet.md) | Workers send pulses to one catalog node; a pause stops only the taking of snapshots |
 | [slurm](slurm.md) | A job's first step makes its pin, and a sweep ends it |
+| [queued-inputs](queued-inputs.md) | The sweep warms a held job's inputs, and then releases it |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
 

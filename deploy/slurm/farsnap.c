@@ -46,7 +46,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define ADVICE_FD 4
 #define WATCH_FD 5
 
-enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, FLAGS };
+enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, WARM, FLAGS };
 
 extern slurm_conf_t slurm_conf;
 
@@ -66,7 +66,7 @@ static char warnings[1024]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE",
-	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE" };
+	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE", "SLURM_FARSNAP_WARM" };
 
 /*
  * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
@@ -75,7 +75,7 @@ static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE",
 static void forget_replayed_flags(void)
 {
 	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
-	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase" };
+	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase", "warm" };
 	char name[128];
 
 	for (int i = 0; i < 2 * FLAGS; i++) {
@@ -140,20 +140,19 @@ static int take_writable(const char *dir)
 }
 
 /* The variable has one on each line. Those of the command line replace all of a script's. */
-static int take_subtree(const char *dir)
+static int take_path(int which, const char *path)
 {
-	int typed = on_command_line(dir);
-	char **list = &given[typed][SUBTREE];
+	char **list = &given[on_command_line(path)][which];
 
-	if (!*dir || strchr(dir, '\n')) {
-		slurm_error("farsnap: --farsnap-subtree is empty or has a line break; check the variable that it comes from");
+	if (!*path || strchr(path, '\n')) {
+		slurm_error("farsnap: --%s is empty or has a line break; check the variable that it comes from", flags[which].name);
 		return -1;
 	}
-	if (!*list && given[0][SUBTREE] && strcmp(given[0][SUBTREE], dir))
-		slurm_info("farsnap: --farsnap-subtree is \"%s\", in place of the script's \"%s\"", dir, given[0][SUBTREE]);
-	if (asprintf(list, "%s%s%s", *list ?: "", *list ? "\n" : "", dir) < 0)
+	if (!*list && given[0][which] && strcmp(given[0][which], path))
+		slurm_info("farsnap: --%s is \"%s\", in place of the script's \"%s\"", flags[which].name, path, given[0][which]);
+	if (asprintf(list, "%s%s%s", *list ?: "", *list ? "\n" : "", path) < 0)
 		return -1;
-	return setenv(variables[SUBTREE], *list, 1);
+	return setenv(variables[which], *list, 1);
 }
 
 static int take_flag(int which, const char *value, int remote)
@@ -161,8 +160,12 @@ static int take_flag(int which, const char *value, int remote)
 	if (remote)
 		return 0;
 	forget_replayed_flags(); /* An earlier component's would beat this one's #SBATCH line too. */
-	if (which == SUBTREE)
-		return take_subtree(value);
+	if (which == WARM && !strstr(program_invocation_short_name, "sbatch")) {
+		slurm_error("farsnap: --farsnap-warm is only for sbatch; run `farsnap warm` first");
+		return -1;
+	}
+	if (which == SUBTREE || which == WARM)
+		return take_path(which, value);
 	if (which == WRITABLE)
 		return take_writable(value ?: KEEP_NOTHING);
 	if (which == LOOK_AHEAD || which == WRITABLE_REBASE)
@@ -178,6 +181,7 @@ static struct spank_option flags[FLAGS] = {
 	{ "farsnap-writable", "DIR", "Let the job write over its view. DIR keeps the writes.", 2, WRITABLE, take_flag },
 	{ "farsnap-writable-size", "SIZE", "The room for those writes on each node, such as 50GiB.", 1, WRITABLE_SIZE, take_flag },
 	{ "farsnap-writable-rebase", NULL, "Lay DIR over this snapshot though it was kept over another.", 0, WRITABLE_REBASE, take_flag },
+	{ "farsnap-warm", "PATH", "Fetch this while the job is queued, and then lift its --hold. May be given several times.", 1, WARM, take_flag },
 };
 
 static void describe(spank_t sp, const char *hook, int fd)
@@ -260,7 +264,10 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 	ssize_t size = status ? 0 : pread(fds[1], reply, sizeof(reply) - 1, 0);
 	for (char *name = reply, *value; name < reply + size && (value = strchr(name, '=')); name = strchr(value, 0) + 1) {
 		*value++ = 0;
-		spank_setenv(sp, name, value, 1);
+		if (!strcmp(hook, "submit"))
+			setenv(name, value, 1);
+		else
+			spank_setenv(sp, name, value, 1);
 		keeps_writes |= !strcmp(name, variables[WRITABLE]) && strcmp(value, KEEP_NOTHING);
 	}
 	posix_spawn_file_actions_destroy(&files);
@@ -388,8 +395,10 @@ int slurm_spank_init(spank_t sp, int, char **)
 	/* It would accept the flags, but has no way to pass them on to its jobs. */
 	if (!strcmp(program_invocation_short_name, "scrontab"))
 		return 0;
-	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
+	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR) {
 		forget_replayed_flags();
+		unsetenv(variables[WARM]); /* No job inherits that, since it would lift its hold. */
+	}
 	for (int i = 0; i < FLAGS; i++)
 		spank_option_register(sp, &flags[i]);
 	return 0;

@@ -44,7 +44,9 @@ func TestARecordHasExactlyWhatItsJobRead(t *testing.T) {
 	job = run("cat ./* >/dev/null", "--record", home+"/odd")
 	require.Zero(t, job.wait(t), "%s", &job.output)
 	var warmed struct{ Files, Bytes int }
-	require.NoError(t, json.Unmarshal([]byte(ok(t, r.farsnap(alice, "warm", "--json", "--from", home+"/odd"))), &warmed))
+	warm := r.farsnap(alice, "warm", "--json", "--from", home+"/odd")
+	warm.Env = append(warm.Environ(), "TMPDIR="+home)
+	require.NoError(t, json.Unmarshal([]byte(ok(t, warm)), &warmed))
 	assert.Equal(t, struct{ Files, Bytes int }{len(odd), len(odd)}, warmed)
 
 	refused(t, r.farsnap(alice, "run", "--at", at, "--record", at+"/list", "touch", home+"/ran"), "give a file that you can write")

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -142,14 +144,33 @@ func Warm(ctx context.Context, cfg *config.Config, order *pb.WarmOrder, targets 
 		defer c.Close()
 		return c.warm(ctx, order, targets, progress)
 	}
+	// Whoever can read a node's key can read the whole tree, as root does.
+	return warmHere(ctx, cfg, &local.Caller{}, order, targets, progress)
+}
+
+// WarmAs warms paths with a user's permissions, and needs no agent. A bad path is an error, but doesn't stop the others.
+func WarmAs(ctx context.Context, cfg *config.Config, user *local.Caller, pin string, paths []string) error {
+	order, list := &pb.WarmOrder{Verb: pb.WarmVerb_WARM_VERB_WARM, Pin: pin}, &bytes.Buffer{}
+	for _, path := range paths {
+		fmt.Fprintln(list, warm.Line(path))
+	}
+	targets, err := warm.NewTargets(order.Verb, nil, list)
+	if err != nil {
+		return err
+	}
+	defer targets.Close()
+	report, err := warmHere(ctx, cfg, user, order, targets, func(warm.Report) {})
+	return cmp.Or(err, report.Err())
+}
+
+func warmHere(ctx context.Context, cfg *config.Config, user *local.Caller, order *pb.WarmOrder, targets *warm.Targets, progress func(warm.Report)) (warm.Report, error) {
 	p, err := newPinner(cfg, "", 1<<20)
 	if err != nil {
 		return warm.Report{}, err
 	}
 	defer p.site.Close()
 	defer p.leases.Close()
-	// Whoever can read a node's key can read the whole tree, as root does.
-	return p.warm(ctx, &local.Caller{}, order, func(string) *lease.Lease { return nil }, targets.Next, progress)
+	return p.warm(ctx, user, order, func(string) *lease.Lease { return nil }, targets.Next, progress)
 }
 
 func (c *Client) warm(ctx context.Context, order *pb.WarmOrder, targets *warm.Targets, progress func(warm.Report)) (r warm.Report, err error) {

@@ -58,7 +58,7 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return err
 	}
 	if s.hook == "submit" {
-		return s.checkFlags(options.At)
+		return s.submit(options.At, variables)
 	}
 	cfg, err := loadConfig()
 	if err != nil {
@@ -97,6 +97,7 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 	if err := s.startWatcher(cfg, grant, tree, top); err != nil {
 		return fmt.Errorf("watch the view: %w", err)
 	}
+	s.warnIfCold(ctx)
 	given := job.Variables(cfg, top, pin, s.borrower.Uid)
 	if dir := s.submitted.Writable.Dir; len(dir) > 0 { // The plug-in learns from this that it must save.
 		given[writableVariable] = string(dir)

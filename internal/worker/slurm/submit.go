@@ -1,14 +1,25 @@
 package slurm
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
 )
 
-// checkFlags runs where a job is submitted, and refuses what is sure to fail once it starts. It asks nobody.
+// submit runs where a job is submitted. It writes the variables that the job should have instead.
+func (s *step) submit(at string, variables io.Writer) error {
+	inputs, err := inputsOf(s.env[warmVariable], at)
+	if inputs != "" {
+		_, err = fmt.Fprintf(variables, "%s=%s\x00", warmVariable, inputs)
+	}
+	return cmp.Or(err, s.checkFlags(at))
+}
+
+// checkFlags refuses what is sure to fail once it starts. It asks nobody.
 func (s *step) checkFlags(at string) error {
 	if name := s.env[pinVariable]; name != "" {
 		full, err := lease.ResolveName(name)

@@ -25,7 +25,7 @@ const (
 
 // Sweep renews the pins that jobs in the queue have or ask for, and ends the others
 // of jobs that have left it, at every interval until ctx ends. It keeps no state but a
-// cache, so it catches up after any outage, and several may run at once.
+// cache, so it catches up after any outage, and several may run at once. It also warms the inputs that waiting jobs name.
 func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) error {
 	if os.Geteuid() != 0 {
 		return errors.New("only root is sure to see every job; run this as root")
@@ -38,8 +38,10 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 		return err
 	}
 	defer s.Close()
+	w := newWarmer(cfg)
+	defer w.running.Wait()
 	for known, h := (submissions{}), (&heirs{}); ctx.Err() == nil; {
-		if err := sweep(ctx, s, known, h); err != nil && ctx.Err() == nil {
+		if err := sweep(ctx, s, known, h, w); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
 		}
 		monitor.Sleep(ctx, interval)
@@ -47,8 +49,8 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 	return nil
 }
 
-func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error {
-	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *warmer) error {
+	ctx, cancel := context.WithTimeout(life, sweepTimeout)
 	defer cancel()
 	// The queue is listed last. A job is in it before it gets a pin, so one that is
 	// missing from it has finished. The pins come first, so that a later tie changes a pin's Use.
@@ -85,6 +87,7 @@ func sweep(ctx context.Context, s *site.Site, known submissions, h *heirs) error
 			delete(untied, own)
 		}
 	}
+	w.follow(life, stateDir, untied, listed)
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
 	inherited := h.of(time.Now(), stateDir, listed, func(pin *pb.Pin) bool { return !over(pin.Name) || tied[pin.Id] || named[pin.Id] }, untied)

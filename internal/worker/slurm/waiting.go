@@ -61,23 +61,30 @@ func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[s
 	return named, mayWant
 }
 
-// readSubmission reads a batch job's environment from the controller's state, since no
-// command shows it. The file is a count of four bytes, then settings that each end with a
-// NUL. The plug-in always sets a variable, but `sbatch --export-file` drops it, and
+// readEnvironment reads the plug-in's variables of a batch job from the controller's state, since no
+// command shows them. The file is a count of four bytes, then settings that each end with a NUL.
+func readEnvironment(stateDir string, job uint64) map[string]string {
+	text, _ := os.ReadFile(filepath.Join(stateDir, fmt.Sprintf("hash.%d/job.%d/environment", job%10, job)))
+	env := map[string]string{}
+	for setting := range bytes.SplitSeq(text[min(4, len(text)):], []byte{0}) {
+		if name, value, _ := bytes.Cut(setting, []byte("=")); bytes.HasPrefix(name, []byte("SLURM_FARSNAP_")) {
+			env[string(name)] = string(value)
+		}
+	}
+	return env
+}
+
+func submissionOf(env map[string]string) submission {
+	name := env[pinVariable]
+	resolved, err := lease.ResolveName(name[:min(len(name), maxNameBytes)])
+	return submission{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
+}
+
+// readSubmission goes by a variable that the plug-in always sets. But `sbatch --export-file` drops it, and
 // `salloc` and `srun` leave no file. Without that variable, a pin's name there may be an earlier job's.
 func readSubmission(ctx context.Context, stateDir string, job queued) submission {
-	text, _ := os.ReadFile(filepath.Join(stateDir, fmt.Sprintf("hash.%d/job.%d/environment", job.leader%10, job.leader)))
-	var asked submission
-	seen := false
-	for setting := range bytes.SplitSeq(text[min(4, len(text)):], []byte{0}) {
-		if name, found := bytes.CutPrefix(setting, []byte(pinVariable+"=")); found {
-			resolved, err := lease.ResolveName(string(name[:min(len(name), maxNameBytes)]))
-			asked = submission{name: resolved, unknown: err != nil} // The nodes may know a user whom the controller doesn't.
-		}
-		seen = seen || bytes.HasPrefix(setting, []byte(seenVariable+"="))
-	}
-	if seen {
-		return asked
+	if env := readEnvironment(stateDir, job.leader); env[seenVariable] != "" {
+		return submissionOf(env)
 	}
 	// A scrontab entry is always queued, and can name no pin.
 	cron, _ := isCron(ctx, fmt.Sprint(job.leader))

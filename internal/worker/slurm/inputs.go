@@ -1,0 +1,181 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/local"
+)
+
+// This file serves --farsnap-warm. The sweep warms a waiting job's inputs with its user's rights, and then
+// lifts that user's hold. Slurm's record of the job is the only state: see journal/queued-inputs.md.
+
+const (
+	warmVariable  = "SLURM_FARSNAP_WARM"
+	maxInputBytes = 8 << 10
+	// usersAtOnce bounds the memory of warms.
+	usersAtOnce = 8
+
+	// These go in a job's AdminComment.
+	warmedMark = "farsnap:warmed"
+	coldMark   = "farsnap:cold"
+)
+
+// inputsOf reads the plug-in's list. A path at which jobs see the tree becomes one from its top.
+func inputsOf(lines, at string) (string, error) {
+	if len(lines) > maxInputBytes {
+		return "", fmt.Errorf("--farsnap-warm: the paths may have %d bytes in all; give directories or globs", maxInputBytes)
+	}
+	paths := strings.Split(lines, "\n")
+	for i, within := range subtreesOf(lines, at).Paths() {
+		if within != paths[i] {
+			paths[i] = cmp.Or(strings.TrimLeft(within, "/"), "/")
+		}
+	}
+	return strings.Join(paths, "\n"), nil
+}
+
+// warmer takes each user's jobs in turn, so that their first starts early.
+type warmer struct {
+	cfg     *config.Config
+	seats   *semaphore.Weighted
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	jobs   map[uint64]context.CancelFunc // all that have been looked at, and still wait
+	queues map[uint32][]func()           // by user; the first is under way
+}
+
+func newWarmer(cfg *config.Config) *warmer {
+	return &warmer{cfg: cfg, seats: semaphore.NewWeighted(usersAtOnce), jobs: map[uint64]context.CancelFunc{}, queues: map[uint32][]func(){}}
+}
+
+// follow takes the jobs that have yet to start, and gives up the warms of all others.
+func (w *warmer) follow(ctx context.Context, stateDir string, waiting map[string]queued, pins []*pb.Pin) {
+	byID := map[uint64]queued{}
+	for _, job := range waiting {
+		byID[job.leader] = job
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, cancel := range w.jobs {
+		if _, waits := byID[id]; !waits {
+			cancel()
+			delete(w.jobs, id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		if w.jobs[id] != nil {
+			continue
+		}
+		job, env := byID[id], readEnvironment(stateDir, id)
+		ctx, cancel := context.WithCancel(ctx)
+		if w.jobs[id] = cancel; env[warmVariable] == "" || env[seenVariable] == "" {
+			continue
+		}
+		pin := submissionOf(env).name
+		if !slices.ContainsFunc(pins, func(p *pb.Pin) bool { return pin != "" && p.IsNamed(pin, job.uid) }) {
+			pin = "" // The job will make it, on the newest snapshot.
+		}
+		if w.queues[job.uid] = append(w.queues[job.uid], func() { w.serve(ctx, job, pin, env[warmVariable]) }); len(w.queues[job.uid]) == 1 {
+			w.running.Go(func() { w.work(job.uid) })
+		}
+	}
+}
+
+func (w *warmer) work(uid uint32) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for ; len(w.queues[uid]) > 0; w.queues[uid] = w.queues[uid][1:] {
+		next := w.queues[uid][0]
+		w.mu.Unlock()
+		next()
+		w.mu.Lock()
+	}
+	delete(w.queues, uid)
+}
+
+// serve leaves a job to the next sweep if Slurm's commands fail.
+func (w *warmer) serve(ctx context.Context, job queued, pin, inputs string) {
+	if w.seats.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer w.seats.Release(1)
+	if err := w.warm(ctx, job, pin, inputs); err != nil && ctx.Err() == nil {
+		slog.Warn("can't tend a job that names its inputs; trying again", "job", job.leader, "error", err)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if ctx.Err() == nil {
+			w.jobs[job.leader]()
+			delete(w.jobs, job.leader)
+		}
+	}
+}
+
+func (w *warmer) warm(ctx context.Context, job queued, pin, inputs string) error {
+	id := fmt.Sprint(job.leader)
+	whole := queued{handle: id} // with all tasks or components
+	if done, err := isMarked(ctx, id, warmedMark); done || err != nil {
+		return err
+	}
+	gids, failure := groupsOf(ctx, job.uid)
+	if failure == nil {
+		failure = agent.WarmAs(ctx, w.cfg, &local.Caller{UID: job.uid, GIDs: gids}, pin, strings.Split(inputs[:min(len(inputs), maxInputBytes)], "\n"))
+	}
+	if failure != nil { // The job can fetch for itself.
+		if err := addComment(ctx, id, whole, coldMark); err != nil {
+			return err
+		}
+		slog.Warn("not all of a job's inputs could be warmed", "job", id, "error", failure)
+	}
+	// Root could lift an administrator's hold too.
+	reasons, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=Reason: ")
+	if err == nil && strings.Contains(reasons, "JobHeldUser") && !strings.Contains(reasons, "JobHeldAdmin") {
+		_, err = command(ctx, "scontrol", "release", id)
+	}
+	if err != nil {
+		return err
+	}
+	return addComment(ctx, id, whole, warmedMark)
+}
+
+func isMarked(ctx context.Context, id, mark string) (bool, error) {
+	comments, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=admin_comment: ")
+	return strings.Contains(comments, mark), err
+}
+
+// groupsOf asks `id`, since this program reads only /etc/group.
+func groupsOf(ctx context.Context, uid uint32) (gids []uint32, err error) {
+	output, err := command(ctx, "id", "-G", fmt.Sprint(uid))
+	for text := range strings.FieldsSeq(output) {
+		gid, bad := strconv.ParseUint(text, 10, 32)
+		gids, err = append(gids, uint32(gid)), errors.Join(err, bad)
+	}
+	return gids, err
+}
+
+// warnIfCold tells a script that named its inputs if they weren't all warmed. It needn't wait for the controller.
+func (s *step) warnIfCold(ctx context.Context) {
+	if !s.batch || s.env[warmVariable] == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if cold, _ := isMarked(ctx, s.job, coldMark); cold {
+		fmt.Fprintln(os.Stderr, "farsnap: not all that --farsnap-warm names could be warmed; `farsnap warm` with those paths says why")
+	}
+}

@@ -1,0 +1,50 @@
+package slurm_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	isCold := func(path string) bool {
+		var estimate struct {
+			Missing int64 `json:"missing_bytes"`
+		}
+		r.RunJSON(&estimate, "worker-0", "estimate", path)
+		return estimate.Missing > 0
+	}
+	ok(t, r.as(t, root, "farsnap", "warm", "version"))
+	require.NoError(t, r.Kill("source"))
+	first := r.submit(t, "#SBATCH --hold --farsnap-warm=cold\n#SBATCH --farsnap-warm="+r.at+"/project\necho ran")
+	second := r.submit(t, "echo ran", "--hold", "--farsnap-warm=version", "--array=1-2")
+	closed := r.submit(t, "echo ran", "--hold", "--farsnap-warm=private/inner")
+	stopped := r.submit(t, "echo ran", "--hold", "--farsnap-warm=version")
+	ok(t, r.as(t, root, "scontrol", "hold", stopped.id))
+
+	// Another user's later job shows that the sweep has seen these. Alice's second waits its turn, though it needs nothing.
+	other := &job{rig: r, t: t, id: ok(t, r.as(t, bob, "sbatch", "--parsable", "--output=/dev/null", "--hold", "--farsnap-warm=version", "--wrap", "true"))}
+	other.awaitState("COMPLETED")
+	first.awaitState("PENDING")
+	second.awaitState("PENDING")
+
+	r.stopSweep()
+	r.startSweep(t)
+	require.NoError(t, r.Start(t.Context(), "source"))
+	first.awaitLines("ran")
+	second.awaitLines("ran", "ran")
+	closed.awaitState("COMPLETED")
+	assert.Contains(t, closed.log(), "not all that --farsnap-warm names")
+	assert.Equal(t, []bool{false, false, true}, []bool{isCold("cold"), isCold("project"), isCold("private")})
+	await(t, "the last warm", func() bool {
+		return strings.Contains(ok(t, r.as(t, root, "scontrol", "show", "job", stopped.id)), "farsnap:warmed")
+	})
+	assert.Contains(t, ok(t, r.as(t, root, "scontrol", "show", "job", stopped.id)), "JobHeldAdmin")
+	refused(t, r.as(t, alice, "srun", "--farsnap-warm=cold", "true"), "only for sbatch")
+}
