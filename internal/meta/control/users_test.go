@@ -182,7 +182,11 @@ func TestOneUserCantTakeAllPins(t *testing.T) {
 	requireRefusal(t, n.unpin(&pb.UnpinRequest{Ids: ids(taken...), Caller: bob}), codes.PermissionDenied, "alice")
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Ids: ids(taken...), Caller: alice}))
 	n.pin("again")
-	assert.Equal(t, "[]", problems())
+	n.renew(n.pins().Pins...) // After a slow run, the others' would count as abandoned.
+	n.c.eventually(func(t *assert.CollectT) {
+		assert.NoError(t, n.lapse(n.c.ctx, time.Hour))
+		assert.Equal(t, "[]", problems())
+	})
 }
 
 func TestAStoreActsOnlyForItself(t *testing.T) {
