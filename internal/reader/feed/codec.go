@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"farsnap/internal/base/trial"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -40,7 +41,7 @@ func recipeFor(frames []block.Frame, crowd int) (r recipe) {
 	for _, frame := range frames {
 		r.frames += frame.Checksum()
 	}
-	if crowd >= jointCrowd {
+	if crowd >= trial.Joint {
 		r.codec = joined
 	} else if crowd >= quickCrowd {
 		r.codec = quick

@@ -74,13 +74,15 @@ func (rs *runners) guide(m *mounted) {
 		return
 	}
 	go rs.cores.Spare() // The job's first read then finds a recent look.
-	var failed time.Time
+	m.view.TakeTurns(func() float64 { spare, _ := rs.cores.Spare(); return spare })
+	var failed, full time.Time
 	m.view.Guide(func() view.Runner {
-		if time.Since(failed) < runnerRetry || !rs.cores.Worth() || m.unheard() {
+		hurries := m.view.Hurries()
+		if time.Since(failed) < runnerRetry || !hurries && (time.Since(full) < runnerRetry || !rs.cores.Worth()) || m.unheard() {
 			return nil
 		}
-		if !rs.cores.Always && rs.crowded() {
-			failed = time.Now()
+		if !hurries && !rs.cores.Always && rs.crowded() {
+			full = time.Now()
 			return nil
 		}
 		user, known := m.fs.Reader()
@@ -97,6 +99,7 @@ func (rs *runners) guide(m *mounted) {
 			rs.seats.Release(1)
 			return nil
 		}
+		r.Job = m.view
 		startedRunners.Inc()
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
 		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
