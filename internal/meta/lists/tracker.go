@@ -2,7 +2,6 @@ package lists
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 	"math/bits"
 	"math/rand/v2"
 	"net"
@@ -121,7 +120,7 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	}
 	if a.roots == 0 {
 		t.recent = slices.DeleteFunc(t.recent, func(began time.Time) bool { return now.Sub(began) > feedLength })
-		a.roots = max(trial.Seats*stores>>len(t.recent), minRoots)
+		a.roots = max(seatsPerStore*stores>>len(t.recent), minRoots)
 		a.oneTree = len(t.recent) > 0
 		t.recent = append(t.recent[max(len(t.recent)-bits.UintSize, 0):], now)
 	}
@@ -144,7 +143,7 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 		reply.Parents, reply.Level = seats.parentsOfNext(roots, address)
 	} else {
 		// A small crowd takes each pack from the top of its tree, and no other store handles it.
-		reply.Store = uint32(a.fed / trial.Seats)
+		reply.Store = uint32(a.fed / seatsPerStore)
 		a.fed++
 	}
 	a.waves[number] = seats

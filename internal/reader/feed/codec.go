@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"farsnap/internal/base/trial"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -41,7 +40,7 @@ func recipeFor(frames []block.Frame, crowd int) (r recipe) {
 	for _, frame := range frames {
 		r.frames += frame.Checksum()
 	}
-	if crowd >= trial.Joint {
+	if crowd >= jointCrowd {
 		r.codec = joined
 	} else if crowd >= quickCrowd {
 		r.codec = quick

@@ -86,9 +86,6 @@ func (w *Worker) Get(ctx context.Context, segment list.Segment, job string) (*Pa
 	return w.Packs.Get(ctx, segment, job)
 }
 
-// Join takes a seat.
-func (w *Worker) Join(feed list.Feed, wave int) { w.join(feed, wave) }
-
 // Popular reports whether so many workers read a file that it is best taken as a feed. It
 // doesn't wait, so it says no until the home node has answered.
 func (w *Worker) Popular(feed list.Feed) bool { return w.join(feed, 0).hasParents() }

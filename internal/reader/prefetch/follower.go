@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"farsnap/internal/base/trial"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -71,14 +70,13 @@ type Follower struct {
 	lastPack   time.Time
 	reports    reports
 	window     window
-	queue      queue
 }
 
 // NewFollower returns the place of a job's view that has read nothing, and has a cache of that size.
 func NewFollower(job string, cacheBytes int64) *Follower {
-	limit := min(int64(trial.Win1)<<20, cacheBytes/2)
+	limit := min(firstWaveWindow, cacheBytes/2)
 	if list.WaveOf(job) > 0 {
-		limit = min(limit, int64(trial.Win2)<<20)
+		limit = min(limit, laterWindow)
 	}
 	return &Follower{job: job, seen: map[list.Mark]struct{}{}, code: map[tree.Ino]bool{}, credit: maxCredit, slowness: 1, window: window{limit: limit}}
 }

@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"farsnap/internal/base/trial"
 	"slices"
 	"sort"
 	"time"
@@ -60,7 +59,6 @@ type window struct {
 	segments       []*segment
 	asked          int // segments, from the first
 	out            int // packs on their way
-	outBytes       int64
 	hits, hitBytes int64
 	missed         int64  // hits that the packs lacked
 	newest         uint64 // snapshot, among the contents of the packs
@@ -235,7 +233,7 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 		}
 		s.landed = true // Its reads ask the stores.
 	}
-	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut || w.outBytes >= int64([]int{trial.Out1, trial.Out2, trial.Out3, trial.Out3}[list.WaveOf(f.job)])<<20 {
+	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut {
 		return order, false
 	}
 	s := w.segments[w.asked]
@@ -244,7 +242,6 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 	} else if budget != nil {
 		budget.Take(List, s.bytes-s.opened)
 	}
-	w.outBytes += s.bytes
 	w.asked, w.out, s.payer = w.asked+1, w.out+1, budget
 	return PackOrder{list.Segment{Feed: list.Feed{List: f.list}, From: s.from, To: s.to}, s, w.epoch}, true
 }
@@ -258,7 +255,6 @@ func (f *Follower) Landed(order PackOrder, frames []block.Frame, err error) {
 	if order.epoch != w.epoch {
 		return
 	}
-	w.outBytes -= order.segment.bytes
 	w.out, order.segment.landed = w.out-1, true
 	for _, frame := range frames {
 		w.newest = max(w.newest, frame.ID().Stub.Version.Number)

@@ -22,10 +22,8 @@ const listTimeout = 5 * time.Second
 type following struct {
 	monitor.Monitor // guards all of it, and wakes the reads that wait for the list
 	*prefetch.Follower
-	lot        string
-	spareCores func() float64
-	reportDue  *time.Timer
-	reportAt   time.Time // zero unless that is running
+	reportDue *time.Timer
+	reportAt  time.Time // zero unless that is running
 }
 
 // noteRead tells the policy of a read's blocks. It reports whether that is the first read of the
@@ -87,17 +85,7 @@ func (v *View) onList(id block.ID) bool {
 func (v *View) Turn() int {
 	v.follow.Lock()
 	defer v.follow.Unlock()
-	if v.guide.preparing.Load() {
-		return 19
-	}
 	return v.follow.Turn(time.Now())
-}
-
-// Hurries reports whether the view's runner is to work on full cores too.
-func (v *View) Hurries() bool {
-	v.follow.Lock()
-	defer v.follow.Unlock()
-	return v.guide.preparing.Load() || v.follow.Hurries(time.Now())
 }
 
 // actOnListLocked starts the calls that are due.

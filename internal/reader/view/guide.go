@@ -41,38 +41,24 @@ type Runner interface {
 
 // guiding is the view's part in its runners.
 type guiding struct {
-	regions   chan region // nil unless the view has runners
-	given     atomic.Pointer[given]
-	lead      leading
-	preparing atomic.Bool
+	regions chan region // nil unless the view has runners
+	given   atomic.Pointer[given]
+	lead    leading
 }
 
 // Guide has the view start a runner whenever it has errands. start returns nil while that isn't
 // worth it. Call Guide before any read.
 func (v *View) Guide(start func() Runner) {
-	go v.trace()
 	v.guide.regions = make(chan region, maxQueuedRegions)
 	v.guide.lead.stretches = make(chan stretch, maxLead/leadStep)
-	var idles, prepared bool
 	hasErrands := func() bool {
 		_, follows := v.follow.Place()
 		return follows || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
 	}
 	v.background.Go(func() {
-		for read := int64(-1); v.follow.Await(v.ctx, func() bool {
-			idles = !prepared && v.follow.Idles() && v.looksAhead()
-			return idles || hasErrands() && v.stats.read.Load() != read
-		}); {
+		for read := int64(-1); v.follow.Await(v.ctx, func() bool { return hasErrands() && v.stats.read.Load() != read }); {
 			read = v.stats.read.Load() // A job that has stopped needs no runner.
-			if idles {
-				v.guide.preparing.Store(true)
-				if r := start(); r != nil {
-					prepared = true
-					v.prepare(r)
-				}
-				v.guide.preparing.Store(false)
-				monitor.Sleep(v.ctx, spareInterval)
-			} else if r := start(); r == nil {
+			if r := start(); r == nil {
 				monitor.Sleep(v.ctx, spareInterval)
 			} else {
 				v.guideOne(r)

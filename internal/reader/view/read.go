@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"errors"
-	"farsnap/internal/base/trial"
 	"fmt"
 	"io/fs"
 	"sync"
@@ -101,9 +100,7 @@ func (r *demand) announce(ctx context.Context, ids []block.ID) (listed bool) {
 	if r.first, listed = v.noteRead(ids, tree.Link{Parent: r.dir}, now); r.first {
 		v.fills.noteOpened(r.file.Ino)
 	}
-	if listed {
-		v.awaitTurn(ctx)
-	} else if r.file.Size > block.Size {
+	if !listed && r.file.Size > block.Size {
 		last := ids[len(ids)-1]
 		v.awaitList(ctx, last, now)
 		listed = v.onList(last)
@@ -205,7 +202,6 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		return nil
 	}
 	v.stats.storeWaits.Add(1)
-	trial.Missing.Add(int64(time.Since(started)))
 	v.budget.Charge(outcome.PulledWireBytes - r.part.Len())
 	v.noteMiss(r.file, ids[0], prefetch.Miss{
 		Dir: r.dir, Waited: time.Since(started), First: r.first && r.part.Start == 0, Cold: outcome.ColdBytes > 0, Code: beginsCode(r.into, r.part.Start),

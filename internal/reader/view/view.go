@@ -13,10 +13,8 @@ package view
 import (
 	"context"
 	"errors"
-	"farsnap/internal/base/trial"
 	"io/fs"
 	"math/rand/v2"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -205,11 +203,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.memory.Capacity()), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
-	v.follow.lot = v.job
-	if trial.ByView == 1 {
-		v.follow.lot = strconv.FormatUint(v.id, 10)
-	}
-	v.follow.Follower = prefetch.NewFollower(v.follow.lot, h.memory.Capacity())
+	v.follow.Follower = prefetch.NewFollower(v.job, h.memory.Capacity())
 	v.background.Go(v.planFills)
 	v.fills.latest = make(chan missedFile, 1)
 	for range guessesOut {

@@ -74,15 +74,13 @@ func (rs *runners) guide(m *mounted) {
 		return
 	}
 	go rs.cores.Spare() // The job's first read then finds a recent look.
-	m.view.TakeTurns(func() float64 { spare, _ := rs.cores.Spare(); return spare })
-	var failed, full time.Time
+	var failed time.Time
 	m.view.Guide(func() view.Runner {
-		hurries := m.view.Hurries()
-		if time.Since(failed) < runnerRetry || !hurries && (time.Since(full) < runnerRetry || !rs.cores.Worth()) || m.unheard() {
+		if time.Since(failed) < runnerRetry || !rs.cores.Worth() || m.unheard() {
 			return nil
 		}
-		if !hurries && !rs.cores.Always && rs.crowded() {
-			full = time.Now()
+		if !rs.cores.Always && rs.crowded() {
+			failed = time.Now()
 			return nil
 		}
 		user, known := m.fs.Reader()
@@ -99,7 +97,6 @@ func (rs *runners) guide(m *mounted) {
 			rs.seats.Release(1)
 			return nil
 		}
-		r.Job = m.view
 		startedRunners.Inc()
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
 		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}

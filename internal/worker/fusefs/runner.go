@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"errors"
-	"farsnap/internal/base/trial"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,7 +53,6 @@ func (f *FS) viewOf(c *call) View {
 // dispatchAny is dispatch for a request that may be a runner's.
 func (f *FS) dispatchAny(c *call, request, out []byte) (int, error) {
 	if r := f.runner.Load(); r != nil && slices.Contains(r.Threads(), c.in.Pid) {
-		trial.Runner[c.in.Opcode%64].Add(1)
 		c.ahead = r.view
 		n, err := f.dispatch(c, request, out)
 		c.ahead = nil
@@ -66,7 +64,6 @@ func (f *FS) dispatchAny(c *call, request, out []byte) (int, error) {
 	} else if c.in.Opcode == opRead {
 		f.reader.Store(c.in.Pid)
 	}
-	trial.Job[c.in.Opcode%64].Add(1)
 	return f.dispatch(c, request, out)
 }
 

@@ -13,7 +13,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"farsnap/internal/base/trial"
 	"fmt"
 	"io"
 	"os"
@@ -52,11 +51,6 @@ type Spec struct {
 
 // Runner is the agent's end of one.
 type Runner struct {
-	Job interface {
-		Turn() int
-		Hurries() bool
-	}
-	turn    int
 	cmd     *exec.Cmd
 	threads []uint32
 
@@ -141,8 +135,8 @@ func (r *Runner) Send(ctx context.Context, errands []list.Errand) error {
 	}
 	r.sending.Lock()
 	defer r.sending.Unlock()
-	threads := r.threadsNow()
-	for ; threads == 0; threads = r.threadsNow() {
+	threads := r.pace.next()
+	for ; threads == 0; threads = r.pace.next() {
 		if !monitor.Sleep(ctx, lookInterval) {
 			return ctx.Err()
 		}
@@ -154,24 +148,6 @@ func (r *Runner) Send(ctx context.Context, errands []list.Errand) error {
 	defer context.AfterFunc(ctx, func() { r.errands.Close() })()
 	_, err := r.errands.Write(r.packed)
 	return err
-}
-
-func (r *Runner) threadsNow() int {
-	if r.Job == nil {
-		return r.pace.next()
-	}
-	if turn := r.Job.Turn(); turn != r.turn {
-		r.turn = turn
-		for _, t := range r.threads {
-			if r.Owns(t) {
-				_ = unix.Setpriority(unix.PRIO_PROCESS, int(t), turn)
-			}
-		}
-	}
-	if r.Job.Hurries() {
-		return trial.Threads
-	}
-	return r.pace.next()
 }
 
 // AwaitNews implements view.Runner.
