@@ -16,10 +16,15 @@ func (c *Cache) Copy(id block.ID, skip int, into []byte, streaming bool) bool {
 	return c.copyAndUnlock(s, skip, into, func(f block.Frame) error { return c.Unpack(f, skip, into, streaming) })
 }
 
-// Lend is Copy that doesn't count as a read, and unpacks no other frame.
+// Lend is Copy into the kernel's cache, ahead of any reader. It is no read, and unpacks no other frame. A block that
+// the kernel has to its end gives up its room here, so a region may be larger than this cache.
 func (c *Cache) Lend(id block.ID, skip int, into []byte) bool {
 	c.mu.Lock()
-	return c.copyAndUnlock(c.index[id], skip, into, func(f block.Frame) error { return c.unpacker.copyOut(into, f, skip, false) })
+	s := c.index[id]
+	if s != nil && skip+len(into) >= id.Len() {
+		c.finishLocked(s)
+	}
+	return c.copyAndUnlock(s, skip, into, func(f block.Frame) error { return c.unpacker.copyOut(into, f, skip, false) })
 }
 
 // Touch counts a block as read to its end.

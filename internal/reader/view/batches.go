@@ -66,8 +66,12 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 			break
 		}
 	}
-	for len(later) > 0 && b.bring(later[0]) {
-		later = later[1:]
+	for len(later) > 0 {
+		if b.bring(later[0]) {
+			later = later[1:]
+		} else if !b.view.awaitRunner() {
+			break
+		}
 	}
 	b.await(func() bool { return false })
 	return 8*b.brought.Load() > b.asked

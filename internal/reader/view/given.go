@@ -78,12 +78,20 @@ func (g *given) give(batch *errands, s stop, habits []habit, onRoute bool) {
 	if !slices.Contains(file.blocks, id) {
 		file.blocks = append(file.blocks, id)
 		*batch = append(*batch, list.Errand{Task: list.Read, Path: s.path, Dir: name.Parent, ShortDir: s.shortDir, Part: tree.Range{Start: id.Offset(), End: id.Offset() + int64(id.Len())}})
-		for _, h := range file.habits {
-			if tried, fits := h.apply(s.path); fits && id.Index == 0 {
-				*batch = append(*batch, list.Errand{Task: list.LookUp, Path: tried})
-			}
+		if id.Index == 0 {
+			*batch = appendHabits(*batch, s.path, file.habits)
 		}
 	}
+}
+
+// appendHabits adds the lookups that a job would make before it opens a file.
+func appendHabits(batch errands, file string, habits []habit) errands {
+	for _, h := range habits {
+		if tried, fits := h.apply(file); fits {
+			batch = append(batch, list.Errand{Task: list.LookUp, Path: tried})
+		}
+	}
+	return batch
 }
 
 // served counts bytes that the runner has read. They are the job's once it has opened their file.

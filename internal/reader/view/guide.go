@@ -10,6 +10,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
 )
 
 // A view guides a runner: it says which names and blocks the job will want next, along its list
@@ -24,6 +25,8 @@ const (
 	runnerRest = time.Second
 	// spareInterval is how often a view with errands asks for a runner, while no core is spare.
 	spareInterval = 50 * time.Millisecond
+	// roomInterval is how often a fill that lacks room looks whether its runner has made some.
+	roomInterval = 250 * time.Millisecond
 	// newsInterval lets news of the job's reads gather. Each round wakes several threads.
 	newsInterval = 10 * time.Millisecond
 )
@@ -46,27 +49,58 @@ type guiding struct {
 	lead    leading
 }
 
+// Duty is what a runner is started for, which decides how it shares the machine's cores.
+type Duty int
+
+// The duties.
+const (
+	// Help saves one job's time, and so is for spare cores.
+	Help Duty = iota
+	// Lead is for the front of a large crowd, none of whom can finish before it.
+	Lead
+	// Prelude is for cores that would otherwise idle.
+	Prelude
+)
+
 // Guide has the view start a runner whenever it has errands. start returns nil while that isn't
 // worth it. Call Guide before any read.
-func (v *View) Guide(start func() Runner) {
+func (v *View) Guide(start func(Duty) Runner) {
 	v.guide.regions = make(chan region, maxQueuedRegions)
 	v.guide.lead.stretches = make(chan stretch, maxLead/leadStep)
-	hasErrands := func() bool {
-		_, follows := v.follow.Place()
-		return follows || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
+	var duty Duty
+	var place prefetch.Place
+	var preluded uint64 // the last list that has had one
+	hasErrands := func() (follows bool) {
+		place, follows = v.follow.Place()
+		if duty = Help; v.follow.LeadsCrowd() {
+			duty = Lead
+		} else if v.follow.Idles() && place.List != preluded && v.looksAhead() {
+			duty = Prelude
+		}
+		return follows || duty == Prelude || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
 	}
 	v.background.Go(func() {
 		for read := int64(-1); v.follow.Await(v.ctx, func() bool { return hasErrands() && v.stats.read.Load() != read }); {
 			read = v.stats.read.Load() // A job that has stopped needs no runner.
-			if r := start(); r == nil {
+			switch r := start(duty); {
+			case r == nil:
 				monitor.Sleep(v.ctx, spareInterval)
-			} else {
+			case duty == Prelude:
+				preluded = place.List
+				v.playPrelude(r)
+			default:
 				v.guideOne(r)
 				read = v.stats.read.Load()
 				monitor.Sleep(v.ctx, runnerRest)
 			}
 		}
 	})
+}
+
+// awaitRunner waits a moment, and reports whether a runner has meanwhile taken blocks, which gives up their room in the cache.
+func (v *View) awaitRunner() bool {
+	before := v.stats.runner.FetchedBytes.Load()
+	return v.guide.given.Load() != nil && monitor.Sleep(v.ctx, roomInterval) && v.stats.runner.FetchedBytes.Load() > before
 }
 
 // guideOne returns when the runner has ended.

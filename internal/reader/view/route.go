@@ -103,21 +103,18 @@ func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (
 
 // mapRoute fetches the names of a list from a place on, and sends the stops of each segment.
 func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- []stop) {
-	m := mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
+	m := v.newMapper()
 	for request := (&pb.FollowRequest{List: place.List, Home: place.Home, From: place.Cursor, Names: true}); ; {
 		call, cancel := context.WithTimeout(ctx, listTimeout)
 		reply, err := v.host.site.Lists().Follow(call, request)
 		cancel()
-		if err != nil || len(reply.Names) != len(reply.Lengths) {
+		segments, whole := stepsOf(reply)
+		if err != nil || !whole {
 			return
 		}
 		at := reply.From
 		var mapped [][]stop
-		for i, length := range reply.Lengths {
-			steps, err := list.UnpackSteps(reply.Names[i], int(min(max(length, 0), list.SegmentBlocks)))
-			if err != nil {
-				return
-			}
+		for _, steps := range segments {
 			var leg []stop
 			segment := list.Segment{Feed: list.Feed{List: place.List}, From: at, To: at + int64(len(steps))}
 			for _, step := range steps {
@@ -140,6 +137,21 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 		}
 		request.From, request.Reading = max(at, request.From), reply.Reading
 	}
+}
+
+// stepsOf returns those of each segment in a reply with names.
+func stepsOf(reply *pb.FollowReply) (segments [][]list.Step, whole bool) {
+	if len(reply.GetNames()) != len(reply.GetLengths()) {
+		return nil, false
+	}
+	for i, length := range reply.GetLengths() {
+		steps, err := list.UnpackSteps(reply.Names[i], int(min(max(length, 0), list.SegmentBlocks)))
+		if err != nil {
+			return nil, false
+		}
+		segments = append(segments, steps)
+	}
+	return segments, true
 }
 
 // bringChanged fetches the files that have changed since a list was made, whose packs have their old contents.
@@ -168,6 +180,10 @@ type mapper struct {
 
 	moved  map[string]string // directories' paths in the view, by those on the list
 	sought map[string]bool   // the list's directories that seekMove has asked for
+}
+
+func (v *View) newMapper() mapper {
+	return mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
 }
 
 func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {

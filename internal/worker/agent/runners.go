@@ -74,22 +74,26 @@ func (rs *runners) guide(m *mounted) {
 		return
 	}
 	go rs.cores.Spare() // The job's first read then finds a recent look.
-	var failed time.Time
-	m.view.Guide(func() view.Runner {
-		if time.Since(failed) < runnerRetry || !rs.cores.Worth() || m.unheard() {
+	var failed, crowded time.Time
+	m.view.Guide(func(duty view.Duty) view.Runner {
+		if time.Since(failed) < runnerRetry || duty == view.Help && time.Since(crowded) < runnerRetry || duty != view.Lead && !rs.cores.Worth() || m.unheard() {
 			return nil
 		}
-		if !rs.cores.Always && rs.crowded() {
-			failed = time.Now()
+		cores := &rs.cores
+		if duty != view.Help {
+			cores = &runner.Cores{Always: true}
+		}
+		if !cores.Always && rs.crowded() {
+			crowded = time.Now()
 			return nil
 		}
 		user, known := m.fs.Reader()
 		if !known || !rs.seats.TryAcquire(1) {
 			return nil
 		}
-		spec := runner.Spec{Master: m.master, User: user}
+		spec := runner.Spec{Master: m.master, User: user, Nice: duty == view.Prelude}
 		spec.Top, spec.Generation = m.fs.TopHandle()
-		r, err := runner.Start(spec, &rs.cores)
+		r, err := runner.Start(spec, cores)
 		if err != nil {
 			if failed = time.Now(); m.fs.Live().Err() == nil {
 				slog.Warn("no runner can go ahead of a job, so it starts more slowly", "view", m.id, "error", err)

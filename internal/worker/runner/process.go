@@ -53,7 +53,7 @@ var process = helper.Define("farsnap-runner", func(args []string) error {
 	c := &crew{errands: bufio.NewReader(os.Stdin), maxWatches: watchShare()}
 	c.raised.L = &c.mu
 	for i := range maxThreads {
-		go c.work(i)
+		go c.work(i, spec.Nice)
 	}
 	return c.awaitEnd(os.Stdin)
 })
@@ -123,8 +123,11 @@ func (c *crew) awaitEnd(errands *os.File) error {
 	}
 }
 
-func (c *crew) work(thread int) {
+func (c *crew) work(thread int, nice bool) {
 	runtime.LockOSThread()
+	if nice {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, list.LastTurn) // Any thread may become nicer.
+	}
 	writeNote(uint64(unix.Gettid()), 0)
 	scratch := make([]byte, 32<<10)
 	for batch := c.take(thread, nil); len(batch) > 0; batch = c.take(thread, batch[:0]) {

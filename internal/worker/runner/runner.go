@@ -47,6 +47,7 @@ type Spec struct {
 	Master          string // the path of any mount of the view
 	Top, Generation uint64 // of the node of the view's top
 	User            access.User
+	Nice            bool // its threads have the lowest priority
 }
 
 // Runner is the agent's end of one.
