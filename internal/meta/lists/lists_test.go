@@ -303,7 +303,7 @@ func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
 			}
 			require.LessOrEqual(t, depth[address]/1000, size.depth, "the mean number of workers above it")
 		}
-		assert.Equal(t, seatsPerStore*size.stores, roots)
+		assert.Equal(t, max(seatsPerStore*size.stores, minRoots), roots)
 		for parent, n := range children {
 			require.LessOrEqual(t, n, 4*parents, "%s of %v", parent, size)
 		}
@@ -419,7 +419,7 @@ func TestAWorkersParentsAreOfItsOwnWave(t *testing.T) {
 			require.Equal(t, fmt.Sprint(i%list.Waves), parent[:1])
 		}
 	}
-	assert.Equal(t, [...]int{112, 28, 28, 28}, roots)
+	assert.Equal(t, [...]int{56, 14, 14, 14}, roots)
 }
 
 func TestAFrontThatOnlyRepeatsAListJoinsIt(t *testing.T) {

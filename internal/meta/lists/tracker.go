@@ -23,14 +23,14 @@ import (
 // of the others gets a few parents from a stretch of earlier seats, and asks the one that
 // serves it fastest, so faster machines end up sending more.
 //
-// Each wave of jobs has its own tree. In one tree, a late job's worker would fetch the whole feed
+// Each wave of views has its own tree. In one tree, a late job's worker would fetch the whole feed
 // at once for an early child, and every machine's network would be full while the first wave
 // loads. The first wave has most of the seats at the stores, and the others a quarter as many.
 const (
 	// The stores have seatsPerStore each for one feed. Each further feed at the same time gets
 	// half as many as the last, so that all together get twice that, and minRoots at least. More would
 	// slow the stores, which make the packs and take in the link.
-	seatsPerStore = 2
+	seatsPerStore = 1
 	minRoots      = parents
 	parents       = 4
 	// maxChildren is three times a seat's mean, which chance would now and then exceed in a large tree.
@@ -143,7 +143,7 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 		reply.Parents, reply.Level = seats.parentsOfNext(roots, address)
 	} else {
 		// A small crowd takes each pack from the top of its tree, and no other store handles it.
-		reply.Store = uint32(a.fed / seatsPerStore)
+		reply.Store = uint32(max(a.fed-1, 0) / seatsPerStore)
 		a.fed++
 	}
 	a.waves[number] = seats

@@ -160,7 +160,7 @@ func (w *world) run() time.Duration {
 			readers.Go(func() {
 				for n := next.Add(1) - 1; n < segments; n = next.Add(1) - 1 {
 					segment := list.FileSegment(block.ID{Stub: popular, Index: n * list.FileSegmentBlocks})
-					if pack, err := worker.Get(w.t.Context(), segment, "job"); assert.NoError(w.t, err) {
+					if pack, err := worker.Get(w.t.Context(), segment, "job", 0); assert.NoError(w.t, err) {
 						assert.Equal(w.t, segment.FileBlocks(), idsOf(pack))
 					}
 				}
@@ -264,7 +264,7 @@ func TestAListsPackLeavesOutColdBlocks(t *testing.T) {
 		require.NoError(t, err)
 		get := func(from int64) time.Duration {
 			started := time.Now()
-			pack, err := w.workers[0].Get(t.Context(), list.Segment{Feed: list.Feed{List: place.List}, From: from, To: from + 2}, "job")
+			pack, err := w.workers[0].Get(t.Context(), list.Segment{Feed: list.Feed{List: place.List}, From: from, To: from + 2}, "job", 0)
 			require.NoError(t, err)
 			assert.Equal(t, ids[from:from+1], idsOf(pack))
 			return time.Since(started)
@@ -285,7 +285,7 @@ func TestAWorkerStaysWithItsLastParentWhileThatShowsLife(t *testing.T) {
 			}
 			return pack, ctx.Err()
 		}
-		_, err := w.workers[0].Get(t.Context(), list.FileSegment(block.ID{Stub: popular}), "job")
+		_, err := w.workers[0].Get(t.Context(), list.FileSegment(block.ID{Stub: popular}), "job", 0)
 		assert.NoError(t, err)
 	})
 }

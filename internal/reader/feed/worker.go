@@ -80,9 +80,9 @@ func (w *Worker) Offer(address string, bytes int64) {
 	w.address.Store(&address)
 }
 
-// Get returns a segment's pack.
-func (w *Worker) Get(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
-	w.join(segment.Feed, list.WaveOf(job))
+// Get returns a segment's pack, for a view with that turn.
+func (w *Worker) Get(ctx context.Context, segment list.Segment, job string, turn int) (*Pack, error) {
+	w.join(segment.Feed, list.WaveOf(turn))
 	return w.Packs.Get(ctx, segment, job)
 }
 

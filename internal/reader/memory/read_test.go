@@ -178,3 +178,13 @@ func TestAStreamOfAFileThatCannotStayPushesNothingOut(t *testing.T) {
 	}
 	assert.True(t, c.Lend(smallFile(0), 0, make([]byte, 10)))
 }
+
+func TestABlockThatTheKernelHasGivesUpItsRoom(t *testing.T) {
+	c, id := New(1<<20), smallFile(0)
+	putLent(c, id)
+	assert.True(t, c.Lend(id, 0, make([]byte, id.Len()-1)))
+	assert.Positive(t, c.UnreadBytes())
+	assert.True(t, c.Lend(id, 0, make([]byte, id.Len())))
+	assert.Zero(t, c.UnreadBytes())
+	assert.True(t, c.Has(id), "until the room is needed")
+}

@@ -18,7 +18,7 @@ func TestAFollowerWaitsWhileItsFeedAdvances(t *testing.T) {
 
 func TestTheFrontOfALaggingSiteReportsLessOftenAndSaysSo(t *testing.T) {
 	gap := func(lag int) time.Duration {
-		f := NewFollower("job", 1<<30)
+		f := NewFollower(3, 1<<30)
 		f.Lags(lag)
 		f.Read(small(0), start)
 		assert.EqualValues(t, lag-1, f.Report(start).FurtherLeases)

@@ -44,7 +44,8 @@ const (
 // Follower is a view's place among the reading lists. The view is a front, which reports what
 // it reads; or it follows a list, whose packs it fetches a window ahead; or it is between lists.
 type Follower struct {
-	job  string
+	turn int
+	room int64 // of the cache, for the window
 	seen map[list.Mark]struct{}
 	path []block.ID // read since the last hit, and not yet placed on a list
 	held []block.ID // of large files, since the last small one
@@ -72,13 +73,9 @@ type Follower struct {
 	window     window
 }
 
-// NewFollower returns the place of a job's view that has read nothing, and has a cache of that size.
-func NewFollower(job string, cacheBytes int64) *Follower {
-	limit := min(firstWaveWindow, cacheBytes/2)
-	if list.WaveOf(job) > 0 {
-		limit = min(limit, laterWindow)
-	}
-	return &Follower{job: job, seen: map[list.Mark]struct{}{}, code: map[tree.Ino]bool{}, credit: maxCredit, slowness: 1, window: window{limit: limit}}
+// NewFollower returns the place of a view that has read nothing, and has that turn and a cache of that size.
+func NewFollower(turn int, cacheBytes int64) *Follower {
+	return &Follower{turn: turn, room: cacheBytes / 2, seen: map[list.Mark]struct{}{}, code: map[tree.Ino]bool{}, credit: maxCredit, slowness: 1, window: window{limit: min(laterWindow, cacheBytes/2)}}
 }
 
 // Code notes that a file is a program or a shared library, and so not the job's own data.

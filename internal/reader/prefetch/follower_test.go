@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -44,7 +43,7 @@ type script struct {
 
 // join has a view read the list's first file, and learn its place.
 func join(t *testing.T, length int, live bool) *script {
-	s := &script{T: t, Follower: NewFollower("job", 1<<30), length: length, live: live}
+	s := &script{T: t, Follower: NewFollower(list.LastTurn, 1<<30), length: length, live: live}
 	s.Read(small(0), start)
 	require.Equal(t, placeWait, s.WaitLimit(small(0), start))
 	s.report(&pb.ListPlace{List: 7, Cursor: 1, Crowd: 100})
@@ -163,7 +162,7 @@ func TestNoReadWaitsForAHomeNodeThatDoesNotAnswer(t *testing.T) {
 func TestAFrontIsColdOnlyIfItMostlyWaits(t *testing.T) {
 	const wait = 60 * time.Millisecond
 	for compute, want := range map[time.Duration]bool{5 * time.Millisecond: true, 500 * time.Millisecond: false} {
-		f, now := NewFollower("job", 1<<30), start
+		f, now := NewFollower(list.LastTurn, 1<<30), start
 		for at := range 100 {
 			f.Read(small(at), now)
 			f.Missed(small(at), Miss{Cold: true, Waited: wait})
@@ -285,7 +284,7 @@ func TestAFollowerWaitsForTheFrontsLargeFileButNotItsOwn(t *testing.T) {
 }
 
 func TestAFrontReportsLibrariesButNotItsOwnData(t *testing.T) {
-	s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+	s := &script{T: t, Follower: NewFollower(list.LastTurn, 1<<30)}
 	leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
 	s.Read(small(0), start)
 	s.report(leading)
@@ -332,8 +331,8 @@ func TestAChangedFileIsNewerThanTheList(t *testing.T) {
 func TestOnlyACrowdThatIsLoadingTakesTurns(t *testing.T) {
 	s := join(t, 100, false)
 	turns := map[int]bool{}
-	for job := range 300 {
-		turns[list.TurnOf(fmt.Sprint(job))] = true
+	for view := range uint64(300) {
+		turns[list.TurnOf(view)] = true
 	}
 	assert.Len(t, turns, list.LastTurn+1)
 	s.crowd = turnCrowd
@@ -371,7 +370,7 @@ func TestAViewThatReadsNoMoreStopsFollowing(t *testing.T) {
 }
 
 func TestAFrontThatHasStoppedReadingHoldsNobodyAtItsLastFile(t *testing.T) {
-	s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+	s := &script{T: t, Follower: NewFollower(list.LastTurn, 1<<30)}
 	leading := &pb.ListPlace{List: 7, Cursor: 1, Front: true, Crowd: 20}
 	s.Read(small(0), start)
 	s.report(leading)
@@ -404,7 +403,7 @@ func TestAFollowerLeavesASlowFrontsLargeFileUnlessACrowdWaitsForTheSource(t *tes
 }
 
 func TestAFrontReportsCodeAtOnceHoweverMuchItIs(t *testing.T) {
-	s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+	s := &script{T: t, Follower: NewFollower(list.LastTurn, 1<<30)}
 	leading := &pb.ListPlace{List: 7, Front: true, Crowd: 1}
 	s.Read(large(6, 0), start)
 	assert.False(t, s.reportDue())

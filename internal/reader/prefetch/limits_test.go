@@ -33,7 +33,7 @@ func TestReportsAreSpacedOut(t *testing.T) {
 		"for a few":      {&pb.ListPlace{List: 7, Front: true, Crowd: 100}, 30 * time.Millisecond},
 		"for a crowd":    {&pb.ListPlace{List: 7, Front: true, Crowd: 10_000}, 150 * time.Millisecond},
 	} {
-		s := &script{T: t, Follower: NewFollower("job", 1<<30)}
+		s := &script{T: t, Follower: NewFollower(3, 1<<30)}
 		s.Read(small(0), start)
 		s.report(c.place)
 		for n := range 2 * list.Strays {
@@ -46,7 +46,7 @@ func TestReportsAreSpacedOut(t *testing.T) {
 }
 
 func TestAFollowersMemoryIsBoundedWithoutAHomeNode(t *testing.T) {
-	f := NewFollower("job", 1<<30)
+	f := NewFollower(3, 1<<30)
 	for n := range maxSeen + maxSeen/8 {
 		f.Read(small(n), start)
 	}

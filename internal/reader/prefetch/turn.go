@@ -12,7 +12,7 @@ const (
 	turnCrowd = 128
 	// tellingHits are enough to show where a program's files are, and what it tries before each.
 	tellingHits = 8
-	// A job waits for its turn for turnLifetime at most.
+	// A view waits for its turn for turnLifetime at most.
 	turnLifetime = 20 * time.Second
 )
 
@@ -24,7 +24,7 @@ func (f *Follower) Turn(now time.Time) int {
 	if !loading || f.crowd < turnCrowd || now.Sub(f.joined) > turnLifetime {
 		return 0
 	}
-	return list.TurnOf(f.job)
+	return f.turn
 }
 
 // LeadsCrowd reports whether the view is a front of a crowd that takes turns.

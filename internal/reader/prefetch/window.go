@@ -12,12 +12,15 @@ import (
 
 const (
 	// The window of packs starts at one segment, and grows with the hits, up to so many bytes
-	// before compression. The first wave waits for each pack to be made and to come down its tree,
+	// before compression. A crowd's first wave waits for each pack to be made and to come down its tree,
 	// which takes up to a second. What the others fetch early takes the network from it.
 	windowPerHit    = 64 << 10
 	firstWaveWindow = 192 << 20
 	laterWindow     = 80 << 20
 	maxPacksOut     = 32
+	// Packs that are on their way share the network, so the first comes little sooner than the last. Each
+	// level of a large crowd's trees adds that wait, which crowdBytesOut keeps short.
+	crowdBytesOut = 64 << 20
 	// The view asks for more of the list when it knows fewer than knownAhead blocks, and
 	// remembers keptBehind, for parallel readers.
 	knownAhead = 6144
@@ -59,6 +62,7 @@ type window struct {
 	segments       []*segment
 	asked          int // segments, from the first
 	out            int // packs on their way
+	outBytes       int64
 	hits, hitBytes int64
 	missed         int64  // hits that the packs lacked
 	newest         uint64 // snapshot, among the contents of the packs
@@ -170,6 +174,9 @@ func (f *Follower) Answered(q Question, reply *pb.FollowReply) {
 	}
 	w.asking, w.live, w.cold, w.complete = false, reply.GetLive(), reply.GetCold(), !reply.GetMore()
 	w.reading, f.crowd = reply.GetReading(), max(f.crowd, int64(reply.GetCrowd()))
+	if f.crowd >= turnCrowd && list.WaveOf(f.turn) == 0 {
+		w.limit = min(firstWaveWindow, f.room)
+	}
 	from, marks := reply.GetFrom(), reply.GetMarks()
 	for i, length := range reply.GetLengths() {
 		if length <= 0 || int(length) > len(marks) || i >= len(reply.Bytes) {
@@ -233,7 +240,7 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 		}
 		s.landed = true // Its reads ask the stores.
 	}
-	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut {
+	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut || f.crowd >= turnCrowd && w.outBytes >= crowdBytesOut {
 		return order, false
 	}
 	s := w.segments[w.asked]
@@ -242,7 +249,7 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 	} else if budget != nil {
 		budget.Take(List, s.bytes-s.opened)
 	}
-	w.asked, w.out, s.payer = w.asked+1, w.out+1, budget
+	w.asked, w.out, w.outBytes, s.payer = w.asked+1, w.out+1, w.outBytes+s.bytes, budget
 	return PackOrder{list.Segment{Feed: list.Feed{List: f.list}, From: s.from, To: s.to}, s, w.epoch}, true
 }
 
@@ -255,7 +262,7 @@ func (f *Follower) Landed(order PackOrder, frames []block.Frame, err error) {
 	if order.epoch != w.epoch {
 		return
 	}
-	w.out, order.segment.landed = w.out-1, true
+	w.out, w.outBytes, order.segment.landed = w.out-1, w.outBytes-order.segment.bytes, true
 	for _, frame := range frames {
 		w.newest = max(w.newest, frame.ID().Stub.Version.Number)
 	}

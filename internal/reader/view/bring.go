@@ -77,7 +77,7 @@ func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome,
 
 // bringPack brings a segment of a feed, whose blocks a follower doesn't know until they have come.
 func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
-	pack, err := v.host.feeds.Get(v.ctx, segment, v.job)
+	pack, err := v.host.feeds.Get(v.ctx, segment, v.job, list.TurnOf(v.id))
 	if err != nil {
 		return nil, err
 	}

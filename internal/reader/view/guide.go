@@ -10,7 +10,6 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/prefetch"
 )
 
 // A view guides a runner: it says which names and blocks the job will want next, along its list
@@ -44,9 +43,10 @@ type Runner interface {
 
 // guiding is the view's part in its runners.
 type guiding struct {
-	regions chan region // nil unless the view has runners
-	given   atomic.Pointer[given]
-	lead    leading
+	regions  chan region // nil unless the view has runners
+	given    atomic.Pointer[given]
+	lead     leading
+	preluded uint64 // the last list that has had a prelude, under the lock of View.follow
 }
 
 // Duty is what a runner is started for, which decides how it shares the machine's cores.
@@ -68,13 +68,11 @@ func (v *View) Guide(start func(Duty) Runner) {
 	v.guide.regions = make(chan region, maxQueuedRegions)
 	v.guide.lead.stretches = make(chan stretch, maxLead/leadStep)
 	var duty Duty
-	var place prefetch.Place
-	var preluded uint64 // the last list that has had one
-	hasErrands := func() (follows bool) {
-		place, follows = v.follow.Place()
+	hasErrands := func() bool {
+		_, follows := v.follow.Place()
 		if duty = Help; v.follow.LeadsCrowd() {
 			duty = Lead
-		} else if v.follow.Idles() && place.List != preluded && v.looksAhead() {
+		} else if v.preludeDue() {
 			duty = Prelude
 		}
 		return follows || duty == Prelude || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
@@ -86,8 +84,8 @@ func (v *View) Guide(start func(Duty) Runner) {
 			case r == nil:
 				monitor.Sleep(v.ctx, spareInterval)
 			case duty == Prelude:
-				preluded = place.List
-				v.playPrelude(r)
+				v.playPrelude(v.ctx, r)
+				r.Close()
 			default:
 				v.guideOne(r)
 				read = v.stats.read.Load()
@@ -112,6 +110,11 @@ func (v *View) guideOne(r Runner) {
 	sending.Go(func() { defer end(); g.followLists(ctx) })
 	sending.Go(func() { defer end(); g.surveyRegions(ctx) })
 	sending.Go(func() { defer end(); g.leadStreams(ctx) })
+	sending.Go(func() {
+		for v.follow.Await(ctx, v.preludeDue) {
+			v.playPrelude(ctx, r)
+		}
+	})
 	for last, opened := time.Now(), int64(0); time.Since(last) < runnerIdle && monitor.Sleep(ctx, newsInterval) && r.AwaitNews(); {
 		v.hearRunner()
 		if now := v.stats.runnerOpened.Load(); now != opened {

@@ -32,7 +32,7 @@ func TestAReadOfAHydratedBlockOutlastsAnothersStuckFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 2 * time.Second
 		v := &View{host: NewHostOn(hydrated{}, nil, 64<<20), options: Options{ReadTimeout: timeout}, stats: &counters{}, ctx: t.Context()}
-		v.files.Files, v.follow.Follower = prefetch.NewFiles(64<<20), prefetch.NewFollower("job", 64<<20)
+		v.files.Files, v.follow.Follower = prefetch.NewFiles(64<<20), prefetch.NewFollower(3, 64<<20)
 		id := block.ID{Stub: tree.Stub{Ino: 5, Size: 10}}
 		require.Nil(t, v.host.flights.begin(id))
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)

@@ -7,6 +7,7 @@ import (
 
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -14,24 +15,33 @@ import (
 // on a prelude: they put the region's names in the kernel, and the absences that habits suggest. That leaves
 // a job one request for each file in place of three. journal/overlap.md has the figures.
 
+// preludeDue needs the lock of v.follow. A list gets one.
+func (v *View) preludeDue() bool {
+	place, _ := v.follow.Place()
+	return v.follow.Idles() && place.List != v.guide.preluded && v.looksAhead()
+}
+
 // playPrelude returns when it is done, or the front has stopped waiting.
-func (v *View) playPrelude(r Runner) {
-	defer r.Close()
-	for batch := range slices.Chunk(v.prelude(), batchErrands) {
+func (v *View) playPrelude(ctx context.Context, r Runner) {
+	v.follow.Lock()
+	place, _ := v.follow.Place()
+	v.guide.preluded = place.List
+	v.follow.Unlock()
+	for batch := range slices.Chunk(v.prelude(ctx, place), batchErrands) {
 		v.follow.Lock()
 		idles := v.follow.Idles()
 		v.follow.Unlock()
-		if !idles || r.Send(v.ctx, batch) != nil {
+		if !idles || r.Send(ctx, batch) != nil {
 			return
 		}
 	}
 }
 
 // prelude has the listings first, since each saves several lookups.
-func (v *View) prelude() errands {
-	ctx, cancel := context.WithTimeout(v.ctx, listTimeout)
+func (v *View) prelude(ctx context.Context, place prefetch.Place) errands {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	steps := v.firstSteps(ctx)
+	steps := v.firstSteps(ctx, place)
 	dir := v.regionOf(ctx, steps)
 	if dir == 0 {
 		return nil
@@ -50,10 +60,7 @@ func (v *View) prelude() errands {
 }
 
 // firstSteps returns the start of the view's list.
-func (v *View) firstSteps(ctx context.Context) (steps []list.Step) {
-	v.follow.Lock()
-	place, _ := v.follow.Place()
-	v.follow.Unlock()
+func (v *View) firstSteps(ctx context.Context, place prefetch.Place) []list.Step {
 	reply, _ := v.host.site.Lists().Follow(ctx, &pb.FollowRequest{List: place.List, Home: place.Home, Names: true})
 	segments, _ := stepsOf(reply) // After an error there are none.
 	return slices.Concat(segments...)

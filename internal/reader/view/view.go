@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/feed"
@@ -203,7 +204,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 	v.walk.init()
 	v.files.Files, v.files.fetch = prefetch.NewFiles(h.memory.Capacity()), v.fetchAheadLocked
 	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
-	v.follow.Follower = prefetch.NewFollower(v.job, h.memory.Capacity())
+	v.follow.Follower = prefetch.NewFollower(list.TurnOf(v.id), h.memory.Capacity())
 	v.background.Go(v.planFills)
 	v.fills.latest = make(chan missedFile, 1)
 	for range guessesOut {

@@ -648,7 +648,7 @@ type JoinRequest struct {
 	// unspecified address stands for the one that the call comes from.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Stores        int32  `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // in the site
-	Wave          int32  `protobuf:"varint,4,opt,name=wave,proto3" json:"wave,omitempty"`     // list.WaveOf its job; zero for a file
+	Wave          int32  `protobuf:"varint,4,opt,name=wave,proto3" json:"wave,omitempty"`     // list.WaveOf its turn; zero for a file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -81,7 +81,12 @@ func (r *rig) end(t *testing.T, p *program) {
 }
 
 // savedSteps returns those of the longest list that has been kept.
-func (r *rig) savedSteps() (longest []list.Step) {
+func (r *rig) savedSteps() []list.Step {
+	steps, _ := r.savedList()
+	return steps
+}
+
+func (r *rig) savedList() (longest []list.Step, blocks []byte) {
 	files, _ := filepath.Glob(r.Data("catalog-0") + "/lists/*.json")
 	for _, file := range files {
 		var saved struct {
@@ -91,10 +96,10 @@ func (r *rig) savedSteps() (longest []list.Step) {
 		}
 		_ = durable.Load(file, 2, &saved)
 		if steps, _ := list.UnpackSteps(saved.Names, len(saved.Blocks)/block.IDSize); len(steps) > len(longest) {
-			longest = steps
+			longest, blocks = steps, saved.Blocks
 		}
 	}
-	return longest
+	return longest, blocks
 }
 
 // keepList has other jobs follow a program's front, which must live until it has reported, and then ends that.
