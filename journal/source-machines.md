@@ -74,9 +74,17 @@ So 100 Gb/s of data that doesn't compress needs 16 to 24 cores.
 | The taker is killed | 9.8 to 9.9 | 0.10 to 0.14 s | 50% |
 | The taker is paused | 9.8 | 0.38 to 1.04 s | 50% |
 
-On loopback that user got up to 73%. The other's 1,000 blocks were probably all being read or sent, so that it had no queue. The benchmark now asks for more with each machine. SHARES
+On loopback that user got up to 73%. The other's 1,000 blocks were probably all being read or sent, so that it had no queue. The benchmark now asks for more with each machine. Two machines of one core, on a busy host, then gave it 54 and 57%.
 
-BURSTS
+Bursts of three mounts and 1M files, with two readers, on four cores of a busy host. Each fault lasted to the end. It came about a second before that, so few cold reads may have been left.
+
+| Fault | p99 of three runs, in seconds |
+|---|---|
+| None, with a single source | 8.0, 4.2, 4.2 |
+| None | 5.1, 10.8, 4.1 |
+| The taker is killed | 4.0, 4.9, 4.1 |
+| The taker is paused | 3.7, 5.1, 4.5 |
+| A reader is cut off | 4.1, 5.2, 4.4 |
 
 `lab check --readers 2 --source directory --rate 200` passed with kills, pauses, cuts and six handovers (seed 11). With every kind of fault (seed 12) it kept each promise, but failed `enough-load`: too few bytes came by pooled disks.
 
