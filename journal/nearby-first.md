@@ -62,11 +62,11 @@ Each rule by itself is what the start lost when only that one was left out. Runs
 
 Where Mapped's libraries are only random bytes it waits 6.9 s, and 6.3 with one more rule: a file comes whole at its first jump if the last such file was read all over.
 
-A waited block also stood in two lines for cores, behind the fill's: to be compressed at the source, and again at the store. Each now has a second line. On four cores those and the link took 197 ms at the median,
-and the second copy 68 ms. That copy still has one queue.
+A waited block also stood in two lines for cores, behind the fill's: to be compressed at the source, and again at the store. Each now has a second line. On four shared cores, those and the link took 197 ms at the median,
+and 108 to 129 ms afterwards, with less load beside them. A queue of second copies for waited blocks was tried again, and again gained nothing: 24 against 27 ms.
 
 **The costs.** A guess travels in the class of waited reads, so a view has two out at most, and stops after eight that brought nothing it opened. A small program in a large environment now brings
-that environment after fewer waits. The rules have grown by seven, where the aim was fewer.
+that environment after fewer waits. The rules have grown by nine, where the aim was fewer.
 
 ### Tried and dropped
 
@@ -84,6 +84,28 @@ that environment after fewer waits. The rules have grown by seven, where the aim
 **A wrong turn.** The first replays showed no gain from anything. They ran on the storm's model of a store, whose 1.7 cores were the limit.
 
 The floor is the site's rate. torch's environment is 29,000 blocks and 627 MiB, which take 1.5 to 2 s here. Fetching only what it reads would need a list of an earlier run.
+
+## Real processes
+
+One build with and without these changes, in turn, on 32 cores. **The host was starved**: the brackets have the seconds that the cores waited for it. So only the counts are comparable.
+
+| | Without | With | Target |
+|---|---|---|---|
+| 5 mounts | 4.9 (4), 15.2 (252), 16.3 (253) | 5.2 (13), 6.0 (43), 9.1 (139) | 4 |
+| There, fronts | 2, 3, 3 | 1, 1, 2 | |
+| `import torch`, over local disk | + 4.6 (8) | + 4.2 (4) | + 3 |
+| Its waits for the source | 28, of 2.7 s | 11, of 1.5 s | |
+| Real, over local disk | + 4.8 (7) | + 5.5 (45) | + 1.5 |
+| Its waits for the source | 24, of 2.9 s | 10, of 2.2 s | |
+| Ten mounts on Mapped, with random libraries | 12.0 (134) | 12.7 (115) | 7 |
+| Mixed | 42.2 (438) | 28.9 (51) | 15 |
+| There, GB of look-ahead; of streams | 8.4; 5.6 | 5.4; 8.9 | |
+
+**Every target is missed, and no gain in time is established on real processes.** Those counts leave out waits for read-ahead: of all reads, 28 and then 17 took over 15 ms for torch, and 22 and then 16 for Real.
+
+- The replay flatters the change. A real wait takes 100 to 300 ms while a fill has the cores, and not 66. Fills now start 0.3 to 0.8 s sooner, so more of the waits are such.
+- In Mixed, streams took what the loaders left, and a cold GB costs about 8 CPU-seconds whoever asks. So the next thing to try is holding streams back while their user's jobs start.
+- The five mounts' fill began 0.05 and 0.2 s later after the first read, in the two calmer runs. A guess may delay it, by the listings that it needs, or by the misses that it saves.
 
 ## The rest of a randomly read file
 
