@@ -62,6 +62,20 @@ in that memory, with a futex only if somebody waits. So read-ahead needs no goro
 
 At first the disk's pace was timed in the agent. On busy cores the two waits for a core made tmpfs pass for a slow disk, and 21% of the second epoch came from the stores. The porter now times its own call.
 
+`bench epoch` on tmpfs and four cores of a busy machine. These are single runs, not alternated on a quiet one, and the last has other changes too. CPU now counts the agent's children, which left the runner out before.
+
+| | Before | With the porter | Half an hour later |
+|---|---|---|---|
+| Eight streams, GB/s | 2.31 | 2.21 | 2.63 |
+| Their CPU-s/GB | 1.56 | 1.62 | 1.35 |
+| One stream, GB/s | 1.95 | 1.78 | 2.01 |
+| Random reads a second | 25,900 | 21,400 | 23,000 |
+
+**The missed targets.** In a profile of eight streams, the agent's own copy is 3% of the busy samples and its sums 4%. The porter is 10%, and the reader 29%. The agent's other large items are the kernel's locks, pinning and copy for
+each 4 KiB page of a reply. So lending a buffer to the reply would gain about 3%, and wasn't built. 5.3 GB/s needs [no page cache](failed-reads.md), or large folios in FUSE.
+On the machine's shared disk, eight streams gave 62% of ext4, one stream 69%, shuffled files 72 to 85% and random reads 40%. Those take 95 µs against 38, and a read from tmpfs alone takes 43, so 90% of a disk this quick is out of reach.
+Random reads from the stores made 4,150 a second, at 350 µs of CPU each over all processes. Go's scheduler is about a seventh of that, and no other part stood out.
+
 ## What is left
 
 - A real disk gives 40 to 75% of what ext4 does, against a target of 90. Direct reads of this virtual disk reach only 80% of buffered ones, by `fio`. A small read also pays for

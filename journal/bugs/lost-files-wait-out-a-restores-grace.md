@@ -12,3 +12,6 @@ Any other stub still waits, since it may be that of a pin which has yet to be ha
 
 **A wrong guess.** A store's log said for 161 s that it had yet to hear of the last change to the list of stores. Its goroutines showed that it had heard at once. The message was stale, and a flight that
 waited for its file's map would keep it from being cleared. Such flights no longer count.
+
+**The seed ran twice since.** The first run broke no promise in 24,752 calls, and its median `EIO` took 35 ms. Its slowest took 68 s, which the judge excused by faults. But it was no pass, since the judge missed two of its own forgeries.
+The second, on a program that also had the cache's porter, passed with 29,826 calls.
