@@ -71,6 +71,8 @@ Each file here records one design decision: the problem, the options with their 
 | [first-seconds](first-seconds.md) | A source that is short of cores uses a cheaper codec |
 | [wire-cpu](wire-cpu.md) | How to cut gRPC's copies and system calls |
 | [cold-streams](cold-streams.md) | Contents travel in direct calls, beside gRPC |
+| [identical-contents](identical-contents.md) | The source refers a copy to what it has sent before, and the store checks that by hash |
+| [faster-links](faster-links.md) | One source process: its lock, its codecs and its disk's order |
 | [reuse](reuse.md) | A store sends the old block's hash with its request |
 
 ## Stores

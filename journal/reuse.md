@@ -47,7 +47,7 @@ rewritten whole leaves its old blocks until the new ones are read or the space i
 
 Reuse saves the link, not the reader's time on an idle one: the source still reads every block, both ends hash it, and it is written again at the site.
 
-Not done: a file that is replaced by a renamed copy has a new inode number on btrfs and ZFS, and crosses whole. Shifted contents would need a rolling hash.
+A file that is replaced by a renamed copy has a new inode number on btrfs and ZFS, so only [its contents](identical-contents.md) can match it. Shifted contents would need a rolling hash.
 
 ## The property test
 
