@@ -46,6 +46,17 @@ The worst case had been 40% evacuated and half of the rest shared, so the budget
 
 Room is dealt out oldest rule first, so any leader gets the same result from no state. A rule that outgrows its room keeps nothing: keeping a part would need a record of which.
 
+## The burst
+
+`MOUNTS=5 bench/variants.sh LAB 'warmed kept'`, alternately on a quiet 32-core machine, with a new seed each time. The program had never run before.
+
+| Job p99, in seconds | First run | The next three |
+|---|---|---|
+| Look-ahead, on warmed files | 5.86 | 3.85, 3.54, 3.77 |
+| No look-ahead, on kept files | 4.13 | 3.81, 3.74, **5.57** |
+
+The medians agree. The slow run wasn't traced. One suspect is the burst's own diff: its changed files come in the lowest class, and a job without look-ahead waits a round trip for each that is late.
+
 ## Wrong guesses
 
 - Room first counted only the stores that answer. Then one reboot of three stores would have taken all protection from a large rule. Silent stores now count, and the others shed if they must.
