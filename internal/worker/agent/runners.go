@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"cmp"
 	"log/slog"
-	"os"
 	"runtime"
 	"time"
 
@@ -93,7 +91,7 @@ func (rs *runners) guide(m *mounted) {
 		if !known || !rs.seats.TryAcquire(1) {
 			return nil
 		}
-		spec := runner.Spec{Master: m.master, User: user, Nice: duty == view.Prelude, Trial: os.Getenv("X_RUNNER")}
+		spec := runner.Spec{Master: m.master, User: user, Nice: duty == view.Prelude}
 		spec.Top, spec.Generation = m.fs.TopHandle()
 		r, err := runner.Start(spec, cores)
 		if err != nil {
@@ -105,9 +103,6 @@ func (rs *runners) guide(m *mounted) {
 		}
 		startedRunners.Inc()
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
-		for range (cmp.Or(len(os.Getenv("X_THREADS")), 8) + 1) / 2 {
-			go m.fs.Push(r.Pushes, view.Ahead{View: m.view})
-		}
 		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
 	})
 }

@@ -50,7 +50,7 @@ var process = helper.Define("farsnap-runner", func(args []string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(maxThreads + 2) // The threads mostly wait, in system calls.
-	c := &crew{errands: bufio.NewReader(os.Stdin), maxWatches: watchShare(), trial: spec.Trial}
+	c := &crew{errands: bufio.NewReader(os.Stdin), maxWatches: watchShare()}
 	c.raised.L = &c.mu
 	for i := range maxThreads {
 		go c.work(i, spec.Nice)
@@ -98,7 +98,6 @@ type crew struct {
 	errands *bufio.Reader
 	threads int // that may work
 
-	trial      string
 	maxWatches int
 	watches    sync.Map                 // of a directory's tree.Ino to func() bool
 	rounds     [maxThreads]atomic.Int64 // odd while that thread is on errands
@@ -161,18 +160,6 @@ func (c *crew) take(thread int, batch []list.Errand) []list.Errand {
 
 // run ignores all results: the kernel remembers them, and the job makes its own call.
 func (c *crew) run(e list.Errand, scratch []byte) {
-	if c.trial == "names" {
-		if _, known := c.watches.LoadOrStore(e.Dir, true); e.ShortDir && !known {
-			listStart(path.Dir(e.Path), scratch)
-		}
-		return
-	} else if c.trial == "push" && e.Task == list.Read && c.watch(e, scratch) {
-		var stat unix.Stat_t
-		if unix.Lstat(e.Path, &stat) == nil {
-			writeNote(pushNote+uint64(e.Part.Start), stat.Ino)
-		}
-		return
-	}
 	if e.Task == list.LookUp || e.Task == list.Read && !c.watch(e, scratch) {
 		_, _ = unix.Readlink(e.Path, scratch) // It looks up any name, and has the kernel keep a link's target.
 		return
@@ -224,7 +211,7 @@ func listStart(dir string, scratch []byte) {
 	}
 }
 
-const noteSize, pushNote = 16, 1 << 63
+const noteSize = 16
 
 func writeNote(key, value uint64) {
 	_, _ = unix.Write(notesFD, native.AppendUint64(native.AppendUint64(make([]byte, 0, noteSize), key), value)) // It fails once the agent has gone.

@@ -10,7 +10,6 @@ package runner
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,14 +47,11 @@ type Spec struct {
 	Master          string // the path of any mount of the view
 	Top, Generation uint64 // of the node of the view's top
 	User            access.User
-	Nice            bool   // its threads have the lowest priority
-	Trial           string // "push" or "names"
+	Nice            bool // its threads have the lowest priority
 }
 
 // Runner is the agent's end of one.
 type Runner struct {
-	Pushes chan [2]uint64 // a node that the kernel has, and an offset
-
 	cmd     *exec.Cmd
 	threads []uint32
 
@@ -72,7 +68,7 @@ type Runner struct {
 
 // Start starts a runner, which takes its threads from what is spare of cores. User needs a group.
 func Start(spec Spec, cores *Cores) (_ *Runner, err error) {
-	r := &Runner{Pushes: make(chan [2]uint64, 1<<15), pace: pace{cores: cores}, notes: -1, dirs: map[uint32]tree.Ino{}, buffer: make([]byte, 64<<10)}
+	r := &Runner{pace: pace{cores: cores}, notes: -1, dirs: map[uint32]tree.Ino{}, buffer: make([]byte, 64<<10)}
 	// The runtime mustn't poll this, or each of the job's reads would wake a thread.
 	if r.watches, err = unix.InotifyInit1(unix.IN_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("inotify_init1", err)
@@ -148,7 +144,7 @@ func (r *Runner) Send(ctx context.Context, errands []list.Errand) error {
 	}
 	r.packed = r.packed[:0]
 	for _, e := range errands {
-		r.packed = appendErrand(r.packed, e, min(threads, cmp.Or(len(os.Getenv("X_THREADS")), maxThreads)))
+		r.packed = appendErrand(r.packed, e, threads)
 	}
 	defer context.AfterFunc(ctx, func() { r.errands.Close() })()
 	_, err := r.errands.Write(r.packed)
@@ -172,13 +168,6 @@ func (r *Runner) News(read func(tree.Link)) {
 		for size := len(notes); size == len(notes); {
 			size, _ = unix.Read(r.notes, notes)
 			for note := range slices.Chunk(notes[:max(size, 0)], noteSize) {
-				if key := native.Uint64(note); key >= pushNote {
-					select {
-					case r.Pushes <- [2]uint64{native.Uint64(note[8:]), key - pushNote}:
-					default:
-					}
-					continue
-				}
 				r.dirs[uint32(native.Uint64(note))] = tree.Ino(native.Uint64(note[8:]))
 			}
 		}
