@@ -104,6 +104,22 @@ has been over it at 3.4, and the front ends at 4.5.
 **A latent stall.** A follower offered to lead only at the very end of its list. One that skips each second file gets there only if a report ends with a file that it reads. With a runner none did,
 and `crowd/cold-front-holds-hydrated-reads.sh` took 32 s for 1.4. A view that skips now offers from near the end.
 
+## Again wasn't short of cores
+
+The roofline above was a wrong guess. Each second's CPU showed 17 to 23 cores idle once the diff had ended, and a trace showed the runner waiting for its job. The job made 6,400 requests of its own,
+at about 0.3 ms each. One mount on the shared machine, unless stated:
+
+| Cause | Change | By itself |
+|---|---|---|
+| The diff renames directories that have 9% of the files. Their blocks stay on the list, but its names led nowhere | The view asks where one file of a missing directory is now (`view/moves.go`) | 2,700 requests and 1.2 s, from 6,400 and 2.2, with at most 64 directories. With 512, runners on quiet read 98% of the bytes, from 80% |
+| A renewed list dropped those files, so every later job strayed and fetched a region of 550 MB | A renewal finds them by their inodes | Such jobs had taken 2.9 and 3.5 s. Only a test shows the cure |
+| The diff filled the cores for a second, and the rule for crowds then kept five runners stopped for up to 1.5 s | What must be spare grows with the square of the machine's views | Not timed alone. Eight threads whatever the load had gained 0.5 s |
+| A front reads its files of over 1 MiB itself, and waited 0.4 ms for zstd at each of 950 blocks | Other cores unpack ahead of a reader that takes blocks in a row | Not timed alone, and no gain shows in the total |
+
+With those and [huge pages](stride.md), on quiet, Again took 2.8 and 3.2 s, and c593eaaa 6.4. A first run took 4.7 and 5.6 s, against 8.9. **Both targets are missed.** A mount still takes 7.5 to 8.4 CPU-seconds.
+Joining, listing and the first read take 0.35 s, and the job's own thread 0.8. The diff and the stores' gathering take 32 CPU-seconds in the first two seconds, so now the cores are the limit, at about 2.2 s.
+Pushing pages was tried for that: see `stride.md`. In a first run, hydration fills the cores until 2.5 s.
+
 ## Names
 
 Each path is coded against the one before, and a segment's are deflated: 216 KB for the burst's 20,900 blocks and 20,200 failed lookups. Only a view that has a runner fetches them.

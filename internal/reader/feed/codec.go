@@ -11,10 +11,10 @@ import (
 // A list's pack is made once for all of its followers, so their number decides what is done to it. Either
 // change costs a store about 8 CPU-seconds for a program of 700 MB. journal/joints.md has the figures.
 const (
-	// From quickCrowd on, frames are sealed with LZ4: a sixth more bytes, and 0.4 s less CPU for each follower.
+	// From quickCrowd on, frames are sealed ForMany: a quarter more bytes, and 0.6 s less CPU for each follower.
 	quickCrowd = 20
 	// From jointCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
-	// A joint has 30% fewer bytes than LZ4, for 0.5 s more CPU.
+	// A joint has a third fewer bytes than those frames, for 0.6 s more CPU.
 	jointCrowd = 128
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
