@@ -97,3 +97,19 @@ time: it made 9,000 changes a second when they were clustered and 5,000 when sca
 | 1.03M scattered, to one file in ten in 38% of the directories | 580 to 720 | 43 | 131; 9 | 2.5; 1.2 |
 
 The source spends far more here than on a synthetic diff of that size. That points to the driver's searches in the kernel, but it wasn't profiled.
+
+## The first scan's disk, and 800M files
+
+The sort's spill stayed whole until the catalog was complete, so the scan peaked at 113 bytes an entry for a catalog of 60. Each merge now punches holes where it has read, except for the blocks that its neighbours read too.
+Freeing only below the lowest unfinished part would lag by 32 parts of 128, and wasn't built. At 25M files, on five cores and ext4, in turn: 113 bytes in 18.3, 17.1 and 16.9 s before, and 64 bytes in 18.1, 17.1 and 17.0 s after.
+
+`bench/large-tree.sh` with 800M synthetic files, once, on a quiet 32-core machine, with the source on its disk and one catalog node in memory:
+
+| | Seconds | Disk, bytes a file: peak; after | Memory | On the link |
+|---|---|---|---|---|
+| Scan | 258 | 64; 60 | 2.4 GiB | |
+| First copy | 153 | 91; 60, at the node | 1.0 GiB | 20.2 GB |
+| Diff of 3M | 9.0 | 60; 60 | | 100 MB |
+
+The scan took four times as long as 400M files had. The disk may be the limit, since it got about 90 GB, but the holes' cost on 32 cores wasn't measured apart.
+A node keeps a transfer's segments until it commits, so that it can resume, and so peaks higher.
