@@ -138,16 +138,8 @@ Each of these 65 changes failed a test, on read-ahead as it was before `columns-
 | The view's lists and fills | Packs; waiting for them; a front's budget; fills; look-ahead never, and always; hydrated only; a fill's budget, spending, room and batches; going on to the stores | `sim` |
 | The cache | Its capacity; protecting unread blocks, and for how long | `view` |
 
-## Joints, relayed listings and cheaper mounts
+## Out of step
 
-A pack's weight now follows its crowd as the real codec does, a listing's bytes come from a store, and a mount's costs are those of a quarter storm on dec6a904. Placement is the product's code.
-Runners are left out: on the storm's full cores they brought 1% of the bytes, so the model says nothing of a few mounts on idle cores.
-
-| Quarter storm | First job | Median | p99 | From the site, over bytes read | A store's MB sent |
-|---|---|---|---|---|---|
-| Measured, two runs | 18.2, 18.6 | 24.6, 24.5 | 33.2, 32.6 | 0.29, 0.23 | 1,170 |
-| Simulated before | 21.3 | 28.4 | 37.3 | 0.43 | 1,710 |
-| Simulated now | 15.8 | 23.2 | 31.5 | 0.26 | 1,180 |
-
-The scenario is `{"Workers":376,"Stores":14,"LinkMBps":97,"Coarse":25,"Listing":1.0,"Diff":11.7}`. The CPU costs and the packs' weight come from the same runs, so only the times test the model.
-It wasn't checked against a full storm, and the tables above are from the old costs.
+The model lacks joint packs, relayed listings and runners. For a quarter storm on dec6a904 it gives 21.3, 28.4 and 37.3 s (first job, median, p99), where two real runs gave 18.4, 24.6 and 32.9.
+The commit "Give the simulator joint packs, relayed listings and today's costs" gave 15.8, 23.2 and 31.5 s, with costs taken from those runs. It was reverted, since
+`TestAFrontSpendsItsFollowersBudgets` then failed in 36 of 400 runs, against none: no fill began. The cause wasn't found, and may be a race in the product that other timing shows.

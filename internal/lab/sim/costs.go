@@ -3,8 +3,6 @@ package sim
 import (
 	"math"
 	"time"
-
-	"farsnap/internal/reader/feed"
 )
 
 // The storm's machines. journal/simulator.md says where each figure comes from.
@@ -21,18 +19,16 @@ const (
 	workerCPUPerByte               = 5e-9 // sent or received
 	storeCPUPerByte                = 7e-9
 	cpuPerServedBlock              = 20e-6
-	cpuPerResealedByte             = 12e-9
-	cpuPerFileRead, cpuPerByteRead = 100e-6, 2.3e-9 // of a reader and the thread that answers it
-	cpuPerListing                  = 0.5
+	cpuPerResealedByte             = 25e-9
+	cpuPerFileRead, cpuPerByteRead = 150e-6, 3.8e-9 // of a reader and the thread that answers it
+	cpuPerListing                  = 0.8
 	sourceTimePerBlock             = 50e-6 // of all its cores
 
 	// agentsPart is the part of a read's CPU that a turn makes nicer.
 	agentsPart = 0.5
 
 	// Lengths on the wire, for a byte of the shared set. Other files don't compress.
-	storedRatio, quickRatio, jointRatio = 1 / 2.8, 0.44, 0.26
-	// listedBytes is what a worker takes in for each second of its listing.
-	listedBytes = 1.5e6
+	storedRatio, packedRatio = 1 / 2.8, 0.44
 
 	lanRoundTrip = 500 * time.Microsecond
 	// coldDelay is the link's round trip, a read at the source and a sync at the store.
@@ -45,17 +41,6 @@ const (
 	// readQuantum is how much CPU a reader uses before it pays, in seconds.
 	readQuantum = 0.02
 )
-
-// packedRatio returns the length on the wire of a byte in a list's pack, which holes don't show.
-func packedRatio(crowd int) float64 {
-	switch {
-	case crowd >= feed.JointCrowd:
-		return jointRatio
-	case crowd >= feed.QuickCrowd:
-		return quickRatio
-	}
-	return storedRatio
-}
 
 // turnWeight returns the weight of a reader and its mount's thread, which take turns to run. Each
 // step of a nice value is worth a factor of 1.25 in Linux.

@@ -147,7 +147,7 @@ func (b *burst) close() {
 func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 	w := &world{
 		files: files, frame: hole, wan: newWAN(files, s.LinkMBps*1e6), byAddress: map[string]*node{},
-		listCalls: map[string]int64{}, fronts: map[*node]bool{}, crowds: map[uint64]int{}, padded: map[*byte][]byte{},
+		listCalls: map[string]int64{}, fronts: map[*node]bool{}, padded: map[*byte][]byte{},
 	}
 	random := rand.New(rand.NewPCG(s.Seed, 4))
 	newMachine := func(count, cpuPerByte float64) *machine {

@@ -54,7 +54,6 @@ type world struct {
 	mu        sync.Mutex
 	listCalls map[string]int64 // by method
 	fronts    map[*node]bool
-	crowds    map[uint64]int   // by list, as the stores were last told
 	padded    map[*byte][]byte // packs, by their first byte
 	arena     []byte
 }
@@ -207,7 +206,7 @@ func (n *node) Fetch(ctx context.Context, from feed.Peer, request *pb.PackReques
 	} else if err != nil {
 		return nil, err
 	}
-	pack = n.world.pad(pack, request.Segment.GetList())
+	pack = n.world.pad(pack)
 	heard(true)
 	if err := parent.send(ctx, n.process, int64(cap(pack)), func() { heard(true) }); err != nil {
 		n.world.abandoned.Add(1)
@@ -219,7 +218,7 @@ func (n *node) Fetch(ctx context.Context, from feed.Peer, request *pb.PackReques
 
 // pad gives a pack of holes the capacity that the real one would have, which is what caches count.
 // Nobody writes to a pack, so their spare capacities overlap, and all workers share one copy.
-func (w *world) pad(pack []byte, list uint64) []byte {
+func (w *world) pad(pack []byte) []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if padded := w.padded[&pack[0]]; padded != nil {
@@ -227,7 +226,7 @@ func (w *world) pad(pack []byte, list uint64) []byte {
 	}
 	length := len(pack)
 	for frame, rest, err := block.Parse(pack); err == nil; frame, rest, err = block.Parse(rest) {
-		length += max(int(wireLength(frame.ID(), packedRatio(w.crowds[list])))-len(frame), 0)
+		length += max(int(wireLength(frame.ID(), packedRatio))-len(frame), 0)
 	}
 	if len(w.arena) < length {
 		w.arena = make([]byte, arenaBytes)
@@ -299,8 +298,6 @@ func (n *node) ask(ctx context.Context, server *node, method string, request pro
 	w.listCalls[path.Base(method)]++
 	if place, placed := answer.(*pb.ListPlace); placed {
 		w.fronts[n] = place.Front
-	} else if blocks, told := answer.(*pb.SegmentBlocks); told {
-		w.crowds[request.(*pb.Segment).List] = int(blocks.GetCrowd())
 	}
 	w.mu.Unlock()
 	server.count(n.process, Load{In: in, Out: out})

@@ -62,7 +62,6 @@ func (w *worker) run() {
 	launched := w.burst.start.Add(w.launch)
 	sleepUntil(w.ctx, launched)
 	w.work(cpuPerListing, 1) // Its time is part of the listing's.
-	w.takeListing()
 	if !sleepUntil(w.ctx, launched.Add(w.listing)) || !w.readShared() {
 		return
 	}
@@ -78,14 +77,6 @@ func (w *worker) run() {
 	}
 	for i := 1; goesOn; i++ {
 		goesOn = r.read(ownFile(w.number, i, size), 0, size)
-	}
-}
-
-// takeListing has a store pass the pages on, where there are more stores than catalog nodes.
-func (w *worker) takeListing() {
-	if stores := w.world.stores; len(stores) > catalogNodes {
-		// If that store has died, a catalog node answers, whose part isn't modelled.
-		_ = stores[w.number%len(stores)].send(w.ctx, w.process, int64(w.listing.Seconds()*listedBytes), func() {})
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 // A list's pack is made once for all of its followers, so their number decides what is done to it. Either
 // change costs a store about 8 CPU-seconds for a program of 700 MB. journal/joints.md has the figures.
 const (
-	// From QuickCrowd on, frames are sealed ForMany: a quarter more bytes, and 0.6 s less CPU for each follower.
-	QuickCrowd = 20
-	// From JointCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
+	// From quickCrowd on, frames are sealed ForMany: a quarter more bytes, and 0.6 s less CPU for each follower.
+	quickCrowd = 20
+	// From jointCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
 	// A joint has a third fewer bytes than those frames, for 0.6 s more CPU.
-	JointCrowd = 128
+	jointCrowd = 128
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
 	recodeWait = heartbeatInterval
@@ -40,9 +40,9 @@ func recipeFor(frames []block.Frame, crowd int) (r recipe) {
 	for _, frame := range frames {
 		r.frames += frame.Checksum()
 	}
-	if crowd >= JointCrowd {
+	if crowd >= jointCrowd {
 		r.codec = joined
-	} else if crowd >= QuickCrowd {
+	} else if crowd >= quickCrowd {
 		r.codec = quick
 	}
 	return r

@@ -35,7 +35,7 @@ func TestAStoreRecodesAPackAgainOnlyIfItsFramesHaveChanged(t *testing.T) {
 	testenv.Synctest(t, func(t *testing.T) {
 		id, text := block.ID{Stub: tree.Stub{Ino: 5, Size: 4000}}, "abcd"
 		r := packer(t, &world{}, func() ([]block.Frame, int) {
-			return []block.Frame{block.Seal(nil, id, bytes.Repeat([]byte(text), 1000), block.Light)}, QuickCrowd
+			return []block.Frame{block.Seal(nil, id, bytes.Repeat([]byte(text), 1000), block.Light)}, quickCrowd
 		})
 		recoded := func() bool {
 			time.Sleep(2 * packLifetime)
@@ -67,7 +67,7 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 		ids, contents[id] = append(ids, id), file
 	}
 	sizes := map[int]int{}
-	for _, crowd := range []int{1, QuickCrowd, JointCrowd} {
+	for _, crowd := range []int{1, quickCrowd, jointCrowd} {
 		var frames []block.Frame
 		for _, id := range ids {
 			frames = append(frames, block.Seal(nil, id, contents[id], block.Fast))
@@ -92,6 +92,6 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 			assert.ErrorIs(t, err, errBadPack)
 		}
 	}
-	assert.Less(t, sizes[1], sizes[QuickCrowd])
-	assert.Less(t, 4*sizes[JointCrowd], sizes[1])
+	assert.Less(t, sizes[1], sizes[quickCrowd])
+	assert.Less(t, 4*sizes[jointCrowd], sizes[1])
 }
