@@ -130,7 +130,27 @@ By the code, a renewal of the sweep's that is under way at the wipe is sent agai
 | Ending the earlier pin at a worker's report | After a restore that nobody saw, the earlier may be the rightful one. Doubt releases no hold |
 | No name opens on an agent's word | It would close what remains, but every running job's next step would be refused after a restore, which works in c593eaaa |
 
-**What remains.** An agent missed the end, and no worker that had the later pin has called. The site then gets the same bytes and messages as if the later pin had never been, so a job that asks by name alone,
+**What remained**, until the next section. An agent missed the end, and no worker that had the later pin has called. The site then gets the same bytes and messages as if the later pin had never been, so a job that asks by name alone,
 on a worker that never had it, gets the earlier tree. One that must rule that out runs `pin NAME --claim SNAPSHOT` before each step.
 
 `e2e/record` and `lab check` now claim by id. The record's judge is unchanged.
+
+## No name opens on an agent's word
+
+That case and [a pin that had just ended](bugs/agent-hands-back-a-just-ended-pin.md) have one cause. An agent that missed an end sends the same bytes as one whose pin is live, so no rule can open the name for one and not for the other.
+The option that was rejected above is therefore the only whole fix. An agent's word now keeps a pin only for those who provably had it:
+
+| Who | Why that is safe |
+|---|---|
+| Open views | They ask by id |
+| A Slurm job that is tied to it | The tie has the id. The name stays closed to others |
+| A Slurm job whose own pin it is, if that was made after the job's submission | No other job can have made it. Its tie is lost if it is newer than the backup |
+| A shell | Its name is random, and used once |
+
+**The cost.** After a restore that nothing vouches for, a running job's next `--pin NAME` is refused until its owner claims the pin. No fault, and no restore that the stores vouch for, changes.
+
+`--afresh` used to join such a pin. Joining would revive an ended one, and ending it would let a script that always passes the flag kill a running job. So it is refused, and names `--claim` and `unpin`.
+Letting the agent's own worker join by name was rejected: the later pin's job may be placed there.
+
+Three tests of `control` asserted that an agent's word opens a name. They now assert the refusal, and the same pin after a claim: `TestAfterARestoreOfEverythingAPinMustBeClaimed`, `TestAfterARestoreANameWaitsForTheAgents` and
+`TestWithEveryDiskLostALivePinsNameGivesNoSecondTree`. So does the control of `stale-agent-claims-an-earlier-pin`, whose trigger now keeps the later pin's worker off.

@@ -1,9 +1,9 @@
 # An agent hands back a pin that has just ended
 
-Open. [The record](../promise-record.md) found it with seed 180010, once claims said which pin they mean. A pin was ended 0.8 s before all catalog nodes and stores were killed and restored. A job still had a view of it,
+[The record](../promise-record.md) found it with seed 180010, once claims said which pin they mean. A pin was ended 0.8 s before all catalog nodes and stores were killed and restored. A job still had a view of it,
 and an agent hears of an end only when it renews, so it handed the pin back. The name could be joined again, and `pin NAME` joined it in place of starting afresh. Script: `e2e/bugs/pins/agent-hands-back-a-just-ended-pin.sh`.
 
-None of these was built:
+[The last of these was built](../claims.md#no-name-opens-on-an-agents-word):
 
 | Option | Its gap or cost |
 |---|---|

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A pin is ended while a view of it is open, and the whole site is restored before that view's agent has renewed.
-# The agent hands the pin back, so its name can be joined again. The control only restarts the site.
+# The agent hands the pin back, which must not open its name. The control only restarts the site.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 btrfs_source 300M

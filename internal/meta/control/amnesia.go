@@ -17,8 +17,8 @@ import (
 // If the stores' copies were lost or restored along with the state, nobody knows which names were
 // made, ended or closed since. The site doesn't try to work that out. It follows two rules:
 //
-//	A named pin from before is unclaimed. Nobody joins it until an agent with a view of it, or its
-//	owner, has claimed it, and it is then private. It keeps its hold until it lapses.
+//	A named pin from before is unclaimed. Nobody joins it by its name until its
+//	owner has claimed it, and it is then private. It keeps its hold until it lapses.
 //
 //	For a pin lifetime, a name is made only on its owner's word, or if it is known to be new.
 //
@@ -146,12 +146,14 @@ func mayBeLost(request *pb.PinRequest, amnesia *pb.Amnesia) bool {
 	return amnesia.GetNamesUnknown() && !request.DespiteRestore && firstUse <= amnesia.Unix
 }
 
-// knownSince reports whether a pin was made or claimed at that revision or later.
+// knownSince reports whether a pin was made, claimed or renewed by an agent at that revision or later.
 func knownSince(pin *pb.Pin, revision int64) bool { return max(pin.Revision, pin.Claimed) >= revision }
 
 // isUnclaimed is false of a pin without a name, which only its own agent can ask for anyway.
+// An agent's word does for a shell's pin, whose random name no other job or pin has had.
 func isUnclaimed(pin *pb.Pin, amnesia *pb.Amnesia) bool {
-	return pin.Name != "" && (!knownSince(pin, amnesia.GetEpoch()) || isOutdated(pin))
+	claimed := max(pin.Revision, pin.Chosen) >= amnesia.GetEpoch() || pin.Shell && knownSince(pin, amnesia.GetEpoch())
+	return pin.Name != "" && (!claimed || isOutdated(pin))
 }
 
 // madeOnItsOwnersWord reports that a pin was made knowing that its name might have a lost one.

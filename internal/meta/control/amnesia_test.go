@@ -79,8 +79,8 @@ func TestAfterARestoreOfEverythingAPinMustBeClaimed(t *testing.T) {
 	n.awaitVouched()
 	_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{Pins: []*pb.Pin{pins["swept"]}, Listed: true})
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"ended", "claimed", "swept", job}, n.unclaimed())
-	n.awaitProblem("4 pins from before a restore are unclaimed")
+	require.ElementsMatch(t, []string{"ended", "viewed", "claimed", "swept", job}, n.unclaimed())
+	n.awaitProblem("5 pins from before a restore are unclaimed")
 
 	n.requireRefused(&pb.PinRequest{Name: "ended"}, "is unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "ended", Afresh: true}, "is unclaimed")
@@ -89,8 +89,8 @@ func TestAfterARestoreOfEverythingAPinMustBeClaimed(t *testing.T) {
 	n.requireRefused(&pb.PinRequest{Name: "never", Claim: "1"}, "left to claim")
 	require.EqualValues(t, 2, n.granted(&pb.PinRequest{Name: "ended", Afresh: true, DespiteRestore: true}).Snapshot.Number)
 	require.Equal(t, pins[job].Id, n.granted(&pb.PinRequest{Name: job, Job: job}).Id)
-	n.granted(&pb.PinRequest{Name: "claimed", Claim: "1"})
 	for _, name := range []string{"viewed", "claimed"} {
+		n.granted(&pb.PinRequest{Name: name, Claim: "1"})
 		require.Equal(t, pins[name].Id, n.granted(&pb.PinRequest{Name: name, Afresh: true, DespiteRestore: true}).Id)
 		n.requireRefused(&pb.PinRequest{Name: "@1001/" + name, Owner: bob}, "isn't shared")
 	}

@@ -12,27 +12,48 @@ import (
 )
 
 // A backup's pin may be an earlier one of its name, so every claim says which pin it means. An owner gives
-// its id or its tree, a Slurm job is tied to its id, and an agent renews it by its id. But an agent may have
-// missed the pin's end. So its word opens no name of which some worker has had a later pin.
+// its id or its tree, and a Slurm job is tied to its id. An agent may have missed the pin's end, so its
+// word opens no name: it only keeps the pin for the jobs that already had it.
 
-// claimFor comes before a request joins a pin, and fails if that must stay unclaimed.
+// claimFor comes before a request joins a pin, and fails if that must be claimed first.
 func claimFor(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest, privileged bool) error {
 	applyAmnesia(pin, getAmnesia(tx))
-	switch own, _ := pb.SplitJob(request.Job); {
+	own, submitted := pb.SplitJob(request.Job)
+	tied := pin.Unclaimed && tieOf(tx, request.Job) == pin.Id
+	switch {
 	case request.Claim != "" && !privileged && !pin.Unclaimed:
 		return status.Errorf(codes.PermissionDenied, "pin %q belongs to %q; only that user or root can claim it", pin.Name, pin.Owner.GetUser())
 	case request.Claim != "" && privileged:
 		if !pin.IsMeantBy(request.Claim, request.Subtree) {
 			return errAnotherPin(pin, request)
 		}
-		pin.Chosen = revision(tx)
 	case !pin.Unclaimed:
 		return nil
-	case !privileged || own != pin.Name || tieOf(tx, request.Job) != pin.Id: // A job speaks only for its own name.
+	case tied && own != pin.Name && inUse(tx, pin):
+		pin.Unclaimed = false // The job goes on, but speaks only for its own name.
+		return nil
+	case !privileged || own != pin.Name:
+		return errUnclaimed(pin)
+	case !tied && (!inUse(tx, pin) || madeBefore(pin, submitted)): // A pin that is handed back has lost its tie.
 		return errUnclaimed(pin)
 	}
-	pin.Unclaimed, pin.Claimed = false, revision(tx)
+	pin.Unclaimed, pin.Claimed, pin.Chosen = false, revision(tx), revision(tx)
 	addPin(tx, pin, lastOfName(tx, pin) == pin.Id)
+	return nil
+}
+
+// inUse reports that an agent has had a view of a pin since the restore, and that no later pin of its name is known.
+func inUse(tx *quorum.Tx, pin *pb.Pin) bool {
+	return knownSince(pin, getAmnesia(tx).GetEpoch()) && !isOutdated(pin)
+}
+
+// endUnclaimed frees a name for --afresh. Scripts repeat that flag, so it ends no running job.
+func endUnclaimed(tx *quorum.Tx, pin *pb.Pin) error {
+	if inUse(tx, pin) {
+		return status.Errorf(codes.FailedPrecondition, "pin %q "+pb.IsUnclaimed+", and a job has had a view of it since the restore; "+
+			"keep it with `farsnap pin %[1]s --claim SNAPSHOT`, or end it first with `farsnap unpin %[1]s`", pin.Name)
+	}
+	end(tx, pin, false)
 	return nil
 }
 

@@ -86,3 +86,37 @@ func TestAnAgentsWordOpensNoNameThatHadALaterPin(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAgentsWordServesOnlyTheJobsThatHadThePin(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	const own, tied, other = "slurm/1001/kestrel/7", "slurm/1001/kestrel/8", "slurm/1001/kestrel/9"
+	const shell = "shell-0123456789ab"
+	backedUp := n.granted(&pb.PinRequest{Name: "backed-up", Job: tied})
+	restore := n.backUpWith(stores[0])
+	lost, jobs, shells := n.pin("lost"), n.granted(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 100)}), n.granted(&pb.PinRequest{Name: shell, Shell: true})
+	n.makeAgain("backed-up") // No worker reports that pin.
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "lost", Caller: alice}))
+	restore()
+	n.publish(1, 2)
+	n.awaitVouched()
+	require.Empty(t, n.renew(backedUp, lost, jobs, shells))
+
+	for _, name := range []string{"backed-up", "lost"} {
+		for _, request := range []*pb.PinRequest{
+			{Name: name}, {Name: name, Afresh: true}, {Name: name, Job: other}, {Like: name, Name: "copy", DespiteRestore: true},
+		} {
+			n.requireRefused(request, pb.IsUnclaimed)
+		}
+		n.requireRefused(&pb.PinRequest{Name: name, Afresh: true, DespiteRestore: true}, "farsnap unpin")
+	}
+	n.requireRefused(&pb.PinRequest{Name: own, Job: pb.JobOf(own, uint64(jobs.CreatedUnix+1))}, pb.IsUnclaimed)
+	require.Equal(t, jobs.Id, n.granted(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 100)}).Id)
+	require.Equal(t, backedUp.Id, n.granted(&pb.PinRequest{Name: "backed-up", Job: tied}).Id)
+	require.Equal(t, shells.Id, n.pin(shell).Id)
+	require.ElementsMatch(t, []string{"backed-up", "lost"}, n.unclaimed())
+	require.Empty(t, n.renew(backedUp, lost), "their views go on")
+
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "lost", Caller: alice}))
+	require.EqualValues(t, 2, n.granted(&pb.PinRequest{Name: "lost", Afresh: true, DespiteRestore: true}).Snapshot.Number)
+}

@@ -65,6 +65,7 @@ func TestFrozen(t *testing.T) {
 				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing, Site: pin.Site, Changed: pin.Changed,
 				Unclaimed: true, LapsesInSeconds: pin.LapsesInSeconds,
 			}), "%v", pin)
+			require.InDelta(t, time.Hour.Seconds(), pin.LapsesInSeconds, 600, "it has its lifetime")
 			require.Greater(t, state.Revision, pin.Revision)
 			require.Equal(t, "live-id", n.granted(&pb.PinRequest{Name: "live", Claim: "live-id"}).Id)
 			n.requireRefused(&pb.PinRequest{Name: "new"}, pb.NamesUnknown)

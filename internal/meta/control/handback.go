@@ -173,7 +173,7 @@ func (n *Node) putBackAll(ctx context.Context, from *testimony) error {
 // pin with a better claim has is left to its agents, and a pin that loses its name here lapses.
 func (t *testimony) putBack(tx *quorum.Tx, pin *pb.Pin) (lost bool) {
 	if live := getPin(tx, pin.Id); live != nil {
-		if (pin.Claimed > live.Claimed || pin.LaterLost > live.LaterLost) && t.prevails(tx) {
+		if (pin.Claimed > live.Claimed || pin.Chosen > live.Chosen || pin.LaterLost > live.LaterLost) && t.prevails(tx) {
 			live.Claimed, live.Chosen, live.LaterLost = max(live.Claimed, pin.Claimed), max(live.Chosen, pin.Chosen), max(live.LaterLost, pin.LaterLost)
 			tx.Put(pinPrefix+live.Id, live)
 		}

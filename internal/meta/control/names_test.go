@@ -35,7 +35,8 @@ func TestAfterARestoreANameWaitsForTheAgents(t *testing.T) {
 
 			n.granted(&pb.PinRequest{Name: "other", DespiteRestore: true})
 			require.GreaterOrEqual(t, time.Since(started), 5*time.Second, "a name was given out before the agents could call")
-			require.Equal(t, lost.Id, n.pin("job").Id)
+			n.requireRefused(&pb.PinRequest{Name: "job", DespiteRestore: true}, pb.IsUnclaimed)
+			require.Equal(t, lost.Id, n.granted(&pb.PinRequest{Name: "job", Claim: "1"}).Id)
 		})
 	}
 }

@@ -102,8 +102,7 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	mayMake := owner == caller || caller == 0 && isSlurmName(name)
 	switch {
 	case pin != nil && request.DespiteRestore && !request.JoinOnly && mayMake && isUnclaimed(pin, getAmnesia(tx)):
-		end(tx, pin, false)
-		return nil, nil
+		return nil, endUnclaimed(tx, pin)
 	case pin != nil:
 		return pin, nil
 	case request.Claim != "":

@@ -461,7 +461,8 @@ func TestWithEveryDiskLostALivePinsNameGivesNoSecondTree(t *testing.T) {
 		requireRefusal(t, err, codes.FailedPrecondition, pb.NamesUnknown)
 	}
 	require.Empty(t, n.renew(running))
-	require.Equal(t, running.Id, n.pin("running").Id)
+	n.requireRefused(&pb.PinRequest{Name: "running"}, pb.IsUnclaimed)
+	require.Equal(t, running.Id, n.granted(&pb.PinRequest{Name: "running", Claim: "1"}).Id)
 }
 
 // A worker of an earlier set-up calls before the first snapshot, and no store has started.

@@ -2637,7 +2637,7 @@ func (x *Restore) GetDismissed() []uint64 {
 }
 
 // Amnesia is the last restore or wipe that nothing vouched for. A named pin from before it is
-// unclaimed until Pin.claimed passes `epoch`, and private until Pin.changed does.
+// unclaimed until Pin.chosen passes `epoch`, and private until Pin.changed does.
 type Amnesia struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                                   // the first revision after the restore
