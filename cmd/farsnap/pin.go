@@ -51,7 +51,7 @@ its jobs last had, or start the name on the newest snapshot with --afresh.`,
 	subtrees := cmd.Flags().StringArray("subtree", nil, "pin only this `directory` of the tree; may be given several times")
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
 	claim := cmd.Flags().String("claim", "", "after a restore, take the pin back if it has this `snapshot` (number or UUID) and --subtree, or this id")
-	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin")
+	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin if no job has it")
 	like := cmd.Flags().String("like", "", "take the snapshot and subtrees of your live pin of this `name`")
 	var lifetime config.Duration
 	cmd.Flags().Var(&lifetime, "for", "keep the pin for this long after its last use, such as 30d")

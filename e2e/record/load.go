@@ -183,7 +183,9 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) boo
 		err := w.ask(forever, ada, answer, args...)
 		try.Who, try.Afresh = w.name, slices.Contains(args, afresh)
 		s.rec.add(try.ended(err))
-		if err != nil && strings.Contains(err.Error(), afresh) {
+		if err != nil && try.Afresh && strings.Contains(err.Error(), "`farsnap unpin "+l.name) {
+			_ = w.ask(forever, ada, nil, "unpin", l.name) // An agent has handed back the name's last pin. The next try shows a failure.
+		} else if err != nil && strings.Contains(err.Error(), afresh) {
 			if kind != "pin" {
 				refusal, err = err, nil
 			} else if !slices.Contains(args, afresh) {

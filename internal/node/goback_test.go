@@ -147,6 +147,7 @@ func TestAPinThatIsHeardOfLateGetsItsTreeBack(t *testing.T) {
 			_, err = c.site.Control().Renew(c.ctx, &pb.RenewRequest{Pins: []*pb.Pin{made.Pin}})
 			require.NoError(t, err)
 			c.jobFor(&pb.PinRequest{Name: long.name, Claim: long.snapshot.UUID.String(), Subtree: []byte("env")})
+			c.jobFor(&pb.PinRequest{Name: late.name, Claim: made.Pin.Id, Subtree: made.Pin.Subtree})
 			for _, j := range []*job{late, long, fresh} {
 				j.readAll()
 			}

@@ -170,6 +170,8 @@ func TestStoresKeepEvacuatedDataWhileWipedCatalogNodesAreCutOff(t *testing.T) {
 	c.link.Heal()
 	c.agent().Resume(pins[0])
 	c.eventually(func(t *assert.CollectT) { assert.NotEmpty(t, c.pins().Pins) })
+	_, err := c.site.Control().Pin(c.ctx, &pb.PinRequest{Id: "claim", Name: job.name, Claim: pins[0].Id, Owner: pins[0].Owner})
+	require.NoError(t, err)
 	job.readAll()
 }
 
