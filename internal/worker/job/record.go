@@ -56,7 +56,10 @@ func (j *Job) writeRecord() error {
 }
 
 func writePaths(file *os.File, parts []*pb.ReadsReply) error {
-	if err := file.Truncate(0); err != nil && !errors.Is(err, unix.EINVAL) { // EINVAL: a pipe or a terminal
+	end := file.Close
+	if stream := streamOf(file); stream != nil { // It has the job's output.
+		file = stream
+	} else if err := file.Truncate(0); err != nil && !errors.Is(err, unix.EINVAL) { // EINVAL: a pipe or a terminal
 		return err
 	}
 	out, nameless := bufio.NewWriter(file), int64(0)
@@ -69,5 +72,16 @@ func writePaths(file *os.File, parts []*pb.ReadsReply) error {
 	if nameless > 0 {
 		fmt.Fprintf(os.Stderr, "farsnap: --record leaves out %d files that also have names in directories which are closed to you\n", nameless)
 	}
-	return errors.Join(out.Flush(), file.Close())
+	return errors.Join(out.Flush(), end())
+}
+
+// streamOf returns standard output or error if the file is that, as /dev/stdout is, and otherwise nil.
+func streamOf(file *os.File) *os.File {
+	own, _ := file.Stat() // nil is the same as no file.
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if info, err := stream.Stat(); err == nil && os.SameFile(own, info) {
+			return stream
+		}
+	}
+	return nil
 }
