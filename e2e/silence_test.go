@@ -117,7 +117,7 @@ func TestAColdImportGetsItsHintWhileItRuns(t *testing.T) {
 	require.NoError(t, j.Wait())
 	text, _ := os.ReadFile(j.log)
 	assert.Equal(t, 1, strings.Count(string(text), "stalled on"), "%s", text)
-	assert.Regexp(t, `^started\n(farsnap: (this job stalled on|still waiting much).*\n)+farsnap: this job waited for .* to cross the link.*\n$`, string(text))
+	assert.Regexp(t, `^(farsnap: still waiting for the destination.*\n)*started\n(farsnap: (this job stalled on|still waiting much).*\n)+farsnap: this job waited for .* to cross the link.*\n$`, string(text))
 
 	metricsOf := func(nodes ...string) (all string) {
 		for _, node := range nodes {

@@ -21,7 +21,7 @@ must within 30 on source takeover destination >/dev/null 2>&1
 echo new >"$W/new/data/version"
 echo results >"$W/new/data/results"
 must snap >/dev/null
-version() { LIMIT=20 on worker-0 run --at "$W/at" -- cat "$W/at/version" 2>&1; }
+version() { LIMIT=20 plainly on worker-0 run --at "$W/at" -- cat "$W/at/version"; }
 [ "$(version)" = new ] || broken "the new source isn't replicated"
 before=$(report .head.number)
 sleep 15 # The destination reclaims the trees that no pin has.

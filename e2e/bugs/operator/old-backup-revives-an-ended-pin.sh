@@ -10,7 +10,7 @@ echo 1 | tee "$DATA/version" >"$DATA/cold"
 describe "$DATA" && node n1 11 "$BOTH" && node n2 12 "$BOTH" && node n3 13 "$BOTH" && worker w1
 init && deploy source n1 n2 n3 w1
 must at w1 wait >/dev/null
-job() { at w1 run --at "$W/at" "${@:2}" -- cat "$W/at/$1" 2>&1 | tail -n 1; }
+job() { plainly at w1 run --at "$W/at" "${@:2}" -- cat "$W/at/$1" | tail -n 1; }
 [ "$(job version --pin nightly)" = 1 ] || broken "the first job"
 stop n1 n2 n3 && must tar -C "$W/var" -cf "$W/backup.tar" n1 n2 n3
 stop source w1

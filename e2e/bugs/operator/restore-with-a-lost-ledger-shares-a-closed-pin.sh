@@ -10,7 +10,7 @@ init && deploy source n1 n2 n3 w1
 must at w1 wait >/dev/null
 other() {
 	FARSNAP_CONFIG=$W/etc/w1/farsnap.toml timeout -k 5 30 setpriv --reuid 65534 --regid 65534 --clear-groups \
-		"$FARSNAP" run --at "$W/at" "$@" -- cat "$W/at/file" 2>&1 | tail -n 1
+		"$FARSNAP" run --at "$W/at" "$@" -- cat "$W/at/file" 2>&1 | plainly cat | tail -n 1
 }
 cd / || broken cd
 must at w1 pin --share set >/dev/null

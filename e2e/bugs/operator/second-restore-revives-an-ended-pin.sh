@@ -8,7 +8,7 @@ echo 1 >"$DATA/version"
 describe "$DATA" && node n1 11 "$BOTH" && node n2 12 "$BOTH" && node n3 13 "$BOTH" && worker w1
 init && deploy source n1 n2 n3 w1
 must at w1 wait >/dev/null
-job() { at w1 run --at "$W/at" "${@:2}" -- cat "$W/at/$1" 2>&1 | tail -n 1; }
+job() { plainly at w1 run --at "$W/at" "${@:2}" -- cat "$W/at/$1" | tail -n 1; }
 [ "$(job version --pin nightly)" = 1 ] || broken "the first job"
 resume() { start n1 n2 n3 && must at w1 run --at "$W/at" -- true 2>/dev/null; }
 back_up() { stop n1 n2 n3 && must tar -C "$W/var" -cf "$W/$1.tar" n1 n2 n3 && resume; }

@@ -23,6 +23,6 @@ sleep 15
 gone "$(cat "$W/pid/source")" && held "the source refuses to start: $(tail -n 1 "$W/log/source.log")"
 publish 5
 LIMIT=30 snapshot 2>/dev/null && replicates=yes
-got=$(for n in 2 3; do LIMIT=30 at w1 run --pin p$n --at "$W/at" -- cat "$W/at/version" 2>&1 | sed 's/.*: //'; done | paste -sd' ')
+got=$(for n in 2 3; do LIMIT=30 plainly at w1 run --pin p$n --at "$W/at" -- cat "$W/at/version" | sed 's/.*: //'; done | paste -sd' ')
 [ "$got" = "2 3" ] && [ -n "${replicates:-}" ] || bug "the pins give '$got', and a new snapshot is applied: ${replicates:-no}. Status: $(problems n1 | sed "s|$W/||g" | paste -sd' ')"
 held "the pins can be read, and replication goes on"

@@ -193,7 +193,7 @@ whole "the evacuated pin's mount" "$W/evacuated" 1
 whole "a named pin's mount" "$W/live" 2
 whole "an unnamed pin's mount" "$W/unnamed" 3
 same "a subtree's mount" "$W/subtree" 3/project
-version() { as "$1" w2 run --at "$W/at" --pin "$2" -- cat "$W/at/version" 2>&1; }
+version() { plainly as "$1" w2 run --at "$W/at" --pin "$2" -- cat "$W/at/version"; }
 [ "$(version $ADA private)" = 2 ] || bug "a user's own pin gives: $(version $ADA private)"
 if first_release && ! control; then # Its pins become private, until their owner shares them.
 	! version $BOB shared >/dev/null || bug "a pin of 0.1.0 gives another user version $(version $BOB shared)"

@@ -32,7 +32,7 @@ func TestNothingCoversAView(t *testing.T) {
 		defer func() { ok(t, r.farsnap(root, "unmount", machine+"/data")) }()
 		write(t, signals+"/go", 0o644, root, nil)
 		assert.Zero(t, job.wait(t))
-		assert.Equal(t, "hello", job.output.String())
+		assert.Equal(t, "hello", waitNotice.ReplaceAllString(job.output.String(), ""))
 	})
 	t.Run("of a job whose path is a link", func(t *testing.T) {
 		machine, signals := emptyDir(t, root), emptyDir(t, alice)
@@ -47,7 +47,7 @@ func TestNothingCoversAView(t *testing.T) {
 		defer func() { ok(t, r.farsnap(root, "unmount", machine+"/data")) }()
 		write(t, signals+"/go", 0o644, root, nil)
 		assert.Zero(t, job.wait(t))
-		assert.Equal(t, "hello", job.output.String())
+		assert.Equal(t, "hello", waitNotice.ReplaceAllString(job.output.String(), ""))
 	})
 	t.Run("of a mount, from above", func(t *testing.T) {
 		inner := r.mount(t, root)

@@ -49,7 +49,7 @@ func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
 	}
 	require.NoError(t, r.Resume("catalog-0"))
 	assert.Zero(t, survivor.wait(t))
-	assert.Equal(t, "hello", survivor.output.String())
+	assert.Equal(t, "hello", waitNotice.ReplaceAllString(survivor.output.String(), ""))
 }
 
 func TestAProcessBehindALookupCanBeKilledWithoutAnAgent(t *testing.T) {
@@ -86,7 +86,7 @@ func TestAProcessBehindALookupCanBeKilledWithoutAnAgent(t *testing.T) {
 	restart()
 	for _, b := range survivors[1:] {
 		assert.Zero(t, b.wait(t))
-		assert.Equal(t, "hello", b.output.String())
+		assert.Equal(t, "hello", waitNotice.ReplaceAllString(b.output.String(), ""))
 	}
 }
 
@@ -118,7 +118,7 @@ func TestAFatalSignalAfterACaughtOneEndsAWaitWithoutAnAgent(t *testing.T) {
 	}
 	restart()
 	assert.Zero(t, survivor.wait(t))
-	assert.Equal(t, "hello\n", survivor.output.String())
+	assert.Equal(t, "hello\n", waitNotice.ReplaceAllString(survivor.output.String(), ""))
 }
 
 func TestARestartRemovesHalfWrittenRecords(t *testing.T) {

@@ -195,7 +195,7 @@ func TestMountAndPins(t *testing.T) {
 		refused(t, r.farsnap(alice, "run", "--at", at, "--subtree=project/out", "true"), "scratch directory")
 		said, err := r.farsnap(alice, "run", "--at", at, "true").CombinedOutput()
 		require.NoError(t, err)
-		assert.Regexp(t, `^farsnap: .*"link" is left out.*\nfarsnap: .*"absent" is left out.*\n$`, string(said))
+		assert.Regexp(t, `^farsnap: .*"link" is left out.*\nfarsnap: .*"absent" is left out.*\n$`, waitNotice.ReplaceAllString(string(said), ""))
 		ok(t, r.farsnap(alice, "unmount", view))
 		assert.Empty(t, mountsBelow(t, view))
 	})

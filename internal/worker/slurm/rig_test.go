@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -268,13 +269,16 @@ func (j *job) open() { write(j.t, j.dir+"/gate", "") }
 
 func (j *job) log() string { return read(j.dir + "/log") }
 
-// awaitLines waits for the job to have printed just these lines, Slurm's own aside.
+// aside matches Slurm's own lines, and what any job hears on a machine that is slow enough.
+var aside = regexp.MustCompile(`^(slurmstepd|srun: |farsnap: (still waiting much|this job waited for))`)
+
+// awaitLines waits for the job to have printed just these lines, those aside.
 func (j *job) awaitLines(want ...string) {
 	j.t.Helper()
 	require.EventuallyWithT(j.t, func(c *assert.CollectT) {
 		var got []string
 		for line := range strings.Lines(j.log()) {
-			if !strings.HasPrefix(line, "slurmstepd") && !strings.HasPrefix(line, "srun: ") {
+			if !aside.MatchString(line) {
 				got = append(got, strings.TrimSpace(line))
 			}
 		}
