@@ -80,10 +80,10 @@ func (rs *runners) guide(m *mounted) {
 			return nil
 		}
 		cores := &rs.cores
-		if duty != view.Help {
+		if duty == view.Lead || duty == view.Prelude {
 			cores = &runner.Cores{Always: true}
 		}
-		if !cores.Always && rs.crowded() {
+		if !cores.Always && rs.crowded() && duty == view.Help {
 			crowded = time.Now()
 			return nil
 		}
