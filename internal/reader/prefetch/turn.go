@@ -12,8 +12,6 @@ const (
 	turnCrowd = 128
 	// tellingHits are enough to show where a program's files are, and what it tries before each.
 	tellingHits = 8
-	// By trailingHits, the other views on a machine have begun too.
-	trailingHits = 1024
 	// A view waits for its turn for turnLifetime at most.
 	turnLifetime = 20 * time.Second
 )
@@ -31,11 +29,6 @@ func (f *Follower) Turn(now time.Time) int {
 
 // LeadsCrowd reports whether the view is a front of a crowd that takes turns.
 func (f *Follower) LeadsCrowd() bool { return f.reports.front && f.crowd >= turnCrowd }
-
-// Trails reports whether the view is in such a crowd, and well along a list that has no front.
-func (f *Follower) Trails() bool {
-	return f.crowd >= turnCrowd && !f.window.live && f.window.hits >= trailingHits
-}
 
 // Idles reports whether the view is in such a crowd, and waits behind a front that waits for the source.
 func (f *Follower) Idles() bool {

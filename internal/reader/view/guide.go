@@ -58,8 +58,6 @@ const (
 	Help Duty = iota
 	// Lead is for the front of a large crowd, none of whom can finish before it.
 	Lead
-	// Finish is Help in a large crowd whose front has ended, so that idle cores are truly spare.
-	Finish
 	// Prelude is for cores that would otherwise idle.
 	Prelude
 )
@@ -76,8 +74,6 @@ func (v *View) Guide(start func(Duty) Runner) {
 			duty = Lead
 		} else if v.preludeDue() {
 			duty = Prelude
-		} else if v.follow.Trails() {
-			duty = Finish
 		}
 		return follows || duty == Prelude || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
 	}

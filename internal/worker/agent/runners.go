@@ -80,10 +80,10 @@ func (rs *runners) guide(m *mounted) {
 			return nil
 		}
 		cores := &rs.cores
-		if duty == view.Lead || duty == view.Prelude {
+		if duty != view.Help {
 			cores = &runner.Cores{Always: true}
 		}
-		if !cores.Always && rs.crowded() && duty == view.Help {
+		if !cores.Always && rs.crowded() {
 			crowded = time.Now()
 			return nil
 		}
