@@ -104,6 +104,7 @@ Each file here records one design decision: the problem, the options with their 
 | [joints](joints.md) | A large crowd gets each pack as one zstd stream; why a follower's CPU didn't fall |
 | [stride](stride.md) | Where 60 mounts' CPU goes; a codec without branches, huge pages, and why pushing pages gains nothing |
 | [turns](turns.md) | On full cores, some jobs are served at a lower priority |
+| [overlap](overlap.md) | A crowd's front always has a runner, followers look up names while they wait, and turns are by view |
 | [starved-crowds](starved-crowds.md) | Timeouts stretch when most nodes lag, so that overload adds little work |
 | [ten-thousand](ten-thousand.md) | Whether the work of a site for each worker stays level up to 10,000 |
 | [trails](trails.md) | A map from each file to the next. *Replaced by reading-lists* |

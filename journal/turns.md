@@ -1,5 +1,7 @@
 # Turns
 
+*Turns are now drawn by view: see [overlap](overlap.md).*
+
 ## The problem
 
 With equal shares every worker finishes the shared files at the same moment, and then 6.3 GB of first reads cross the link
