@@ -189,6 +189,29 @@ func TestADiskThatGivesErrorsIsUsedAgainOnceMended(t *testing.T) {
 	})
 }
 
+func TestErrorsOfThePortersOwnCallsReachTheDrive(t *testing.T) {
+	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
+		porter := r.drives[0].folder.Load().porter
+		var usual unix.Rlimit
+		require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+		require.NoError(t, unix.Prlimit(porter.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: usual.Max}, nil))
+		r.put(sample()...)
+		assert.Zero(t, r.Usage().Blocks)
+		pass(2 * upkeepInterval)
+		assert.Contains(t, r.problem(), unix.EFBIG.Error())
+		require.NoError(t, unix.Prlimit(porter.cmd.Process.Pid, unix.RLIMIT_FSIZE, &usual, nil))
+		pass(upkeepInterval)
+		assert.Empty(t, r.Problems())
+		r.put(sample()...)
+		assert.Equal(t, len(sample()), r.hits(sample()...))
+
+		found, _ := r.find(r.nameOf(sample()[0]))
+		require.NoError(t, found.segment.delete())
+		assert.Zero(t, r.hits(sample()[0]))
+		assert.Contains(t, r.problem(), unix.EBADF.Error())
+	})
+}
+
 func TestOneBadDiskLeavesTheOthersAlone(t *testing.T) {
 	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
 		r.options.Dirs = append(r.options.Dirs, filepath.Join(r.files(labelName)[0], "disk"))
