@@ -41,7 +41,8 @@ func (s *daemon) isLost(destination string, stub tree.Stub) bool {
 
 // rulesOutUnlisted reports whether a stub is lost though snapshots are held that the catalog doesn't list. After a
 // restore those stay for a pin lifetime, but they serve nothing unless a site lends their trees or has pins on them.
-// The stub must be in a tree that is in use: any other may be that of a pin which has yet to be handed back.
+// Such a pin may yet be handed back, so the stub must be in a tree that is in use, and older than a hold that precedes
+// them all. That hold lacks it, and no stub returns.
 func (s *daemon) rulesOutUnlisted(stub tree.Stub) bool {
 	if !s.KnowsAllTreesInUse() {
 		return false
@@ -55,8 +56,22 @@ func (s *daemon) rulesOutUnlisted(stub tree.Stub) bool {
 				trees = trees.With(s.treesLocked(d)...)
 			}
 		}
+		proof := s.lastBeforeUnlistedLocked()
+		trees = slices.DeleteFunc(trees, func(t tree.Snapshot) bool { return t.Number >= proof })
 	})
 	return settled && s.anyHas(trees, stub)
+}
+
+// lastBeforeUnlistedLocked returns the number of the last hold before any that the catalog doesn't list, or zero.
+func (s *daemon) lastBeforeUnlistedLocked() (number uint64) {
+	for _, held := range s.held {
+		i := slices.IndexFunc(s.history, func(t tree.Snapshot) bool { return t.UUID == held.UUID })
+		if i < 0 {
+			break
+		}
+		number = s.history[i].Number
+	}
+	return number
 }
 
 func (s *daemon) anyHas(trees tree.History, stub tree.Stub) bool {
