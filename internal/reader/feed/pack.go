@@ -40,7 +40,7 @@ func (p *Pack) Size() int64 { return int64(cap(p.bytes)) }
 
 // digest is BLAKE3, which takes a third of the time of SHA-256. Every follower hashes every pack.
 func digest(segment list.Segment, signed []byte) (sum [32]byte) {
-	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 2\x00"))
+	name := block.ID{Stub: segment.File}.Append([]byte("farsnap pack 3\x00"))
 	for _, n := range []uint64{segment.List, uint64(segment.From), uint64(segment.To)} {
 		name = binary.BigEndian.AppendUint64(name, n)
 	}
