@@ -174,7 +174,7 @@ func TestAFillBeyondTheCacheGoesOnAsFarAsTheStores(t *testing.T) {
 
 func TestWithoutLookAheadOnlyOpenedFilesCross(t *testing.T) {
 	withRig(t, Scenario{Workers: 2, Files: 5e5, NoLookAhead: true}, func(r rig) {
-		files := r.workers[0].files[:200]
+		files := r.workers[0].files[:1000]
 		r.readAll(0, files)
 		// In another order no list helps, so the second view fills the region from the stores.
 		rand.New(rand.NewPCG(1, 2)).Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })

@@ -18,7 +18,7 @@ const (
 	// A store that has been silent for lostAfter has its part taken by the others.
 	lostAfter = 10 * time.Second
 	// All is checked after checkEvery, or after shedRest if a store has had to evict some.
-	checkEvery, shedRest = 24 * time.Hour, 30 * time.Second
+	checkEvery, shedRest = 24 * time.Hour, 70 * time.Second
 )
 
 // fleet is what the leader knows of the stores.
@@ -112,7 +112,7 @@ func (f *fleet) problems() (problems []*pb.Problem) {
 		if s := f.byName[name]; s.GetShedBytes() != s.shed {
 			problems = append(problems, &pb.Problem{
 				What:   fmt.Sprintf("store %s has had no room for all of its part of what `farsnap keep` keeps", name),
-				Remedy: "give it the capacity of the others, or remove rules; the rest is fetched again within a minute",
+				Remedy: "give it the capacity of the others, or remove rules; the rest is fetched again within two minutes",
 			})
 		}
 	}
