@@ -18,7 +18,9 @@ const (
 	// A store that has been silent for lostAfter has its part taken by the others.
 	lostAfter = 10 * time.Second
 	// All is checked after checkEvery, or after shedRest if a store has had to evict some.
-	checkEvery, shedRest = 24 * time.Hour, 70 * time.Second
+	checkEvery, shedRest = 24 * time.Hour, 10 * time.Minute
+	// A store that has evicted no more of it for shedCalm probably has room again.
+	shedCalm = 65 * time.Second
 )
 
 // fleet is what the leader knows of the stores.
@@ -32,9 +34,9 @@ type fleet struct {
 
 type standing struct {
 	*pb.MarkState
-	heard time.Time
-	lost  bool
-	shed  int64 // when all was last checked
+	heard, lastShed time.Time
+	lost            bool
+	shed            int64 // when all was last checked
 }
 
 // watchStores has all rules checked again whenever a marked block may have been lost, or has other holders.
@@ -75,7 +77,11 @@ func (f *fleet) note(site *pb.Site, states []*pb.MarkState) (due bool) {
 	for i, m := range site.Staying() {
 		s := cmp.Or(f.byName[m.Name], &standing{heard: time.Now()})
 		if state := states[i]; state != nil {
-			due = due || state.Run != s.GetRun() || state.ShedBytes != s.shed && time.Since(f.checked) > shedRest
+			if state.ShedBytes != s.GetShedBytes() {
+				s.lastShed = time.Now()
+			}
+			rested := time.Since(f.checked) > shedRest || time.Since(s.lastShed) > shedCalm
+			due = due || state.Run != s.GetRun() || state.ShedBytes != s.shed && rested
 			s.MarkState, s.heard = state, time.Now()
 		}
 		lost := time.Since(s.heard) > lostAfter
@@ -112,7 +118,7 @@ func (f *fleet) problems() (problems []*pb.Problem) {
 		if s := f.byName[name]; s.GetShedBytes() != s.shed {
 			problems = append(problems, &pb.Problem{
 				What:   fmt.Sprintf("store %s has had no room for all of its part of what `farsnap keep` keeps", name),
-				Remedy: "give it the capacity of the others, or remove rules; the rest is fetched again within two minutes",
+				Remedy: "give it the capacity of the others, or remove rules; the rest is fetched again within ten minutes",
 			})
 		}
 	}
