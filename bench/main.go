@@ -4,7 +4,7 @@
 //
 //	bench [-farsnap BINARY] [-env DIR] ROW[:SYSTEM]...
 //
-// It needs root. docs/performance.md lists the rows.
+// It needs root. docs/internals/benchmark.md lists the rows.
 package main
 
 import (

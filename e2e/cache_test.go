@@ -41,8 +41,15 @@ func (s *site) dataSet(small int) *dataSet {
 	return d
 }
 
+// statusOf returns the status of a worker that has a cache. On a busy machine, its agent can miss the two seconds that `status` waits.
 func (s *site) statusOf(worker string) (report status.Report) {
-	s.RunJSON(&report, worker, "status")
+	for range 3 {
+		if s.RunJSON(&report, worker, "status"); report.DiskCache != nil {
+			return report
+		}
+		s.t.Logf("status lacks the agent's part: %v", report.Problems)
+	}
+	s.t.Fatal("the agent doesn't report")
 	return report
 }
 

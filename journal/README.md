@@ -103,6 +103,8 @@ Each file here records one design decision: the problem, the options with their 
 | [feeds](feeds.md) | Workers pass on packs that a store has signed |
 | [joints](joints.md) | A large crowd gets each pack as one zstd stream; why a follower's CPU didn't fall |
 | [stride](stride.md) | Where 60 mounts' CPU goes; a codec without branches, huge pages, and why pushing pages gains nothing |
+| [pack-codecs](pack-codecs.md) | Each codec for packs timed alone: joints cost a second, and stride gains no time over LZ4 |
+| [burst-timelines](burst-timelines.md) | Where the seconds of five mounts and of Again go, and tunings that showed no gain |
 | [turns](turns.md) | On full cores, some jobs are served at a lower priority |
 | [overlap](overlap.md) | A crowd's front always has a runner, followers look up names while they wait, and turns are by view |
 | [starved-crowds](starved-crowds.md) | Timeouts stretch when most nodes lag, so that overload adds little work |
@@ -138,6 +140,7 @@ Each file here records one design decision: the problem, the options with their 
 | [rerunning](rerunning.md) | A pin's own lifetime, and heirs of evacuated pins |
 | [fleet](fleet.md) | Workers send pulses to one catalog node; a pause stops only the taking of snapshots |
 | [slurm](slurm.md) | A job's first step makes its pin, and a sweep ends it |
+| [kubernetes](kubernetes.md) | A driver without state asks the agent of the node, and a sweep ends the pins of Jobs |
 | [queued-inputs](queued-inputs.md) | The sweep warms a held job's inputs, and then releases it |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
@@ -151,7 +154,8 @@ Each file here records one design decision: the problem, the options with their 
 | [simulator](simulator.md) | What the simulator models, and how near it comes |
 | [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
 | [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |
-| [baseline](baseline.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |
+| [baseline](baseline.md), [earlier-figures](earlier-figures.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |
 | [promise-check](promise-check.md), [promise-record](promise-record.md) | Clients record, and a judge checks afterwards |
 | [manual-against-promises](manual-against-promises.md), [remedies-followed](remedies-followed.md), [upstream-check](upstream-check.md) | The manual against the program, and the code against what it relies on |
 | [flaky-tests](flaky-tests.md) | Why tests failed by chance |
+| [command-driver](command-driver.md) | A driver over the site's program, and how jobs learn of its omissions |

@@ -137,3 +137,37 @@ With `-race`, `GOMAXPROCS=32` and 14 processes on three cores, most runs failed,
 A pass made about three Pebble iterators for each block and store. Once the index is first saved, after 5 s, each opens a table, and under `-race` Pebble records a stack for that. So a slow run got slower.
 Labels and locations are now looked up with one iterator for a batch, and copied frames are read once less. Then 14 of 14 passed, in 47 to 54 s for all of the test's steps.
 The first guess was the test's own polling. It now rests between looks, but that alone cured nothing. No limit was changed.
+
+## A lock that outlived its daemon
+
+`TestEachStartIsJudgedAnew` once failed on a directory's lock. Its rig kills an agent just after its start, waits until it is gone, and starts another.
+The likely cause, found by reading and not reproduced: a child shares its parent's `flock` between `fork` and `exec`, and an agent starts helpers.
+`dirlock.Take` now waits 2 s before it refuses. A POSIX lock isn't inherited, but it wouldn't exclude a daemon of an earlier release.
+
+`TestWarmNeverTakesOnePathForAnother` failed when a part of `TMPDIR` ended in "e". Its tree repeats its own path, which `**/*[eE]` then matched. The glob is narrower now.
+That alone made the test weaker: it passed with a dead link counted twice. A second glob, which matches that link, catches it again.
+
+## On a starved host
+
+**The check blamed an agent that it had killed itself.** Healing a damaged cache may restart the agent, and the judge wasn't told. That kill is now in the record, and excuses only mounts that open until the round ends.
+
+Three more failed when the load was 160 to 275 on 32 cores. In the second run the host also withheld up to half of the cycles.
+
+| Test | What happened | Now |
+|---|---|---|
+| `TestASiteSurvivesAPowerCut`, and ZFS's `TestAnEvacuatedPinOutlivesBothCatalogs` | In the emulated machine, `snapshot` got no answer from the source in time | Unchanged. They passed at a load of 30 |
+| `TestARunnerLeadsAStreamFromTheDiskAndPassesDamage` | `status` had no views, probably since the agent missed its 2 s | The test asks up to three times, and logs why |
+| `TestEveryPromiseHoldsThroughFaults`, seed 1 | Two minutes after a rack came back, its stores were still repairing. No answer was wrong | Unchanged, and **untraced** |
+
+For the last, our guess is that repair rests in proportion to its time, and so never caught up with the copies that readers kept making due. The steps before it took two to four times as long as in a run that passed that fault.
+If so, a site that is short of CPU can stay with one copy of new blocks for as long as that lasts.
+
+`TestARunnerGoesAheadOfAJobOnAList` once counted 401 files as read, of 400, under `--writable`. By the code, a file counts twice if Linux asks for it for both the job and the runner. That wasn't reproduced. The test now allows one such file, which is looser.
+
+`TestAStepAdoptsItsOrphans` printed `grep`'s complaint about a parent that had just exited, which is now silenced.
+
+`TestAJobThatLosesItsViewFails` once saw a heterogeneous `srun` exit with 0, though Slurm had failed the job and marked its first component. The plug-in asked only about the components that `srun` had named to it,
+and we infer that this was just the second. It now asks about the first too, which lists all. The failure wasn't reproduced.
+
+On 953af377, with about half of the cycles withheld, seed 1 failed again after 22 faults: stores were still repairing, and one reader behind a crawling parent took over two minutes. No answer was wrong.
+`closed-folder-of-a-deleted-copy.sh` failed once in that run ("the driver has lost its record of the snapshot"), and held three times afterwards. Neither test was changed.

@@ -23,7 +23,10 @@ when a store has restarted, been damaged, joined or been silent for 10 s, and da
 
 Running `warm`'s matcher again for each touched rule would cost all of `data/**/*.tar` for one new file, and a second matcher would drift from the first.
 So `model/glob` has one hook, which turns each listing and each link into a step. A step watches the names that it has read. A changed entry is given to its listing
-twice, as it was and as it is. A test compares the result with the plain matcher on random histories. Memory follows directories, so a file that is matched twice counts twice.
+twice, as it was and as it is. A test compares the result with the plain matcher on random histories. Memory follows directories, so a file that is matched twice counts twice, unless it has hard links.
+
+`lab check` once needed 98 to 311 MiB for a small tree. Three trees from its mutator showed why: rules counted 7.0, 21 and 74 MiB where `estimate` found 6.6, 8.7 and 7.4, since each hard link counted.
+A rule now remembers up to 65,536 names of files that have several and are 64 KiB or longer, charged as 160 bytes each. The same trees count 6.7, 8.7 and 7.5 MiB. Remembering all long files would also mend paths that overlap, but 40 large data sets would then fill the index.
 
 `bench/keep.sh`, once, with the whole lab on three busy cores: two million files of 8 bytes on btrfs, 60 ms away.
 
@@ -44,7 +47,28 @@ The last two are the time of `keep --list --wait` after `snapshot --wait` has re
 The worst case had been 40% evacuated and half of the rest shared, so the budget is that 70%. Evacuated blocks come first, then marked ones, then what jobs hold. The light jobs that
 [fair eviction](fair-eviction.md) spares now count too. A loop's fixed part doesn't, since it yields to any other job. Rules are promised 40% and marks may take 50%, because hashing is uneven.
 
-Room is dealt out oldest rule first, so any leader gets the same result from no state. A rule that outgrows its room keeps nothing: keeping a part would need a record of which.
+Room was at first dealt out oldest rule first, so that any leader got the same result from no state. But a rule that grew from 1% to 70% then ended another user's that had 54%. Only the last of these was built.
+
+| Option | Trouble |
+|---|---|
+| A rule that grows over another goes to the back of the order | A newcomer who fills their share then ends an old, large rule when that grows by a byte |
+| The leader remembers what each has | The next leader decides otherwise, and terabytes cross for nothing |
+| A rule is promised its size when it is made | That protects nothing of a rule made on an empty directory |
+| **The state records each rule's size plus an eighth; the rest goes oldest first** | Margins take about a ninth of the room. A rule that grows past its margin may find the rest taken |
+
+A rule that outgrows its room keeps nothing: keeping a part would need a record of which.
+
+## After a store sheds
+
+A store without room evicts marked blocks, and only a check of all files brings them back. That check costs every file, and while the store is still crowded it only has the same blocks cross and go again.
+
+| The next check comes | Trouble |
+|---|---|
+| 10 minutes after the last | A store that was crowded for a moment leaves rules failing for that long |
+| 30 s after the last (59d51919), or 70 s | A store that is simply too small has the link and the leader repeat the work at that pace |
+| **Once the store has shed nothing for 65 s**, or else after 10 minutes (ca881442) | A store that is too small is calm between checks, so the work still repeats |
+
+Calm is the leader's only sign that there is room again. 65 s is just over the minute in which `TestAnyLossOfAStoreBringsOneCheck` allows a crowded store no check. No measurement of the three is on record.
 
 ## The burst
 

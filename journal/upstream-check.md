@@ -95,3 +95,94 @@ now, the last as a test that spells the hashes out. Nothing tested the directory
 
 A search for runs of six like lines in the code that isn't generated or a test found 51 pairs. Two were logic, and are merged: the loop over a stream's replies, and the
 survey's call. The rest are declarations of metrics and verbs, or calls with their error checks.
+
+## Ceph, and delegations
+
+These were read in excerpts of public copies and patches, not in one release.
+
+| We rely on | Where | Verdict |
+|---|---|---|
+| ceph-fuse keeps a file's number in the low 48 bits | `FINO_INO`, `make_fake_ino` | Holds, except with faked inode numbers, where the client makes up all of them. It also reuses the top bits of a snapshot that is out of use |
+| Only Ceph has directories named `.snap` | Our `marksOf` | **Wrong.** It now asks for the file system's type, as `kindOf` does |
+| `ceph.snap.btime` is seconds, a dot and nanoseconds | The kernel's `ceph_vxattrcb_snap_btime`, and libcephfs's test | Holds |
+| ctimes, directories' sizes, and zeros from a removed snapshot | `Client.cc` | Read [later](#cephfs), and seen in [runs](cephfs.md) |
+| `removexattr` of an unknown name only takes a file's lock | `__vfs_removexattr_locked` | **Wrong.** It calls `try_break_deleg` before it looks for the name's handler |
+
+So on an NFS server `passLock` recalled the delegation of each `nodatacow` file that a round visited. The call can't go, since without it a write can land in a snapshot.
+But the kernel checks permissions between taking the lock and recalling. So it now asks to remove a `trusted` xattr, from a thread that has set `CAP_SYS_ADMIN` aside. That costs three more system calls for each such file.
+
+Each of these was run once, on Debian's 6.1 in QEMU. The subvolume was exported by NFS 4.1, and a client in another network namespace had a read delegation of one new `nodatacow` file.
+
+| `snapshot --wait` | Before | After |
+|---|---|---|
+| The client is up | 1 s, and the delegation is recalled | 3 s, and it stays |
+| The client's link is down | **94 s** | 2 s, and it stays |
+
+The tests' machines have no NFS server, so their test shows only that the call is refused at that check. Through a read-only mount the file is still opened, which recalls a write delegation as any reader would.
+
+## Layers, caches, codecs and CSI
+
+This reading was beside Debian's Linux 6.12.124 and Ceph 16.2.15, and the Go modules at the versions named. I read only the functions named. Of the stores' new code I read the bays and the writes, not the regrouping.
+
+### Writable layers
+
+| We rely on | Where in Linux | Verdict |
+|---|---|---|
+| An entry's ctime moves only when a job changes that entry | `fs/overlayfs/dir.c`: `ovl_whiteout` | **Wrong**, and lost files |
+| A file whose ctime is older than a copy is whole in that copy | `fs/ext4/file.c`: `ext4_write_checks`, `ext4_llseek` | **Wrong**, and cut files short |
+| `syncfs` makes a kept directory durable | `fs/fuse/inode.c`: `fuse_sync_fs`; `fs/smb/client/cifsfs.c`; `fs/nfs/file.c`: `nfs_file_flush` | **Wrong** on FUSE and SMB. NFS commits at each close |
+| An image keeps the room that was set aside | `drivers/block/loop.c`: `do_req_filebacked` | **Wrong** after `fstrim`: 65 MiB became 10. The manual says so |
+| Without `xino` and redirects, only a directory that replaces another is opaque | `fs/overlayfs/dir.c`: `ovl_create_upper`, `ovl_rename` | Holds for `mkdir`, not for a rename. It shows only after a rebase, and is documented |
+| A copy-up fails on a failed read, and skips only what `SEEK_DATA` calls a hole | `fs/overlayfs/copy_up.c`: `ovl_copy_up_file`; `fs/splice.c` | Holds |
+| A copy-up fails if an ACL can't be had; the job's own ids are checked | `ovl_copy_xattr`, `ovl_copy_acl`; `fs/overlayfs/inode.c`: `ovl_permission` | Hold |
+
+Each of the first three has a test that failed before its fix.
+
+- **Whiteouts are links to one inode.** So removing any file made all earlier removals look new, and the job's end deleted what other jobs had since kept at those paths. The baseline now leaves whiteouts out.
+- **A write sets the ctime only at its start.** If a Slurm step ended during another's long write, the copy took the size so far, and no later copy saw a change: 8 of 16 MiB were kept.
+  A changed file that is open for writing is now copied again, and a read lease tells which those are. The size in the stamp would have missed direct overwrites.
+  The price is a copy of such a file after each step. And an open for writing with `O_NONBLOCK` fails if it falls between the two calls that take and drop the lease.
+- **FUSE passes `syncfs` on only to virtiofs**, and ceph-fuse doesn't wait at a close (`Client::_flush`). So a layer was destroyed while its copy was only in memory.
+  Each file and directory is now synced, except on five file systems that are known not to need it. I didn't measure that cost.
+  The directory driver's `syncfs` of a plain copy has the same gap, and stays. A power cut there should give errors, since the copy's checksums would differ.
+
+Turning discards off through sysfs would keep the image's room. I didn't try it, since the setting belongs to the loop device, which others use next.
+
+### The runner, disks and buffers
+
+The FUSE server uses neither splice nor passthrough.
+
+| We rely on | Where | Verdict |
+|---|---|---|
+| A runner's failed lookup, listing, link, ACL or page isn't cached, and a job that waited behind it asks for itself | `fs/dcache.c`: `d_alloc_parallel`; `fs/fuse/readdir.c`: `fuse_readdir_uncached`; `mm/filemap.c`: `do_read_cache_folio`; `fs/posix_acl.c`: `__get_acl`; `fs/fuse/file.c`: `fuse_readpages_end` | Holds |
+| `EINTR` leaves a cached name in place; only a short reply without an error moves a file's end | `fs/fuse/dir.c`: `fuse_dentry_revalidate`; `fuse_short_read` | Hold. Older kernels weren't read |
+| `F_SETFL` either gives direct I/O or changes nothing | `fs/fcntl.c`: `setfl` | Holds. A worker's cache needs no sync, since each page is checked |
+| No call by path reaches a disk that a store has given up | Pebble 2.1.7, `vfs/errorfs/errorfs.go` | Holds. Only an open file's `Close`, `Prefetch` and `Fd` get through |
+| gRPC frees what it is given to send, and a lent field holds a reference | gRPC 1.85.0, `stream.go`; `mem`: `MaterializeToBuffer`, `NewBuffer` | Hold |
+| LZ4 reads `Level` as a depth, resets a reused compressor, and writes nothing past the output's length | pierrec/lz4 4.1.34, `internal/lz4block`: `block.go`, `decode_amd64.s` | Hold. It does scribble up to that length, which `copyOut` allows for. The ARM decoders weren't read |
+| BLAKE3's `Sum` fills the array that it is given | zeebo/blake3 0.3.0, `api.go` | Holds |
+
+Nothing checks a frame's contents after it is recoded, so I also ran 136,180 blocks of up to 256 KiB through LZ4. Its decoder, with a protected page after its output, and a plain one of mine gave each back.
+A changed byte in each caused no fault. On the same blocks, BLAKE3 agreed with lukechampine.com/blake3 1.4.1, whole and in two writes.
+
+### CephFS
+
+| We rely on | Where | Verdict |
+|---|---|---|
+| Of two renames of the token, only one succeeds, whatever a client has cached | `Client::_rename`; Linux's `ceph_rename`; `Server::rdlock_two_paths_xlock_destdn` | Holds: both clients ask the server, which locks the name |
+| Syncing a directory waits for the server's journal | `client/fuse_ll.cc`: `fuse_ll_fsyncdir`; `Client::_fsync` | Holds |
+| A write moves the ctime, unless that is in the future | `Client.cc`: `_write`, `fill_statx`; `mds/Locker.cc` | Holds, by the writer's clock. The client shows the later of ctime and mtime |
+| A removed snapshot's open file can read as zeros; a directory's size is that of all below it | `Client::_read_sync`, `fill_statx`; Linux's `ceph_getattr` | So it is |
+| `ceph.snap.btime` is the same on all machines; the kernel client's inode numbers have no snapshot in them | `mds/CInode.cc`; `fs/ceph/inode.c` | Hold |
+
+### Kubernetes
+
+These are in Kubernetes 1.34.3's `pkg`, but for the last. None was run for this reading.
+
+| We rely on | Where | Verdict |
+|---|---|---|
+| A pod can't claim another namespace | `volume/csi/csi_mounter.go`: `mergeMap`, `supportsVolumeLifecycleMode` | Holds with our manifest, and with no CSIDriver at all. With `podInfoOnMount` off it can, and the driver can't tell |
+| After `Unavailable` or `Aborted`, the kubelet doesn't assume that nothing is mounted | `volume/csi/csi_client.go`: `isFinalError` | Holds |
+| A restarted kubelet doubts its volumes, so publishing must be repeatable | `kubelet/volumemanager/reconciler/reconstruct.go` | So it is |
+| A missing `subPath` gives no empty directory | `kubelet/kubelet_pods.go` | Holds: the kubelet tries to make it in the view, and fails |
+| A view stays `nosuid,nodev` in a container | runc 1.2.6, `libcontainer/rootfs_linux.go` | **Wrong** for a read-only bind, which clears both. A pod's own image could have a setuid program too |

@@ -70,3 +70,26 @@ An ordinary user tried 22 operations through a layer, on files with modes, ACLs,
 - A layer that was admitted but not yet allocated counted as free space too. Jobs that start together could take a third of the disk in place of a quarter, and more with several users.
   Such a layer now counts as taken. One that is allocated just as the disk is measured may count twice, for that one request.
 - No shell expands `--writable=~/out`, so it made a directory named `~`. It is now refused.
+
+## Third reading: five more faults of kept directories
+
+400 jobs of random operations matched a plain directory before any fix, so that test found nothing. All five came from reading, and each has a test that failed.
+
+| Fault | Fix |
+|---|---|
+| Another step, or a process that outlived the job, renamed a checkpoint during a copy. The walk missed the new name and removed the old, so `DIR` had neither | Walk until no directory has changed, at most four times. Removals from a directory that never rests are put off |
+| A step's copy failed halfway, and the next step undid its changes. They matched the baseline, so `DIR` kept the failed step's contents | The baseline forgets those stamps before the copy |
+| Each copy made all of its directories again. That deleted a file that another job had put in the place of one, and undid its `chmod` | An unchanged directory is left alone |
+| After `chmod u+w d; rm -r d` of a read-only directory, every later job was refused | The replay makes the same `chmod` |
+| Renaming a directory split the hard links that led out of it | All names of such a file are written again |
+
+Freezing the layer would make one walk enough. It wasn't built, since it stalls the other steps, unkillably, for as long as the copy takes.
+
+Seconds from a job's end to that of `run`, after it wrote 10,000 files of 4 KiB. The variants took turns on an overloaded machine, so these are rough. Every run is listed.
+
+| `DIR` on | With `syncfs` alone | With a sync of each file where `syncfs` is in doubt | With the repeated walk too |
+|---|---|---|---|
+| ext4, where no file is synced by itself | 2.6, 5.5, 6.0, 2.4 | 2.9, 3.4, 5.1, 2.3 | 3.0, 2.1 |
+| bindfs over ext4 | 76, 21, 13, 42 | 93, 67, 63, 56 | 78, 45 |
+
+`strace` of bindfs showed 4 ms for each `fsync`, which makes 40 s. Syncing several files at once wasn't tried.

@@ -14,9 +14,10 @@ import (
 )
 
 var pinOutcomes = map[string]string{
-	agent.Made:   "the pin was made just now\n",
-	agent.Joined: "the name was live, so its pin was joined and renewed\n",
-	agent.Afresh: "the name began afresh: its last pin had ended, and earlier jobs may have seen another tree\n",
+	agent.Made:    "the pin was made just now\n",
+	agent.Joined:  "the name was live, so its pin was joined and renewed\n",
+	agent.Afresh:  "the name began afresh: its last pin had ended, and earlier jobs may have seen another tree\n",
+	agent.Claimed: "the pin was claimed and renewed, and jobs can join it\n",
 }
 
 func init() {

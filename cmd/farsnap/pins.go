@@ -77,10 +77,11 @@ func printPins(w io.Writer, pins []agent.PinReport) {
 
 func endOf(p agent.PinReport) string {
 	left := time.Duration(p.LapsesInSeconds) * time.Second
+	ofJob := strings.HasPrefix(p.Name, pb.SlurmPrefix) || p.UID == 0 && strings.HasPrefix(p.Name, pb.KubeJobPrefix)
 	switch {
 	case p.Name == "" && p.IdleSeconds < pb.AbandonedSeconds:
 		return "with its view"
-	case strings.HasPrefix(p.Name, pb.SlurmPrefix) && p.IdleSeconds < pb.AbandonedSeconds:
+	case ofJob && p.IdleSeconds < pb.AbandonedSeconds:
 		return "with its job"
 	}
 	return fmt.Sprintf("in %s (%s), unless used", config.Duration(left).Rough(), time.Now().Add(left).Format("2006-01-02 15:04"))

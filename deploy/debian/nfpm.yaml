@@ -27,4 +27,5 @@ contents:
   - {src: README.md, dst: /usr/share/doc/farsnap/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/farsnap/CHANGELOG.md}
   - {src: deploy/prometheus/farsnap.rules.yml, dst: /usr/share/farsnap/prometheus/farsnap.rules.yml}
+  - {src: deploy/command, dst: /usr/share/farsnap/command, type: tree}
   - {src: deploy/slurm, dst: /usr/share/farsnap/slurm, type: tree}

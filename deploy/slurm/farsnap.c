@@ -36,6 +36,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
 #define SEEN "SLURM_FARSNAP_SEEN"
+#define UNHELD "SLURM_FARSNAP_UNHELD" /* tells the sweep that a job's hold came later, and isn't for its warm */
 #define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has ended */
 #define UNSAVED "farsnap:unsaved" /* likewise, of one whose writes couldn't be copied out */
 #define KEEP_NOTHING "/dev/null" /* the value of a bare --farsnap-writable */
@@ -49,6 +50,10 @@ SPANK_PLUGIN(farsnap, 1)
 enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, WARM, FLAGS };
 
 extern slurm_conf_t slurm_conf;
+
+/* SPANK has no way to read sbatch's own options, but sbatch exports what cli_filter plug-ins use for that. They are weak, since no installed header promises them. */
+extern struct slurm_opt opt __attribute__((weak));
+extern bool slurm_option_isset(struct slurm_opt *, const char *name) __attribute__((weak));
 
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
@@ -129,8 +134,8 @@ static int take_writable(const char *dir)
 		slurm_error("farsnap: --farsnap-writable= is empty or too long; check the variable that it comes from");
 		return -1;
 	}
-	if (*dir == '~') {
-		slurm_error("farsnap: --farsnap-writable: nothing expands ~ there; write the whole path");
+	if (*dir == '~' || *dir == '$' || strstr(dir, "/$")) {
+		slurm_error("farsnap: --farsnap-writable: nothing expands ~ or $ there; write the whole path");
 		return -1;
 	}
 	if (refuse_repeat(WRITABLE, dir) || (*dir != '/' && !getcwd(here, sizeof(here))))
@@ -398,10 +403,25 @@ int slurm_spank_init(spank_t sp, int, char **)
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR) {
 		forget_replayed_flags();
 		unsetenv(variables[WARM]); /* No job inherits that, since it would lift its hold. */
+		unsetenv(UNHELD);
 	}
 	for (int i = 0; i < FLAGS; i++)
 		spank_option_register(sp, &flags[i]);
 	return 0;
+}
+
+/* A heterogeneous job is held if any component is. In doubt, a job counts as held, or it might stay so. */
+static int note_hold(void)
+{
+	static int components;
+	int first = !components++;
+
+	if (!getenv(variables[WARM]) || !&opt || !slurm_option_isset || slurm_option_isset(&opt, "hold"))
+		return unsetenv(UNHELD);
+	if (!first)
+		return 0;
+	slurm_info("farsnap: the job may start before --farsnap-warm has fetched its inputs; add --hold to make it wait");
+	return setenv(UNHELD, "1", 1);
 }
 
 /*
@@ -477,7 +497,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	uint32_t step;
 
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
-		return refuse_bad_flags(sp, argc, argv) ?: submit_flags(sp);
+		return refuse_bad_flags(sp, argc, argv) ?: note_hold() ?: submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	spank_unsetenv(sp, SEEN);
@@ -621,8 +641,11 @@ static int was_ended(uint32_t id, const char *mark)
 	if (slurm_load_job(&jobs, id, SHOW_ALL))
 		return 0; /* No task that has lost its view ends while the controller is down. */
 	for (slurm_job_info_t *job = jobs->job_array; job < jobs->job_array + jobs->record_count; job++)
-		lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) > JOB_COMPLETE &&
-			job->admin_comment && strstr(job->admin_comment, mark);
+		if (job->job_id == id && job->het_job_id && job->het_job_id != id)
+			lost |= was_ended(job->het_job_id, mark); /* srun may name any component, and only the first lists all. */
+		else
+			lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) > JOB_COMPLETE &&
+				job->admin_comment && strstr(job->admin_comment, mark);
 	slurm_free_job_info_msg(jobs);
 	return lost;
 }

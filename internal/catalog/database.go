@@ -56,19 +56,8 @@ func CheckFormat(disk vfs.FS, dir string) error {
 	return nil
 }
 
-// upgrade gives a database of the older format the current name.
-func (c *Catalog) upgrade() error {
-	err := c.fs.Rename(c.fs.PathJoin(c.dir, olderFormatDir), c.fs.PathJoin(c.dir, formatDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return durable.SyncDirWith(c.fs.OpenDir, c.dir)
-}
-
 func (c *Catalog) openDatabase() (*database, error) {
-	if err := c.upgrade(); err != nil {
+	if err := c.migrate(); err != nil {
 		return nil, err
 	}
 	if err := c.emptyScratch(); err != nil {

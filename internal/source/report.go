@@ -88,6 +88,7 @@ func (s *daemon) report() *pb.SourceReport {
 		Link: link, Notes: append(notes, s.publisher.Notes()...), Problems: s.problemsLocked(), Holds: s.retentionLocked().Holds(), TreePath: []byte(TreePath(s.cfg)),
 		PausedUnix:    s.pause.sinceUnix.Load(),
 		CatalogCopied: s.catalogCopiedLocked(),
+		Omissions:     s.audits.Omissions,
 	}
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]
@@ -108,6 +109,8 @@ func TreePath(cfg *config.Source) string {
 	switch {
 	case cfg.Btrfs != nil:
 		return cfg.Btrfs.Subvolume
+	case cfg.Command != nil:
+		return cfg.Command.Tree
 	case cfg.Directory != nil:
 		live, _ := driver.LiveTree(cfg.Directory.Follow)
 		return live
@@ -134,6 +137,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, serve.HungProblems(s.link)...)
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.budgetLocked().ExpiryProblems()...)
+	problems = append(problems, s.auditProblemsLocked()...)
 	problems = append(problems, s.pauseProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})

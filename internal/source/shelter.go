@@ -144,11 +144,15 @@ func (s *daemon) keepGiven(ctx context.Context, number uint64) {
 // keepShelter makes passes until ctx ends, or it must refuse.
 func (s *daemon) keepShelter(ctx context.Context) (refusal error) {
 	st := &s.sheltered
-	for ctx.Err() == nil {
+	for migrated := false; ctx.Err() == nil; {
 		var pass uint64
 		var roll []string
 		s.mu.Update(func() { pass, roll, st.began = st.asked, s.roll, time.Now() })
 		err := s.backup.In(ctx, true, func(dir string) error { return s.shelterPass(ctx, dir) })
+		if err == nil && !migrated {
+			err = s.migrate(ctx, onceSheltered)
+			migrated = err == nil
+		}
 		s.mu.Update(func() {
 			if st.done, st.began = pass, (time.Time{}); !st.made && errors.Is(err, driver.ErrNoShelter) {
 				refusal = refuse(err)
@@ -203,16 +207,10 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 	}
 	err = backup.WithRoom(dir, func() error { return ledger.RaiseGiven(dir, number) })
 	if len(roll) > 0 && !slices.Equal(roll, kept) {
-		err = cmp.Or(err, backup.WithRoom(dir, func() error { return durable.Save(filepath.Join(dir, keptRollFile), rollFormat, roll) }))
-	}
-	if err == nil {
-		s.dropRollBesideConfig()
+		err = cmp.Or(err, backup.WithRoom(dir, func() error { return s.backup.Gate.Save(filepath.Join(dir, keptRollFile), rollFormat, roll) }))
 	}
 	return err
 }
-
-// oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
-const oldNamesFile = ".farsnap-names.json"
 
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error {

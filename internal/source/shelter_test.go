@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,10 +23,13 @@ func withNewDir(t *testing.T, shelter driver.Sheltering) *daemon {
 
 func TestWhatASourceKeptWithoutAShelterMovesThere(t *testing.T) {
 	shelter := t.TempDir()
-	s := withNewDir(t, nil)
+	s := withNewDir(t, shelterIn{dir: shelter})
 	require.NoError(t, durable.Save(s.configPath+".destinations.json", 1, []string{"west #retired=7"}))
 	require.NoError(t, durable.Save(filepath.Join(s.cfg.Dir, ledger.File), 1, map[string]int{"maybe_given": 1003}))
-	require.NoError(t, errors.Join(s.recallUnsheltered(), s.shelterPass(t.Context(), shelter)))
+	ctx, stop := context.WithCancelCause(t.Context())
+	require.NoError(t, errors.Join(s.migrate(ctx, beforeShelter), s.openShelter(ctx, stop)))
+	stop(nil)
+	s.awaitSheltered()
 	require.NoFileExists(t, s.configPath+".destinations.json")
 
 	s = withNewDir(t, nil)
@@ -34,23 +38,26 @@ func TestWhatASourceKeptWithoutAShelterMovesThere(t *testing.T) {
 	require.EqualValues(t, 1003, s.loop.taken)
 }
 
-// answering gives each call the next answer, and the last from then on.
+// answering can't tell whether there is a shelter, until it is sure that there is none.
 type answering struct {
 	driver.Defaults
-	answers []error
+	sure atomic.Bool
 }
 
 func (a *answering) Shelter(context.Context, bool, func(string) error) error {
-	answer := a.answers[0]
-	a.answers = a.answers[min(1, len(a.answers)-1):]
-	return answer
+	if a.sure.Load() {
+		return driver.ErrNoShelter
+	}
+	return errors.New("unmounted")
 }
 
 func TestASourceInDoubtOfItsShelterStartsAndGivesNoNumberIfThereIsNone(t *testing.T) {
-	s := withNewDir(t, &answering{answers: []error{errors.New("unmounted"), driver.ErrNoShelter}})
+	shelter := &answering{}
+	s := withNewDir(t, shelter)
 	ctx, stop := context.WithCancelCause(t.Context())
 	require.NoError(t, s.openShelter(ctx, stop))
 	require.Len(t, s.failures.List(), 1)
+	shelter.sure.Store(true)
 	require.ErrorIs(t, s.recallGiven(t.Context()), driver.ErrNoShelter)
 	<-ctx.Done()
 	require.ErrorContains(t, context.Cause(ctx), NoShelterRemedy)

@@ -127,6 +127,9 @@ func (s *daemon) round(ctx context.Context) error {
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
 		s.loop.allowOlder, s.loop.relisting = false, false
+		if s.audits.Extend(s.history.Newest().Number) {
+			s.saveAuditsLocked()
+		}
 		defer s.refreshLocked()
 		if ctx.Err() == nil {
 			s.loop.ended, s.loop.err, s.loop.outlived = s.loop.begun, err, s.loop.replaced
@@ -236,7 +239,7 @@ func (s *daemon) add(ctx context.Context, next publish.Next) error {
 	s.setActivity(scanning)
 	err := s.publisher.Scan(ctx, next)
 	if err == nil && next.Number == s.catalog.Newest().Number {
-		s.mu.Update(func() { s.setMustScanLocked(false) })
+		s.mu.Update(func() { s.noteScannedLocked(base, next.Snapshot) })
 	}
 	return err
 }

@@ -20,11 +20,11 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
-	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/audit"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -90,8 +90,9 @@ type daemon struct {
 	doubted      map[uuid.UUID]bool // held until every destination gives its word
 	unknownHolds bool               // as of refreshLocked, a hold in doubt is unknown to the catalog
 	unsure       bool               // unsureLocked, as of then
-	audited      uuid.UUID          // held while `farsnap verify` lists it
-	noted        uuid.UUID          // the last offer that the driver was told of
+	audited      uuid.UUID          // held while an audit lists it
+	audits       auditState
+	noted        uuid.UUID // the last offer that the driver was told of
 	contacts     map[string]*contact
 	loop         loopState
 	space        retain.Meter
@@ -124,6 +125,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	}
 	s.files.RulesOut = s.rulesOutUnlisted
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
+	s.link.StillMatch = s.files.StillMatch
 	s.link.IsLost, s.link.PathOf = s.isLost, s.files.PathOf
 	if s.catalog, err = m.openCatalog(s.link); err != nil {
 		return err
@@ -135,10 +137,20 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	s.publisher = publish.New(s.cfg, s.driver, s.catalog)
 	s.driver.UseCatalog(s.publisher.Listing)
 	s.driver.UseGuard(s.floor)
+	if err := s.openAudits(); err != nil {
+		return err
+	}
 	s.dropSpare() // A crash may have left one.
 	defer s.dropSpare()
+	if err := s.pause.load(s.cfg.Dir); err != nil {
+		return err
+	}
 	if r == nil {
 		return s.serve(ctx, listener, team.RegisterAlone)
+	}
+	s.backup.Gate = r.Gate()
+	if err := s.pause.inherit(ctx, r, s.cfg.Dir); err != nil {
+		return err
 	}
 	if s.team, err = m.member.Take(r, s, s.driver, s.link); err != nil {
 		return err
@@ -167,9 +179,6 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	if err := s.guard.Load(s.cfg.Dir); err != nil {
 		return err
 	}
-	if err := s.pause.load(s.cfg.Dir); err != nil {
-		return err
-	}
 	if err := s.findElsewhere(); err != nil {
 		return err
 	}
@@ -177,10 +186,10 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 		return err
 	}
 	s.loop.restoring = len(s.history) == 0 && !s.backsUpEvacuations() // See restoreFirst.
-	s.loop.mustScan = s.hasFlag(rescanFile)
+	s.loop.mustScan = s.hasFlag(rescanFile) || s.audits.Unmended != nil
 	// The roll may lack a retirement. The status shows a failure.
 	s.mu.Update(func() { _ = s.saveRollLocked(s.ledger) })
-	if err := s.recallUnsheltered(); err != nil {
+	if err := s.migrate(ctx, beforeShelter); err != nil {
 		return err
 	}
 	defer s.awaitSheltered()
@@ -189,7 +198,9 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	if err := s.openShelter(ctx, stop); err != nil {
 		return err
 	}
-	s.findUnserved(ctx)
+	if err := s.migrate(ctx, beforeServing); err != nil {
+		return err
+	}
 	if len(s.held) > 0 {
 		s.lastFound = s.held[len(s.held)-1].UUID
 	}
@@ -197,7 +208,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	s.link.Register(server)
 	registerMachines(server)
 	transfer.NewSender(s.catalog, s.paceTree).Register(server, pki.Catalog, pki.Source)
-	verify.Register(server, s.catalog, s, pki.Source)
+	audit.Register(server, s.catalog, s, pki.Source)
 	server.Register(&pb.Comparer_ServiceDesc, serve.NewComparer(&s.files, s.link, s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
@@ -213,6 +224,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
 	tasks.Go(func() { s.watchLoop(ctx) })
+	tasks.Go(func() { s.auditLoop(ctx) })
 	tasks.Go(func() { s.backupLoop(ctx) })
 	tasks.Go(func() { s.backup.Watch(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)

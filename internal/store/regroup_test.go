@@ -47,7 +47,7 @@ func (r *rig) upgrade(hydrated, kept []block.ID, spare int64) {
 		require.NoError(r, err)
 		require.NoError(r, n.cfg.Node.Store.Capacity.Set(fmt.Sprint(d.Stats().Used+spare, " B")))
 		require.NoError(r, d.Close())
-		require.NoError(r, os.Remove(filepath.Join(diskDir(n.cfg.Node), "grouped")))
+		require.NoError(r, os.Remove(filepath.Join(diskDir(n.cfg.Node), "grouped-2")))
 	}
 	r.doom(kept, driver.ErrGone)
 	for _, n := range r.nodes {

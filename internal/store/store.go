@@ -24,9 +24,9 @@ import (
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/sources"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/disk"
@@ -78,8 +78,9 @@ type Store struct {
 
 	roster    atomic.Pointer[roster]
 	known     *knownStores
-	knowsAll  atomic.Bool // no store is missing from both the site and known
-	unlinked  atomic.Bool // the source hasn't answered for timing.linkLost
+	knowsAll  atomic.Bool   // no store is missing from both the site and known
+	changed   chan struct{} // see StateChanged
+	unlinked  atomic.Bool   // the source hasn't answered for timing.linkLost
 	twin      atomic.Pointer[twin]
 	losses    losses
 	suspects  suspects
@@ -143,7 +144,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
-		released: make(chan struct{}, 1),
+		released: make(chan struct{}, 1), changed: make(chan struct{}, 1),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)

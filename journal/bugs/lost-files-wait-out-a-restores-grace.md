@@ -15,3 +15,7 @@ waited for its file's map would keep it from being cleared. Such flights no long
 
 **The seed ran twice since.** The first run broke no promise in 24,752 calls, and its median `EIO` took 35 ms. Its slowest took 68 s, which the judge excused by faults. But it was no pass, since the judge missed two of its own forgeries.
 The second, on a program that also had the cache's porter, passed with 29,826 calls.
+
+**The script failed now and then**, 3 times in 114. I suspected the source's rule above, but each time the store's log said that it was new. A new store calls nothing gone until the catalog nodes have once said that the site is whole.
+It asked after 0.5 s, 1.5 s and so on, up to every 5 s, and the restore came between the first snapshot and its next question. It now also asks whenever its copy of the head and pins changes.
+`new-store-misses-the-whole-site.sh` widens that gap: it ended in `BUG` 3 times of 3 before, and held 3 times of 3 after.

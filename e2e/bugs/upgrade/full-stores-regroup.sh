@@ -48,4 +48,4 @@ settle 5 at cat || bug "the stores don't settle: $(at cat status)"
 for mount in new job; do reads $mount hydrated && reads $mount evacuated; done
 [ "$(cold)" = "$evicted" ] || bug "$(($(cold) - evicted)) hydrated bytes were lost"
 [ $(($(sent) - before)) -lt $((1 << 16)) ] || bug "$(($(sent) - before)) bytes crossed again"
-held "nothing was lost, and $(find "$W/var" -name grouped | wc -l) of 5 full stores have moved all their blocks"
+held "nothing was lost, and $(find "$W/var" -name grouped-2 | wc -l) of 5 full stores have moved all their blocks"

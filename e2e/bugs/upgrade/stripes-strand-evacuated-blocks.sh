@@ -1,6 +1,6 @@
 #!/bin/bash
 # Six stores of dec6a904, which was never released, are upgraded. It placed the blocks of files over 256 KiB in other groups,
-# but its stores count as regrouped, so nothing moves them. The control restarts the same program.
+# so they must be indexed again, and moved. The control restarts the same program.
 #   FARSNAP_DEC6A904=PATH   that commit, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"

@@ -1,3 +1,4 @@
+// Package verify is the client of `farsnap verify`, which has a whole site audited.
 package verify
 
 import (
@@ -17,9 +18,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/catalog/audit"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -129,7 +131,7 @@ func auditDestination(ctx context.Context, cfg *config.Config, request *pb.Audit
 func auditPins(ctx context.Context, s *site.Site, catalogs []*pb.Member) (unanswered []Result) {
 	r := Result{Name: "evacuated", Role: "pins"}
 	for _, m := range catalogs {
-		audit, err := site.Inquire(ctx, site.ReportPatience, pb.NewReplicaClient(s.CatalogNode(m.Address)).AuditPins)
+		found, err := site.Inquire(ctx, site.ReportPatience, pb.NewReplicaClient(s.CatalogNode(m.Address)).AuditPins)
 		switch {
 		case status.Code(err) == codes.Aborted:
 			r.State, r.Detail = Unchecked, status.Convert(err).Message()
@@ -139,9 +141,9 @@ func auditPins(ctx context.Context, s *site.Site, catalogs []*pb.Member) (unansw
 			r.State, r.Detail = Unchecked, fmt.Sprintf("catalog node %s: %s", cmp.Or(m.Name, m.Address), site.WhyNot(ctx, err))
 			unanswered = []Result{r}
 			continue
-		case len(audit.Hurt) > 0:
+		case len(found.Hurt) > 0:
 			r.State = Damaged
-			r.Detail = fmt.Sprintf("no store has some files of %s, such as %q; restart those jobs on new pins", english.Plural(len(audit.Hurt), "pin", ""), audit.Hurt[0])
+			r.Detail = fmt.Sprintf("no store has some files of %s, such as %q; restart those jobs on new pins", english.Plural(len(found.Hurt), "pin", ""), found.Hurt[0])
 		default:
 			return nil
 		}
@@ -166,33 +168,33 @@ func lastOf[M any](stream grpc.ServerStreamingClient[M], err error, see func(*M)
 }
 
 func auditCatalog(ctx context.Context, r Result, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) Result {
-	audit, err := askAuditor(ctx, r.Name, conn, request, progress)
-	return judgeCatalog(ctx, r, request, audit, err)
+	found, err := askAuditor(ctx, r.Name, conn, request, progress)
+	return judgeCatalog(ctx, r, request, found, err)
 }
 
-func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) (audit *pb.CatalogAudit, err error) {
+func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) (found *pb.CatalogAudit, err error) {
 	defer progress.catalog("", nil)
 	_ = site.Persist(ctx, site.ReportPatience, func() error {
 		stream, opening := pb.NewAuditorClient(conn).Audit(ctx, request)
-		if audit, err = lastOf(stream, opening, func(a *pb.CatalogAudit) { progress.catalog(name, a) }); audit != nil {
+		if found, err = lastOf(stream, opening, func(a *pb.CatalogAudit) { progress.catalog(name, a) }); found != nil {
 			return nil // One that has begun isn't repeated, since it may have repaired something.
 		}
 		return err
 	})
-	return audit, err
+	return found, err
 }
 
-func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit *pb.CatalogAudit, err error) Result {
-	r.Snapshots, r.Entries = audit.GetSnapshots(), audit.GetEntries()
+func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, found *pb.CatalogAudit, err error) Result {
+	r.Snapshots, r.Entries = found.GetSnapshots(), found.GetEntries()
 	switch {
-	case audit.GetDamage() != "" && !audit.Repaired && audit.Step == stepRepair && r.Role == "source" && audit.Snapshots > 0:
-		r.State, r.Detail = Damaged, audit.Damage+"; the next snapshot will be listed in full, so take one and verify again"
-	case audit.GetDamage() != "" && !audit.Repaired:
-		r.State, r.Detail = Damaged, audit.Damage+"; it is fetched again once another copy can be reached: see `farsnap status`"
+	case found.GetDamage() != "" && !found.Repaired && found.Step == audit.StepRepair && r.Role == "source" && found.Snapshots > 0:
+		r.State, r.Detail = Damaged, found.Damage+"; the next snapshot will be listed in full, so take one and verify again"
+	case found.GetDamage() != "" && !found.Repaired:
+		r.State, r.Detail = Damaged, found.Damage+"; it is fetched again once another copy can be reached: see `farsnap status`"
 	case err != nil:
 		r.State, r.Detail = Unchecked, site.WhyNot(ctx, err)
-	case audit.GetRepaired():
-		r.State, r.Detail = Repaired, audit.Damage
+	case found.GetRepaired():
+		r.State, r.Detail = Repaired, found.Damage
 	case r.Snapshots == 0:
 		r.State, r.Detail = Sound, "it has no snapshot yet"
 	default:
@@ -206,14 +208,14 @@ func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit
 
 func auditStore(ctx context.Context, name string, store pb.StoreClient, contents bool, progress *Progress) Result {
 	r := Result{Name: name, Role: "store"}
-	var audit *pb.StoreAudit
+	var found *pb.StoreAudit
 	before, err := site.Inquire(ctx, site.ReportPatience, store.Status)
 	if err == nil {
 		stream, opening := store.Verify(ctx, &pb.StoreAuditRequest{Contents: contents})
-		audit, err = lastOf(stream, opening, func(a *pb.StoreAudit) { progress.store(name, a.Bytes, before.UsedBytes) })
+		found, err = lastOf(stream, opening, func(a *pb.StoreAudit) { progress.store(name, a.Bytes, before.UsedBytes) })
 	}
-	r.Blocks, r.Bytes, r.DamagedBlocks, r.RepairedBlocks = audit.GetBlocks(), audit.GetBytes(), audit.GetDamagedBlocks(), audit.GetRepairedBlocks()
-	r.DifferingBlocks, r.UncomparedBlocks = audit.GetDifferingBlocks(), audit.GetNotHeldBlocks()+audit.GetUnreadableBlocks()
+	r.Blocks, r.Bytes, r.DamagedBlocks, r.RepairedBlocks = found.GetBlocks(), found.GetBytes(), found.GetDamagedBlocks(), found.GetRepairedBlocks()
+	r.DifferingBlocks, r.UncomparedBlocks = found.GetDifferingBlocks(), found.GetNotHeldBlocks()+found.GetUnreadableBlocks()
 	progress.store(name, r.Bytes, r.Bytes)
 	r.Detail = fmt.Sprintf("%s blocks, %s", humanize.Comma(r.Blocks), config.Size(r.Bytes))
 	switch lost := r.DamagedBlocks - r.RepairedBlocks; {
@@ -233,10 +235,10 @@ func auditStore(ctx context.Context, name string, store pb.StoreClient, contents
 	if r.DifferingBlocks > 0 {
 		r.Detail += fmt.Sprintf("; %d differed from the source, so jobs have read wrong bytes: restart the agents and the jobs, whose caches may have them (with agent.disk, after `farsnap agent --stop --erase-cache` on all), and verify again", r.DifferingBlocks)
 	}
-	if n := audit.GetNotHeldBlocks(); n > 0 {
+	if n := found.GetNotHeldBlocks(); n > 0 {
 		r.Detail += fmt.Sprintf("; %d not compared, since the source no longer holds their versions", n)
 	}
-	if n := audit.GetUnreadableBlocks(); n > 0 {
+	if n := found.GetUnreadableBlocks(); n > 0 {
 		r.Detail += fmt.Sprintf("; %d not compared, since the source can't read them: see `farsnap status`", n)
 		if r.State != Damaged {
 			r.State = Unchecked

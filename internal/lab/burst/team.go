@@ -15,9 +15,9 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/agent"
 )
 

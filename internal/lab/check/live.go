@@ -22,6 +22,8 @@ const (
 	bulkFiles, bulkSize = 16, 1 << 20
 	// These are long enough for a store to reuse the blocks that a patch leaves alone.
 	patchedFiles, patchedSize = 2, 3 << 19
+	// So many small directories come and go beside them.
+	passingDirs = 4
 	// Each of two trees gets so many operations at first, and then a few at a time.
 	firstMutations, laterMutations = 600, 2
 	smallShare                     = 15
@@ -79,6 +81,7 @@ func (r *rig) populate(live string) error {
 		if err := r.startPatching(bulk); err != nil {
 			return err
 		}
+		r.startTurnover(bulk)
 	}
 	for i, name := range []string{smallTree, "projects"} {
 		dir := filepath.Join(r.live, name)
@@ -131,4 +134,24 @@ func (r *rig) startPatching(dir string) error {
 		return err
 	})
 	return nil
+}
+
+// startTurnover keeps making, renaming and removing small directories in dir, so that a rule on it must follow names too.
+func (r *rig) startTurnover(dir string) {
+	path := func(age string, n int) string { return filepath.Join(dir, fmt.Sprint(age, "-", n)) }
+	turn := func(n int) error {
+		r.liveUse.RLock()
+		defer r.liveUse.RUnlock()
+		err := errors.Join(os.Mkdir(path("new", n), 0o755), os.WriteFile(filepath.Join(path("new", n), "file"), []byte(rand.Text()), 0o644))
+		if n > 0 {
+			err = errors.Join(err, os.Rename(path("new", n-1), path("old", n-1)), os.RemoveAll(path("old", n-passingDirs)))
+		}
+		return err
+	}
+	r.background(func(ctx context.Context) (err error) {
+		for n := 0; err == nil && monitor.Sleep(ctx, interval); n++ {
+			err = turn(n)
+		}
+		return err
+	})
 }

@@ -18,9 +18,9 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/loopdisk"
 	"farsnap/internal/lab/relay"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/console"
 )
@@ -91,6 +91,7 @@ type rig struct {
 
 	overlapping []fault // those that this machine can have beside any other
 
+	underWay   []event         // the faults of this round, which are recorded at its end
 	mayEnd     map[string]bool // processes whose death this round explains
 	unverified string          // a store with flipped bits
 	budgetEnds time.Time

@@ -13,10 +13,10 @@ import (
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // These tests see each part of the prefetch policy, and each budget, from outside a view.
@@ -203,15 +203,20 @@ func TestAFillFromTheStoresStaysWithinItsBudget(t *testing.T) {
 }
 
 func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
-	withRig(t, Scenario{Workers: 8, Files: 1e5}, func(r rig) {
-		var files []*tree.Entry
-		r.layOut(func(t madeTree) {
-			files = append(t.files("%d", 10, 1<<10), t.files("long%d", 900, 4<<20)...)
+	crossed := func(workers int) (link int64) {
+		withRig(t, Scenario{Workers: workers, Files: 1e5}, func(r rig) {
+			var files []*tree.Entry
+			r.layOut(func(t madeTree) {
+				files = append(t.files("%d", 10, 1<<10), t.files("long%d", 900, 4<<20)...)
+			})
+			r.together(func(worker int) { r.readAll(worker, files[:4]) })
+			_, link = r.settled(0)
 		})
-		r.together(func(worker int) { r.readAll(worker, files[:4]) })
-		_, link := r.settled(0)
-		assert.Greater(t, link, int64(1<<30), "the region is 1.3 GB, and one view's budget under half of that")
-	})
+		return link
+	}
+	alone, crowd := crossed(1), crossed(8)
+	assert.Greater(t, crowd, int64(1<<30), "the region is 1.3 GB")
+	assert.Greater(t, crowd, 2*alone, "one view's budget is under half of that")
 }
 
 func TestAViewThatLeavesAListWastesLittle(t *testing.T) {

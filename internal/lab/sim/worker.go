@@ -8,9 +8,9 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -55,6 +55,7 @@ func (w *worker) Pin() *pb.Pin {
 
 func (w *worker) Ended() <-chan struct{}    { return w.ctx.Done() }
 func (w *worker) Waiting(lease.Wait) func() { return func() {} }
+func (w *worker) Wrong() *lease.Wrong       { return nil }
 func (w *worker) Over(context.Context) bool { return false }
 
 // run takes the benchmark's steps. A worker that fails is never ready.

@@ -2,102 +2,15 @@ package storm
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/workload"
 )
-
-// heartbeat is how often a machine says that it lives, and how far its workers are.
-const heartbeat = 200 * time.Millisecond
-
-// step is something that every machine does before any goes on.
-type step string
-
-// The steps, in order. Those from stopped to reported repeat for each round.
-const (
-	arrived    step = "arriving"
-	seeded     step = "seeding"
-	saved      step = "saving the seed"
-	stopped    step = "resetting"
-	nodesUp    step = "starting the nodes"
-	siteServes step = "waiting for the site"
-	prepared   step = "getting ready"
-	running    step = "the burst" // The coordinator ends it.
-	reported   step = "reporting"
-	down       step = "stopping"
-	measured   step = "measuring the network"
-)
-
-// arrival is what a machine sends. Without a Step or an Error it is a heartbeat.
-type arrival struct {
-	Step  step   `json:",omitempty"`
-	Error string `json:",omitempty"`
-
-	Progress *workload.Progress `json:",omitempty"`
-
-	Machine int    `json:",omitempty"` // arrived
-	Options string `json:",omitempty"` // arrived: their hash
-	SavedID string `json:",omitempty"` // arrived
-
-	Leader string `json:",omitempty"` // siteServes
-	Head   uint64 `json:",omitempty"` // siteServes
-
-	Result *result  `json:",omitempty"` // reported
-	Files  []attach `json:",omitempty"` // down
-	Rate   float64  `json:",omitempty"` // measured: bytes a second received
-}
-
-// release is what the coordinator sends to all. Without a Step or an Error it is a
-// heartbeat, which may tell of the faults.
-type release struct {
-	Step  step   `json:",omitempty"`
-	Error string `json:",omitempty"`
-
-	Present Machines `json:",omitempty"`
-	SeedID  string   `json:",omitempty"` // arrived: set if there is to be a seed
-	Head    uint64   `json:",omitempty"` // siteServes
-	// Start is the burst's, and Now is the coordinator's clock.
-	Start, Now time.Time `json:",omitzero"`
-	Floor      bool      `json:",omitempty"` // down
-
-	Victims *burst.Victims `json:",omitempty"`
-}
-
-// conn carries JSON values, and fails when the other end has been silent for too long.
-type conn struct {
-	net.Conn
-	silence time.Duration
-	decoder *json.Decoder
-	sending sync.Mutex
-}
-
-func newConn(raw net.Conn, silence time.Duration) *conn {
-	c := &conn{Conn: raw, silence: silence}
-	c.decoder = json.NewDecoder(c)
-	return c
-}
-
-func (c *conn) Read(p []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(c.silence)) // On a closed one, the read fails too.
-	return c.Conn.Read(p)
-}
-
-// send ignores errors: the end that receives notices the silence.
-func (c *conn) send(value any) {
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	_ = c.SetWriteDeadline(time.Now().Add(c.silence))
-	_ = json.NewEncoder(c.Conn).Encode(value)
-}
 
 // event is an arrival, with the connection that brought it.
 type event struct {
@@ -266,93 +179,4 @@ func (b *barrier) close(err error) {
 	}
 	b.listener.Close()
 	b.stop()
-}
-
-// member is a machine's end of the barrier.
-type member struct {
-	*conn
-	releases chan release
-
-	mu       sync.Mutex
-	progress func() workload.Progress
-}
-
-// join reaches the coordinator and arrives. It calls fail if the run is over for this
-// machine.
-func join(ctx context.Context, o *Options, hello arrival, fail func(error)) (*member, error) {
-	dialing, cancel := context.WithTimeout(ctx, o.Wait)
-	defer cancel()
-	address := o.address(o.Source, barrierPort)
-	var raw net.Conn
-	for {
-		var err error
-		if raw, err = new(net.Dialer).DialContext(dialing, "tcp", address); err == nil {
-			break
-		} else if !monitor.Sleep(dialing, heartbeat) {
-			return nil, fmt.Errorf("the source's machine didn't answer at %s in %v: %w", address, o.Wait, err)
-		}
-	}
-	// The coordinator sends at most the faults and one release unasked.
-	m := &member{conn: newConn(raw, o.Wait), releases: make(chan release, 2)}
-	m.send(hello)
-	go func() {
-		for monitor.Sleep(ctx, heartbeat) {
-			m.send(m.heartbeat())
-		}
-	}()
-	go func() {
-		for {
-			var r release
-			if err := m.decoder.Decode(&r); err != nil {
-				fail(fmt.Errorf("lost the source's machine: %w", err))
-				return
-			} else if r.Error != "" {
-				fail(errors.New(r.Error))
-				return
-			} else if r.Step != "" || r.Victims != nil {
-				select {
-				case m.releases <- r:
-				case <-ctx.Done():
-				}
-			}
-		}
-	}()
-	return m, nil
-}
-
-func (m *member) heartbeat() (a arrival) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.progress != nil {
-		a.Progress = new(m.progress())
-	}
-	return a
-}
-
-// show has the heartbeats carry the workers' progress, or with nil no longer.
-func (m *member) show(progress func() workload.Progress) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.progress = progress
-}
-
-// next returns the coordinator's next word. One that it sent before it went still counts.
-func (m *member) next(ctx context.Context) (release, error) {
-	select {
-	case r := <-m.releases:
-		return r, nil
-	case <-ctx.Done():
-	}
-	select {
-	case r := <-m.releases:
-		return r, nil
-	default:
-		return release{}, context.Cause(ctx)
-	}
-}
-
-// pass arrives at a step, and returns when all have.
-func (m *member) pass(ctx context.Context, a arrival) (release, error) {
-	m.send(a)
-	return m.next(ctx)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -173,8 +174,8 @@ func applyAmnesia(pin *pb.Pin, amnesia *pb.Amnesia) {
 func (n *Node) amnesiaProblems(tx *quorum.Tx, unclaimed []*pb.Pin) (problems []*pb.Problem) {
 	if len(unclaimed) > 0 {
 		problems = append(problems, &pb.Problem{
-			What: fmt.Sprintf("%d pins from before a restore are unclaimed, such as %q of user %q; nobody can join them, and they keep their holds until they lapse",
-				len(unclaimed), unclaimed[0].Name, unclaimed[0].Owner.GetUser()),
+			What: fmt.Sprintf("a restore has left %s unclaimed, such as %q of user %q; nobody can join such a pin, and it keeps its hold until it lapses",
+				english.Plural(len(unclaimed), "pin", ""), unclaimed[0].Name, unclaimed[0].Owner.GetUser()),
 			Remedy: "`farsnap pins` lists them; their owners or root can run `farsnap pin NAME --claim SNAPSHOT`, or `farsnap unpin NAME`",
 		})
 	}

@@ -80,7 +80,7 @@ func TestAfterARestoreOfEverythingAPinMustBeClaimed(t *testing.T) {
 	_, err := retry(n.c.ctx, n.rpc.Renew, &pb.RenewRequest{Pins: []*pb.Pin{pins["swept"]}, Listed: true})
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"ended", "viewed", "claimed", "swept", job}, n.unclaimed())
-	n.awaitProblem("5 pins from before a restore are unclaimed")
+	n.awaitProblem("a restore has left 5 pins unclaimed")
 
 	n.requireRefused(&pb.PinRequest{Name: "ended"}, "is unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "ended", Afresh: true}, "is unclaimed")
@@ -140,6 +140,7 @@ func TestForALifetimeOnlyNamesThatAreKnownToBeNewAreMade(t *testing.T) {
 
 	n.age(50 * time.Minute)
 	require.Equal(t, []string{"idle"}, n.unclaimed())
+	n.awaitProblem("a restore has left 1 pin unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "new"}, pb.NamesUnknown)
 	n.age(15 * time.Minute)
 	require.Empty(t, n.unclaimed())

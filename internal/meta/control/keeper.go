@@ -32,7 +32,6 @@ type keeper struct {
 	wake    chan struct{}
 	tasks   sync.WaitGroup
 	merging sync.Mutex // stores' copies are taken in one at a time, so few are read at all
-	legacy  int64      // the newest copy of format 1 that has been taken in; guarded by merging
 
 	// The rounds' own.
 	pager   pager

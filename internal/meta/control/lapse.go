@@ -187,23 +187,32 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 	if err := n.awaitFollowed(ctx); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(due, batch) {
+	return n.lapseInBatches(ctx, due, func(tx *quorum.Tx, some []*pb.Pin, lapse func(*pb.Pin)) {
+		lost := n.lostUntil(tx)
+		for _, was := range some {
+			// A renewal or an unpin that has come meanwhile wins.
+			switch pin := getPin(tx, was.Id); {
+			case pin == nil || !tooOld(pin, max(renewed(tx, pin.Id), lost)):
+			case lapseIsSeen(tx, pin):
+				lapse(pin)
+			default:
+				pin.Overdue = true
+				tx.Put(pinPrefix+pin.Id, pin)
+			}
+		}
+	})
+}
+
+// lapseInBatches gives choose a transaction for each batch of the pins. Those that it has lapse are logged once that is committed.
+func (n *Node) lapseInBatches(ctx context.Context, pins []*pb.Pin, choose func(tx *quorum.Tx, some []*pb.Pin, lapse func(*pb.Pin))) error {
+	for some := range slices.Chunk(pins, batch) {
 		var lapsed []*pb.Pin
 		if err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 			lapsed = nil
-			lost := n.lostUntil(tx)
-			for _, was := range some {
-				// A renewal or an unpin that has come meanwhile wins.
-				switch pin := getPin(tx, was.Id); {
-				case pin == nil || !tooOld(pin, max(renewed(tx, pin.Id), lost)):
-				case lapseIsSeen(tx, pin):
-					end(tx, pin, true)
-					lapsed = append(lapsed, pin)
-				default:
-					pin.Overdue = true
-					tx.Put(pinPrefix+pin.Id, pin)
-				}
-			}
+			choose(tx, some, func(pin *pb.Pin) {
+				end(tx, pin, true)
+				lapsed = append(lapsed, pin)
+			})
 			return nil
 		}); err != nil {
 			return err

@@ -19,7 +19,7 @@ import (
 	"farsnap/internal/rpc/wire"
 )
 
-// The keys of the state. docs/formats/control.md gives their values.
+// The keys of the state. docs/internals/formats/control.md gives their values.
 const (
 	idKey         = "id"
 	headKey       = "head"

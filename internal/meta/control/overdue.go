@@ -27,22 +27,12 @@ func lapseIsSeen(tx *quorum.Tx, pin *pb.Pin) bool {
 // EndOverdue ends those of the pins that are overdue, because the source or the stores need their room.
 func (n *Node) EndOverdue(ctx context.Context, pins []*pb.Pin) error {
 	overdue := slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return !pin.Overdue })
-	for some := range slices.Chunk(overdue, batch) {
-		var lapsed []*pb.Pin
-		if err := n.member.Do(ctx, func(tx *quorum.Tx) error {
-			lapsed = nil
-			for _, asked := range some {
-				// A restore may have lost the renewal that cleared the mark.
-				if pin := getPin(tx, asked.Id); pin.GetOverdue() && n.unrenewedFor(tx, pin.Id, n.allowance(pin)) {
-					end(tx, pin, true)
-					lapsed = append(lapsed, pin)
-				}
+	return n.lapseInBatches(ctx, overdue, func(tx *quorum.Tx, some []*pb.Pin, lapse func(*pb.Pin)) {
+		for _, asked := range some {
+			// A restore may have lost the renewal that cleared the mark.
+			if pin := getPin(tx, asked.Id); pin.GetOverdue() && n.unrenewedFor(tx, pin.Id, n.allowance(pin)) {
+				lapse(pin)
 			}
-			return nil
-		}); err != nil {
-			return err
 		}
-		logLapsed(lapsed)
-	}
-	return nil
+	})
 }

@@ -74,7 +74,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	} else if reshared {
 		logPin(ctx, "a pin's sharing was changed", pin, request.Owner)
 	}
-	return &pb.PinReply{Pin: pin, Created: created, Source: s.n.source.Load()}, nil
+	return &pb.PinReply{Pin: pin, Created: created, Source: s.n.source.Load().For(pin)}, nil
 }
 
 // findPin returns the live pin that a request repeats or joins, or nil if it may
@@ -120,8 +120,7 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	case request.Afresh || isFree(tx, request, id):
 		return nil, nil
 	}
-	return nil, status.Errorf(codes.FailedPrecondition, "pin %q %s; run `farsnap pin %s` to start it afresh on the newest snapshot",
-		name, howItEnded(tx, id), name)
+	return nil, status.Errorf(codes.FailedPrecondition, "pin %q %s; %s", name, howItEnded(tx, id), pb.BeginAfresh(name))
 }
 
 // isFree reports whether a request may start a name that has no live pin, and leads to that id.
@@ -169,7 +168,7 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 		if privileged {
 			shown = pin.Subtrees().Quoted()
 		}
-		return false, status.Errorf(codes.FailedPrecondition, "pin %q shows %s, not %s; leave out --subtree to join it, or use another name",
+		return false, status.Errorf(codes.FailedPrecondition, "pin %q shows %s, not %s; "+pb.OtherSubtrees,
 			pin.Name, shown, tree.Subtrees(request.Subtree).Quoted())
 	}
 	if !tied && pin.Id != request.Id { // A repeat gets the first call's answer.

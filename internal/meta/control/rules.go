@@ -86,11 +86,25 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 		for _, given := range change.Put {
 			rule, key := proto.CloneOf(given), given.Key()
 			rule.Paths, rule.PathsSize, rule.Made, rule.Changed = nil, int64(len(given.Paths)), cmp.Or(all[key].GetMade(), now), now
+			rule.PromisedBytes = all[key].GetPromisedBytes()
 			tx.Put(rulePrefix+key, rule)
 			tx.Put(rulePathsPrefix+key, wrapperspb.Bytes(given.Paths))
 			all[key] = rule
 		}
 		return cmp.Or(admitRules(all, change.Put), checkReplaced(tx))
+	})
+}
+
+// PromiseRoom sets the pb.Rule.PromisedBytes of those rules that still exist. It wakes nobody, since only a new leader reads them.
+func (n *Node) PromiseRoom(ctx context.Context, bytesByKey map[string]int64) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		for key, bytes := range bytesByKey {
+			if rule := (&pb.Rule{}); tx.Get(rulePrefix+key, rule) {
+				rule.PromisedBytes = bytes
+				tx.Put(rulePrefix+key, rule)
+			}
+		}
+		return checkReplaced(tx)
 	})
 }
 

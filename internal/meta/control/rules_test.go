@@ -42,6 +42,18 @@ func TestALateChangeOfRulesChangesNothing(t *testing.T) {
 	require.Len(t, n.rules().ByKey, 1)
 }
 
+func TestAReplacedRuleKeepsThePromiseThatTheLeaderMade(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	rule := &pb.Rule{Owner: alice, Name: []byte("/env"), PromisedBytes: 99}
+	for _, want := range []int64{0, 7} {
+		require.NoError(t, n.changeRules(&pb.RuleChange{Put: []*pb.Rule{rule}}))
+		require.Equal(t, want, n.rules().ByKey[rule.Key()].PromisedBytes)
+		require.NoError(t, settle(func() error { return n.PromiseRoom(n.c.ctx, map[string]int64{rule.Key(): 7, "gone": 1}) }))
+	}
+	require.Len(t, n.rules().ByKey, 1)
+}
+
 func TestOneUsersRulesLeaveRoomForTheNext(t *testing.T) {
 	all := map[string]*pb.Rule{}
 	fill := func(owner *pb.Owner) (made int) {

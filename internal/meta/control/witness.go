@@ -183,7 +183,7 @@ func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, from *test
 	}
 	k.merging.Lock()
 	defer k.merging.Unlock()
-	if news, err := k.n.hearStore(ctx, from); err != nil || !news || header.Custody == nil && header.Revision <= k.legacy {
+	if news, err := k.n.hearStore(ctx, from); err != nil || !news {
 		return from.ours, err
 	}
 	if from.brief {
@@ -194,9 +194,6 @@ func (k *keeper) recall(ctx context.Context, client pb.WitnessClient, from *test
 	}
 	if err := k.n.takeIn(ctx, from); err != nil {
 		return false, err
-	}
-	if header.Custody == nil {
-		k.legacy = header.Revision
 	}
 	return from.ours, nil
 }

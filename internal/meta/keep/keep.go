@@ -1,6 +1,6 @@
 // Package keep has the stores keep the files of users' rules hydrated, in each new snapshot.
 //
-// Only the rules are stored, in the control state. The leading catalog node matches them against
+// Only the rules and their room are stored, in the control state. The leading catalog node matches them against
 // the head once, and then follows each diff. It has the stores fetch and mark what is new. A
 // store asks it about marked blocks before evicting them, so nothing needs releasing: a block
 // is protected exactly while some rule that has room covers it in the head.
@@ -42,6 +42,7 @@ type Control interface {
 	AwaitRules(ctx context.Context, last control.Rules, limit time.Duration)
 	RulePaths(ctx context.Context, keys []string) (map[string][]byte, error)
 	ChangeRules(ctx context.Context, change *pb.RuleChange) error
+	PromiseRoom(ctx context.Context, bytesByKey map[string]int64) error
 }
 
 // Stores is what store.Keeper does.
@@ -87,7 +88,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 	defer t.running.Wait()
 	k.current.Store(t)
 	context.AfterFunc(ctx, func() { k.current.CompareAndSwap(t, nil) }) // A disk that hangs may keep the rest from ending.
-	for _, task := range []func(context.Context){t.watchRules, t.watchHead, t.watchStores} {
+	for _, task := range []func(context.Context){t.watchRules, t.watchHead, t.watchStores, t.recordPromises} {
 		t.running.Go(func() { task(ctx) })
 	}
 	for {
@@ -217,7 +218,7 @@ func (t *term) adoptLocked(stored control.Rules, paths map[string][]byte) {
 		case r != nil && r.unfit == nil && bytes.Equal(packed, r.packed) && slices.Equal(now.Gids, r.Gids) && bytes.Equal(now.SourcePath, r.SourcePath):
 			r.Rule, rules[key] = now, r // So a script may repeat its `keep` for nothing.
 		case packed != nil:
-			rules[key] = &rule{Rule: now, packed: packed}
+			rules[key] = &rule{Rule: now, packed: packed, promised: now.PromisedBytes, recorded: now.PromisedBytes}
 		}
 	}
 	for key, r := range t.rules {

@@ -3,6 +3,7 @@ package keep
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -74,9 +77,52 @@ func TestNoRuleTakesTheRoomOfOlderOnesOrAllThatIsLeft(t *testing.T) {
 	assert.False(t, fits(2, strings.Repeat("/{.,d/..}", 11)+strings.Repeat("/d/..", 100)+"/none"), "too many lookups")
 	assert.False(t, fits(2, times(4)...))
 	assert.True(t, fits(2, times(3)...))
-	assert.True(t, fits(0, times(2)...))
+	assert.False(t, fits(0, times(2)...), "the others' margins are theirs")
+	assert.True(t, fits(0, "/d"))
 
 	leader.stores.room = 100 * unit
 	settle()
-	assert.Equal(t, 33*unit, leader.taken)
+	assert.Equal(t, 34*unit, leader.taken)
+}
+
+func TestAnOlderRuleDoesNotGrowOverAnotherUsersRoom(t *testing.T) {
+	c, m := openCatalog(t), catalogtest.New(1)
+	older, younger := m.Add(tree.Root, "1", syscall.S_IFREG), m.Add(tree.Root, "2", syscall.S_IFREG)
+	var leader *term
+	lead := func(head tree.Snapshot, promises ...int64) {
+		leader = &term{index: index{catalog: c, snapshot: head, watchers: watchers{}}, stores: fleet{room: 100 << 20}}
+		rules, paths := map[string]*pb.Rule{}, map[string][]byte{}
+		for i, path := range []string{"/1", "/2"} {
+			rules[path] = &pb.Rule{Owner: &pb.Owner{Uid: uint32(1 + i)}, Made: int64(i), PromisedBytes: promises[i]}
+			paths[path] = pb.PackPaths([]string{path})
+		}
+		leader.adoptLocked(control.Rules{ByKey: rules}, paths)
+	}
+	fit := func(olderMiB, youngerMiB int64) []bool {
+		for ino, size := range map[tree.Ino]int64{tree.Root: 0, older: olderMiB << 20, younger: youngerMiB << 20} {
+			f := m.Files[ino]
+			f.Attr.Size, f.Attr.Mode = size, f.Attr.Mode|0o555
+			m.Files[ino] = f
+			m.Overwrite(ino)
+		}
+		require.NoError(t, leader.index.advance(t.Context(), m.Fold(t, c, catalog.Full).Snapshot, time.Hour))
+		for busy := true; busy; {
+			leader.growLocked()
+			leader.fitLocked(t.Context())
+			busy = slices.ContainsFunc(leader.ordered, func(r *rule) bool { return len(r.todo) > 0 })
+		}
+		return []bool{leader.ordered[0].unfit == nil, leader.ordered[1].unfit == nil}
+	}
+	lead(tree.Snapshot{}, 0, 0)
+	assert.Equal(t, []bool{true, true}, fit(1, 50))
+	assert.Equal(t, []bool{true, true}, fit(30, 54))
+	assert.Equal(t, []bool{false, true}, fit(70, 54))
+	lead(leader.index.snapshot, leader.ordered[0].promised, leader.ordered[1].promised)
+	leader.stores.room = 0
+	assert.Equal(t, []bool{false, false}, fit(70, 54), "before the stores are up")
+	leader.stores.room = 100 << 20
+	assert.Equal(t, []bool{false, true}, fit(70, 54), "the next leader")
+	fit(70, 1)
+	assert.Equal(t, []bool{true, true}, fit(70, 1), "a rule that shrinks gives room back")
+	assert.Equal(t, []bool{true, false}, fit(72, 24))
 }

@@ -16,6 +16,8 @@ type rule struct {
 	packed []byte
 	matches
 
+	promised, recorded int64 // see promise.go; the state has the latter
+
 	granted claim       // what it took of the site when it was last counted
 	unfit   *pb.Problem // why it has no room
 	lacked  claim       // what it had come to then
@@ -40,6 +42,7 @@ type matches struct {
 	todo       []*step
 	unsettled  map[*sweep]bool
 	total      tally
+	links      links
 	overflowed bool
 	memory     int64
 	unfetched  []piece
@@ -102,7 +105,7 @@ func (x *index) take(r *rule) (files []file, err error) {
 }
 
 func (r *rule) report() *pb.RuleReport {
-	report := &pb.RuleReport{Rule: r.Rule, State: pb.RuleState_RULE_STATE_KEPT, Files: r.total.files, Bytes: r.total.bytes, FetchedBytes: r.fetched}
+	report := &pb.RuleReport{Rule: r.Rule, State: pb.RuleState_RULE_STATE_KEPT, Files: r.total.files, Bytes: r.distinct().bytes, FetchedBytes: r.fetched}
 	switch failure := cmp.Or(r.failure, r.stalled); {
 	case r.unfit != nil:
 		report.State, report.Problem, report.Files, report.Bytes = pb.RuleState_RULE_STATE_UNFIT, r.unfit, 0, 0

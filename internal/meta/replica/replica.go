@@ -22,9 +22,9 @@ import (
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/evacuate"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/sources"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store"
@@ -42,20 +42,21 @@ const (
 // Replica is one catalog node's part in replication.
 type Replica struct {
 	pb.UnimplementedReplicaServer
-	cfg      *config.Config
-	id       *wire.Identity
-	catalog  *catalog.Catalog
-	control  *control.Node // nil on a mirror, as stores and source are
-	mirrored *site.Site    // on a mirror only
-	site     *site.Site    // on a voter only
-	files    *timedfs.FS   // the catalog's, on a voter only
-	stores   evacuate.Stores
-	auditing sync.Mutex
-	receiver *transfer.Receiver
-	source   *remote
-	finder   *sources.Finder
-	treePath treePath
-	echoes   echoes
+	cfg       *config.Config
+	id        *wire.Identity
+	catalog   *catalog.Catalog
+	control   *control.Node // nil on a mirror, as stores and source are
+	mirrored  *site.Site    // on a mirror only
+	site      *site.Site    // on a voter only
+	files     *timedfs.FS   // the catalog's, on a voter only
+	stores    evacuate.Stores
+	auditing  sync.Mutex
+	receiver  *transfer.Receiver
+	source    *remote
+	finder    *sources.Finder
+	treePath  treePath
+	omissions omissions
+	echoes    echoes
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, readerFailure, stuck trouble.Log
@@ -146,6 +147,11 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	r.finder, r.machines = finder, finder.Machines()
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)
+	if err := r.omissions.open(cfg.Node.Dir); err != nil {
+		return r, err
+	} else if known := r.omissions.all(); len(known) > 0 { // The first call to the source may take long to fail.
+		node.NoteSource(&pb.SourceNews{Omissions: known})
+	}
 	return r, r.treePath.open(cfg.Node.Dir)
 }
 
@@ -173,7 +179,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.omissions.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
 }
 

@@ -114,7 +114,10 @@ func (r *Replica) watchSource(ctx context.Context) {
 		ownNewest.Set(float64(r.history.Newest().Number))
 		lagSeconds.Set(r.lagLocked().Seconds())
 		if r.mirrored == nil {
-			r.control.NoteSource(&pb.SourceNews{Newest: r.report.GetNewest(), Unreachable: err != nil, ServesReads: servesReads, Paused: r.report.GetPausedUnix() != 0})
+			r.control.NoteSource(&pb.SourceNews{
+				Newest: r.report.GetNewest(), Unreachable: err != nil, ServesReads: servesReads, Paused: r.report.GetPausedUnix() != 0,
+				Omissions: r.omissions.all(),
+			})
 		}
 		r.mu.Unlock()
 	}
@@ -130,6 +133,7 @@ func (r *Replica) askForReport(ctx context.Context) (*pb.SourceReport, error) {
 	if err == nil && asked.After(r.report.asked) {
 		r.report = sourceReport{report, asked}
 		r.treePath.note(report.TreePath)
+		r.omissions.note(report.Omissions, r.history)
 	}
 	return report, err
 }

@@ -22,8 +22,8 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (
@@ -181,11 +181,12 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	}
 	l := m.begin(reply.Pin, r.Name == "")
 	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
+	l.RecallWrong(reply.Source.GetOmissions()...)
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && like == "" && number < floor {
 		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
 	} else if r.Subtree != "" && len(request.Subtree) == 0 && len(reply.Pin.Subtree) > 0 { // The site takes the top for no subtree.
-		err = fmt.Errorf("pin %q shows a subtree, not the whole tree; leave out --subtree to join it, or use another name", reply.Pin.Name)
+		err = fmt.Errorf("pin %q shows a subtree, not the whole tree; "+pb.OtherSubtrees, reply.Pin.Name)
 	} else {
 		err = m.highWater.raise(number)
 	}
@@ -211,7 +212,7 @@ func (m *Manager) Resume(pin *pb.Pin) *Lease {
 }
 
 func (m *Manager) begin(pin *pb.Pin, ends bool) *Lease {
-	l := &Lease{manager: m, pin: pin, ends: ends}
+	l := &Lease{manager: m, pin: pin, ends: ends, moreWrong: make(chan struct{}, 1)}
 	l.live, l.end = context.WithCancel(context.Background())
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -277,6 +278,7 @@ func (m *Manager) renew(ctx context.Context, tellMark bool) error {
 	defer m.mu.Unlock()
 	m.source = reply.GetSource()
 	for l := range m.leases {
+		l.hearLocked(m.source.GetOmissions())
 		if slices.Contains(reply.GetEnded(), l.pin.Id) {
 			l.end()
 			delete(m.leases, l)
@@ -315,6 +317,10 @@ type Lease struct {
 	live    context.Context
 	end     context.CancelFunc
 	asked   atomic.Pointer[time.Time] // by Over
+
+	wrong        atomic.Pointer[Wrong]
+	wrongAtFirst *Wrong
+	moreWrong    chan struct{}
 }
 
 // Pin returns the pin, which the caller must not change.

@@ -12,8 +12,8 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (
@@ -28,6 +28,8 @@ const (
 func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	if offset < 0 || !file.IsRegular() {
 		return 0, fs.ErrInvalid
+	} else if v.lease.Wrong().File(file.Ino) {
+		return 0, lease.ErrWrong
 	}
 	var n int
 	err := v.relisted.try(file, func(file *tree.Entry) (err error) {

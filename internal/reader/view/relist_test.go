@@ -15,8 +15,8 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // listedAgain is a site with one file, and a lease of it. It refuses any other stub, or lets it wait.
@@ -48,6 +48,7 @@ func (s *listedAgain) Latest() *pb.Site          { return nil }
 func (s *listedAgain) Pin() *pb.Pin              { return &pb.Pin{} }
 func (s *listedAgain) Ended() <-chan struct{}    { return nil }
 func (s *listedAgain) Waiting(lease.Wait) func() { return func() {} }
+func (s *listedAgain) Wrong() *lease.Wrong       { return nil }
 func (s *listedAgain) Over(context.Context) bool { return false }
 
 type noLists struct{ pb.ListsClient }

@@ -31,6 +31,7 @@ type ViewRequest struct {
 	Shell            bool                   `protobuf:"varint,6,opt,name=shell,proto3" json:"shell,omitempty"`                                          // the site's idle limit applies
 	Borrower         *Borrower              `protobuf:"bytes,7,opt,name=borrower,proto3" json:"borrower,omitempty"`                                     // for Borrow, by root only: whom to take for the caller
 	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                               // for Mount: a UUID by which a repeated call finds the mount that it has made
+	Disarm           bool                   `protobuf:"varint,9,opt,name=disarm,proto3" json:"disarm,omitempty"`                                        // for Mount: show no setuid bits or file capabilities, since copies of the mount may lose nosuid
 	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
 	Record           bool                   `protobuf:"varint,16,opt,name=record,proto3" json:"record,omitempty"`                                       // for Borrow: note which files are read
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v2.Sharing" json:"sharing,omitempty"`             // for Pin
@@ -128,6 +129,13 @@ func (x *ViewRequest) GetUse() string {
 		return x.Use
 	}
 	return ""
+}
+
+func (x *ViewRequest) GetDisarm() bool {
+	if x != nil {
+		return x.Disarm
+	}
+	return false
 }
 
 func (x *ViewRequest) GetWritable() *Writable {
@@ -271,7 +279,7 @@ type ViewGrant struct {
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
 	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
 	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`       // the id of the writable layer, if one was asked for
-	Outcome       string   `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`   // for Pin: "made", "joined" or "afresh"
+	Outcome       string   `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`   // for Pin: "made", "joined", "claimed" or "afresh"
 	Records       bool     `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`  // as was asked
 	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // for the user
 	unknownFields protoimpl.UnknownFields
@@ -884,7 +892,7 @@ var File_farsnap_v2_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v2/agent.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xb1\x04\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x17farsnap/v2/layers.proto\"\xc9\x04\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -894,7 +902,8 @@ const file_farsnap_v2_agent_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v2.BorrowerR\bborrower\x12\x10\n" +
-	"\x03use\x18\b \x01(\tR\x03use\x120\n" +
+	"\x03use\x18\b \x01(\tR\x03use\x12\x16\n" +
+	"\x06disarm\x18\t \x01(\bR\x06disarm\x120\n" +
 	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v2.WritableR\bwritable\x12\x16\n" +
 	"\x06record\x18\x10 \x01(\bR\x06record\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v2.SharingR\asharing\x12%\n" +

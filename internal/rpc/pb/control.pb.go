@@ -858,6 +858,7 @@ type SourceNews struct {
 	Unreachable   bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	ServesReads   bool                   `protobuf:"varint,10,opt,name=serves_reads,json=servesReads,proto3" json:"serves_reads,omitempty"` // though it is unreachable, since only the machine that takes snapshots is
+	Omissions     []*Omission            `protobuf:"bytes,11,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +921,142 @@ func (x *SourceNews) GetServesReads() bool {
 	return false
 }
 
+func (x *SourceNews) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+// Omission is what an audit at the source has found some snapshots to have wrong.
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"` // the snapshots' numbers
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Names         []*WrongName           `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	Whole         bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"` // the names are too many, or can't be told
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Omission) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Omission) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Omission) GetNames() []*WrongName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Omission) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+type WrongName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Parent        uint64                 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"` // as the snapshots have it, or 0 if they lack the name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongName) Reset() {
+	*x = WrongName{}
+	mi := &file_farsnap_v2_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongName) ProtoMessage() {}
+
+func (x *WrongName) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v2_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongName.ProtoReflect.Descriptor instead.
+func (*WrongName) Descriptor() ([]byte, []int) {
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WrongName) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *WrongName) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *WrongName) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
 type WorkersReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workers       []*Worker              `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
@@ -929,7 +1066,7 @@ type WorkersReply struct {
 
 func (x *WorkersReply) Reset() {
 	*x = WorkersReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[8]
+	mi := &file_farsnap_v2_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1078,7 @@ func (x *WorkersReply) String() string {
 func (*WorkersReply) ProtoMessage() {}
 
 func (x *WorkersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[8]
+	mi := &file_farsnap_v2_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1091,7 @@ func (x *WorkersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkersReply.ProtoReflect.Descriptor instead.
 func (*WorkersReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkersReply) GetWorkers() []*Worker {
@@ -980,7 +1117,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[9]
+	mi := &file_farsnap_v2_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1129,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[9]
+	mi := &file_farsnap_v2_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1142,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetHost() string {
@@ -1072,7 +1209,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[10]
+	mi := &file_farsnap_v2_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1221,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[10]
+	mi := &file_farsnap_v2_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1234,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewRequest) GetPins() []*Pin {
@@ -1138,7 +1275,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[11]
+	mi := &file_farsnap_v2_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1287,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[11]
+	mi := &file_farsnap_v2_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1300,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenewReply) GetEnded() []string {
@@ -1201,7 +1338,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[12]
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1350,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[12]
+	mi := &file_farsnap_v2_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1363,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnpinRequest) GetId() string {
@@ -1301,7 +1438,7 @@ type UnpinReply struct {
 
 func (x *UnpinReply) Reset() {
 	*x = UnpinReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[13]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1450,7 @@ func (x *UnpinReply) String() string {
 func (*UnpinReply) ProtoMessage() {}
 
 func (x *UnpinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[13]
+	mi := &file_farsnap_v2_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1463,7 @@ func (x *UnpinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinReply.ProtoReflect.Descriptor instead.
 func (*UnpinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnpinReply) GetSpared() []string {
@@ -1348,7 +1485,7 @@ type PinsRequest struct {
 
 func (x *PinsRequest) Reset() {
 	*x = PinsRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1497,7 @@ func (x *PinsRequest) String() string {
 func (*PinsRequest) ProtoMessage() {}
 
 func (x *PinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[14]
+	mi := &file_farsnap_v2_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1510,7 @@ func (x *PinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsRequest.ProtoReflect.Descriptor instead.
 func (*PinsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinsRequest) GetAfter() string {
@@ -1421,7 +1558,7 @@ type PinsReply struct {
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1570,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[15]
+	mi := &file_farsnap_v2_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1583,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -1507,7 +1644,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1656,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[16]
+	mi := &file_farsnap_v2_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1669,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -1551,7 +1688,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1700,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[17]
+	mi := &file_farsnap_v2_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1713,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1595,7 +1732,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1744,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[18]
+	mi := &file_farsnap_v2_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1757,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1639,7 +1776,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1788,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[19]
+	mi := &file_farsnap_v2_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1801,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1685,7 +1822,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1834,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[20]
+	mi := &file_farsnap_v2_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1847,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *News) GetHead() uint64 {
@@ -1750,7 +1887,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1899,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[21]
+	mi := &file_farsnap_v2_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1912,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1880,7 +2017,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2029,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[22]
+	mi := &file_farsnap_v2_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2042,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Move) GetSite() []byte {
@@ -1937,7 +2074,7 @@ type CatalogSet struct {
 
 func (x *CatalogSet) Reset() {
 	*x = CatalogSet{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2086,7 @@ func (x *CatalogSet) String() string {
 func (*CatalogSet) ProtoMessage() {}
 
 func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[23]
+	mi := &file_farsnap_v2_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2099,7 @@ func (x *CatalogSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
 func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogSet) GetAddresses() []string {
@@ -2016,7 +2153,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2165,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[24]
+	mi := &file_farsnap_v2_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2178,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Member) GetName() string {
@@ -2105,7 +2242,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2254,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[25]
+	mi := &file_farsnap_v2_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2267,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -2159,7 +2296,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2308,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[26]
+	mi := &file_farsnap_v2_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2321,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -2231,7 +2368,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2380,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[27]
+	mi := &file_farsnap_v2_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2393,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -2319,7 +2456,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2468,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[28]
+	mi := &file_farsnap_v2_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2481,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -2380,7 +2517,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[29]
+	mi := &file_farsnap_v2_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2529,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[29]
+	mi := &file_farsnap_v2_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2542,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{29}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NamedPin) GetId() string {
@@ -2440,7 +2577,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[30]
+	mi := &file_farsnap_v2_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2589,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[30]
+	mi := &file_farsnap_v2_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2602,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{30}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2496,7 +2633,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[31]
+	mi := &file_farsnap_v2_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2645,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[31]
+	mi := &file_farsnap_v2_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2658,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{31}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2573,7 +2710,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[32]
+	mi := &file_farsnap_v2_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2722,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[32]
+	mi := &file_farsnap_v2_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2735,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{32}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2651,7 +2788,7 @@ type Amnesia struct {
 
 func (x *Amnesia) Reset() {
 	*x = Amnesia{}
-	mi := &file_farsnap_v2_control_proto_msgTypes[33]
+	mi := &file_farsnap_v2_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2800,7 @@ func (x *Amnesia) String() string {
 func (*Amnesia) ProtoMessage() {}
 
 func (x *Amnesia) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_control_proto_msgTypes[33]
+	mi := &file_farsnap_v2_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2813,7 @@ func (x *Amnesia) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amnesia.ProtoReflect.Descriptor instead.
 func (*Amnesia) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{33}
+	return file_farsnap_v2_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Amnesia) GetEpoch() int64 {
@@ -2793,14 +2930,24 @@ const file_farsnap_v2_control_proto_rawDesc = "" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v2.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\x97\x01\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v2.SourceNewsR\x06source\"\xcb\x01\n" +
 	"\n" +
 	"SourceNews\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\bR\vunreachable\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12!\n" +
 	"\fserves_reads\x18\n" +
-	" \x01(\bR\vservesReads\"<\n" +
+	" \x01(\bR\vservesReads\x122\n" +
+	"\tomissions\x18\v \x03(\v2\x14.farsnap.v2.OmissionR\tomissions\"w\n" +
+	"\bOmission\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12+\n" +
+	"\x05names\x18\x03 \x03(\v2\x15.farsnap.v2.WrongNameR\x05names\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\"I\n" +
+	"\tWrongName\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x10\n" +
+	"\x03ino\x18\x03 \x01(\x04R\x03ino\"<\n" +
 	"\fWorkersReply\x12,\n" +
 	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v2.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +
@@ -2981,7 +3128,7 @@ func file_farsnap_v2_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v2_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_farsnap_v2_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_farsnap_v2_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v2.Sharing
 	(*Pin)(nil),            // 1: farsnap.v2.Pin
@@ -2992,40 +3139,42 @@ var file_farsnap_v2_control_proto_goTypes = []any{
 	(*NameState)(nil),      // 6: farsnap.v2.NameState
 	(*PinReply)(nil),       // 7: farsnap.v2.PinReply
 	(*SourceNews)(nil),     // 8: farsnap.v2.SourceNews
-	(*WorkersReply)(nil),   // 9: farsnap.v2.WorkersReply
-	(*Worker)(nil),         // 10: farsnap.v2.Worker
-	(*RenewRequest)(nil),   // 11: farsnap.v2.RenewRequest
-	(*RenewReply)(nil),     // 12: farsnap.v2.RenewReply
-	(*UnpinRequest)(nil),   // 13: farsnap.v2.UnpinRequest
-	(*UnpinReply)(nil),     // 14: farsnap.v2.UnpinReply
-	(*PinsRequest)(nil),    // 15: farsnap.v2.PinsRequest
-	(*PinsReply)(nil),      // 16: farsnap.v2.PinsReply
-	(*JobsReply)(nil),      // 17: farsnap.v2.JobsReply
-	(*UntieRequest)(nil),   // 18: farsnap.v2.UntieRequest
-	(*HeadRequest)(nil),    // 19: farsnap.v2.HeadRequest
-	(*HeadReply)(nil),      // 20: farsnap.v2.HeadReply
-	(*News)(nil),           // 21: farsnap.v2.News
-	(*Site)(nil),           // 22: farsnap.v2.Site
-	(*Move)(nil),           // 23: farsnap.v2.Move
-	(*CatalogSet)(nil),     // 24: farsnap.v2.CatalogSet
-	(*Member)(nil),         // 25: farsnap.v2.Member
-	(*RetireRequest)(nil),  // 26: farsnap.v2.RetireRequest
-	(*DismissRequest)(nil), // 27: farsnap.v2.DismissRequest
-	(*ControlReport)(nil),  // 28: farsnap.v2.ControlReport
-	(*CatalogHealth)(nil),  // 29: farsnap.v2.CatalogHealth
-	(*NamedPin)(nil),       // 30: farsnap.v2.NamedPin
-	(*SpentNames)(nil),     // 31: farsnap.v2.SpentNames
-	(*EndedPin)(nil),       // 32: farsnap.v2.EndedPin
-	(*Restore)(nil),        // 33: farsnap.v2.Restore
-	(*Amnesia)(nil),        // 34: farsnap.v2.Amnesia
-	nil,                    // 35: farsnap.v2.UnpinRequest.UsesEntry
-	nil,                    // 36: farsnap.v2.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 37: farsnap.v2.Snapshot
-	(*Problem)(nil),        // 38: farsnap.v2.Problem
-	(*Empty)(nil),          // 39: farsnap.v2.Empty
+	(*Omission)(nil),       // 9: farsnap.v2.Omission
+	(*WrongName)(nil),      // 10: farsnap.v2.WrongName
+	(*WorkersReply)(nil),   // 11: farsnap.v2.WorkersReply
+	(*Worker)(nil),         // 12: farsnap.v2.Worker
+	(*RenewRequest)(nil),   // 13: farsnap.v2.RenewRequest
+	(*RenewReply)(nil),     // 14: farsnap.v2.RenewReply
+	(*UnpinRequest)(nil),   // 15: farsnap.v2.UnpinRequest
+	(*UnpinReply)(nil),     // 16: farsnap.v2.UnpinReply
+	(*PinsRequest)(nil),    // 17: farsnap.v2.PinsRequest
+	(*PinsReply)(nil),      // 18: farsnap.v2.PinsReply
+	(*JobsReply)(nil),      // 19: farsnap.v2.JobsReply
+	(*UntieRequest)(nil),   // 20: farsnap.v2.UntieRequest
+	(*HeadRequest)(nil),    // 21: farsnap.v2.HeadRequest
+	(*HeadReply)(nil),      // 22: farsnap.v2.HeadReply
+	(*News)(nil),           // 23: farsnap.v2.News
+	(*Site)(nil),           // 24: farsnap.v2.Site
+	(*Move)(nil),           // 25: farsnap.v2.Move
+	(*CatalogSet)(nil),     // 26: farsnap.v2.CatalogSet
+	(*Member)(nil),         // 27: farsnap.v2.Member
+	(*RetireRequest)(nil),  // 28: farsnap.v2.RetireRequest
+	(*DismissRequest)(nil), // 29: farsnap.v2.DismissRequest
+	(*ControlReport)(nil),  // 30: farsnap.v2.ControlReport
+	(*CatalogHealth)(nil),  // 31: farsnap.v2.CatalogHealth
+	(*NamedPin)(nil),       // 32: farsnap.v2.NamedPin
+	(*SpentNames)(nil),     // 33: farsnap.v2.SpentNames
+	(*EndedPin)(nil),       // 34: farsnap.v2.EndedPin
+	(*Restore)(nil),        // 35: farsnap.v2.Restore
+	(*Amnesia)(nil),        // 36: farsnap.v2.Amnesia
+	nil,                    // 37: farsnap.v2.UnpinRequest.UsesEntry
+	nil,                    // 38: farsnap.v2.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 39: farsnap.v2.Snapshot
+	(*Problem)(nil),        // 40: farsnap.v2.Problem
+	(*Empty)(nil),          // 41: farsnap.v2.Empty
 }
 var file_farsnap_v2_control_proto_depIdxs = []int32{
-	37, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
+	39, // 0: farsnap.v2.Pin.snapshot:type_name -> farsnap.v2.Snapshot
 	3,  // 1: farsnap.v2.Pin.owner:type_name -> farsnap.v2.Owner
 	2,  // 2: farsnap.v2.Pin.abandoned:type_name -> farsnap.v2.Moves
 	0,  // 3: farsnap.v2.Pin.sharing:type_name -> farsnap.v2.Sharing
@@ -3035,68 +3184,70 @@ var file_farsnap_v2_control_proto_depIdxs = []int32{
 	1,  // 7: farsnap.v2.PinRequest.shown:type_name -> farsnap.v2.Pin
 	1,  // 8: farsnap.v2.PinReply.pin:type_name -> farsnap.v2.Pin
 	8,  // 9: farsnap.v2.PinReply.source:type_name -> farsnap.v2.SourceNews
-	37, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
-	10, // 11: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
-	1,  // 12: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
-	1,  // 13: farsnap.v2.RenewRequest.shown:type_name -> farsnap.v2.Pin
-	8,  // 14: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
-	3,  // 15: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
-	6,  // 16: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
-	35, // 17: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
-	1,  // 18: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
-	37, // 19: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
-	36, // 20: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
-	37, // 21: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
-	38, // 22: farsnap.v2.News.waiting:type_name -> farsnap.v2.Problem
-	25, // 23: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
-	25, // 24: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
-	25, // 25: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
-	23, // 26: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
-	24, // 27: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
-	24, // 28: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
-	29, // 29: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
-	37, // 30: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
-	38, // 31: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
-	1,  // 32: farsnap.v2.NamedPin.lost:type_name -> farsnap.v2.Pin
-	4,  // 33: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
-	11, // 34: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
-	13, // 35: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
-	5,  // 36: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
-	15, // 37: farsnap.v2.Control.Pins:input_type -> farsnap.v2.PinsRequest
-	39, // 38: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
-	18, // 39: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
-	19, // 40: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
-	39, // 41: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
-	39, // 42: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
-	39, // 43: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
-	25, // 44: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
-	25, // 45: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
-	26, // 46: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
-	27, // 47: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
-	23, // 48: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
-	39, // 49: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
-	7,  // 50: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
-	12, // 51: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
-	14, // 52: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
-	6,  // 53: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
-	16, // 54: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
-	17, // 55: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
-	39, // 56: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
-	20, // 57: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
-	22, // 58: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
-	21, // 59: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
-	22, // 60: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
-	22, // 61: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
-	39, // 62: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
-	39, // 63: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
-	39, // 64: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
-	39, // 65: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
-	9,  // 66: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
-	50, // [50:67] is the sub-list for method output_type
-	33, // [33:50] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	39, // 10: farsnap.v2.SourceNews.newest:type_name -> farsnap.v2.Snapshot
+	9,  // 11: farsnap.v2.SourceNews.omissions:type_name -> farsnap.v2.Omission
+	10, // 12: farsnap.v2.Omission.names:type_name -> farsnap.v2.WrongName
+	12, // 13: farsnap.v2.WorkersReply.workers:type_name -> farsnap.v2.Worker
+	1,  // 14: farsnap.v2.RenewRequest.pins:type_name -> farsnap.v2.Pin
+	1,  // 15: farsnap.v2.RenewRequest.shown:type_name -> farsnap.v2.Pin
+	8,  // 16: farsnap.v2.RenewReply.source:type_name -> farsnap.v2.SourceNews
+	3,  // 17: farsnap.v2.UnpinRequest.caller:type_name -> farsnap.v2.Owner
+	6,  // 18: farsnap.v2.UnpinRequest.seen:type_name -> farsnap.v2.NameState
+	37, // 19: farsnap.v2.UnpinRequest.uses:type_name -> farsnap.v2.UnpinRequest.UsesEntry
+	1,  // 20: farsnap.v2.PinsReply.pins:type_name -> farsnap.v2.Pin
+	39, // 21: farsnap.v2.PinsReply.head:type_name -> farsnap.v2.Snapshot
+	38, // 22: farsnap.v2.JobsReply.pin_ids:type_name -> farsnap.v2.JobsReply.PinIdsEntry
+	39, // 23: farsnap.v2.HeadReply.head:type_name -> farsnap.v2.Snapshot
+	40, // 24: farsnap.v2.News.waiting:type_name -> farsnap.v2.Problem
+	27, // 25: farsnap.v2.Site.catalogs:type_name -> farsnap.v2.Member
+	27, // 26: farsnap.v2.Site.mirrors:type_name -> farsnap.v2.Member
+	27, // 27: farsnap.v2.Site.stores:type_name -> farsnap.v2.Member
+	25, // 28: farsnap.v2.Site.move:type_name -> farsnap.v2.Move
+	26, // 29: farsnap.v2.Move.to:type_name -> farsnap.v2.CatalogSet
+	26, // 30: farsnap.v2.CatalogSet.successor:type_name -> farsnap.v2.CatalogSet
+	31, // 31: farsnap.v2.ControlReport.catalogs:type_name -> farsnap.v2.CatalogHealth
+	39, // 32: farsnap.v2.ControlReport.head:type_name -> farsnap.v2.Snapshot
+	40, // 33: farsnap.v2.ControlReport.problems:type_name -> farsnap.v2.Problem
+	1,  // 34: farsnap.v2.NamedPin.lost:type_name -> farsnap.v2.Pin
+	4,  // 35: farsnap.v2.Control.Pin:input_type -> farsnap.v2.PinRequest
+	13, // 36: farsnap.v2.Control.Renew:input_type -> farsnap.v2.RenewRequest
+	15, // 37: farsnap.v2.Control.Unpin:input_type -> farsnap.v2.UnpinRequest
+	5,  // 38: farsnap.v2.Control.Find:input_type -> farsnap.v2.FindRequest
+	17, // 39: farsnap.v2.Control.Pins:input_type -> farsnap.v2.PinsRequest
+	41, // 40: farsnap.v2.Control.Jobs:input_type -> farsnap.v2.Empty
+	20, // 41: farsnap.v2.Control.Untie:input_type -> farsnap.v2.UntieRequest
+	21, // 42: farsnap.v2.Control.Head:input_type -> farsnap.v2.HeadRequest
+	41, // 43: farsnap.v2.Control.WatchSite:input_type -> farsnap.v2.Empty
+	41, // 44: farsnap.v2.Control.WatchNews:input_type -> farsnap.v2.Empty
+	41, // 45: farsnap.v2.Control.ReadSite:input_type -> farsnap.v2.Empty
+	27, // 46: farsnap.v2.Control.Enrol:input_type -> farsnap.v2.Member
+	27, // 47: farsnap.v2.Control.EnrolMirror:input_type -> farsnap.v2.Member
+	28, // 48: farsnap.v2.Control.Retire:input_type -> farsnap.v2.RetireRequest
+	29, // 49: farsnap.v2.Control.Dismiss:input_type -> farsnap.v2.DismissRequest
+	25, // 50: farsnap.v2.Control.Moved:input_type -> farsnap.v2.Move
+	41, // 51: farsnap.v2.Control.Workers:input_type -> farsnap.v2.Empty
+	7,  // 52: farsnap.v2.Control.Pin:output_type -> farsnap.v2.PinReply
+	14, // 53: farsnap.v2.Control.Renew:output_type -> farsnap.v2.RenewReply
+	16, // 54: farsnap.v2.Control.Unpin:output_type -> farsnap.v2.UnpinReply
+	6,  // 55: farsnap.v2.Control.Find:output_type -> farsnap.v2.NameState
+	18, // 56: farsnap.v2.Control.Pins:output_type -> farsnap.v2.PinsReply
+	19, // 57: farsnap.v2.Control.Jobs:output_type -> farsnap.v2.JobsReply
+	41, // 58: farsnap.v2.Control.Untie:output_type -> farsnap.v2.Empty
+	22, // 59: farsnap.v2.Control.Head:output_type -> farsnap.v2.HeadReply
+	24, // 60: farsnap.v2.Control.WatchSite:output_type -> farsnap.v2.Site
+	23, // 61: farsnap.v2.Control.WatchNews:output_type -> farsnap.v2.News
+	24, // 62: farsnap.v2.Control.ReadSite:output_type -> farsnap.v2.Site
+	24, // 63: farsnap.v2.Control.Enrol:output_type -> farsnap.v2.Site
+	41, // 64: farsnap.v2.Control.EnrolMirror:output_type -> farsnap.v2.Empty
+	41, // 65: farsnap.v2.Control.Retire:output_type -> farsnap.v2.Empty
+	41, // 66: farsnap.v2.Control.Dismiss:output_type -> farsnap.v2.Empty
+	41, // 67: farsnap.v2.Control.Moved:output_type -> farsnap.v2.Empty
+	11, // 68: farsnap.v2.Control.Workers:output_type -> farsnap.v2.WorkersReply
+	52, // [52:69] is the sub-list for method output_type
+	35, // [35:52] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_control_proto_init() }
@@ -3111,7 +3262,7 @@ func file_farsnap_v2_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_control_proto_rawDesc), len(file_farsnap_v2_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -134,8 +134,9 @@ type Rule struct {
 	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"` // as in WarmOrder
 	Paths         []byte                 `protobuf:"bytes,5,opt,name=paths,proto3" json:"paths,omitempty"`                             // PackPaths; left out of a list of rules
 	PathsSize     int64                  `protobuf:"varint,6,opt,name=paths_size,json=pathsSize,proto3" json:"paths_size,omitempty"`
-	Made          int64                  `protobuf:"varint,7,opt,name=made,proto3" json:"made,omitempty"`       // a revision; rules get their room in this order
-	Changed       int64                  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"` // a revision
+	Made          int64                  `protobuf:"varint,7,opt,name=made,proto3" json:"made,omitempty"`                                        // a revision; rules get their room in this order
+	Changed       int64                  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                                  // a revision
+	PromisedBytes int64                  `protobuf:"varint,9,opt,name=promised_bytes,json=promisedBytes,proto3" json:"promised_bytes,omitempty"` // of the stores, which no other rule may take; the leader sets it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +223,13 @@ func (x *Rule) GetMade() int64 {
 func (x *Rule) GetChanged() int64 {
 	if x != nil {
 		return x.Changed
+	}
+	return 0
+}
+
+func (x *Rule) GetPromisedBytes() int64 {
+	if x != nil {
+		return x.PromisedBytes
 	}
 	return 0
 }
@@ -736,7 +744,7 @@ var File_farsnap_v2_keep_proto protoreflect.FileDescriptor
 const file_farsnap_v2_keep_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v2/keep.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x16farsnap/v2/store.proto\x1a\x15farsnap/v2/warm.proto\"\xdb\x01\n" +
+	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\x1a\x16farsnap/v2/store.proto\x1a\x15farsnap/v2/warm.proto\"\x82\x02\n" +
 	"\x04Rule\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v2.OwnerR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -747,7 +755,8 @@ const file_farsnap_v2_keep_proto_rawDesc = "" +
 	"\n" +
 	"paths_size\x18\x06 \x01(\x03R\tpathsSize\x12\x12\n" +
 	"\x04made\x18\a \x01(\x03R\x04made\x12\x18\n" +
-	"\achanged\x18\b \x01(\x03R\achanged\"n\n" +
+	"\achanged\x18\b \x01(\x03R\achanged\x12%\n" +
+	"\x0epromised_bytes\x18\t \x01(\x03R\rpromisedBytes\"n\n" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x03R\x04seen\x12\"\n" +

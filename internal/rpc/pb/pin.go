@@ -23,6 +23,9 @@ const SlurmPrefix = "slurm/"
 // SlurmPrefixOf begins the names of the pins of one user's Slurm jobs.
 func SlurmPrefixOf(uid uint32) string { return fmt.Sprintf("%s%d/", SlurmPrefix, uid) }
 
+// KubeJobPrefix begins the names of root's pins for Kubernetes Jobs.
+const KubeJobPrefix = "k8s-job/"
+
 // JustNow is the time of first use of a name that nobody has asked for yet. It needs no clock.
 const JustNow = math.MaxInt64
 
@@ -34,6 +37,14 @@ const NamesUnknown = "the destination was restored, and can't tell which names h
 
 // IsUnclaimed is in the refusal of a pin that nobody has claimed since a restore.
 const IsUnclaimed = "is unclaimed"
+
+// OtherSubtrees ends the refusal to join a pin that has other subtrees.
+const OtherSubtrees = "leave out --subtree to join it, or use another name"
+
+// BeginAfresh ends the refusal of a name whose pin has ended.
+func BeginAfresh(name string) string {
+	return fmt.Sprintf("run `farsnap pin %s` to start it afresh on the newest snapshot", name)
+}
 
 // shellName is the form of the names that shells choose for their own pins.
 var shellName = regexp.MustCompile(`^shell-[0-9a-f]{12}$`)

@@ -20,7 +20,7 @@ const (
 // ErrLongRule reports paths past those limits.
 var ErrLongRule = errors.New("one call can keep 100,000 paths, of 32 MiB in all, or 3 MiB compressed; name their directories, or use a glob")
 
-// PackPaths returns Rule.Paths. Each path is from the top of the tree.
+// PackPaths returns Rule.Paths. Each path is from the top of the tree, as glob.Fix gives it.
 func PackPaths(paths []string) []byte {
 	var packed bytes.Buffer
 	w, _ := flate.NewWriter(&packed, flate.DefaultCompression)

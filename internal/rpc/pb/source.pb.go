@@ -1285,8 +1285,9 @@ type SourceReport struct {
 	PausedUnix       int64            `protobuf:"varint,35,opt,name=paused_unix,json=pausedUnix,proto3" json:"paused_unix,omitempty"`          // since when it takes no snapshots; 0 if it does
 	TreePath         []byte           `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
 	CatalogCopied    bool             `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
-	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                                 // none for a single source
-	ByReader         bool             `protobuf:"varint,91,opt,name=by_reader,json=byReader,proto3" json:"by_reader,omitempty"`                // the taker doesn't answer, so nothing is known of the destinations or of space
+	Omissions        []*Omission      `protobuf:"bytes,52,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                  // none for a single source
+	ByReader         bool             `protobuf:"varint,91,opt,name=by_reader,json=byReader,proto3" json:"by_reader,omitempty"` // the taker doesn't answer, so nothing is known of the destinations or of space
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1473,6 +1474,13 @@ func (x *SourceReport) GetCatalogCopied() bool {
 		return x.CatalogCopied
 	}
 	return false
+}
+
+func (x *SourceReport) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
 }
 
 func (x *SourceReport) GetMachines() []*MachineReport {
@@ -1973,7 +1981,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"P\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
 	"\tname_pins\x18\x01 \x01(\bR\bnamePins\x12\x1c\n" +
-	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xd4\a\n" +
+	"\tforwarded\x18Z \x01(\bR\tforwarded\"\x88\b\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -2001,7 +2009,8 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\vpaused_unix\x18# \x01(\x03R\n" +
 	"pausedUnix\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
-	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
+	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x122\n" +
+	"\tomissions\x184 \x03(\v2\x14.farsnap.v2.OmissionR\tomissions\x125\n" +
 	"\bmachines\x18Z \x03(\v2\x19.farsnap.v2.MachineReportR\bmachines\x12\x1b\n" +
 	"\tby_reader\x18[ \x01(\bR\bbyReader\"\x84\x01\n" +
 	"\n" +
@@ -2096,8 +2105,9 @@ var file_farsnap_v2_source_proto_goTypes = []any{
 	(*Problem)(nil),             // 25: farsnap.v2.Problem
 	(*CatalogSet)(nil),          // 26: farsnap.v2.CatalogSet
 	(*LinkReport)(nil),          // 27: farsnap.v2.LinkReport
-	(*MachineReport)(nil),       // 28: farsnap.v2.MachineReport
-	(*Empty)(nil),               // 29: farsnap.v2.Empty
+	(*Omission)(nil),            // 28: farsnap.v2.Omission
+	(*MachineReport)(nil),       // 29: farsnap.v2.MachineReport
+	(*Empty)(nil),               // 30: farsnap.v2.Empty
 }
 var file_farsnap_v2_source_proto_depIdxs = []int32{
 	24, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
@@ -2124,45 +2134,46 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	27, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
 	25, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
 	15, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	28, // 24: farsnap.v2.SourceReport.machines:type_name -> farsnap.v2.MachineReport
-	24, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	24, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	25, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	23, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	2,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	24, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	24, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	2,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	24, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	1,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	26, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	5,  // 36: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
-	21, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	0,  // 38: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	4,  // 39: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
-	7,  // 40: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	16, // 41: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
-	8,  // 42: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	10, // 43: farsnap.v2.Source.Pause:input_type -> farsnap.v2.PauseRequest
-	29, // 44: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	13, // 45: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	12, // 46: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	12, // 47: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	6,  // 48: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	29, // 49: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
-	7,  // 50: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	17, // 51: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	9,  // 52: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 53: farsnap.v2.Source.Pause:output_type -> farsnap.v2.PauseReply
-	14, // 54: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	14, // 55: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	14, // 56: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	29, // 57: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
-	48, // [48:58] is the sub-list for method output_type
-	38, // [38:48] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	28, // 24: farsnap.v2.SourceReport.omissions:type_name -> farsnap.v2.Omission
+	29, // 25: farsnap.v2.SourceReport.machines:type_name -> farsnap.v2.MachineReport
+	24, // 26: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
+	24, // 27: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
+	25, // 28: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
+	23, // 29: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
+	2,  // 30: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
+	24, // 31: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
+	24, // 32: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
+	2,  // 33: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
+	24, // 34: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
+	1,  // 35: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
+	26, // 36: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
+	5,  // 37: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
+	21, // 38: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
+	0,  // 39: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
+	4,  // 40: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
+	7,  // 41: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
+	16, // 42: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
+	8,  // 43: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
+	10, // 44: farsnap.v2.Source.Pause:input_type -> farsnap.v2.PauseRequest
+	30, // 45: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
+	13, // 46: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
+	12, // 47: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
+	12, // 48: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
+	6,  // 49: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
+	30, // 50: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
+	7,  // 51: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
+	17, // 52: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
+	9,  // 53: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
+	11, // 54: farsnap.v2.Source.Pause:output_type -> farsnap.v2.PauseReply
+	14, // 55: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
+	14, // 56: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
+	14, // 57: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
+	30, // 58: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+	49, // [49:59] is the sub-list for method output_type
+	39, // [39:49] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v2_source_proto_init() }

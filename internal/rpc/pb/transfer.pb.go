@@ -93,7 +93,7 @@ func (x *SegmentRequest) GetHi() []byte {
 type SegmentReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start of the range, and how to divide the rest of it. See
-	// docs/formats/transfer.md.
+	// docs/internals/formats/transfer.md.
 	Segment       []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -82,9 +82,9 @@ type (
 // Ref says which file to open.
 type Ref struct {
 	ID tree.FileID
-	// Ctime and Blocks are what Scan or Changes gave for it in that snapshot.
-	Ctime  tree.Time
-	Blocks int64
+	// These are what Scan or Changes gave for it in that snapshot.
+	Mtime, Ctime tree.Time
+	Size, Blocks int64
 	// Path works out one of the file's paths in that snapshot, relative to its
 	// top, for file systems that can't open by id.
 	Path func() (string, error)

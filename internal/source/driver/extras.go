@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -73,4 +74,15 @@ type WayKeeper interface {
 type Rechecker interface {
 	// Recheck is Changes, and also compares the listing with the file system for each inode number from first to last.
 	Recheck(ctx context.Context, older, newer uuid.UUID, first, last tree.Ino, emit Emit) error
+}
+
+// Fallible is a Driver whose Changes goes by another program's word. The source audits its catalog.
+type Fallible interface {
+	// UseAudit comes before the first Take. The driver calls suspect, which doesn't wait for the audit,
+	// with each snapshot that it has reason to think the catalog has wrong.
+	UseAudit(suspect func(uuid.UUID))
+	// AuditInterval returns the time between two audits without a suspect.
+	AuditInterval() time.Duration
+	// Stat returns what Scan would give for a path of a held snapshot, without holes, or nil if there is no such file.
+	Stat(ctx context.Context, id uuid.UUID, path string) (*tree.Attr, error)
 }

@@ -124,6 +124,9 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 		s.vacateLocked(r)
 	}
 	s.usualRead.add(r.took)
+	if r.doubted && errors.Is(answer.err, errDoubt) {
+		answer.err = errStillDoubt
+	}
 	size := answer.size()
 	refund := size - r.cost
 	r.item.Flow().Charge(refund)
@@ -132,6 +135,9 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 	// An error that the server's own end caused is no answer.
 	if r.session.ctx.Err() != nil || s.ctx.Err() != nil {
 		return
+	}
+	if answer.err == nil || errors.Is(answer.err, errReferred) || errors.Is(answer.err, errSame) {
+		s.lastRead = now
 	}
 	if answer.err == nil {
 		s.ledger.sent(r, int64(r.id.Len()), size)

@@ -32,6 +32,8 @@ type Server struct {
 	IsLost func(destination string, stub tree.Stub) bool
 	// PathOf names a file whose reads hang, or returns "". It may be replaced likewise.
 	PathOf func(tree.Stub) string
+	// StillMatch reports whether two blocks, whose audiences matched as they were read, do so now. It may be replaced likewise.
+	StillMatch func(a, b sent.Block) bool
 	// Vouches reports whether this machine may say that a block is gone or can't be read, and
 	// MayLimit why the operator can't change its settings. They may be replaced likewise.
 	Vouches  func(context.Context) bool
@@ -75,6 +77,7 @@ type Server struct {
 	aside            int        // their reads
 	started          []*request // the other running reads, each of which has a slot
 	starting         []*request // those of the dispatch under way
+	lastRead         time.Time  // when one last succeeded
 	readBytes        int64
 	linkCap, readCap rateCap
 	capTimer         *time.Timer
@@ -101,6 +104,7 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 		hung: map[tree.Stub]*hungFile{},
 	}
 	s.Vouches, s.MayLimit = func(context.Context) bool { return true }, func() error { return nil }
+	s.StillMatch = func(_, _ sent.Block) bool { return true }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.capTimer = time.AfterFunc(time.Hour, func() {
 		s.mu.Lock()
@@ -128,6 +132,7 @@ func (s *Server) Run(ctx context.Context) {
 			s.checkLossLocked(now)
 			s.retryLocked(now)
 			s.setAsideHungLocked(now)
+			s.giveUpIfStuckLocked(now)
 			s.roomy.Store(s.window.roomy && s.linkCap.rate == 0)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)

@@ -37,7 +37,7 @@ func (x index) Find(snapshot tree.Snapshot, stub tree.Stub, use func(tree.Link, 
 		return err
 	}
 	return use(entry.Link, driver.Ref{
-		ID: entry.FileID, Ctime: entry.Ctime, Blocks: entry.Blocks, Audience: x.audiences.Of(r, &entry),
+		ID: entry.FileID, Mtime: entry.Mtime, Ctime: entry.Ctime, Size: entry.Size, Blocks: entry.Blocks, Audience: x.audiences.Of(r, &entry),
 		Path: func() (string, error) { return r.Path(stub.Ino) },
 	})
 }

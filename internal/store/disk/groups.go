@@ -141,10 +141,10 @@ func (x *index) current(s sighting) location {
 	return s.at
 }
 
-// loadGroups reads the digests and extents. For an index of format 3, it makes them.
+// loadGroups reads the digests and extents. For an index without groups, or with those of another grouping, it makes them.
 func (x *index) loadGroups() {
-	made := false
-	x.get([]byte{groupedKey}, func([]byte) { made = true })
+	had, made := false, false
+	x.get([]byte{groupedKey}, func(v []byte) { had, made = true, string(v) == place.Grouping })
 	if made {
 		x.scanCounted(digestPrefix, 2, func(key []byte, count uint32, sum uint64) {
 			x.setDigest(place.Group(binary.BigEndian.Uint16(key)), Digest{count, sum})
@@ -156,13 +156,14 @@ func (x *index) loadGroups() {
 	}
 	next := x.listings()
 	page := next()
-	if len(page) > 0 { // An earlier start may have been cut short.
+	if had || len(page) > 0 { // An earlier start may have been cut short.
+		x.delete([]byte{groupedKey})
 		x.write(func(b *pebble.Batch) { _ = b.DeleteRange([]byte{digestPrefix}, []byte{memberPrefix + 1}, nil) })
 	}
 	for ; len(page) > 0; page = next() {
 		x.relocate(page)
 	}
-	x.set([]byte{groupedKey}, nil)
+	x.set([]byte{groupedKey}, []byte(place.Grouping))
 }
 
 // listings returns a function that gives all blocks, a page at a time, as relocations from nowhere.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -156,4 +157,31 @@ func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
 		assert.Equal(t, 2, present(t, d, ids))
 		require.NoError(t, d.Close())
 	}
+}
+
+func TestADiskThatWasGroupedAnotherWayIsGroupedAgain(t *testing.T) {
+	t.Parallel()
+	fs, ids := vfs.NewMem(), fresh(20, 100)
+	d := mustOpen(t, fs, "/s", 1<<30)
+	require.NoError(t, put(d, Bulk, ids))
+	d.edit(func(x *index) {
+		for _, id := range ids {
+			g := place.GroupOf(id)
+			x.delete(groupKey(digestPrefix, g))
+			x.delete(id.Append(groupKey(memberPrefix, g)))
+			x.write(func(b *pebble.Batch) { setCounted(b, groupKey(digestPrefix, g+1), 1, Hash(id)) })
+		}
+		x.set([]byte{groupedKey}, nil)
+	})
+	require.NoError(t, errors.Join(d.Close(), fs.Rename("/s/"+groupedFile, "/s/grouped")))
+	d = mustOpen(t, fs, "/s", 1<<30)
+	defer d.Close()
+	assert.False(t, slices.ContainsFunc(ids, alone(d).Lacks))
+	assert.False(t, alone(d).Grouped())
+	requireDigests(t, alone(d), ids)
+	counted := 0
+	for g := range alone(d).Groups() {
+		counted += int(alone(d).Digest(g).Count)
+	}
+	assert.Equal(t, len(ids), counted)
 }

@@ -23,7 +23,7 @@ const (
 	digestPrefix    = 'd' // group -> Digest
 	extentPrefix    = 'e' // salt -> extent
 	memberPrefix    = 'g' // group, ID -> nothing
-	groupedKey      = 'v' // present once the last three are made
+	groupedKey      = 'v' // -> place.Grouping; present once the last three are made
 	keptBytesKey    = 't' // -> the size of all labelled frames
 	oldKeptBytesKey = 'k' // present until the totals of an earlier release have been made again
 	labelPrefix     = 'l' // name -> a copy of the label file

@@ -8,10 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
 )
 
-// groupedFile is empty. Without it, the directory may have blocks that were placed before there were groups.
-const groupedFile = "grouped"
+// groupedFile is empty. Without it, the directory may have blocks that were placed by other groups, or by none.
+const groupedFile = "grouped-" + place.Grouping
 
 // markUngrouped comes before the first write.
 func (d *Disk) markUngrouped() {

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/local"
 )
 
@@ -52,12 +52,11 @@ func Pin(ctx context.Context, cfg *config.Config, request *pb.ViewRequest) (*pb.
 		}
 		return grant, err
 	}
-	p, err := newPinner(cfg, "", 1<<20)
+	p, err := newCommandPinner(cfg)
 	if err != nil {
 		return nil, err
 	}
-	defer p.site.Close()
-	defer p.leases.Close()
+	defer p.disconnect()
 	return p.pin(ctx, &local.Caller{UID: uint32(os.Getuid()), GIDs: []uint32{uint32(os.Getgid())}}, request)
 }
 

@@ -134,7 +134,9 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 			if u.ID == r.Use && u.news == nil {
 				u.news = make(chan struct{})
 			}
-			failure, news = u.Failure, u.news
+			if failure, news = u.Failure, u.news; failure == "" && !r.Wait {
+				failure = u.Misled
+			}
 			return u.ID == r.Use
 		})
 		if u == nil {

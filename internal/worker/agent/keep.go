@@ -59,12 +59,11 @@ func (p pinner) keepRules(ctx context.Context, caller *local.Caller, order *pb.K
 // KeepRules runs `keep` with any config of the destination. With an error it returns the last report that it got.
 func KeepRules(ctx context.Context, cfg *config.Config, order *pb.KeepOrder, next func() ([]*pb.WarmTarget, error), progress func(keep.Report)) (r keep.Report, err error) {
 	if cfg.Agent == nil {
-		p, err := newPinner(cfg, "", 1<<20)
+		p, err := newCommandPinner(cfg)
 		if err != nil {
 			return r, err
 		}
-		defer p.site.Close()
-		defer p.leases.Close()
+		defer p.disconnect()
 		r, err = p.keepRules(ctx, &local.Caller{}, order, func(string) *lease.Lease { return nil }, next, func() {}, progress)
 		return r, Plain(err)
 	}

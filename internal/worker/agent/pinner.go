@@ -9,9 +9,9 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/local"
 )
 
@@ -33,6 +33,15 @@ func newPinner(cfg *config.Config, stateDir string, cacheBytes int64) (*pinner, 
 		return nil, err
 	}
 	return &pinner{site: s, leases: leases, host: view.NewHost(s, cacheBytes)}, nil
+}
+
+// newCommandPinner is for one command that goes without an agent. It keeps nothing on disk, and caches little.
+func newCommandPinner(cfg *config.Config) (*pinner, error) { return newPinner(cfg, "", 1<<20) }
+
+// disconnect ends the renewals, and then the connections that they use.
+func (p pinner) disconnect() {
+	p.leases.Close()
+	p.site.Close()
 }
 
 func optionsOf(r *pb.ViewRequest) view.Options {
@@ -79,9 +88,10 @@ func giveUp(ctx context.Context, l *lease.Lease, why error) error {
 
 // What Pin has done.
 const (
-	Made   = "made"
-	Joined = "joined"
-	Afresh = "afresh" // made, under a name whose last pin has ended
+	Made    = "made"
+	Joined  = "joined"
+	Afresh  = "afresh"  // made, under a name whose last pin has ended
+	Claimed = "claimed" // also if it needed no claim, so that a repeat gets the same answer
 )
 
 // pin makes a named pin, which nothing renews until a view joins it.
@@ -111,9 +121,12 @@ func (p *pinner) openAndClose(ctx context.Context, caller *local.Caller, r lease
 	}
 	o.view.Close()
 	grant := &pb.ViewGrant{View: &pb.AgentView{Pin: o.lease.Pin()}, Outcome: Made}
-	if !o.lease.Made() {
+	switch {
+	case r.Claim != "":
+		grant.Outcome = Claimed
+	case !o.lease.Made():
 		grant.Outcome = Joined
-	} else if o.lease.Pin().Replaces != "" {
+	case o.lease.Pin().Replaces != "":
 		grant.Outcome = Afresh
 	}
 	return grant, o.lease.Release(ctx)

@@ -14,8 +14,8 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // feignColdCrowd has many of alice's views wait for the source at the end of the saved list, until the test ends.

@@ -29,6 +29,8 @@ type record struct {
 	AboveChecked bool          `json:"above_checked,omitzero"`
 	LookAhead    bool          `json:"look_ahead"`
 	ReadTimeout  time.Duration `json:"read_timeout_nanos"`
+	Disarmed     bool          `json:"disarmed,omitzero"`
+	Wrong        *pb.Omission  `json:"wrong,omitzero"` // as Lease.Wrong, since the destination may be away after a restart
 	Uses         []*use        `json:"uses"`
 }
 

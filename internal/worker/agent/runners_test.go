@@ -169,7 +169,8 @@ func (r *rig) readBehindRunner(t *testing.T, p *program, order []string) {
 	p.read(t, rest...)
 	assert.Less(t, r.counter(t, "farsnap_fuse_requests_total")-before, float64(2*len(rest)), "each file would cost four, and an overlay adds one")
 	if r.counter(t, "farsnap_runners_started_total") == 1 { // On a machine that stalls, one gives up.
-		assert.Equal(t, int64(len(order))*moduleBytes, r.stats(t).ReadBytes)
+		all := int64(len(order)) * moduleBytes
+		assert.Contains(t, []int64{all, all + moduleBytes}, r.stats(t).ReadBytes, "the file at which the runner overtakes may count for both")
 	}
 }
 

@@ -44,11 +44,13 @@ type use struct {
 
 	Copy    uint64 `json:"copy,omitzero"`    // the id of a job's copy of the mount
 	Failure string `json:"failure,omitzero"` // a job's first failed read
+	Misled  string `json:"misled,omitzero"`  // fails the job at its end: see followWrong
 	// news is closed at that read, or at the use's end.
 	news chan struct{}
 
 	behind  string   // as Lease.Behind
 	records bool     // it asks for a recorder
+	disarms bool     // as ViewRequest.Disarm
 	layer   string   // the id of its writable layer, for the grant
 	lacking []string // the scratch directories that the snapshot has no place for
 	// unwatch is set once the use is complete, and is being watched for its end.
@@ -69,6 +71,7 @@ func (u *use) end() {
 func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, dir *os.File) (_ *pb.ViewGrant, err error) {
 	a.disk.start() // If this call then waits for the disk, the status knows since when.
 	u := &use{ID: cmp.Or(r.Use, uuid.NewString()), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell, records: r.Record && dir == nil, ForJob: caller.Job != ""}
+	u.disarms = r.Disarm && dir != nil // Only a mount has its view to itself.
 	if dir == nil {
 		if u.Process, err = local.FindProcess(caller.PID); err != nil {
 			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
@@ -98,6 +101,9 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, Records: u.records}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
+	}
+	if wrong := m.wrongWarning(); wrong != "" {
+		grant.Warnings = append(grant.Warnings, wrong)
 	}
 	for _, path := range u.lacking {
 		grant.Warnings = append(grant.Warnings, fmt.Sprintf("the scratch directory %q is left out, since snapshot %d has no directory there; make one at the source",

@@ -75,6 +75,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 	root := o.view.Root()
 	m = a.newMounted(uuid.NewString(), record{
 		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u},
+		Disarmed: u.disarms,
 	})
 	if u.isMount() && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
 		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
@@ -114,11 +115,18 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 		m.recorder.View, served = m.view, m.recorder
 	}
 	m.fs = fusefs.New(served, m.Pin.Snapshot.Tree(), a.entries)
+	if m.Disarmed {
+		m.fs.Disarm()
+	}
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
-	a.guardLocked(m)
+	m.fs.Refuse(m.lease.Wrong)
+	go a.followWrong(m)
+	if m.Guard != nil {
+		m.fs.Guard(m.Guard.access())
+	}
 	a.runners.guide(m)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {
@@ -168,7 +176,9 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 		m.recorder = m.openRecorder()
 		if r != nil {
 			m.record, m.lease = *r, a.leases.Resume(r.Pin)
+			m.lease.RecallWrong(r.Wrong)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
+				m.migrate(id)
 				m.view = a.host.Reopen(m.lease, m.options(), root)
 				a.serveLocked(m, device)
 				for _, u := range m.Uses {
@@ -243,6 +253,9 @@ func (m *mounted) removeRecord() {
 // reportLocked describes the view to a user.
 func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
 	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout), Stall: m.lease.Stall(), FailedReads: m.problemLocked(uid)}
+	if what := m.wrongWarning(); what != "" && report.FailedReads == nil {
+		report.FailedReads = &pb.Problem{What: "a view on this worker is wrong: " + what, Remedy: "check what was made from it, and use a new pin"}
+	}
 	report.Stats, _ = json.Marshal(m.view.Stats())
 	for _, u := range m.Uses {
 		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})

@@ -164,12 +164,11 @@ func WarmAs(ctx context.Context, cfg *config.Config, user *local.Caller, pin str
 }
 
 func warmHere(ctx context.Context, cfg *config.Config, user *local.Caller, order *pb.WarmOrder, targets *warm.Targets, progress func(warm.Report)) (warm.Report, error) {
-	p, err := newPinner(cfg, "", 1<<20)
+	p, err := newCommandPinner(cfg)
 	if err != nil {
 		return warm.Report{}, err
 	}
-	defer p.site.Close()
-	defer p.leases.Close()
+	defer p.disconnect()
 	return p.warm(ctx, user, order, func(string) *lease.Lease { return nil }, targets.Next, progress)
 }
 

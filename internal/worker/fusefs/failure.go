@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 )
 
@@ -56,7 +57,8 @@ func (f *FS) fail(c *call, request []byte, err error) {
 		failure.Err = errUnmounted
 	}
 	// Programs take a failed lookup or listing for a lack of files, so those count too.
-	if op := c.in.Opcode; op != opRead && op != opLookup && op != opReadDirPlus && !errors.Is(err, view.ErrTimeout) && !errors.Is(err, view.ErrStale) {
+	if op := c.in.Opcode; op != opRead && op != opLookup && op != opReadDirPlus && !errors.Is(err, view.ErrTimeout) && !errors.Is(err, view.ErrStale) &&
+		!errors.Is(err, lease.ErrWrong) {
 		return
 	}
 	c.Done()

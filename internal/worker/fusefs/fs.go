@@ -22,6 +22,7 @@ import (
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/worker/mounts"
 )
 
@@ -99,7 +100,9 @@ type FS struct {
 	ledger   *Ledger // nil unless requests fail with the agent
 	waiting  waiting
 	dev      uint64
+	disarmed bool
 	report   func(Failure)
+	wrong    func() *lease.Wrong // may be nil
 
 	requests, uses atomic.Int64
 	runner         atomic.Pointer[admitted]
@@ -174,13 +177,13 @@ func (f *FS) find(ctx context.Context, node uint64, e *tree.Entry) (err error) {
 // introduce returns what tells the kernel of an entry.
 func (f *FS) introduce(e *tree.Entry) fuse.EntryOut {
 	f.entries.put(e)
-	return fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: attrOf(&e.Attr)}
+	return fuse.EntryOut{NodeId: uint64(e.Ino), Generation: e.Gen, EntryValid: forever, AttrValid: forever, Attr: f.attrOf(&e.Attr)}
 }
 
-func attrOf(a *tree.Attr) fuse.Attr {
+func (f *FS) attrOf(a *tree.Attr) fuse.Attr {
 	major, minor := unix.Major(a.Rdev), unix.Minor(a.Rdev)
 	return fuse.Attr{
-		Ino: a.Ino.Shown(), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: access.Mode(a), Nlink: a.Nlink,
+		Ino: a.Ino.Shown(), Size: uint64(a.Size), Blocks: uint64(a.Blocks), Mode: f.modeOf(a), Nlink: a.Nlink,
 		Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
 		Rdev:  minor&0xff | major<<8 | minor&^0xff<<12, // the kernel's 32-bit form
 		// The kernel takes these seconds as signed.
@@ -200,9 +203,9 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 		top.NodeId, top.AttrValid = topNode, f.attrValid(topNode)
 		return put(out, top), nil
 	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == Anchor:
-		return put(out, fuse.EntryOut{NodeId: anchorNode, EntryValid: forever, AttrValid: forever, Attr: attrOf(&mountRoot.Attr)}), nil
+		return put(out, fuse.EntryOut{NodeId: anchorNode, EntryValid: forever, AttrValid: forever, Attr: f.attrOf(&mountRoot.Attr)}), nil
 	case c.in.NodeId == fuse.FUSE_ROOT_ID && name == mounts.Primer:
-		return put(out, fuse.EntryOut{NodeId: primerNode, EntryValid: forever, AttrValid: forever, Attr: attrOf(&primer.Attr)}), nil
+		return put(out, fuse.EntryOut{NodeId: primerNode, EntryValid: forever, AttrValid: forever, Attr: f.attrOf(&primer.Attr)}), nil
 	case isFrame(c.in.NodeId):
 		return 0, refusal(unix.ENOENT)
 	case name == "." || name == "..":
@@ -254,12 +257,17 @@ func (f *FS) getAttr(c *call, out []byte) (int, error) {
 		return 0, err
 	} else if err := f.holdIfSentBack(c); err != nil {
 		return 0, err
+	} else if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
 	}
 	err := f.find(c, c.in.NodeId, &c.entry)
-	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}), err
+	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: f.attrOf(&c.entry.Attr)}), err
 }
 
 func (f *FS) readlink(c *call, out []byte) (int, error) {
+	if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
+	}
 	err := f.find(c, c.in.NodeId, &c.entry)
 	return copy(out, c.entry.Target), err
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
+	"farsnap/internal/reader/lease"
 )
 
 // getXAttr is also how the kernel gets ACLs.
@@ -14,6 +15,8 @@ func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error
 	getxattrs.Inc()
 	if c.in.NodeId == topNode && name == access.ACLXattr && f.topACL != "" {
 		return fit(f.topACL, room, out)
+	} else if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
 	}
 	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
 		return 0, err
@@ -22,7 +25,7 @@ func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error
 	switch {
 	case err != nil:
 		return 0, refusal(unix.EIO)
-	case !found:
+	case !found || f.hides(name):
 		return 0, refusal(unix.ENODATA)
 	}
 	return fit(value, room, out)
@@ -30,6 +33,9 @@ func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error
 
 // listXAttr shows the trusted names only to root, like a local file system.
 func (f *FS) listXAttr(c *call, room uint32, out []byte) (int, error) {
+	if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
+	}
 	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
 		return 0, err
 	}
@@ -38,7 +44,7 @@ func (f *FS) listXAttr(c *call, room uint32, out []byte) (int, error) {
 	}
 	var list strings.Builder
 	for _, x := range c.entry.Xattrs {
-		if !strings.HasPrefix(x.Name, "trusted.") || thread(c.in.Pid).isRoot() {
+		if !f.hides(x.Name) && (!strings.HasPrefix(x.Name, "trusted.") || thread(c.in.Pid).isRoot()) {
 			list.WriteString(x.Name + "\x00")
 		}
 	}

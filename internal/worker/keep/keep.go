@@ -100,13 +100,13 @@ func (t *Task) withdraw(ctx context.Context, rules map[string]*pb.Rule, before *
 func (t *Task) newRules(ctx context.Context) (map[string]*pb.Rule, warm.Report, error) {
 	const unnamed = ""
 	byName, count, bytes := map[string][]string{}, 0, 0
-	checked, err := t.Targets.Paths(ctx, func(path string, listed bool) error {
+	checked, err := t.Targets.Paths(ctx, func(path, fixed string, listed bool) error {
 		name := path
 		if listed {
 			name = string(t.Order.ListName)
 		}
 		name = cmp.Or(string(t.Order.Name), name)
-		if byName[name], count, bytes = append(byName[name], path), count+1, bytes+len(path)+1; count > pb.MaxRulePaths || bytes > pb.MaxRuleBytes {
+		if byName[name], count, bytes = append(byName[name], fixed), count+1, bytes+len(fixed)+1; count > pb.MaxRulePaths || bytes > pb.MaxRuleBytes {
 			return pb.ErrLongRule
 		}
 		return nil

@@ -1,7 +1,9 @@
 package layer
 
 import (
+	"maps"
 	"os"
+	"path"
 	"time"
 
 	"github.com/google/uuid"
@@ -70,29 +72,72 @@ func fileTime() int64 {
 	return now.Nano()
 }
 
-// walkUpper visits the upper directory's entries. If asked, it returns the stamps for a new baseline.
-func walkUpper(stamping bool, visit func(entry) error) (map[string]stamp, error) {
-	upper, err := os.Open(upperDir)
+// mayChangeUnseen reports whether a write may have been under way when a regular file was looked at. A write sets
+// the ctime only at its start. The kernel refuses a read lease while anybody has the file open for writing.
+func (e entry) mayChangeUnseen() bool {
+	if _, err := unix.FcntlInt(e.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
+		return true
+	}
+	_, _ = unix.FcntlInt(e.file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Otherwise it ends when the file is closed.
+	now, err := e.file.Stat()
+	return err != nil || now.Size() != e.Stat.Size
+}
+
+// walkUpper visits the upper directory, as ".", and then its entries.
+func walkUpper(visit func(entry) error) error {
+	disk, err := os.Open(diskDir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer upper.Close()
-	if !stamping {
-		return nil, walk(upper, "", visit)
+	defer disk.Close()
+	top, err := openEntry(disk, path.Base(upperDir))
+	if err != nil {
+		return err
 	}
-	// A write to a mapping changes the ctime only if its page was clean.
-	began, stamps := fileTime(), map[string]stamp{}
-	if err := syncFileSystem(diskDir); err != nil {
-		return nil, err
+	defer top.file.Close()
+	top.Path = []byte(".")
+	if err := visit(top); err != nil {
+		return err
 	}
-	return stamps, walk(upper, "", func(e entry) error {
-		stamp := stampOf(e)
-		if stamp.Ctime >= began { // It could change again unseen, so the next copy takes it anyway.
-			stamp.Ctime = 0
+	return walk(top.file, "", visit)
+}
+
+// hasStamp is false for whiteouts. They are links to one inode, so each new one changes the ctime of all.
+func (e entry) hasStamp() bool { return e.isCopied() && string(e.Path) != "." }
+
+// stamper makes the stamps for a new baseline.
+type stamper struct{ began int64 }
+
+// startStamping syncs the layer, since a write to a mapping changes the ctime only if its page was clean.
+func startStamping() (stamper, error) { return stamper{fileTime()}, syncFileSystem(diskDir) }
+
+func (s stamper) stamp(e entry) stamp {
+	stamp := stampOf(e)
+	if stamp.Ctime >= s.began { // It could change again unseen, so the next copy takes it anyway.
+		stamp.Ctime = 0
+	}
+	return stamp
+}
+
+// doubtChanges stores a baseline in which no path that a copy is about to change matches any entry.
+// If that copy fails halfway, the next one writes or removes them all, even if the job has undone its changes.
+func (b baseline) doubtChanges() error {
+	stamps := map[string]stamp{}
+	for name, was := range b.stamps {
+		stamps[name] = stamp{IsDir: was.IsDir}
+	}
+	err := walkUpper(func(e entry) error {
+		if name := string(e.Path); b.stamps[name] == stampOf(e) {
+			stamps[name] = stampOf(e)
+		} else if e.hasStamp() {
+			stamps[name] = stamp{IsDir: stamps[name].IsDir || e.Mode.IsDir()}
 		}
-		stamps[string(e.Path)] = stamp
-		return visit(e)
+		return nil
 	})
+	if err != nil || maps.Equal(stamps, b.stamps) {
+		return err
+	}
+	return baseline{b.kept, stamps}.save()
 }
 
 type noteOrder struct {
@@ -108,7 +153,17 @@ var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err err
 	for loaded := time.Now(); fileTime() <= loaded.UnixNano() && time.Since(loaded) < time.Second; {
 		time.Sleep(time.Millisecond)
 	}
-	stamps, err := walkUpper(true, func(entry) error { return nil })
+	stamper, err := startStamping()
+	if err != nil {
+		return none, err
+	}
+	stamps := map[string]stamp{}
+	err = walkUpper(func(e entry) error {
+		if e.hasStamp() {
+			stamps[string(e.Path)] = stamper.stamp(e)
+		}
+		return nil
+	})
 	if err != nil {
 		return none, err
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"time"
 
 	"github.com/google/uuid"
@@ -74,6 +75,21 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (uuid.UUID, error) {
 	return k.ID, nil
 })
 
+// removeAll also removes the user's read-only directories, as their job did after a chmod.
+func removeAll(name string) error {
+	err := os.RemoveAll(name)
+	if !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	_ = filepath.WalkDir(name, func(name string, e fs.DirEntry, err error) error { // The second try reports what fails here.
+		if err == nil && e.IsDir() {
+			_ = os.Chmod(name, 0o700)
+		}
+		return nil
+	})
+	return os.RemoveAll(name)
+}
+
 // replay repeats the kept writes through the overlay, so the kernel checks each as it would a job's.
 func (k kept) replay(top *os.File) error {
 	defer top.Close()
@@ -85,7 +101,7 @@ func (k kept) replay(top *os.File) error {
 	// A directory's removals come after its mode, which may allow them, and before its new files.
 	removeIn := func(dir string) (err error) {
 		for _, name := range removed[dir] {
-			err = cmp.Or(err, w.remove(name, os.RemoveAll))
+			err = cmp.Or(err, w.remove(name, removeAll))
 		}
 		delete(removed, dir)
 		return err
@@ -107,7 +123,7 @@ func (k kept) replay(top *os.File) error {
 		case e.Mode.IsDir():
 			return cmp.Or(w.mkdir(e), removeIn(name))
 		}
-		err := w.remove(name, os.RemoveAll)
+		err := w.remove(name, removeAll)
 		if errors.Is(err, fs.ErrPermission) && e.Mode.IsRegular() { // The user may write some files that they can't replace.
 			writable := e
 			writable.Mode |= 0o200

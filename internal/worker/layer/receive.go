@@ -61,6 +61,7 @@ func (k *kept) receive(conn *local.Conn, current bool) error {
 	}
 	defer top.Close()
 	w, packet := newWriter(top), make([]byte, 1<<20)
+	w.syncs = !obeysSyncfs(top)
 	for {
 		var e entry
 		size, err := conn.Read(packet)
@@ -84,15 +85,31 @@ func (k *kept) receive(conn *local.Conn, current bool) error {
 	}
 }
 
+// obeysSyncfs is false in doubt. On FUSE and SMB, syncfs succeeds and tells the server nothing. NFS commits each file at its close.
+func obeysSyncfs(dir *os.File) bool {
+	var stat unix.Statfs_t
+	known := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.NFS_SUPER_MAGIC}
+	return unix.Fstatfs(int(dir.Fd()), &stat) == nil && slices.Contains(known, uint32(stat.Type))
+}
+
 func (k *kept) put(w *writer, e entry, current bool) error {
-	switch name := string(e.Path); {
-	case e.Gone && current:
+	name := string(e.Path)
+	if e.Unchanged && current || !e.isCopied() && !e.Gone {
+		w.pass(e)
+		return nil
+	}
+	if err := w.enter(path.Dir(name)); err != nil {
+		return err
+	}
+	switch isOurs := w.forget(name); {
+	case e.Gone && (current || isOurs):
 		if err := w.remove(name, os.Remove); !errors.Is(err, unix.ENOTEMPTY) { // What others have put in a directory stays.
 			return err
 		}
+		return w.syncDir(name)
 	case e.Mode.IsDir():
 		return w.mkdir(e)
-	case e.isCopied() && (!e.Unchanged || !current):
+	case e.isCopied():
 		defer func() { _ = w.remove(partFile, os.Remove) }()
 		if err := cmp.Or(w.remove(partFile, os.Remove), w.create(partFile, e)); err != nil {
 			return err

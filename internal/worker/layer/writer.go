@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,13 +20,25 @@ import (
 // os.Root won't do, since it can't pass a directory that the user may search but not list.
 type writer struct {
 	top    *os.File
-	links  map[[2]uint64]string // the first name of each file that has several
-	dirs   []entry
+	files  map[string]fileID // what it has put at each path
+	links  map[fileID]string // the first name of each file that has several
+	dirs   map[string]entry  // those that it has made or written in
+	passed map[string]entry  // the other directories
 	buffer []byte
+	syncs  bool // each file and directory
+}
+
+// fileID has the ctime, since a running job's new file may get the number of one that has just gone.
+type fileID struct {
+	dev, ino uint64
+	ctime    int64
 }
 
 func newWriter(top *os.File) *writer {
-	return &writer{top: top, links: map[[2]uint64]string{}, buffer: make([]byte, 1<<20)}
+	return &writer{
+		top: top, files: map[string]fileID{}, links: map[fileID]string{},
+		dirs: map[string]entry{}, passed: map[string]entry{}, buffer: make([]byte, 1<<20),
+	}
 }
 
 // open follows no symbolic link, and never leaves the tree.
@@ -59,7 +72,7 @@ func (w *writer) at(op, name string, act func(path string) error) error {
 	return err
 }
 
-// remove calls os.Remove or os.RemoveAll, and is content if nothing has that name.
+// remove calls os.Remove or removeAll, and is content if nothing has that name.
 func (w *writer) remove(name string, remove func(string) error) error {
 	err := w.at("remove", name, remove)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
@@ -68,12 +81,25 @@ func (w *writer) remove(name string, remove func(string) error) error {
 	return err
 }
 
+// forget comes before a change to a path. It reports whether this writer has put something there.
+func (w *writer) forget(name string) bool {
+	_, isFile := w.files[name]
+	_, isDir := w.dirs[name]
+	delete(w.files, name)
+	delete(w.dirs, name)
+	delete(w.passed, name)
+	return isFile || isDir
+}
+
 // create makes a file or link at a free name, which is e's path or will be renamed to that.
 func (w *writer) create(name string, e entry) error {
+	id := fileID{e.Stat.Dev, e.Stat.Ino, e.Stat.Ctim.Nano()}
+	isLink := w.links[id] != "" && w.files[w.links[id]] == id
+	w.files[string(e.Path)] = id
 	if e.Mode.Type() == fs.ModeSymlink {
 		return w.at("symlink", name, func(path string) error { return os.Symlink(string(e.Target), path) })
 	}
-	if id := [2]uint64{e.Stat.Dev, e.Stat.Ino}; w.links[id] != "" {
+	if isLink {
 		return w.at("link", name, func(path string) error {
 			return w.at("link", w.links[id], func(first string) error { return os.Link(first, path) })
 		})
@@ -89,7 +115,25 @@ func (w *writer) fill(name string, flags int, e entry) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(w.copyData(to, e), to.Close(), w.setAttributes(name, e))
+	return cmp.Or(w.copyData(to, e), w.close(to), w.setAttributes(name, e))
+}
+
+func (w *writer) close(file *os.File) (err error) {
+	if w.syncs {
+		err = file.Sync()
+	}
+	return cmp.Or(err, file.Close())
+}
+
+func (w *writer) syncDir(name string) error {
+	if !w.syncs {
+		return nil
+	}
+	dir, err := w.open(name, os.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	return w.close(dir)
 }
 
 func (w *writer) copyData(to *os.File, e entry) error {
@@ -112,7 +156,7 @@ func (w *writer) copyData(to *os.File, e entry) error {
 
 // mkdir makes a directory unless one is there, in place of any other file.
 func (w *writer) mkdir(e entry) error {
-	w.dirs = append(w.dirs, e)
+	w.dirs[string(e.Path)] = e
 	err := w.at("mkdir", string(e.Path), func(path string) error {
 		if info, err := os.Lstat(path); err == nil && info.IsDir() {
 			return nil
@@ -126,12 +170,38 @@ func (w *writer) mkdir(e entry) error {
 	return cmp.Or(err, w.setAttributes(string(e.Path), e))
 }
 
+// pass notes an entry that needn't be written. Another job may have changed or replaced it.
+func (w *writer) pass(e entry) {
+	if e.Mode.IsDir() {
+		w.passed[string(e.Path)] = e
+	}
+}
+
+// enter readies a directory that was passed for a change below it. If it is still there, it keeps the attributes that it has.
+func (w *writer) enter(name string) error {
+	e, passed := w.passed[name]
+	if !passed {
+		return nil
+	}
+	delete(w.passed, name)
+	if err := w.enter(path.Dir(name)); err != nil {
+		return err
+	}
+	err := w.at("stat", name, func(path string) error {
+		if info, err := os.Lstat(path); err == nil && info.IsDir() {
+			e.Mode, e.Stat = info.Mode(), *info.Sys().(*syscall.Stat_t)
+		}
+		return nil
+	})
+	return cmp.Or(err, w.mkdir(e))
+}
+
 // finish sets the directories' times again, which each new name has changed.
 func (w *writer) finish() (err error) {
 	for _, e := range w.dirs {
-		err = cmp.Or(err, w.setAttributes(string(e.Path), e))
+		err = cmp.Or(err, w.setAttributes(string(e.Path), e), w.syncDir(string(e.Path)))
 	}
-	return err
+	return cmp.Or(err, w.syncDir("."))
 }
 
 // setAttributes leaves other users' files as they are. The user can always read a copy, and enter

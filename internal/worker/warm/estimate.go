@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (

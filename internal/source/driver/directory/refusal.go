@@ -24,18 +24,28 @@ func withCause(err, cause error) error {
 	return fmt.Errorf("%w (%s)", err, cause.Error())
 }
 
+// mayBeSealed is false in a file system's own folder of snapshots, where no file can be made.
+func (m match) mayBeSealed() bool {
+	return !isAutomount(m.path) && (m.kind != unsteady || !under(m.path, ".snap"))
+}
+
 // remedyFor returns what the site can do about a refused match, or "" if err is no refusal.
 func remedyFor(m match, err error) string {
 	publish := fmt.Sprintf("run `farsnap publish %s`", m.path)
+	const date = "have the site's tool put the date and time in each name, as in auto-2026-03-02_1405"
 	switch {
+	case errors.Is(err, errUnordered) && !m.mayBeSealed():
+		return date
 	case errors.Is(err, errUnordered):
-		return "have the site's tool put the date and time in each name, as in auto-2026-03-02_1405; or, if this one is the newest, " + publish
+		return date + "; or, if this one is the newest, " + publish
 	case errors.Is(err, errUnsealed) && m.mounted:
 		return "once it is whole, mount it read-only, or " + publish
 	case errors.Is(err, errUnsealed) || errors.Is(err, errEdited) || errors.Is(err, errChanging):
 		return "once it is whole, and if it is the newest, " + publish + "; if its copying has failed, delete it"
 	case errors.Is(err, errBarred):
 		return "take another snapshot"
+	case errors.Is(err, errOccupied):
+		return "wake or restart that machine; if it is gone for good, run `farsnap machines remove` with its address"
 	case errors.Is(err, errMoved):
 		return "run `farsnap snapshot` again"
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// The tags are described in docs/formats/drivers.md.
+// The tags are described in docs/internals/formats/drivers.md.
 const (
 	tagPrefix = "farsnap"
 	// pathPerTag is what ZFS's limit of 255 bytes on a tag leaves for the path, once that is escaped.

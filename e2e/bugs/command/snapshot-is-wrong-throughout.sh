@@ -1,0 +1,28 @@
+#!/bin/bash
+# A snapshot that changes fails the check at the open, which starts an audit. One with too many omissions to name gives errors throughout.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/common.bash"
+mkdir -p "$DATA/a/b" "$DATA/other"
+echo 1 | tee "$DATA/a/b/cold" >/dev/null
+echo right >"$DATA/other/file"
+command_up 24h
+must view changed 0
+for snapshot in "$SNAPS"/*; do
+	btrfs property set -ts "$snapshot" ro false && echo 2 >"$snapshot/a/b/cold"
+done
+within 30 fails "$W/changed/a/b/cold" || bug "a changed snapshot gave: $(says "$W/changed/a/b/cold")"
+within 30 complains 'an audit has found' || bug "no audit followed: $(problems)"
+within 30 shows a/b/cold 1 || bug "no snapshot mended it: $(problems)"
+must on worker-0 unmount "$W/changed" >/dev/null
+
+seq 1500 | (cd "$DATA/a/b" && xargs touch)
+omit
+must view wrong 0
+must cat "$W/wrong/other/file" >/dev/null
+must on source verify --listing >/dev/null
+within 70 fails "$W/wrong/other/file" || bug "a snapshot with 1,500 omissions still answers"
+shows other/file right && shows a/b/1500 '' || bug "no snapshot mended it: $(problems)"
+on worker-0 unmount "$W/wrong" >/dev/null || bug "the wrong view can't be unmounted"
+must on source verify --listing >/dev/null
+! complains 'an audit has found' || bug "a clean audit left: $(problems)"
+held "both snapshots gave errors, and were mended"

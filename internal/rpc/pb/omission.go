@@ -1,0 +1,56 @@
+package pb
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"farsnap/internal/model/tree"
+)
+
+// Link returns the name in its directory.
+func (n *WrongName) Link() tree.Link {
+	return tree.Link{Parent: tree.Ino(n.Parent), Name: path.Base(string(n.Path))}
+}
+
+// Covers reports whether o has all that is wrong by other, whatever their snapshots.
+func (o *Omission) Covers(other *Omission) bool {
+	type name struct {
+		path        string
+		parent, ino uint64
+	}
+	has := map[name]bool{}
+	for _, n := range o.GetNames() {
+		has[name{string(n.Path), n.Parent, n.Ino}] = true
+	}
+	return o.GetWhole() || !other.Whole && !slices.ContainsFunc(other.Names, func(n *WrongName) bool { return !has[name{string(n.Path), n.Parent, n.Ino}] })
+}
+
+func (o *Omission) isOf(pin *Pin) bool {
+	return o != nil && o.First <= pin.Snapshot.GetNumber() && pin.Snapshot.GetNumber() <= o.Last
+}
+
+// Within returns the part that a pin's views show, which may be empty.
+func (o *Omission) Within(pin *Pin) *Omission {
+	if !o.isOf(pin) {
+		return &Omission{}
+	}
+	part, shown := &Omission{First: o.First, Last: o.Last, Whole: o.Whole}, pin.Subtrees()
+	for _, n := range o.Names {
+		if slices.ContainsFunc(shown.Paths(), func(top string) bool { return strings.HasPrefix(top+"/", string(n.Path)+"/") }) {
+			part.Whole = true
+		} else if shown.Contain(string(n.Path)) {
+			part.Names = append(part.Names, n)
+		}
+	}
+	return part
+}
+
+// For leaves out the omissions of other pins' snapshots.
+func (n *SourceNews) For(pins ...*Pin) *SourceNews {
+	if len(n.GetOmissions()) == 0 {
+		return n
+	}
+	theirs := slices.DeleteFunc(slices.Clone(n.Omissions), func(o *Omission) bool { return !slices.ContainsFunc(pins, o.isOf) })
+	return &SourceNews{Newest: n.Newest, Unreachable: n.Unreachable, Paused: n.Paused, ServesReads: n.ServesReads, Omissions: theirs}
+}

@@ -1,0 +1,238 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/printable"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/omission"
+)
+
+// A driver.Fallible may leave out a change. So the source audits its catalog by itself, mends it with a
+// scan, and reports the wrong names. Catalog nodes pass those on to the workers that renew pins.
+
+// leastAuditRate is in files a second. A larger tree's audit takes half of its interval.
+const leastAuditRate = 10_000
+
+// auditState is zero for any other driver.
+type auditState struct {
+	omission.Record
+	driver   driver.Fallible
+	interval time.Duration
+	settled  map[uuid.UUID]bool // suspects that have been audited
+	asked    int                // the operator's audits, which come first
+	stop     context.CancelFunc // ends the source's own, if one runs
+}
+
+// suspect reports whether that is news.
+func (a *auditState) suspect(id uuid.UUID) bool {
+	if a.settled[id] || slices.Contains(a.Suspects, id) {
+		return false
+	}
+	a.Suspects = append(slices.Clip(a.Suspects), id)
+	return true
+}
+
+func (a *auditState) dropSuspects(drop func(uuid.UUID) bool) {
+	a.Suspects = slices.DeleteFunc(slices.Clone(a.Suspects), drop)
+}
+
+func (s *daemon) openAudits() (err error) {
+	d, fallible := s.driver.(driver.Fallible)
+	if !fallible {
+		return nil
+	}
+	s.audits = auditState{driver: d, interval: d.AuditInterval(), settled: map[uuid.UUID]bool{}}
+	d.UseAudit(func(id uuid.UUID) {
+		s.mu.Update(func() {
+			if s.audits.suspect(id) {
+				s.saveAuditsLocked()
+			}
+		})
+	})
+	s.audits.Record, err = omission.Load(s.cfg.Dir)
+	return err
+}
+
+func (s *daemon) auditLoop(ctx context.Context) {
+	a := &s.audits
+	for a.driver != nil && monitor.Sleep(ctx, time.Second) {
+		running, stop := context.WithCancel(ctx)
+		var due tree.Snapshot
+		s.mu.Update(func() {
+			s.forgetOmissionsLocked()
+			if due = s.dueAuditLocked(); due.Number > 0 {
+				s.audited, a.stop = due.UUID, stop
+			}
+		})
+		var err error
+		if due.Number > 0 {
+			if _, err = s.audit(running, due, s.pacer(running)); running.Err() != nil {
+				err = nil
+			}
+			s.mu.Update(func() { s.audited, a.stop = uuid.Nil, nil })
+			s.failures.Note("audit the catalog", "mend that; the source keeps trying", err)
+		}
+		if stop(); err != nil {
+			monitor.Sleep(ctx, retryDelay)
+		}
+	}
+}
+
+func (s *daemon) dueAuditLocked() tree.Snapshot {
+	a, holds, held := &s.audits, s.files.Holds(), driver.SetOf(s.held)
+	a.dropSuspects(func(id uuid.UUID) bool { // A round that failed leaves one that the catalog lacks.
+		return !held[id] || id != s.loop.folding && !s.retentionLocked().Knows(id)
+	})
+	maps.DeleteFunc(a.settled, func(id uuid.UUID, _ bool) bool { return !held[id] })
+	if a.asked > 0 || s.loop.recovering || s.loop.restoring {
+		return tree.Snapshot{}
+	}
+	for _, snapshot := range holds.Snapshots {
+		regular := snapshot.Same(s.history.Newest()) && time.Since(a.At).Abs() >= a.interval && !s.loop.mustScan
+		if (regular || slices.Contains(a.Suspects, snapshot.UUID)) && holds.Doubts[snapshot.UUID] == nil {
+			return snapshot
+		}
+	}
+	return tree.Snapshot{}
+}
+
+// pacer spares the file system, unless there is a suspect.
+func (s *daemon) pacer(ctx context.Context) func(done, total int64) {
+	began := time.Now()
+	return func(done, total int64) {
+		rate := max(float64(total)/(s.audits.interval/2).Seconds(), leastAuditRate)
+		s.mu.AwaitFor(ctx, time.Duration(float64(done)/rate*float64(time.Second))-time.Since(began), func() bool {
+			return slices.ContainsFunc(s.audits.Suspects, func(id uuid.UUID) bool { return s.files.Holds().Doubts[id] == nil })
+		})
+	}
+}
+
+// audit compares a snapshot with the file system, and records the outcome. Its caller has set s.audited.
+func (s *daemon) audit(ctx context.Context, snapshot tree.Snapshot, progress func(done, total int64)) (string, error) {
+	a := &s.audits
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // A catalog that is being wiped or mended waits for its readers.
+		for monitor.Sleep(ctx, time.Second) {
+			if !s.catalogHas(snapshot) {
+				cancel()
+			}
+		}
+	}()
+	listing, err := s.catalog.At(snapshot.Version())
+	if err != nil {
+		return "", err
+	}
+	defer listing.Close()
+	var clean uint64
+	s.mu.Update(func() { clean = a.Clean })
+	finding := omission.Finding{Listing: listing}
+	var verdicts []*pb.Omission
+	var unseen tree.History
+	difference, err := s.publisher.Compare(ctx, snapshot, progress, finding.Add)
+	if difference != "" {
+		verdicts, unseen, err = finding.Trace(ctx, s.catalog, a.driver, s.files.Holds().Snapshots, clean)
+	}
+	if err != nil {
+		return "", err
+	} else if unseen.Has(snapshot) {
+		return "", fmt.Errorf("snapshot %d went out of sight", snapshot.Number)
+	}
+	s.mu.Update(func() {
+		if difference == "" {
+			a.Passed(snapshot.Number)
+		} else {
+			a.Failed(snapshot.Number, difference, verdicts, clean)
+			a.Extend(s.history.Newest().Number)
+		}
+		if slices.Contains(a.Suspects, snapshot.UUID) || difference != "" {
+			a.settled[snapshot.UUID] = true
+			a.dropSuspects(func(id uuid.UUID) bool { return id == snapshot.UUID })
+		}
+		for _, other := range unseen {
+			a.suspect(other.UUID)
+		}
+		if s.saveAuditsLocked(); a.Unmended != nil && !s.loop.mustScan {
+			s.setMustScanLocked(true)
+			s.loop.requested = s.loop.requested || a.asked == 0 // The operator's audit asks by itself.
+		}
+	})
+	return difference, nil
+}
+
+func (s *daemon) catalogHas(snapshot tree.Snapshot) bool {
+	r, err := s.catalog.At(snapshot.Version())
+	if err == nil {
+		r.Close()
+	}
+	return err == nil
+}
+
+func (s *daemon) saveAuditsLocked() {
+	s.failures.Note("record an audit", "make room in source.dir, or mend its disk", s.audits.Save(s.cfg.Dir))
+}
+
+func (s *daemon) noteScannedLocked(base, next tree.Snapshot) {
+	if s.audits.driver != nil {
+		s.audits.Scanned(base.Number, next.Number)
+		s.saveAuditsLocked()
+	}
+	s.setMustScanLocked(false)
+}
+
+func (s *daemon) forgetOmissionsLocked() {
+	if len(s.audits.Omissions) == 0 || !s.accountedForLocked() {
+		return
+	}
+	oldest := s.history.Newest().Number
+	for number := range ledger.NumbersUsed(slices.DeleteFunc(slices.Collect(maps.Values(s.ledger.Destinations)), (*pb.DestinationLedger).GetRetired)...) {
+		if number > 0 {
+			oldest = min(oldest, number)
+		}
+	}
+	if s.audits.Forget(oldest) {
+		s.saveAuditsLocked()
+	}
+}
+
+func (s *daemon) auditProblemsLocked() (problems []*pb.Problem) {
+	a := &s.audits
+	if !a.At.IsZero() && time.Since(a.At) > 3*a.interval+time.Hour {
+		problems = append(problems, &pb.Problem{
+			What:   fmt.Sprintf("no audit of the catalog has ended for %v", time.Since(a.At).Round(time.Hour)),
+			Remedy: "let the source run without a restart; if the file system can't be listed that fast, raise source.command.audit_interval",
+		})
+	}
+	if a.Found == "" {
+		return problems
+	}
+	var numbers []string
+	for _, o := range a.Omissions {
+		if numbers = append(numbers, fmt.Sprint(o.First)); o.Last > o.First {
+			numbers[len(numbers)-1] += fmt.Sprint(" to ", o.Last)
+		}
+	}
+	what := "an audit has found that changes were left out"
+	if len(numbers) > 0 {
+		what += fmt.Sprintf(", so jobs on snapshot %s get errors for those files", printable.Few(slices.Compact(numbers)))
+	}
+	mend := fmt.Sprintf("snapshot %d is right again", a.Clean)
+	if a.Unmended != nil {
+		mend = "the next snapshot, a full scan, will be right"
+	}
+	return append(problems, &pb.Problem{
+		What: printable.Line(what + ": " + a.Found), Public: what,
+		Remedy: mend + "; rerun the jobs that may have used those files, mend source.command.program, and run `farsnap verify --listing` at the source to clear this",
+	})
+}

@@ -1,0 +1,258 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
+)
+
+// placer makes one attempt to place kept blocks, each on its holders among the
+// stores that will take it.
+type placer struct {
+	site    *site.Site
+	pins    []string
+	marking string // unless empty, the account for which the blocks are only marked
+	wanted  int    // copies
+	repair  bool   // see pb.KeepRequest
+	self    string // the store that repairs
+	holder  string // its address
+	stores  []*pb.Member
+	ring    place.Ring
+	// revision is that of the site which lists those stores.
+	revision int64
+
+	mu        sync.Mutex
+	silence   map[int]error // why a store is passed over
+	full      bool          // some store has refused for lack of room
+	overShare bool          // some store has room, but not for this user
+}
+
+func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
+	stores := current.Staying()
+	return &placer{site: s, pins: pins, wanted: keptCopies, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}}
+}
+
+// placement is what became of the blocks that were out of the ordinary.
+type placement struct {
+	gone    []block.ID // they exist nowhere
+	failed  []block.ID // they can't be had just now
+	surplus []block.ID // they have their copies on stores that are better places than placer.self
+	astray  bool       // some aren't on the first two stores that were asked
+	oneRack bool       // some have both copies in one rack, though the site has another
+}
+
+// keep has each store read its frames, unless it is trusting as in pb.KeepRequest.
+func (k *placer) keep(ctx context.Context, ids []block.ID, trusting bool) (placed placement, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(keepCalls)
+	for batch := range slices.Chunk(ids, keepBatch) {
+		group.Go(func() error { return k.keepBatch(ctx, batch, trusting, &placed) })
+	}
+	err = group.Wait()
+	return placed, err
+}
+
+// placing is the stores that have been asked to keep one block, and those of them that did.
+type placing struct{ tried, took []int }
+
+func (p *placing) untried(store int) bool { return !slices.Contains(p.tried, store) }
+
+// next returns the stores to ask for the copies that a block lacks, or nil if too few are left.
+// A repair takes a second copy on the first one's machine until there is a better place,
+// since that still outlasts a disk.
+func (k *placer) next(id block.ID, p *placing) []int {
+	var holders [keptCopies]int
+	if len(p.took) == 0 {
+		holders = k.ring.Holders(id, p.untried)
+	} else {
+		holders = [keptCopies]int{p.took[0], k.ring.Second(id, p.took[0], p.untried)}
+	}
+	wanted := holders[:k.copies()]
+	if next := wanted[len(p.took)]; k.marking != "" && next >= 0 { // The owner gives the second store its copy.
+		return []int{next}
+	}
+	if slices.Contains(wanted, -1) || !k.repair && k.tooNear(wanted, place.SameMachine) {
+		return nil
+	}
+	return wanted[len(p.took):]
+}
+
+func (k *placer) copies() int { return min(k.wanted, max(len(k.stores), 1)) }
+
+// tooNear reports whether two stores are only that far apart, though others are further.
+func (k *placer) tooNear(stores []int, distance place.Distance) bool {
+	return k.marking == "" && k.ring.Widest() > distance && k.ring.Distance(stores[0], stores[1]) == distance
+}
+
+// keepBatch adds to placed under k.mu. It goes on with the other blocks when some find no place.
+func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, placed *placement) error {
+	open := map[block.ID]*placing{}
+	for _, id := range ids {
+		open[id] = &placing{}
+	}
+	passOver := func(list *[]block.ID, ids []block.ID) {
+		for _, id := range ids {
+			if open[id] != nil {
+				delete(open, id)
+				*list = append(*list, id)
+			}
+		}
+	}
+	self := slices.IndexFunc(k.stores, func(m *pb.Member) bool { return m.Name == k.self })
+	var shortage error
+	for len(open) > 0 {
+		shares := map[int][]block.ID{}
+		for id, p := range open {
+			stores := k.next(id, p)
+			if stores == nil && k.marking != "" && len(p.took) > 0 {
+				k.mu.Lock()
+				placed.astray = true
+				k.mu.Unlock()
+				delete(open, id)
+			} else if stores == nil {
+				shortage = k.shortage()
+				delete(open, id)
+			}
+			for _, store := range stores {
+				shares[store] = append(shares[store], id)
+			}
+			p.tried = append(p.tried, stores...)
+		}
+		var calls errgroup.Group
+		for store, share := range shares {
+			calls.Go(func() error {
+				short, took, err := k.call(ctx, store, share, trusting)
+				k.mu.Lock()
+				defer k.mu.Unlock()
+				passOver(&placed.failed, short.Unreadable)
+				passOver(&placed.gone, short.Lost)
+				for _, id := range share {
+					if p := open[id]; p != nil && took {
+						p.took = append(p.took, store)
+					}
+				}
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return err
+		}
+		for id, p := range open {
+			if len(p.took) < k.copies() {
+				continue
+			}
+			if delete(open, id); k.tooNear(p.took, place.SameMachine) {
+				shortage = k.shortage()
+				continue
+			}
+			k.mu.Lock()
+			placed.oneRack = placed.oneRack || k.tooNear(p.took, place.SameRack)
+			placed.astray = placed.astray || len(p.tried) > len(p.took)
+			if self >= 0 && p.untried(self) {
+				placed.surplus = append(placed.surplus, id)
+			}
+			k.mu.Unlock()
+		}
+	}
+	return shortage
+}
+
+// shortage says why the stores didn't suffice.
+func (k *placer) shortage() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.stores) == 0 {
+		return errTooFew
+	}
+	var room error
+	if k.overShare {
+		room = ErrUserShare
+	} else if k.full || len(k.silence) == 0 {
+		room = ErrNoRoom
+	}
+	for store, err := range k.silence {
+		err = fmt.Errorf("%w: store %q: %w", errTooFew, k.stores[store].Name, err)
+		if room != nil {
+			return fmt.Errorf("%w (and %w)", room, err)
+		}
+		return err
+	}
+	return room
+}
+
+// call asks one store. An error is one that no other store would spare us.
+func (k *placer) call(parent context.Context, store int, ids []block.ID, trusting bool) (short Shortfall, took bool, err error) {
+	k.mu.Lock()
+	skip := k.silence[store] != nil
+	k.mu.Unlock()
+	if skip {
+		return short, false, nil
+	}
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	silence := time.AfterFunc(keepTimeout, cancel)
+	defer silence.Stop()
+	if k.marking != "" { // Its batches are small, and each has a placer of its own.
+		var done func()
+		ctx, done = k.site.StorePeer(k.stores[store].Address).WhileUp(ctx)
+		defer done()
+	}
+	var gone, failed []byte
+	stream, err := k.open(ctx, store, ids, trusting)
+	if err == nil {
+		err = receive(stream, func(reply *pb.BlockReply) error {
+			silence.Reset(keepTimeout)
+			gone, failed = append(gone, reply.Gone...), append(failed, reply.Failed...)
+			return nil
+		})
+	}
+	switch code := status.Code(err); {
+	case err == nil:
+		if short.Lost, err = block.UnpackIDs(gone); err == nil {
+			short.Unreadable, err = block.UnpackIDs(failed)
+		}
+		return short, err == nil, err
+	case parent.Err() != nil:
+		return short, false, context.Cause(parent)
+	case code == codes.InvalidArgument || code == codes.PermissionDenied:
+		return short, false, err
+	case code == codes.OutOfRange:
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.overShare = true
+	case code == codes.ResourceExhausted:
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.full = true
+	default:
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.silence[store] = err
+	}
+	return short, false, nil
+}
+
+func (k *placer) open(ctx context.Context, store int, ids []block.ID, trusting bool) (pb.Store_KeepClient, error) {
+	if m := k.stores[store]; k.marking != "" {
+		return k.site.Marks(m.Address).Mark(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Job: k.marking, Store: m.Name})
+	}
+	request := &pb.KeepRequest{
+		Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair, Holder: k.holder, Trusting: trusting, Store: k.stores[store].Name,
+		Alone: len(k.stores) == 1, OneMachine: k.ring.Widest() == place.SameMachine,
+	}
+	if k.repair && !trusting {
+		request.Revision = k.revision
+	}
+	return k.site.Store(k.stores[store].Address).Keep(ctx, request)
+}
