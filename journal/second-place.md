@@ -115,3 +115,22 @@ The place failed through snapshots 2 and 3, `source.dir` and the catalog node we
 
 So no job gets an older tree, unless the site has deleted its newer snapshots too. The newest can still get a number that was given before. That can't be fixed while snapshots go on without the place:
 every disk that recorded the lost numbers has been restored or wiped, so two of them and two million leave the same bytes. Stubs, pins and holds go by UUID, so no read is wrong, and an agent that remembers more raises the number.
+
+## A copy with no held snapshot
+
+In `e2e/record` with seed 180012, a btrfs source lost `source.dir` and every hold, recovered, and published up to snapshot 32. Then both sites lost their catalogs, and ten pins ended.
+A copy is believed only if one of its snapshots is still held. But it was due only when it lacked an evacuated pin's tree or hold, and the pins still named the deleted holds, so nothing made it due.
+
+| Option | Verdict |
+|---|---|
+| Believe a copy by the roll's tags | A second kind of proof, and the copy would still lack the pins that weren't evacuated. Not built |
+| **A pin that awaits a rescue counts as evacuated to its stand-in, and the round saves the copy before it offers that** | Chosen. The stand-in is held anyway, and restoring needs the same proof as before |
+
+`TestPinsThatAwaitARescueOutliveBothCatalogs` failed 2 of 2 runs before, and passes 6 of 6. Its first form read cold files, which fail without the second loss too.
+Its next form wiped both catalogs without waiting for the offer, and lost the pins in 1 of 4 runs with the fix. The likely cause is that a start releases a snapshot that was never offered.
+
+So pins can still end if both catalogs go between the loss of every hold and the next offer. Pins whose holds the source saw break get no rescue, so this rule doesn't cover them either.
+
+**Seed 180012 still fails with the fix.** The holds went, a full scan began 5 s later, and both catalogs went 1.5 s after that. The new snapshot had just been applied, so the gap can outlast the offer; why is untraced.
+`deleted-holds-and-lost-catalogs-end-pins.sh` shows the gap in 3 of 3 runs.
+No earlier saving can close the gap. An untried way is to believe a copy that has the UUID of a snapshot which a destination's pin names.

@@ -49,7 +49,7 @@ The taker renames it before each number, hold, release, answer to `Sync` and "go
 - "Gone" needs the fence too, which that design missed: a woken taker lacks the newer snapshots.
 - Each start of the taker begins a reign, so two machines with one config can't both take.
 - **A failure:** the whole second place was at first in the reign's folder, and was inherited by hard links (8aa7d122). That took 0.09 s on a local disk, and 14 to 19 s on CephFS, where a lookup after a link waited for the metadata server's journal.
-  Syncing each link left 11 s (the commit "Sync each link of a handover"). Now only the copy of the holds is fenced, and is copied. I expected that to end the wait. It still takes 4 to 10 s on an idle CephFS, but the number of calls no longer grows with the catalog. A late write can spoil the catalog's copy until the next snapshot.
+  Syncing each link left 11 s (the commit "Sync each link of a handover"). Now only the copy of the holds is fenced, and is copied. I expected that to end the wait. It still takes 4 to 10 s on an idle CephFS, but the number of calls no longer grows with the catalog.
 
 Handover isn't automatic. That needs a majority among the source's machines, and without a taker only new snapshots wait.
 
@@ -88,9 +88,21 @@ Bursts of three mounts and 1M files, with two readers, on four cores of a busy h
 
 `lab check --readers 2 --source directory --rate 200` passed with kills, pauses, cuts and six handovers (seed 11). With every kind of fault (seed 12) it kept each promise, but failed `enough-load`: too few bytes came by pooled disks.
 
+## Later finds
+
+- [A late release](bugs/late-release-ends-the-next-takers-hold.md) ended the next taker's hold where names rotate.
+- A taker that hung while it saved the catalog's copy deleted its successor's files when it woke, so the copy couldn't be restored (`TestADeposedTakerLeavesItsSuccessorsCopyOfTheCatalog`).
+  It now deletes a file, and replaces the index or the roll, by a rename through a directory that its successor removes. That costs one rename for each, and wasn't timed on CephFS.
+  Confirming the reign before each deletion would leave a gap for a pause. The reign's number in each name would need a new format, and a rename of every file at each start.
+- A reader that was down during `pause` or `resume` undid it on becoming the taker. The record now lies in the reign's folder too, and that one counts.
+- A reader whose mount hangs answers pings, and so kept its fetches. It now doubts all of its requests once reads hang and none has ended for a second.
+
+On Ceph 18 with three machines and a round trip of 60 ms, 32 threads read 160 small cold files just after each fault. In one run the longest read took 0.12 s with no fault,
+0.16 and 0.10 s with a reader or the taker killed, 0.83 and 0.88 s with one paused, and 1.20 s with a reader's ceph-fuse stopped.
+
 ## Left
 
-- Where names rotate, a deposed taker's `release` that was already starting can hit a later snapshot of that name.
-- A reader whose mount hangs keeps its fetches until they count as stalled, which takes 10 s or more.
+- A deposed taker can still shrink the room beside the catalog's copy, or leave stray files there, until the next snapshot.
+- A reader on which only some files hang, while others keep it busy, keeps those fetches for 10 s or more.
 - The rate that evacuation can count on is the taker's alone, so it may start early.
 - NFS and CephFS's kernel client are untested.

@@ -19,6 +19,7 @@ import (
 // While there are such pins, the source keeps a backup of its catalog in the shelter. That serves
 // a pin if it has the pin's tree and one that is still held, no later than the pin's hold: the stores
 // have all that changed between the two. So that earlier hold stays until the backup has the next.
+// A pin whose hold is gone, and that awaits a rescue, counts as evacuated to the hold that stands in.
 // If the backup can't be written, the holds go without it, or the source might fill.
 //
 // A driver.Reholder can list no snapshot again without the catalog, which has its file ids. Its
@@ -32,10 +33,10 @@ type restoreState struct {
 	restored bool // so there may be pins that only a destination's witnesses know of
 }
 
-func (s *daemon) backupDueLocked() bool {
+func (s *daemon) backupDueLocked(evacuations []retain.Evacuation) bool {
 	saved, current := s.backup.Snapshots, tree.History(s.catalog.Snapshots())
 	ahead := !s.restore.weighed && saved.Newest().Number > current.Newest().Number // It may have to be restored.
-	return !ahead && !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(s.retentionLocked().Evacuations(), func(e retain.Evacuation) bool {
+	return !ahead && !s.loop.recovering && s.catalog.Damage() == nil && slices.ContainsFunc(evacuations, func(e retain.Evacuation) bool {
 		// One from before a recovery may have numbers that have since been given again.
 		return !saved.Has(e.Shown) || !saved.Has(e.Hold) || !current.Has(saved.Newest())
 	})
@@ -69,7 +70,7 @@ func (s *daemon) backupCurrentLocked() bool {
 	return !slices.ContainsFunc(s.retentionLocked().Evacuations(), func(e retain.Evacuation) bool { return !saved.Has(e.Shown) || !saved.Has(e.Hold) })
 }
 
-// backsUpEvacuations is false of a driver that backUpRound serves.
+// backsUpEvacuations is false of a driver whose backup is due in each round.
 func (s *daemon) backsUpEvacuations() bool {
 	_, forgetful := s.driver.(driver.Reholder)
 	return !forgetful
@@ -77,7 +78,7 @@ func (s *daemon) backsUpEvacuations() bool {
 
 // backUpRound comes before the round's snapshot is offered, so that no pin is newer than the backup.
 func (s *daemon) backUpRound(ctx context.Context) {
-	if s.backsUpEvacuations() || ctx.Err() != nil || s.catalog.Damage() != nil {
+	if s.backsUpEvacuations() && !s.rescueAwaitsBackup() || ctx.Err() != nil || s.catalog.Damage() != nil {
 		return
 	}
 	s.mu.Lock()
@@ -88,13 +89,26 @@ func (s *daemon) backUpRound(ctx context.Context) {
 	})
 }
 
+// rescueAwaitsBackup counts the round's snapshot as published. If all holds were gone, only that one can prove the backup to be this source's.
+func (s *daemon) rescueAwaitsBackup() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next, held := s.retentionLocked(), driver.SetOf(s.held)
+	next.History = s.catalog.Snapshots()
+	next.Listed = slices.DeleteFunc(slices.Clone(next.History), func(snapshot tree.Snapshot) bool { return !held[snapshot.UUID] })
+	return s.restore.weighed && !s.backup.Failing && s.backupDueLocked(next.Rescues())
+}
+
 func (s *daemon) backupLoop(ctx context.Context) {
 	if !s.backsUpEvacuations() {
 		return
 	}
 	s.backup.Load(ctx)
 	var due bool
-	for removed := false; s.mu.Await(ctx, func() bool { due = s.backupDueLocked(); return due || !removed && s.backupUselessLocked() }); {
+	for removed := false; s.mu.Await(ctx, func() bool {
+		due = s.backupDueLocked(s.retentionLocked().Evacuations())
+		return due || !removed && s.backupUselessLocked()
+	}); {
 		var err error
 		if due {
 			err = s.backup.Save(ctx)

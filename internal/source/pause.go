@@ -1,11 +1,13 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/source/driver"
 )
 
 // A pause stops one thing: the taking or adopting of snapshots. One that was taken before it is still
@@ -26,6 +29,7 @@ import (
 const (
 	pauseFile   = "paused.json"
 	pauseFormat = 1
+	pauseFolder = "pause" // in a reign's folder
 )
 
 var errPaused = errors.New("replication is paused; `farsnap resume` ends that")
@@ -37,16 +41,40 @@ type pauseRecord struct {
 type pauseState struct {
 	saving    sync.Mutex
 	sinceUnix atomic.Int64
+	// bequeath, if any, leaves a record for the next taker, whose copy of source.dir may be old.
+	bequeath func(pauseRecord) error
 }
 
 func (p *pauseState) on() bool { return p.sinceUnix.Load() != 0 }
 
 func (p *pauseState) load(dir string) error {
-	var r pauseRecord
-	if err := durable.LoadSince(filepath.Join(dir, pauseFile), 1, pauseFormat, &r); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	r := pauseRecord{p.sinceUnix.Load()}
+	if err := durable.Load(filepath.Join(dir, pauseFile), pauseFormat, &r); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; delete that file to start without a pause", err)
 	}
 	p.sinceUnix.Store(r.SinceUnix)
+	return nil
+}
+
+// inherit comes after load. The last taker's record, if it left one, replaces that of source.dir,
+// which counts again if the site goes back to one machine.
+func (p *pauseState) inherit(ctx context.Context, fence driver.Fence, sourceDir string) error {
+	dir := filepath.Join(fence.Folder(), pauseFolder)
+	p.bequeath = func(r pauseRecord) error {
+		if err := fence.Confirm(ctx); err != nil { // Unlike a write, it gives up on a disk that hangs.
+			return err
+		} else if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return cmp.Or(durable.Save(filepath.Join(dir, pauseFile), pauseFormat, r), durable.SyncDir(fence.Folder()), fence.Confirm(ctx))
+	}
+	own := p.sinceUnix.Load()
+	if err := p.load(dir); err != nil || own == p.sinceUnix.Load() {
+		return err
+	}
+	if err := durable.Save(filepath.Join(sourceDir, pauseFile), pauseFormat, pauseRecord{p.sinceUnix.Load()}); err != nil {
+		slog.Warn("can't note the last pause or resume in source.dir; make room there, or mend its disk", "error", err)
+	}
 	return nil
 }
 
@@ -54,23 +82,28 @@ func (p *pauseState) set(dir string, on bool) (changed bool, err error) {
 	p.saving.Lock()
 	defer p.saving.Unlock()
 	var r pauseRecord
-	if on == p.on() {
-		return false, nil
-	} else if on {
-		r.SinceUnix = time.Now().Unix()
+	if on {
+		r.SinceUnix = cmp.Or(p.sinceUnix.Load(), time.Now().Unix())
 	}
-	if err := durable.Save(filepath.Join(dir, pauseFile), pauseFormat, r); err != nil {
-		return false, err
+	if changed = on != p.on(); changed {
+		if err := durable.Save(filepath.Join(dir, pauseFile), pauseFormat, r); err != nil {
+			return false, fmt.Errorf("%w; make room in source.dir, or mend its disk", err)
+		}
+	}
+	if p.bequeath != nil {
+		if err := p.bequeath(r); err != nil {
+			return false, fmt.Errorf("%w; check `farsnap machines` and source.catalog_copy, and try again", err)
+		}
 	}
 	p.sinceUnix.Store(r.SinceUnix)
-	return true, nil
+	return changed, nil
 }
 
 // Pause implements pb.SourceServer.
 func (s *daemon) Pause(ctx context.Context, req *pb.PauseRequest) (*pb.PauseReply, error) {
 	changed, err := s.pause.set(s.cfg.Dir, req.Paused)
 	if err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "%v; make room in source.dir, or mend its disk", err)
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	} else if changed {
 		slog.Warn("the operator has paused or resumed replication", "paused", req.Paused, "by", wire.Asker(ctx))
 	}

@@ -20,20 +20,29 @@ import (
 
 // backUpBoth copies the directories of the source and the catalog node, and returns what starts both on those copies.
 func (a *ashford) backUpBoth() (restore func()) {
-	saved := map[string]string{lab.Source: a.t.TempDir(), "catalog-0": a.t.TempDir()}
-	for who, dir := range saved {
+	saved := map[string]string{}
+	a.backUpTogether(saved, lab.Source, "catalog-0")
+	return func() { a.restoreBoth(saved) }
+}
+
+func (a *ashford) backUpTogether(saved map[string]string, nodes ...string) {
+	for _, who := range nodes {
+		saved[who] = a.t.TempDir()
 		require.NoError(a.t, a.Kill(who))
-		require.NoError(a.t, os.CopyFS(dir, os.DirFS(a.Data(who))))
+		require.NoError(a.t, os.CopyFS(saved[who], os.DirFS(a.Data(who))))
+	}
+	for _, who := range nodes { // A start takes a snapshot, which mustn't be in only one of the backups.
 		require.NoError(a.t, a.Start(a.t.Context(), who))
 	}
-	return func() {
-		for who, dir := range saved {
-			require.NoError(a.t, a.Wipe(who))
-			require.NoError(a.t, os.CopyFS(a.Data(who), os.DirFS(dir)))
-		}
-		for _, who := range []string{lab.Source, "catalog-0"} {
-			require.NoError(a.t, a.Start(a.t.Context(), who))
-		}
+}
+
+func (a *ashford) restoreBoth(saved map[string]string) {
+	for who, dir := range saved {
+		require.NoError(a.t, a.Wipe(who))
+		require.NoError(a.t, os.CopyFS(a.Data(who), os.DirFS(dir)))
+	}
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(a.t, a.Start(a.t.Context(), who))
 	}
 }
 
@@ -57,6 +66,21 @@ func TestAnEvacuatedPinOutlivesARestoreOfBothCatalogs(t *testing.T) {
 	t.Parallel()
 	a := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20})
 	a.outlivesARestore(a.backUpBoth())
+}
+
+func TestAnEvacuatedPinOutlivesBackupsFromDifferentTimes(t *testing.T) {
+	t.Parallel()
+	for earlier, later := range map[string]string{lab.Source: "catalog-0", "catalog-0": lab.Source} {
+		t.Run(earlier, func(t *testing.T) {
+			t.Parallel()
+			a, saved := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20}), map[string]string{}
+			a.backUpTogether(saved, earlier)
+			a.Run(lab.Source, "snapshot", "--wait")
+			a.Run("catalog-0", "wait", "--snapshot", fmt.Sprint(a.report().Newest.Number))
+			a.backUpTogether(saved, later)
+			a.outlivesARestore(func() { a.restoreBoth(saved) })
+		})
+	}
 }
 
 func TestAnEvacuatedPinOutlivesBackupsThatTheSourceHasOutgrown(t *testing.T) {
@@ -125,4 +149,43 @@ func (a *ashford) asDestination() pb.SourceClient {
 	require.NoError(a.t, err)
 	a.t.Cleanup(func() { _ = conn.Close() })
 	return pb.NewSourceClient(conn)
+}
+
+// The store is down, so no rescue gets anywhere before the catalogs go.
+func TestPinsThatAwaitARescueOutliveBothCatalogs(t *testing.T) {
+	t.Parallel()
+	a := newAshford(t, 1<<20, lab.Options{Catalogs: 1, Stores: 1, HoldBudget: 1 << 20})
+	evacuated, first := a.pin("evacuated", 0), a.report().Newest.Number
+	a.overwrite(filesEach / 4)
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.Eventually(t, func() bool { return a.holds()[0].Number > first }, hang, 100*time.Millisecond)
+	a.Run(lab.Source, "snapshot", "--wait")
+	plain := a.pin("plain", 1)
+	a.Run(lab.Source, "snapshot", "--wait")
+
+	evacuated() // What no store has goes with the holds.
+	plain()
+	head := a.report().Newest.Number
+	require.NoError(t, a.Kill("store-0"))
+	a.stopAndDeleteHolds()
+	a.restart(a.Wipe, lab.Source)
+	a.Run(lab.Source, "snapshot")
+	require.Eventually(t, func() bool { // A start releases a snapshot that was never offered.
+		d := a.report().Destinations[0]
+		return max(d.Offer.GetNumber(), d.Acknowledged.GetNumber()) > head
+	}, hang, 10*time.Millisecond)
+
+	for _, who := range []string{lab.Source, "catalog-0"} {
+		require.NoError(t, a.Wipe(who))
+	}
+	for _, who := range []string{lab.Source, "catalog-0", "store-0"} {
+		require.NoError(t, a.Start(t.Context(), who))
+	}
+	a.Run(lab.Source, "snapshot", "--wait")
+	a.pin("fresh", 2)()
+	pins := a.Run("catalog-0", "pins")
+	require.Contains(t, pins, "evacuated")
+	require.Contains(t, pins, "plain")
+	evacuated()
+	plain()
 }

@@ -111,7 +111,7 @@ func (m *machine) openCatalog(server *link.Server) (*catalog.Catalog, error) {
 }
 
 // driverConfig puts the driver's shelter, with its copy of the holds, in the reign's folder. The daemon's own stays where
-// it is, since the catalog's copy is too large to move. A deposed taker's late write there is mended in the next round.
+// it is, since the catalog's copy is too large to move. That is changed through the reign's gate.
 func (m *machine) driverConfig(r *reign.Reign) *config.Config {
 	if r == nil {
 		return m.cfg

@@ -1,8 +1,11 @@
 package source_test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,7 +14,10 @@ import (
 
 	"farsnap/client"
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv"
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/backup"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/source/console"
@@ -129,6 +135,51 @@ func TestAHandoverFromAPausedTaker(t *testing.T) {
 	c.read(c.view("new"), "2")
 }
 
+func TestADeposedTakerLeavesItsSuccessorsCopyOfTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	c.awaitKnown(2)
+	cfg, err := config.Load(c.SourceConfig())
+	require.NoError(t, err)
+	index := strings.TrimSpace(c.shell("ls " + cfg.Source.CatalogCopy + "/.farsnap-copy-*/.farsnap-catalog.json"))
+	old, err := os.ReadFile(index)
+	require.NoError(t, err)
+	// A pipe in the index's place holds up its next reader, until that is answered.
+	lay := func() { c.shell("mkfifo " + index + ".new && mv " + index + ".new " + index) }
+	catch := func() (answer func()) {
+		pipe, err := os.OpenFile(index, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		return func() {
+			_, err := pipe.Write(old)
+			require.NoError(t, errors.Join(err, pipe.Close()))
+		}
+	}
+	lay()
+	c.publish("2")
+	var asking sync.WaitGroup
+	asking.Go(func() { c.said(lab.Source, "snapshot") })
+	look := catch()
+	lay()
+	look()
+	save := catch()
+	require.NoError(t, durable.WriteFile(index, old, 0o600))
+
+	c.Run("reader-0", "handover")
+	c.publish("3")
+	assert.Contains(t, c.Run("reader-0", "snapshot", "--wait"), "is applied")
+	copied, err := backup.Snapshots(filepath.Dir(index))
+	require.NoError(t, err)
+	save()
+	asking.Wait()
+	c.awaitMachines(lab.Source, 2, copied.Newest().Number)
+
+	restored, err := catalog.Open(t.TempDir(), catalog.Options{})
+	require.NoError(t, err)
+	defer restored.Close()
+	require.NoError(t, backup.Restore(t.Context(), restored, filepath.Dir(index)))
+	require.NoError(t, restored.Verify(t.Context(), copied.Newest()))
+}
+
 // awaitKnown returns once the catalog node has recorded so many machines.
 func (c team) awaitKnown(count int) {
 	require.Eventually(c.t, func() bool {
@@ -185,4 +236,22 @@ func TestASingleSourceBecomesTheFirstOfSeveral(t *testing.T) {
 	require.NoError(t, cfg.Save(cfg.Path))
 	assert.Contains(t, c.said(lab.Source, "doctor"), "this source has several machines")
 	assert.Contains(t, c.said(lab.Source, "source"), "this source has several machines")
+}
+
+func TestAHandoverKeepsTheLastPauseOrResume(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	// The next taker is down while the operator speaks, so its copy of source.dir is old.
+	repeat := func(verb, at, next string) string {
+		require.NoError(t, c.Kill(next))
+		c.Run(at, verb)
+		require.NoError(t, c.Kill(at))
+		require.NoError(t, c.Start(t.Context(), next))
+		c.Run(next, "handover")
+		said := c.Run(next, verb)
+		require.NoError(t, c.Start(t.Context(), at))
+		return said
+	}
+	assert.Contains(t, repeat("pause", lab.Source, "reader-0"), "was already paused")
+	assert.Contains(t, repeat("resume", "reader-0", lab.Source), "wasn't paused")
 }

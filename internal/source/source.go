@@ -124,7 +124,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	}
 	s.files.RulesOut = s.rulesOutUnlisted
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
-	s.link.IsLost, s.link.PathOf = s.isLost, s.files.PathOf
+	s.link.IsLost, s.link.PathOf, s.link.StillMatch = s.isLost, s.files.PathOf, s.files.StillMatch
 	if s.catalog, err = m.openCatalog(s.link); err != nil {
 		return err
 	}
@@ -137,8 +137,15 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	s.driver.UseGuard(s.floor)
 	s.dropSpare() // A crash may have left one.
 	defer s.dropSpare()
+	if err := s.pause.load(s.cfg.Dir); err != nil {
+		return err
+	}
 	if r == nil {
 		return s.serve(ctx, listener, team.RegisterAlone)
+	}
+	s.backup.Gate = r.Gate()
+	if err := s.pause.inherit(ctx, r, s.cfg.Dir); err != nil {
+		return err
 	}
 	if s.team, err = m.member.Take(r, s, s.driver, s.link); err != nil {
 		return err
@@ -165,9 +172,6 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 		return err
 	}
 	if err := s.guard.Load(s.cfg.Dir); err != nil {
-		return err
-	}
-	if err := s.pause.load(s.cfg.Dir); err != nil {
 		return err
 	}
 	if err := s.findElsewhere(); err != nil {

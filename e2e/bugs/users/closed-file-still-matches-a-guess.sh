@@ -1,6 +1,6 @@
 #!/bin/bash
-# A public file crosses the link, and its owner then closes it. Another user's right guess at its contents is still
-# referred to it, and so reads faster than a wrong one. In the control it is closed from the start.
+# A public file crosses the link, and its owner then closes it. Another user's right guess at its contents mustn't be
+# referred to it, or it would read faster than a wrong one. In the control it is closed from the start.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source 1G
 head -c 5000 /dev/urandom | tee "$DATA/secret" >"$DATA/guess"

@@ -15,7 +15,11 @@ import (
 	"farsnap/internal/base/monitor"
 )
 
-const watchInterval = 200 * time.Millisecond
+const (
+	watchInterval = 200 * time.Millisecond
+	// A killed daemon's lock lives on in a child that it had just forked, until that runs its program.
+	lingering, retryInterval = 2 * time.Second, 10 * time.Millisecond
+)
 
 // Lock lasts until Close or the end of the process.
 type Lock struct {
@@ -29,8 +33,10 @@ func Take(key, dir string) (*Lock, error) {
 		return nil, fmt.Errorf("%s: %w; give a directory that this user can write", key, err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))
-	switch taken, err := lock.TryLock(); {
-	case err != nil:
+	ctx, cancel := context.WithTimeout(context.Background(), lingering)
+	defer cancel()
+	switch taken, err := lock.TryLockContext(ctx, retryInterval); {
+	case err != nil && !errors.Is(err, context.DeadlineExceeded):
 		return nil, fmt.Errorf("%s: %w; give a directory that this user can write", key, err)
 	case !taken:
 		return nil, fmt.Errorf("%s: another farsnap daemon is using %s; stop it, or choose another directory", key, dir)

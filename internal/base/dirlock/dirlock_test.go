@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,18 @@ func TestADaemonNoticesThatItsDirectoryWasReplaced(t *testing.T) {
 	b, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	require.ErrorContains(t, lock.Watch(b), "has been replaced")
+}
+
+func TestALingeringLockIsAwaitedAndALastingOneRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		last, err := Take("agent.dir", dir)
+		require.NoError(t, err)
+		time.AfterFunc(time.Second, func() { last.Close() })
+		next, err := Take("agent.dir", dir)
+		require.NoError(t, err)
+		defer next.Close()
+		_, err = Take("agent.dir", dir)
+		require.ErrorContains(t, err, "another farsnap daemon")
+	})
 }

@@ -53,14 +53,14 @@ func Snapshots(dir string) (tree.History, error) {
 
 // Save brings the copy in dir up to date, and returns its snapshots. A failure or a crash
 // leaves the last one. It replaces scratch, which is on the catalog's file system. It takes at most
-// spare bytes of free space, and uses the room beyond that.
-func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, spare int64) (_ tree.History, err error) {
+// spare bytes of free space, and uses the room beyond that. Without its gate it can only add files, which the next Save deletes.
+func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, gate durable.Gate, spare int64) (_ tree.History, err error) {
 	last, err := load(dir)
 	if err != nil {
 		return nil, err
 	}
 	// A crash may have left either.
-	if err := cmp.Or(os.RemoveAll(scratch), prune(dir, last)); err != nil {
+	if err := cmp.Or(os.RemoveAll(scratch), prune(dir, gate, last)); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
@@ -71,12 +71,12 @@ func Save(ctx context.Context, c *catalog.Catalog, scratch, dir string, spare in
 	next := index{Snapshots: pb.FromHistory(snapshots), Files: map[string]string{}}
 	defer keepFootprint(ctx, dir)()
 	if err := cmp.Or(next.add(ctx, scratch, dir, last, spare), durable.SyncDir(dir)); err != nil {
-		return nil, errors.Join(err, prune(dir, last))
+		return nil, errors.Join(err, prune(dir, gate, last))
 	}
-	if err := WithRoom(dir, func() error { return durable.Save(filepath.Join(dir, indexName), format, next) }); err != nil {
+	if err := WithRoom(dir, func() error { return gate.Save(filepath.Join(dir, indexName), format, next) }); err != nil {
 		return nil, err // Either index may be there now.
 	}
-	return snapshots, prune(dir, next)
+	return snapshots, prune(dir, gate, next)
 }
 
 // add lists the files below from, and copies those that the last copy lacks.
@@ -124,9 +124,9 @@ func keepFootprint(ctx context.Context, dir string) func() {
 }
 
 // Retire deletes the copy in dir, and keeps its space for the next.
-func Retire(ctx context.Context, dir string) error {
+func Retire(ctx context.Context, dir string, gate durable.Gate) error {
 	defer keepFootprint(ctx, dir)()
-	return Remove(dir)
+	return Remove(dir, gate)
 }
 
 // Restore makes the catalog what the copy in dir was.
@@ -150,13 +150,13 @@ func Restore(ctx context.Context, c *catalog.Catalog, dir string) error {
 }
 
 // Remove deletes the copy in dir.
-func Remove(dir string) error {
+func Remove(dir string, gate durable.Gate) error {
 	if _, err := load(dir); err != nil {
 		return err
 	}
-	err := os.Remove(filepath.Join(dir, indexName))
+	err := gate.Remove(filepath.Join(dir, indexName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = prune(dir, index{})
+		err = prune(dir, gate, index{})
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -165,11 +165,11 @@ func Remove(dir string) error {
 }
 
 // prune deletes the files that the index doesn't list.
-func prune(dir string, x index) error {
+func prune(dir string, gate durable.Gate, x index) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return x.Files[e.Name()] != "" }) {
 		if strings.HasPrefix(entry.Name(), prefix+"-") && entry.Type().IsRegular() {
-			err = cmp.Or(err, os.Remove(filepath.Join(dir, entry.Name())))
+			err = cmp.Or(err, gate.Remove(filepath.Join(dir, entry.Name())))
 		}
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/catalog"
@@ -27,7 +28,7 @@ func open(t *testing.T) *catalog.Catalog {
 }
 
 func save(t *testing.T, c *catalog.Catalog, dir string) {
-	saved, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 1<<60)
+	saved, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, "", 1<<60)
 	require.NoError(t, err)
 	require.EqualValues(t, c.Snapshots(), saved)
 }
@@ -83,10 +84,23 @@ func TestACopyFollowsAWipedCatalogAndLeavesNothingBehind(t *testing.T) {
 	entries, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Len(t, entries, len(x.Files)+2)
-	require.NoError(t, Remove(dir))
+	require.NoError(t, Remove(dir, ""))
 	entries, err = os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestAWriterWhoseGateHasGoneLeavesTheCopyWhole(t *testing.T) {
+	late, next, dir := open(t), open(t), t.TempDir()
+	fill(t, late, 1, dir)
+	fill(t, next, 2, dir)
+	gone := durable.Gate(filepath.Join(dir, "gone"))
+	_, err := Save(t.Context(), late, filepath.Join(t.TempDir(), "scratch"), dir, gone, 1<<60)
+	require.Error(t, err)
+	require.NoError(t, Retire(t.Context(), dir, gone))
+	listed, err := restored(t, dir)
+	require.NoError(t, err)
+	require.True(t, listed.Has(next.Newest()))
 }
 
 func TestADamagedCopyLeavesAnEmptyCatalog(t *testing.T) {
@@ -109,7 +123,7 @@ func TestACopyTakesNoMoreThanIsSpared(t *testing.T) {
 	model := catalogtest.New(1)
 	model.Fill("data", 10)
 	model.Fold(t, c, catalog.Full)
-	_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 0)
+	_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, "", 0)
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)
@@ -128,12 +142,12 @@ func TestACopyIsWrittenIntoItsRoomOnAFullDisk(t *testing.T) {
 	for _, mode := range []catalog.Mode{catalog.Full, catalog.Changes} {
 		model.Mutate(10)
 		model.Fold(t, c, mode)
-		_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, 0)
+		_, err := Save(t.Context(), c, filepath.Join(t.TempDir(), "scratch"), dir, "", 0)
 		require.NoError(t, err)
 	}
 	_, err := restored(t, dir)
 	require.NoError(t, err)
 	before := Footprint(dir)
-	require.NoError(t, Retire(t.Context(), dir))
+	require.NoError(t, Retire(t.Context(), dir, ""))
 	require.Equal(t, before, Room(dir))
 }

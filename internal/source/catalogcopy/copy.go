@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
@@ -37,7 +38,8 @@ type Copy struct {
 	Config   *config.Source
 	Catalog  *catalog.Catalog
 	Shelter  driver.Sheltering
-	OwnDisk  bool // nothing else may use the shelter's disk, and so show that it hangs
+	Gate     durable.Gate // of the reign, if the source has several machines
+	OwnDisk  bool         // nothing else may use the shelter's disk, and so show that it hangs
 	Failures *trouble.Log
 	Mu       *monitor.Monitor // the owner's, which guards the rest
 
@@ -85,7 +87,7 @@ func (c *Copy) Save(ctx context.Context) error {
 	err := c.In(ctx, true, func(dir string) error {
 		spare, err := c.mayGrow(dir)
 		if err == nil {
-			now, err = backup.Save(ctx, c.Catalog, filepath.Join(c.Config.Dir, scratchDir), dir, spare)
+			now, err = backup.Save(ctx, c.Catalog, filepath.Join(c.Config.Dir, scratchDir), dir, c.Gate, spare)
 		}
 		return err
 	})
@@ -103,7 +105,7 @@ func (c *Copy) Save(ctx context.Context) error {
 
 // Retire turns a backup that is of no more use into room.
 func (c *Copy) Retire(ctx context.Context) error {
-	err := driver.UnlessUnsheltered(c.In(ctx, false, func(dir string) error { return backup.Retire(ctx, dir) }))
+	err := driver.UnlessUnsheltered(c.In(ctx, false, func(dir string) error { return backup.Retire(ctx, dir, c.Gate) }))
 	if ctx.Err() == nil {
 		c.Mu.Update(func() { c.Failing, c.Snapshots = false, nil })
 		c.cramped.Store(false)

@@ -126,7 +126,7 @@ func (c *Copy) GiveWay(ctx context.Context, meter *retain.Meter) bool {
 	defer c.changing.Unlock()
 	slog.Warn("free space is below source.free_floor; removing the copy of the catalog that is beside the holds, and its room")
 	err := c.In(ctx, false, func(dir string) error {
-		return cmp.Or(backup.Remove(dir), backup.SetAside(ctx, dir, min(backup.Room(dir), backup.Slack)), durable.SyncDir(dir))
+		return cmp.Or(backup.Remove(dir, c.Gate), backup.SetAside(ctx, dir, min(backup.Room(dir), backup.Slack)), durable.SyncDir(dir))
 	})
 	c.Mu.Update(func() {
 		c.gaveWay, c.Failing, c.Snapshots, c.footprint = time.Now(), copied, nil, 0
@@ -139,5 +139,5 @@ func (c *Copy) GiveWay(ctx context.Context, meter *retain.Meter) bool {
 
 // Remove deletes the copy and the room in a shelter.
 func Remove(dir string) error {
-	return errors.Join(backup.Remove(dir), os.RemoveAll(filepath.Join(dir, backup.RoomName)))
+	return errors.Join(backup.Remove(dir, ""), os.RemoveAll(filepath.Join(dir, backup.RoomName)))
 }

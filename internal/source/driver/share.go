@@ -29,6 +29,10 @@ type Fence interface {
 	Release(ctx context.Context, key uint64, release func() error) error
 	// Barred reports whether an earlier taker may yet finish that release, which would end any new hold.
 	Barred(key uint64) bool
+	// Occupy comes before a Release that goes by a name which a later snapshot may get, and vacate after it.
+	Occupy(ctx context.Context, name uint64) (vacate func(), err error)
+	// Occupant returns the address of another machine that may yet release whatever has that name, or "".
+	Occupant(name uint64) (string, error)
 	// Folder returns a directory whose subdirectories the next taker inherits. Their files are few and small, and are replaced whole.
 	Folder() string
 }

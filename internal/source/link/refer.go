@@ -57,6 +57,9 @@ func (s *Server) spare(r *request, data []byte, audience access.Audience) (_ rep
 		}
 		return r.referable
 	})
+	if found && !s.StillMatch(first, read) { // That may wait, so it isn't asked under the table's lock.
+		_, found = s.sent.First(read, time.Now(), func(block.ID) bool { return false }) // This block takes its place.
+	}
 	if !found && r.digest == nil {
 		return reply{}, false
 	}
@@ -64,7 +67,7 @@ func (s *Server) spare(r *request, data []byte, audience access.Audience) (_ rep
 	if r.digest != nil && digest == *r.digest {
 		return reply{ticket: r.ticket, err: errSame}, true
 	}
-	return reply{ticket: r.ticket, err: errReferred, referral: &block.Referral{First: first, Digest: digest}}, found
+	return reply{ticket: r.ticket, err: errReferred, referral: &block.Referral{First: first.ID, Digest: digest}}, found
 }
 
 // Sent implements pb.LinkServer.

@@ -32,6 +32,8 @@ type Server struct {
 	IsLost func(destination string, stub tree.Stub) bool
 	// PathOf names a file whose reads hang, or returns "". It may be replaced likewise.
 	PathOf func(tree.Stub) string
+	// StillMatch reports whether a block that was sent may stand in for one whose audience it had then. It may be replaced likewise.
+	StillMatch func(first, other sent.Block) bool
 	// Vouches reports whether this machine may say that a block is gone or can't be read, and
 	// MayLimit why the operator can't change its settings. They may be replaced likewise.
 	Vouches  func(context.Context) bool
@@ -101,6 +103,7 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 		hung: map[tree.Stub]*hungFile{},
 	}
 	s.Vouches, s.MayLimit = func(context.Context) bool { return true }, func() error { return nil }
+	s.StillMatch = func(_, _ sent.Block) bool { return true }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.capTimer = time.AfterFunc(time.Hour, func() {
 		s.mu.Lock()

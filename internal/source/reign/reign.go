@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"farsnap/internal/base/durable"
@@ -29,6 +30,7 @@ const (
 	takerFormat = 1
 	// wholeFile says that a folder has inherited all that the last one had.
 	wholeFile = "whole"
+	gateDir   = "gate"
 	// maxTries bounds the races that a successor may lose to a busy taker.
 	maxTries = 100
 )
@@ -136,7 +138,7 @@ func (p Place) Succeed(last uint64, machine *pb.SourceMachine) (*Reign, error) {
 		return nil, err
 	}
 	// From here on a failure leaves the token in a folder that isn't whole. The next reign passes over that one.
-	if err := errors.Join(durable.SyncDir(dir), p.inherit(numbers, dir)); err != nil {
+	if err := errors.Join(durable.SyncDir(dir), p.removeGates(numbers), p.inherit(numbers, dir)); err != nil {
 		return nil, err
 	}
 	for _, old := range numbers {
@@ -149,7 +151,8 @@ func prepare(dir string, machine *pb.SourceMachine) error {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	err := errors.Join(durable.Save(filepath.Join(dir, takerFile), takerFormat, machine), durable.SyncDir(filepath.Dir(dir)))
+	err := errors.Join(durable.Save(filepath.Join(dir, takerFile), takerFormat, machine), os.Mkdir(filepath.Join(dir, gateDir), 0o700),
+		touch(dir, spareFile), durable.SyncDir(filepath.Dir(dir)))
 	if err != nil {
 		_ = os.RemoveAll(dir) // The next reign tries again.
 	}
@@ -169,6 +172,20 @@ func seize(from, to string) (t token, err error) {
 	return tokenIn(to) // NFS may repeat a rename, and report the failure of the second.
 }
 
+// removeGates tries again if a taker puts a file in its gate meanwhile.
+func (p Place) removeGates(numbers []uint64) (err error) {
+	for range maxTries {
+		err = nil
+		for _, number := range numbers {
+			err = cmp.Or(os.RemoveAll(filepath.Join(p.folder(number), gateDir)), err)
+		}
+		if !errors.Is(err, syscall.ENOTEMPTY) {
+			break
+		}
+	}
+	return err
+}
+
 // inherit gives dir the subdirectories of the newest whole folder.
 func (p Place) inherit(numbers []uint64, dir string) error {
 	for _, number := range numbers {
@@ -179,7 +196,7 @@ func (p Place) inherit(numbers []uint64, dir string) error {
 			continue
 		}
 		for _, e := range entries {
-			if e.IsDir() {
+			if e.IsDir() && e.Name() != gateDir {
 				err = errors.Join(err, copyFiles(filepath.Join(p.folder(number), e.Name()), dir))
 			}
 		}

@@ -4,13 +4,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
@@ -131,4 +134,54 @@ func TestFrozen(t *testing.T) {
 		},
 		Supersede: frozen.StateFile("shelter-machines/5/"+takerFile, takerFormat),
 	}.Test(t)
+}
+
+func TestANameStaysOccupiedUntilItsMachineIsKnownToHaveFinished(t *testing.T) {
+	place := Place(t.TempDir() + "/machines")
+	a, err := place.Found(&pb.SourceMachine{Address: "x-a:1"})
+	require.NoError(t, err)
+	vacate, err := a.Occupy(t.Context(), 1)
+	require.NoError(t, err)
+	_, err = a.Occupy(t.Context(), 2)
+	require.NoError(t, err)
+	b, err := place.Succeed(a.Number, &pb.SourceMachine{Address: "b:1"})
+	require.NoError(t, err)
+	_, err = a.Occupy(t.Context(), 3)
+	require.ErrorIs(t, err, ErrLost)
+	occupants := func() (all [3]string) {
+		for i := range all {
+			all[i], err = b.Occupant(uint64(i + 1))
+			require.NoError(t, err)
+		}
+		return all
+	}
+	require.NoError(t, place.Vacate("a:1"))
+	assert.Equal(t, [3]string{"x-a:1", "x-a:1", ""}, occupants())
+	vacate()
+	assert.Equal(t, [3]string{"", "x-a:1", ""}, occupants())
+	require.NoError(t, place.Vacate("x-a:1"))
+	assert.Zero(t, occupants())
+}
+
+func TestANameIsOccupiedOnAFullDiskToo(t *testing.T) {
+	testenv.NeedRoot(t)
+	dir := t.TempDir()
+	require.NoError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "nr_inodes=32"))
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	place, a := found(t, dir)
+	require.NoError(t, os.Mkdir(dir+"/filler", 0o700))
+	for i := range 32 {
+		_ = touch(dir+"/filler", strconv.Itoa(i))
+	}
+	vacate, err := a.Occupy(t.Context(), 1)
+	require.NoError(t, err)
+	vacate()
+	require.ErrorIs(t, touch(dir+"/filler", "more"), syscall.ENOSPC)
+	_, err = a.Occupy(t.Context(), 2)
+	require.NoError(t, errors.Join(err, os.RemoveAll(dir+"/filler")))
+	b, err := place.Succeed(a.Number, machine("b"))
+	require.NoError(t, err)
+	occupant, err := b.Occupant(2)
+	require.NoError(t, err)
+	assert.Equal(t, "a", occupant)
 }

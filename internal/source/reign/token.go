@@ -76,6 +76,9 @@ func newReign(p Place, h Holder, t token) *Reign {
 // Folder returns the reign's own directory, which stands in for source.catalog_copy.
 func (r *Reign) Folder() string { return r.dir }
 
+// Gate is for changes to files outside the reign's folder. The next reign removes it before it begins.
+func (r *Reign) Gate() durable.Gate { return durable.Gate(filepath.Join(r.dir, gateDir)) }
+
 // GivenBefore returns the highest number that an earlier reign may have given to a snapshot.
 func (r *Reign) GivenBefore() uint64 { return r.first.given }
 

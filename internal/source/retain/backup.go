@@ -2,6 +2,7 @@ package retain
 
 import (
 	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/ledger"
 )
 
@@ -10,17 +11,36 @@ type Evacuation struct {
 	Shown, Hold tree.Snapshot
 }
 
-// Evacuations returns those of all destinations' pins.
+// Evacuations returns those of all destinations' pins, and the Rescues.
 func (s State) Evacuations() (all []Evacuation) {
 	for _, name := range ledger.Destinations(s.Ledger) {
 		for _, need := range s.Ledger.Destinations[name].Needs {
-			hold, known := s.History.Numbered(need.Hold)
-			seen := map[uint64]bool{need.Hold: true}
-			for _, pin := range need.Pins {
-				if shown, listed := s.History.Numbered(pin.Snapshot); known && listed && !seen[pin.Snapshot] {
-					all, seen[pin.Snapshot] = append(all, Evacuation{shown, hold}), true
-				}
+			if hold, known := s.History.Numbered(need.Hold); known {
+				all = append(all, s.evacuationsTo(hold, need)...)
 			}
+		}
+	}
+	return append(all, s.Rescues()...)
+}
+
+// Rescues has the pins whose holds are gone as if they had moved to the stand-ins, which is all that is held for them.
+func (s State) Rescues() (all []Evacuation) {
+	for _, name := range ledger.Destinations(s.Ledger) {
+		_, toRescue := s.Unheld(s.Ledger.Destinations[name])
+		for _, need := range toRescue {
+			if hold := standIn(s.Listed, need); hold.Number > 0 {
+				all = append(all, s.evacuationsTo(hold, need)...)
+			}
+		}
+	}
+	return all
+}
+
+func (s State) evacuationsTo(hold tree.Snapshot, need *pb.Need) (all []Evacuation) {
+	seen := map[uint64]bool{hold.Number: true}
+	for _, pin := range need.Pins {
+		if shown, listed := s.History.Numbered(pin.Snapshot); listed && !seen[pin.Snapshot] {
+			all, seen[pin.Snapshot] = append(all, Evacuation{shown, hold}), true
 		}
 	}
 	return all

@@ -52,8 +52,8 @@ func NewMemory() *Memory {
 
 // First returns another block that has been sent, matches b's audience, nearly surely has its bytes, and
 // is usable. If there is none, b is taken to be on its way, so of copies that are read at once only one is sent.
-// usable is called under a lock.
-func (m *Memory) First(b Block, now time.Time, usable func(block.ID) bool) (first block.ID, found bool) {
+// usable is called under a lock. The answer has only an ID and an audience.
+func (m *Memory) First(b Block, now time.Time, usable func(block.ID) bool) (first Block, found bool) {
 	if !b.Audience.Known || len(b.Data) < MinLength || b.ID.IsMap() {
 		return first, false
 	}
@@ -68,10 +68,10 @@ func (m *Memory) First(b Block, now time.Time, usable func(block.ID) bool) (firs
 	} else if size <= block.SharedFile {
 		table = mediumTable
 	}
-	first.Index = b.ID.Index
+	first.ID.Index = b.ID.Index
 	found, entered := m.tables[table].match(own, other, file{b.ID.Stub, b.Audience}, now, func(f file) bool {
-		first.Stub = f.stub
-		return f.audience.Matches(b.Audience) && usable(first)
+		first.ID.Stub, first.Audience = f.stub, f.audience
+		return f.audience.Matches(b.Audience) && usable(first.ID)
 	})
 	if entered {
 		m.news.add(table, own, file{b.ID.Stub, b.Audience})

@@ -23,7 +23,7 @@ func blockOf(ino tree.Ino, size, index int64, contents uint64) Block {
 // firstIno returns 0 if the block has to be sent.
 func (m *Memory) firstIno(b Block, now time.Time, missed tree.Ino) tree.Ino {
 	if first, found := m.First(b, now, func(id block.ID) bool { return id.Stub.Ino != missed }); found {
-		return first.Stub.Ino
+		return first.ID.Stub.Ino
 	}
 	return 0
 }

@@ -61,7 +61,9 @@ func (m *Member) Read(ctx context.Context, listener net.Listener, d driver.Drive
 	if r.sharer, err = sharerOf(d); err != nil {
 		return nil, err
 	}
-	r.peers = newPeers(m, link.NewServer(r.files.Open, int64(m.cfg.LinkRate), int64(m.cfg.ReadRate)), false)
+	links := link.NewServer(r.files.Open, int64(m.cfg.LinkRate), int64(m.cfg.ReadRate))
+	links.StillMatch = r.files.StillMatch
+	r.peers = newPeers(m, links, false)
 	r.link.Vouches, r.link.PathOf, r.link.MayLimit = func(context.Context) bool { return false }, r.files.PathOf, r.refer
 	if r.catalog, err = openCatalog(r.link); err != nil {
 		return nil, err

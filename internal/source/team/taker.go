@@ -1,6 +1,7 @@
 package team
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -221,5 +222,8 @@ func (t *Taker) Remove(ctx context.Context, machine *pb.SourceMachine) (_ *pb.Em
 			slog.Info("a machine was removed", "address", machine.Address, "by", wire.Asker(ctx))
 		}
 	})
+	if err == nil || status.Code(err) == codes.NotFound { // An earlier call may have failed here.
+		err = cmp.Or(t.place.Vacate(machine.Address), err)
+	}
 	return &pb.Empty{}, err
 }

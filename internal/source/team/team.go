@@ -108,6 +108,9 @@ func (m *Member) resume(holder reign.Holder, unseen error) (*reign.Reign, error)
 	if errors.Is(unseen, reign.ErrNone) && m.WasAlone() {
 		return m.place.Found(m.self)
 	}
+	if unseen == nil {
+		return nil, m.place.Vacate(m.self.Address) // It may have died in a release.
+	}
 	return nil, unseen
 }
 

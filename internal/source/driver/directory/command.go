@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -26,6 +27,11 @@ func run(ctx context.Context, command []string, path string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
+	group, dismiss, err := guardGroup()
+	if err != nil {
+		return fmt.Errorf("run %q: %w", command, err)
+	}
+	defer dismiss()
 	output, stderr, err := os.Pipe()
 	if err != nil {
 		return err
@@ -39,7 +45,9 @@ func run(ctx context.Context, command []string, path string) error {
 		_, _ = io.Copy(io.Discard, output)
 	}()
 	cmd := exec.CommandContext(ctx, command[0], slices.Concat(command[1:], []string{path})...)
-	cmd.Stderr = stderr
+	cmd.Stderr, cmd.SysProcAttr = stderr, &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	// A script's child that lived on could release a later snapshot of that name.
+	cmd.Cancel = func() error { return syscall.Kill(-group, syscall.SIGKILL) }
 	err = cmd.Run()
 	stderr.Close()
 	if _, exited := errors.AsType[*exec.ExitError](err); exited {
@@ -49,4 +57,22 @@ func run(ctx context.Context, command []string, path string) error {
 		return fmt.Errorf("run %q: %w", cmd.Args, err)
 	}
 	return nil
+}
+
+// guardGroup makes a process group that is killed if this process dies before it calls dismiss.
+// The kernel's signal for a parent's death wouldn't reach a script's children.
+func guardGroup() (group int, dismiss func(), err error) {
+	guard := exec.Command("/bin/sh", "-c", "read -r line || kill -s KILL 0")
+	guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	alive, err := guard.StdinPipe()
+	if err == nil {
+		err = guard.Start()
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	return guard.Process.Pid, func() {
+		_, _ = fmt.Fprintln(alive) // Both fail if the group has been killed.
+		_ = guard.Wait()
+	}, nil
 }

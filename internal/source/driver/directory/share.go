@@ -18,8 +18,9 @@ import (
 const exportBytes = 1 << 20
 
 var (
-	errFenced = errors.New("the command wasn't run")
-	errBarred = errors.New("a machine that took snapshots before had begun to release it, and may yet finish")
+	errFenced   = errors.New("the command wasn't run")
+	errBarred   = errors.New("a machine that took snapshots before had begun to release it, and may yet finish")
+	errOccupied = errors.New("a release of that name may still be running")
 )
 
 var _ driver.Sharer = (*Driver)(nil)
@@ -39,6 +40,10 @@ func (d *Driver) holdCommand(ctx context.Context, path string) error {
 			return errBarred
 		} else if err := d.fence.Confirm(ctx); err != nil {
 			return err
+		} else if machine, err := d.fence.Occupant(hash(path)); err != nil {
+			return err
+		} else if machine != "" {
+			return fmt.Errorf("%w at %s", errOccupied, machine)
 		}
 	}
 	return run(ctx, d.config.Hold, path)
@@ -48,8 +53,13 @@ func (d *Driver) releaseCommand(ctx context.Context, path string) error {
 	if d.fence == nil || len(d.config.Release) == 0 {
 		return run(ctx, d.config.Release, path)
 	}
+	vacate, err := d.fence.Occupy(ctx, hash(path))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errFenced, err)
+	}
+	defer vacate()
 	ran := false
-	err := d.fence.Release(ctx, fenceKey(path), func() error {
+	err = d.fence.Release(ctx, fenceKey(path), func() error {
 		ran = true
 		return run(ctx, d.config.Release, path)
 	})
