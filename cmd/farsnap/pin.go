@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +19,14 @@ var pinOutcomes = map[string]string{
 	agent.Made:   "the pin was made just now\n",
 	agent.Joined: "the name was live, so its pin was joined and renewed\n",
 	agent.Afresh: "the name began afresh: its last pin had ended, and earlier jobs may have seen another tree\n",
+}
+
+// ownUnnamedPin returns the id of the pin that an empty "$FARSNAP_PIN" stands for, in a job whose pin has no name.
+func ownUnnamedPin() string {
+	if os.Getenv("FARSNAP_PIN") != "" {
+		return ""
+	}
+	return os.Getenv("FARSNAP_PIN_ID")
 }
 
 func init() {
@@ -37,7 +47,7 @@ its jobs last had, or start the name on the newest snapshot with --afresh.`,
 			if claim := cmd.Flag("claim"); claim.Changed && (len(args) == 0 || claim.Value.String() == "") {
 				return errors.New("a claim needs both the name and the snapshot that its jobs last had: `farsnap pin NAME --claim SNAPSHOT`")
 			}
-			if like := cmd.Flag("like"); like.Changed && like.Value.String() == "" {
+			if like := cmd.Flag("like"); like.Changed && like.Value.String() == "" && ownUnnamedPin() == "" {
 				return errors.New("--like is empty; check the variable that it comes from")
 			} else if like.Changed && cmd.Flag("subtree").Changed {
 				return errors.New("--like gives the pin the other's subtrees; leave out --subtree")
@@ -52,7 +62,7 @@ its jobs last had, or start the name on the newest snapshot with --afresh.`,
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
 	claim := cmd.Flags().String("claim", "", "after a restore, take the pin back if it has this `snapshot` (number or UUID) and --subtree, or this id")
 	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin if no job has it")
-	like := cmd.Flags().String("like", "", "take the snapshot and subtrees of your live pin of this `name`")
+	like := cmd.Flags().String("like", "", "take the snapshot and subtrees of your live pin of this `name` or id")
 	var lifetime config.Duration
 	cmd.Flags().Var(&lifetime, "for", "keep the pin for this long after its last use, such as 30d")
 	cmd.MarkFlagsMutuallyExclusive("claim", "afresh")
@@ -66,6 +76,9 @@ its jobs last had, or start the name on the newest snapshot with --afresh.`,
 		defer sayIfWaiting(cmd)()
 		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(tree.JoinSubtrees(*subtrees...)), MaxAgeNanos: int64(*maxAge), Claim: *claim, DespiteRestore: *afresh}
 		request.Like, request.LifetimeNanos = *like, int64(lifetime)
+		if cmd.Flag("like").Changed {
+			request.Like = cmp.Or(*like, ownUnnamedPin())
+		}
 		if *share {
 			request.Sharing = pb.Sharing_SHARING_SHARED
 		} else if cmd.Flags().Changed("share") {

@@ -41,6 +41,7 @@ pins. Without --all they spare those that are in use, or kept by pin --for.`,
 	flags.StringVar(&chosen.user, "user", "", "with those, for root: only this `user`'s pins")
 	flags.Var(&chosen.unrenewed, "unrenewed", "with those: only the pins that no job has used for this long, and that pin --for doesn't keep")
 	cmd.Args = func(_ *cobra.Command, args []string) error {
+		chosen.onlyUnused = flags.Changed("unrenewed")
 		for _, host := range chosen.hosts {
 			if _, err := path.Match(host, ""); err != nil || host == "" {
 				return fmt.Errorf("--host %.80q is neither a host's name nor a glob such as 'gpu-*'", host)
@@ -49,7 +50,9 @@ pins. Without --all they spare those that are in use, or kept by pin --for.`,
 		switch {
 		case chosen.many() == (len(args) > 0):
 			return errors.New("give either the names of pins or --all, --host or --abandoned")
-		case !chosen.many() && (chosen.user != "" || chosen.unrenewed != 0):
+		case flags.Changed("user") && chosen.user == "":
+			return errors.New("--user is empty; check the variable that it comes from")
+		case !chosen.many() && (chosen.user != "" || chosen.onlyUnused):
 			return errors.New("--user and --unrenewed go with --all; give one pin of another user as @USER/NAME")
 		}
 		return nil
@@ -114,6 +117,7 @@ type pinChoice struct {
 	hosts          []string
 	user           string
 	unrenewed      config.Duration
+	onlyUnused     bool // --unrenewed was given, maybe as 0s
 }
 
 func (c pinChoice) many() bool { return c.all || c.byWorker() }
@@ -138,29 +142,29 @@ func (u unpinner) many(ctx context.Context, c pinChoice, out io.Writer) (err err
 		}
 	}
 	unrenewed := time.Duration(c.unrenewed)
-	if !c.all || c.abandoned {
+	if !c.all || c.abandoned || c.onlyUnused {
 		unrenewed = max(unrenewed, time.Nanosecond) // The site knows how long a pin in use can go without a renewal.
 	}
 	listed, err := lease.List(ctx, u.control)
+	if err != nil {
+		return agent.Plain(err)
+	}
 	request, spared := &pb.UnpinRequest{Caller: u.caller, UnrenewedNanos: int64(unrenewed)}, 0
 	for _, pin := range listed {
 		switch {
 		case !everybody && pin.Owner.GetUid() != uid || !c.matches(pin):
-		case unrenewed > 0 && (time.Duration(pin.IdleSeconds)*time.Second < unrenewed || pin.LifetimeNanos > 0):
+		case unrenewed > 0 && (time.Duration(pin.IdleSeconds)*time.Second < unrenewed || pin.Kept()):
 			spared++
 		default:
 			request.Ids = append(request.Ids, pin.Id)
 		}
 	}
-	var reply *pb.UnpinReply
-	if len(request.Ids) > 0 {
-		reply, err = u.control.Unpin(ctx, request)
-	}
+	late, err := lease.UnpinMany(ctx, u.control, request)
 	if err != nil {
 		return agent.Plain(err)
 	}
-	fmt.Fprintln(out, "ended", english.Plural(len(request.Ids)-len(reply.GetSpared()), "pin", ""))
-	if spared += len(reply.GetSpared()); spared > 0 && !c.all && c.unrenewed == 0 {
+	fmt.Fprintln(out, "ended", english.Plural(len(request.Ids)-late, "pin", ""))
+	if spared += late; spared > 0 && !c.all && !c.onlyUnused {
 		fmt.Fprintf(out, "spared %d that --for keeps, or that were in use in the last two minutes or so; --all ends those too\n", spared)
 	}
 	return nil

@@ -37,8 +37,10 @@ func claimFor(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest, privileged boo
 	case !tied && (!inUse(tx, pin) || madeBefore(pin, submitted)): // A pin that is handed back has lost its tie.
 		return errUnclaimed(pin)
 	}
+	opensName := pin.Unclaimed && lastOfName(tx, pin) == pin.Id
 	pin.Unclaimed, pin.Claimed, pin.Chosen = false, revision(tx), revision(tx)
-	addPin(tx, pin, lastOfName(tx, pin) == pin.Id)
+	addPin(tx, pin, opensName)
+	markUnwitnessed(tx, settingsMark(pin))
 	return nil
 }
 

@@ -68,7 +68,7 @@ func tiedPin(tx *quorum.Tx, id string, request *pb.PinRequest) (*pb.Pin, error) 
 }
 
 // dropNamesakes unties the earlier jobs that had the id of the request's, and ends their own
-// pin. It reports whether that has freed the name which the request asks for.
+// pin, or takes its name if it is kept. It reports whether that has freed the name which the request asks for.
 func dropNamesakes(tx *quorum.Tx, request *pb.PinRequest) (freed bool, err error) {
 	own, submitted := pb.SplitJob(request.Job)
 	if submitted == 0 {
@@ -80,7 +80,9 @@ func dropNamesakes(tx *quorum.Tx, request *pb.PinRequest) (freed bool, err error
 		}
 		tx.Delete(jobPrefix + job)
 		if pin := getPin(tx, id); pin != nil && pin.Name == own {
-			end(tx, pin, false)
+			if !pin.Kept() {
+				end(tx, pin, false)
+			}
 			freed = request.Name == own
 		}
 	}

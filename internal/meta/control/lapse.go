@@ -98,7 +98,7 @@ func (n *Node) lostUntil(tx *quorum.Tx) time.Duration {
 		return uptime(tx)
 	}
 	lifetime := n.lifetime(tx)
-	return max(time.Duration(getRestore(tx).UntilUptimeNanos)-lifetime-tick(lifetime), time.Duration(getAmnesia(tx).GetUptimeNanos()))
+	return max(time.Duration(getRestore(tx).UntilUptimeNanos)-lifetime-tick(lifetime), time.Duration(max(getAmnesia(tx).GetUptimeNanos(), getInt(tx, lostUntilKey))))
 }
 
 // idle is the least time that has passed since a renewal, whose stamp may have been a tick old.

@@ -40,6 +40,9 @@ func modelOf(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 		return nil, status.Errorf(codes.PermissionDenied, "permission denied: --like takes only a pin of your own; a shared one can be joined with --pin %s", request.Like)
 	}
 	id, model := findNamed(tx, request.Like, caller)
+	if byID := getPin(tx, request.Like); id == "" && byID != nil && byID.Owner.GetUid() == caller {
+		id, model = byID.Id, byID
+	}
 	if id == "" {
 		return nil, status.Errorf(codes.NotFound, "--like: you have no pin named %q; `farsnap pins` lists them", request.Like)
 	} else if model == nil {
@@ -63,12 +66,12 @@ func checkAlike(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) error {
 // makeLike gives a new pin its model's tree.
 func makeLike(tx *quorum.Tx, pin, model *pb.Pin) error {
 	pin.Snapshot, pin.Subtree, pin.Hold, pin.LostFiles, pin.Inherits = model.Snapshot, model.Subtree, model.Hold, model.LostFiles, model.Inherits
-	// A pin that was handed back after a restore may have been evacuated, and not know it yet.
-	if model.Hold > model.Snapshot.Number || model.Move != 0 || getRestore(tx).UntilUptimeNanos != 0 {
+	// Any restart may have been a restore that lost the model's evacuation, and no witness shows that.
+	if model.Hold > model.Snapshot.Number || model.Move != 0 || model.Revision < thisSpan(tx).Epoch || getRestore(tx).UntilUptimeNanos != 0 {
 		pin.Inherits = slices.Concat(model.Inherits, []string{model.Id})
 	}
 	if len(pin.Inherits) > maxInherited {
-		return status.Errorf(codes.FailedPrecondition, "--like: pin %q is the last of %d evacuated pins that were each made like the one before; name an earlier one, or join it",
+		return status.Errorf(codes.FailedPrecondition, "--like: pin %q is the last of %d pins that were each made like the one before; name an earlier one, or join it",
 			model.Name, maxInherited)
 	}
 	return nil

@@ -39,6 +39,7 @@ const (
 	droppedKey    = quorum.Quiet + "dropped"
 	votersFromKey = quorum.Quiet + "votersfrom"
 	lossKey       = quorum.Quiet + "loss"
+	lostUntilKey  = quorum.Quiet + "lostuntil"
 	calledKey     = quorum.Quiet + "called"
 	allStoresKey  = quorum.Quiet + "allstores"
 	custodyKey    = quorum.Quiet + "custody"

@@ -64,7 +64,11 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 		return nil, err
 	}
 	if pin.Name != "" {
-		if err := s.n.awaitWitnessed(ctx, nameKey(pin.Owner.GetUid(), pin.Name), jobPrefix+request.Job); err != nil {
+		awaited := []string{nameKey(pin.Owner.GetUid(), pin.Name), jobPrefix + request.Job}
+		if request.ChangesPin() || request.Claim != "" {
+			awaited = append(awaited, settingsMark(pin))
+		}
+		if err := s.n.awaitWitnessed(ctx, awaited...); err != nil {
 			return nil, err
 		}
 	}
@@ -198,9 +202,13 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 	sharing := cmp.Or(request.Sharing, pin.Sharing)
 	reshared, pin.Sharing, pin.Changed = sharing != pin.Sharing, sharing, revision(tx)
 	pin.LifetimeNanos = cmp.Or(request.LifetimeNanos, pin.LifetimeNanos)
-	addPin(tx, pin, true)
+	addPin(tx, pin, idAt(tx, nameKey(pin.Owner.GetUid(), pin.Name)) != pin.Id)
+	markUnwitnessed(tx, settingsMark(pin))
 	return reshared, nil
 }
+
+// settingsMark stands for a change to a pin that leaves its name's tree as it is. Only whoever asked for that waits for the witnesses.
+func settingsMark(pin *pb.Pin) string { return nameKey(pin.Owner.GetUid(), pin.Name) + " settings" }
 
 // errLate goes to nobody if the caller has moved on. One that still waits looks again.
 var errLate = status.Error(codes.Aborted, "the pin has changed since this call looked at it; call again")

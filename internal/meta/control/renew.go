@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 
 	"farsnap/internal/meta/quorum"
@@ -8,7 +9,10 @@ import (
 )
 
 func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.RenewReply, error) {
-	if err := checkRenewal(request.Pins); err != nil {
+	if err := cmp.Or(checkRenewal(request.Pins), checkRenewal(request.Shown)); err != nil {
+		return nil, err
+	}
+	if err := inBatches(ctx, s.n, request.Shown, s.n.renewAgain); err != nil { // first, since a worker's call lets pins lapse
 		return nil, err
 	}
 	reply := &pb.RenewReply{Source: s.n.source.Load()}
@@ -22,6 +26,15 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 		reply.Ended = append(reply.Ended, ended...)
 	}
 	return reply, s.n.hearShown(ctx, request.Shown)
+}
+
+// renewAgain repeats a worker's last join of an idle pin, if a restore has lost it. A join waits for no witness.
+func (n *Node) renewAgain(tx *quorum.Tx, shown *pb.Pin) {
+	if live := getPin(tx, shown.Id); live != nil && live.Resumed < shown.Resumed {
+		live.Resumed = shown.Resumed
+		tx.Put(pinPrefix+live.Id, live)
+		n.renew(tx, live)
+	}
 }
 
 // renewPins also takes back the pins that the destination has lost: those that

@@ -164,6 +164,7 @@ func (n *Node) tendRestore(tx *quorum.Tx) {
 		restore.Shorthanded = shorthanded
 		n.startGrace(tx, restore)
 	case restore.UntilUptimeNanos != 0 && int64(uptime(tx)) >= restore.UntilUptimeNanos && getHead(tx).Number >= restore.Seen:
+		putInt(tx, lostUntilKey, int64(n.lostUntil(tx))) // A pin's own lifetime may be longer than the grace.
 		tx.Put(restoreKey, &pb.Restore{Shorthanded: shorthanded, Dismissed: restore.Dismissed})
 	}
 }

@@ -102,9 +102,11 @@ func (n *Node) unpin(ctx context.Context, request *pb.UnpinRequest, ids []string
 	return spared, names, nil
 }
 
-// spares reports that a pin is no longer as it was when the caller decided to end it.
+// spares reports that a pin is no longer as it was when the caller decided to end it, or that the
+// caller only clears up what is out of use, and its owner has asked to keep it.
 func (n *Node) spares(tx *quorum.Tx, request *pb.UnpinRequest, pin *pb.Pin) bool {
-	if listed, given := request.Uses[pin.Id]; given && useOf(tx, pin.Id) != listed {
+	listed, swept := request.Uses[pin.Id]
+	if swept && useOf(tx, pin.Id) != listed || (swept || request.UnrenewedNanos > 0) && pin.Kept() {
 		return true
 	}
 	return request.Seen != nil && request.Seen.Id != pin.Id ||

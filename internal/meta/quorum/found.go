@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -22,7 +23,8 @@ import (
 const (
 	// stepTimeout bounds one step of founding or joining.
 	stepTimeout = 10 * time.Second
-	importBatch = 500 // keys in one transaction
+	// A part of the saved state has up to partKeys keys, and partBytes unless it is one key.
+	partKeys, partBytes = 500, 1 << 20
 	// turnTime is how long a node that has failed to found leaves it to the others.
 	turnTime = time.Minute
 	// joinTime is how long a founder bears with nodes that fail to join it. It doubles at
@@ -95,16 +97,29 @@ func (s service) Saved(was *pb.Standing, stream grpc.ServerStreamingServer[pb.Sa
 	if phase != pb.Standing_PHASE_STOPPED || held.epoch != was.Epoch || held.term != was.Term || held.index != was.Index {
 		return status.Error(codes.Aborted, "its state has changed")
 	}
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(held.values)), importBatch) {
-		part := &pb.SavedValues{Values: map[string][]byte{}}
-		for _, key := range keys {
-			part.Values[key] = held.values[key]
-		}
-		if err := stream.Send(part); err != nil {
+	for part := range held.parts() {
+		if err := stream.Send(&pb.SavedValues{Values: part}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// parts cuts the values up, so that each part fits in a transaction and in a message.
+func (s *saved) parts() iter.Seq[map[string][]byte] {
+	return func(yield func(map[string][]byte) bool) {
+		part, size := map[string][]byte{}, 0
+		for key, value := range s.values {
+			if len(part) == partKeys || len(part) > 0 && size+len(key)+len(value) > partBytes {
+				if !yield(part) {
+					return
+				}
+				part, size = map[string][]byte{}, 0
+			}
+			part[key], size = value, size+len(key)+len(value)
+		}
+		yield(part)
+	}
 }
 
 // found starts a cluster of one on the saved state. The old directory counts
@@ -124,12 +139,8 @@ func (m *Member) found(ctx context.Context, held *saved, roster *pb.Roster, peer
 		defer cancel()
 		return e.do(ctx, func(tx *Tx) error { fn(tx); return nil })
 	}
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(held.values)), importBatch) {
-		if err := write(func(tx *Tx) {
-			for _, key := range keys {
-				tx.written[key] = held.values[key]
-			}
-		}); err != nil {
+	for part := range held.parts() {
+		if err := write(func(tx *Tx) { maps.Copy(tx.written, part) }); err != nil {
 			return e, fmt.Errorf("copy the saved state into %s: %w", e.Cfg.DataDir, err)
 		}
 	}

@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -224,4 +226,22 @@ func TestARetirementThatAFoundingBeginsIsFinished(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return giveUp("c") == nil }, hang, retryDelay)
 	require.Eventually(t, func() bool { return a.has("b") }, hang, retryDelay)
+}
+
+func TestLargeValuesOutlastARestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	const count = 7 // of 3 MiB, which is more than a transaction or a message takes
+	nodes := planNodes(t, 3)
+	a, b, c := nodes[0], nodes[1], nodes[2]
+	startNodes(nodes...)
+	for i := range count {
+		a.do(func(tx *Tx) { tx.Put(fmt.Sprint("large/", i), wrapperspb.Bytes(make([]byte, 3<<20))) })
+	}
+	for _, n := range nodes {
+		n.stop()
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(b.cfg.Node.Dir), os.RemoveAll(c.cfg.Node.Dir)))
+	a.resign(pki.Catalog) // So the founder must borrow the state.
+	startNodes(b, c)
+	b.do(func(tx *Tx) { assert.Equal(t, count, tx.Count("large/")) })
 }

@@ -14,13 +14,13 @@ type shownPins []*pb.Pin
 
 // lacks is false of a pin whose name nobody would ask for again.
 func (s shownPins) lacks(pin *pb.Pin) bool {
-	return pin.Name != "" && !pin.Shell && !slices.ContainsFunc(s, func(p *pb.Pin) bool { return p.Id == pin.Id })
+	return pin.Name != "" && !pin.Shell && !slices.ContainsFunc(s, func(p *pb.Pin) bool { return p.Id == pin.Id && p.Resumed >= pin.Resumed })
 }
 
 // with makes room at the cost of the user who has the most, so that one can't push out another's.
 func (s shownPins) with(pin *pb.Pin) shownPins {
 	s = append(s.without(pin), &pb.Pin{
-		Id: pin.Id, Name: pin.Name, Owner: &pb.Owner{Uid: pin.Owner.GetUid()}, Revision: pin.Revision, Site: pin.Site,
+		Id: pin.Id, Name: pin.Name, Owner: &pb.Owner{Uid: pin.Owner.GetUid()}, Revision: pin.Revision, Site: pin.Site, Resumed: pin.Resumed,
 		Snapshot: &pb.Snapshot{Number: pin.Snapshot.GetNumber(), Uuid: pin.Snapshot.GetUuid()},
 	})
 	if len(s) <= maxShown {

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v2/layers.proto
+// source: farsnap/v3/layers.proto
 
 package pb
 
@@ -37,7 +37,7 @@ type Writable struct {
 
 func (x *Writable) Reset() {
 	*x = Writable{}
-	mi := &file_farsnap_v2_layers_proto_msgTypes[0]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +49,7 @@ func (x *Writable) String() string {
 func (*Writable) ProtoMessage() {}
 
 func (x *Writable) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_layers_proto_msgTypes[0]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +62,7 @@ func (x *Writable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writable.ProtoReflect.Descriptor instead.
 func (*Writable) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_layers_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Writable) GetSize() int64 {
@@ -104,7 +104,7 @@ type LayerRequest struct {
 
 func (x *LayerRequest) Reset() {
 	*x = LayerRequest{}
-	mi := &file_farsnap_v2_layers_proto_msgTypes[1]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +116,7 @@ func (x *LayerRequest) String() string {
 func (*LayerRequest) ProtoMessage() {}
 
 func (x *LayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_layers_proto_msgTypes[1]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +129,7 @@ func (x *LayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRequest.ProtoReflect.Descriptor instead.
 func (*LayerRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_layers_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LayerRequest) GetId() string {
@@ -170,7 +170,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_farsnap_v2_layers_proto_msgTypes[2]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +182,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_layers_proto_msgTypes[2]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +195,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_layers_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Layer) GetId() string {
@@ -270,7 +270,7 @@ type LayerList struct {
 
 func (x *LayerList) Reset() {
 	*x = LayerList{}
-	mi := &file_farsnap_v2_layers_proto_msgTypes[3]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +282,7 @@ func (x *LayerList) String() string {
 func (*LayerList) ProtoMessage() {}
 
 func (x *LayerList) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_layers_proto_msgTypes[3]
+	mi := &file_farsnap_v3_layers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +295,7 @@ func (x *LayerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerList.ProtoReflect.Descriptor instead.
 func (*LayerList) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_layers_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LayerList) GetLayers() []*Layer {
@@ -305,12 +305,12 @@ func (x *LayerList) GetLayers() []*Layer {
 	return nil
 }
 
-var File_farsnap_v2_layers_proto protoreflect.FileDescriptor
+var File_farsnap_v3_layers_proto protoreflect.FileDescriptor
 
-const file_farsnap_v2_layers_proto_rawDesc = "" +
+const file_farsnap_v3_layers_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v2/layers.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"e\n" +
+	"\x17farsnap/v3/layers.proto\x12\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"e\n" +
 	"\bWritable\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\fR\x04keep\x12\x16\n" +
@@ -334,46 +334,46 @@ const file_farsnap_v2_layers_proto_rawDesc = "" +
 	"unreadable\x18\t \x01(\x03R\n" +
 	"unreadable\"6\n" +
 	"\tLayerList\x12)\n" +
-	"\x06layers\x18\x01 \x03(\v2\x11.farsnap.v2.LayerR\x06layers2\x92\x02\n" +
+	"\x06layers\x18\x01 \x03(\v2\x11.farsnap.v3.LayerR\x06layers2\x92\x02\n" +
 	"\x06Layers\x120\n" +
-	"\x04List\x12\x11.farsnap.v2.Empty\x1a\x15.farsnap.v2.LayerList\x123\n" +
-	"\x04Save\x12\x18.farsnap.v2.LayerRequest\x1a\x11.farsnap.v2.Layer\x122\n" +
-	"\x03End\x12\x18.farsnap.v2.LayerRequest\x1a\x11.farsnap.v2.Layer\x125\n" +
-	"\x06Rescue\x12\x18.farsnap.v2.LayerRequest\x1a\x11.farsnap.v2.Layer\x126\n" +
-	"\aDiscard\x12\x18.farsnap.v2.LayerRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04List\x12\x11.farsnap.v3.Empty\x1a\x15.farsnap.v3.LayerList\x123\n" +
+	"\x04Save\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.Layer\x122\n" +
+	"\x03End\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.Layer\x125\n" +
+	"\x06Rescue\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.Layer\x126\n" +
+	"\aDiscard\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v2_layers_proto_rawDescOnce sync.Once
-	file_farsnap_v2_layers_proto_rawDescData []byte
+	file_farsnap_v3_layers_proto_rawDescOnce sync.Once
+	file_farsnap_v3_layers_proto_rawDescData []byte
 )
 
-func file_farsnap_v2_layers_proto_rawDescGZIP() []byte {
-	file_farsnap_v2_layers_proto_rawDescOnce.Do(func() {
-		file_farsnap_v2_layers_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_layers_proto_rawDesc), len(file_farsnap_v2_layers_proto_rawDesc)))
+func file_farsnap_v3_layers_proto_rawDescGZIP() []byte {
+	file_farsnap_v3_layers_proto_rawDescOnce.Do(func() {
+		file_farsnap_v3_layers_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_layers_proto_rawDesc), len(file_farsnap_v3_layers_proto_rawDesc)))
 	})
-	return file_farsnap_v2_layers_proto_rawDescData
+	return file_farsnap_v3_layers_proto_rawDescData
 }
 
-var file_farsnap_v2_layers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_farsnap_v2_layers_proto_goTypes = []any{
-	(*Writable)(nil),     // 0: farsnap.v2.Writable
-	(*LayerRequest)(nil), // 1: farsnap.v2.LayerRequest
-	(*Layer)(nil),        // 2: farsnap.v2.Layer
-	(*LayerList)(nil),    // 3: farsnap.v2.LayerList
-	(*Empty)(nil),        // 4: farsnap.v2.Empty
+var file_farsnap_v3_layers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_farsnap_v3_layers_proto_goTypes = []any{
+	(*Writable)(nil),     // 0: farsnap.v3.Writable
+	(*LayerRequest)(nil), // 1: farsnap.v3.LayerRequest
+	(*Layer)(nil),        // 2: farsnap.v3.Layer
+	(*LayerList)(nil),    // 3: farsnap.v3.LayerList
+	(*Empty)(nil),        // 4: farsnap.v3.Empty
 }
-var file_farsnap_v2_layers_proto_depIdxs = []int32{
-	2, // 0: farsnap.v2.LayerList.layers:type_name -> farsnap.v2.Layer
-	4, // 1: farsnap.v2.Layers.List:input_type -> farsnap.v2.Empty
-	1, // 2: farsnap.v2.Layers.Save:input_type -> farsnap.v2.LayerRequest
-	1, // 3: farsnap.v2.Layers.End:input_type -> farsnap.v2.LayerRequest
-	1, // 4: farsnap.v2.Layers.Rescue:input_type -> farsnap.v2.LayerRequest
-	1, // 5: farsnap.v2.Layers.Discard:input_type -> farsnap.v2.LayerRequest
-	3, // 6: farsnap.v2.Layers.List:output_type -> farsnap.v2.LayerList
-	2, // 7: farsnap.v2.Layers.Save:output_type -> farsnap.v2.Layer
-	2, // 8: farsnap.v2.Layers.End:output_type -> farsnap.v2.Layer
-	2, // 9: farsnap.v2.Layers.Rescue:output_type -> farsnap.v2.Layer
-	4, // 10: farsnap.v2.Layers.Discard:output_type -> farsnap.v2.Empty
+var file_farsnap_v3_layers_proto_depIdxs = []int32{
+	2, // 0: farsnap.v3.LayerList.layers:type_name -> farsnap.v3.Layer
+	4, // 1: farsnap.v3.Layers.List:input_type -> farsnap.v3.Empty
+	1, // 2: farsnap.v3.Layers.Save:input_type -> farsnap.v3.LayerRequest
+	1, // 3: farsnap.v3.Layers.End:input_type -> farsnap.v3.LayerRequest
+	1, // 4: farsnap.v3.Layers.Rescue:input_type -> farsnap.v3.LayerRequest
+	1, // 5: farsnap.v3.Layers.Discard:input_type -> farsnap.v3.LayerRequest
+	3, // 6: farsnap.v3.Layers.List:output_type -> farsnap.v3.LayerList
+	2, // 7: farsnap.v3.Layers.Save:output_type -> farsnap.v3.Layer
+	2, // 8: farsnap.v3.Layers.End:output_type -> farsnap.v3.Layer
+	2, // 9: farsnap.v3.Layers.Rescue:output_type -> farsnap.v3.Layer
+	4, // 10: farsnap.v3.Layers.Discard:output_type -> farsnap.v3.Empty
 	6, // [6:11] is the sub-list for method output_type
 	1, // [1:6] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -381,27 +381,27 @@ var file_farsnap_v2_layers_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v2_layers_proto_init() }
-func file_farsnap_v2_layers_proto_init() {
-	if File_farsnap_v2_layers_proto != nil {
+func init() { file_farsnap_v3_layers_proto_init() }
+func file_farsnap_v3_layers_proto_init() {
+	if File_farsnap_v3_layers_proto != nil {
 		return
 	}
-	file_farsnap_v2_common_proto_init()
+	file_farsnap_v3_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_layers_proto_rawDesc), len(file_farsnap_v2_layers_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_layers_proto_rawDesc), len(file_farsnap_v3_layers_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v2_layers_proto_goTypes,
-		DependencyIndexes: file_farsnap_v2_layers_proto_depIdxs,
-		MessageInfos:      file_farsnap_v2_layers_proto_msgTypes,
+		GoTypes:           file_farsnap_v3_layers_proto_goTypes,
+		DependencyIndexes: file_farsnap_v3_layers_proto_depIdxs,
+		MessageInfos:      file_farsnap_v3_layers_proto_msgTypes,
 	}.Build()
-	File_farsnap_v2_layers_proto = out.File
-	file_farsnap_v2_layers_proto_goTypes = nil
-	file_farsnap_v2_layers_proto_depIdxs = nil
+	File_farsnap_v3_layers_proto = out.File
+	file_farsnap_v3_layers_proto_goTypes = nil
+	file_farsnap_v3_layers_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v2/link.proto
+// source: farsnap/v3/link.proto
 
 package pb
 
@@ -32,7 +32,7 @@ type LinkNews struct {
 
 func (x *LinkNews) Reset() {
 	*x = LinkNews{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[0]
+	mi := &file_farsnap_v3_link_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +44,7 @@ func (x *LinkNews) String() string {
 func (*LinkNews) ProtoMessage() {}
 
 func (x *LinkNews) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[0]
+	mi := &file_farsnap_v3_link_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +57,7 @@ func (x *LinkNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkNews.ProtoReflect.Descriptor instead.
 func (*LinkNews) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LinkNews) GetNotes() []byte {
@@ -91,7 +91,7 @@ type LinkAsks struct {
 
 func (x *LinkAsks) Reset() {
 	*x = LinkAsks{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	mi := &file_farsnap_v3_link_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +103,7 @@ func (x *LinkAsks) String() string {
 func (*LinkAsks) ProtoMessage() {}
 
 func (x *LinkAsks) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[1]
+	mi := &file_farsnap_v3_link_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +116,7 @@ func (x *LinkAsks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsks.ProtoReflect.Descriptor instead.
 func (*LinkAsks) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LinkAsks) GetSession() uint64 {
@@ -178,7 +178,7 @@ type LinkStalls struct {
 
 func (x *LinkStalls) Reset() {
 	*x = LinkStalls{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[2]
+	mi := &file_farsnap_v3_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +190,7 @@ func (x *LinkStalls) String() string {
 func (*LinkStalls) ProtoMessage() {}
 
 func (x *LinkStalls) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[2]
+	mi := &file_farsnap_v3_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +203,7 @@ func (x *LinkStalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStalls.ProtoReflect.Descriptor instead.
 func (*LinkStalls) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkStalls) GetTickets() []uint64 {
@@ -217,7 +217,7 @@ func (x *LinkStalls) GetTickets() []uint64 {
 // to its class and account.
 type LinkAsk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v2.Class" json:"class,omitempty"`
+	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v3.Class" json:"class,omitempty"`
 	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`               // block.PackIDs, one for each ticket
@@ -231,7 +231,7 @@ type LinkAsk struct {
 
 func (x *LinkAsk) Reset() {
 	*x = LinkAsk{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[3]
+	mi := &file_farsnap_v3_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +243,7 @@ func (x *LinkAsk) String() string {
 func (*LinkAsk) ProtoMessage() {}
 
 func (x *LinkAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[3]
+	mi := &file_farsnap_v3_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +256,7 @@ func (x *LinkAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsk.ProtoReflect.Descriptor instead.
 func (*LinkAsk) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkAsk) GetClass() Class {
@@ -327,7 +327,7 @@ type LinkReceipt struct {
 
 func (x *LinkReceipt) Reset() {
 	*x = LinkReceipt{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[4]
+	mi := &file_farsnap_v3_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +339,7 @@ func (x *LinkReceipt) String() string {
 func (*LinkReceipt) ProtoMessage() {}
 
 func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[4]
+	mi := &file_farsnap_v3_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +352,7 @@ func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReceipt.ProtoReflect.Descriptor instead.
 func (*LinkReceipt) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkReceipt) GetSession() uint64 {
@@ -387,7 +387,7 @@ type LinkReplies struct {
 
 func (x *LinkReplies) Reset() {
 	*x = LinkReplies{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[5]
+	mi := &file_farsnap_v3_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +399,7 @@ func (x *LinkReplies) String() string {
 func (*LinkReplies) ProtoMessage() {}
 
 func (x *LinkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[5]
+	mi := &file_farsnap_v3_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +412,7 @@ func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
 func (*LinkReplies) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkReplies) GetTickets() []uint64 {
@@ -490,7 +490,7 @@ type LinkLimits struct {
 
 func (x *LinkLimits) Reset() {
 	*x = LinkLimits{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[6]
+	mi := &file_farsnap_v3_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +502,7 @@ func (x *LinkLimits) String() string {
 func (*LinkLimits) ProtoMessage() {}
 
 func (x *LinkLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[6]
+	mi := &file_farsnap_v3_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +515,7 @@ func (x *LinkLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLimits.ProtoReflect.Descriptor instead.
 func (*LinkLimits) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkLimits) GetLinkBytesPerSecond() int64 {
@@ -559,7 +559,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[7]
+	mi := &file_farsnap_v3_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +571,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[7]
+	mi := &file_farsnap_v3_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +584,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkReport) GetLimits() *LinkLimits {
@@ -681,7 +681,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_farsnap_v2_link_proto_msgTypes[8]
+	mi := &file_farsnap_v3_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +693,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_link_proto_msgTypes[8]
+	mi := &file_farsnap_v3_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +706,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_link_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkUse) GetName() string {
@@ -765,19 +765,19 @@ func (x *LinkUse) GetUid() string {
 	return ""
 }
 
-var File_farsnap_v2_link_proto protoreflect.FileDescriptor
+var File_farsnap_v3_link_proto protoreflect.FileDescriptor
 
-const file_farsnap_v2_link_proto_rawDesc = "" +
+const file_farsnap_v3_link_proto_rawDesc = "" +
 	"\n" +
-	"\x15farsnap/v2/link.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\"4\n" +
+	"\x15farsnap/v3/link.proto\x12\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"4\n" +
 	"\bLinkNews\x12\x14\n" +
 	"\x05notes\x18\x01 \x01(\fR\x05notes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x06R\x04next\"\xd5\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
-	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v2.LinkAskR\x04asks\x12\x18\n" +
+	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v3.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12 \n" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x18\n" +
@@ -786,7 +786,7 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"LinkStalls\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x04R\atickets\"\xdc\x01\n" +
 	"\aLinkAsk\x12'\n" +
-	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v2.ClassR\x05class\x12\x18\n" +
+	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v3.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x12\n" +
@@ -811,7 +811,7 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"LinkLimits\x126\n" +
 	"\x15link_bytes_per_second\x18\x01 \x01(\x03H\x00R\x12linkBytesPerSecond\x88\x01\x01\x126\n" +
 	"\x15read_bytes_per_second\x18\x02 \x01(\x03H\x01R\x12readBytesPerSecond\x88\x01\x01\x12=\n" +
-	"\aweights\x18\x03 \x03(\v2#.farsnap.v2.LinkLimits.WeightsEntryR\aweights\x1a:\n" +
+	"\aweights\x18\x03 \x03(\v2#.farsnap.v3.LinkLimits.WeightsEntryR\aweights\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x18\n" +
@@ -819,9 +819,9 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\x16_read_bytes_per_second\"\xd8\x03\n" +
 	"\n" +
 	"LinkReport\x12.\n" +
-	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v2.LinkLimitsR\x06limits\x12-\n" +
-	"\aclasses\x18\x02 \x03(\v2\x13.farsnap.v2.LinkUseR\aclasses\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.farsnap.v2.LinkUseR\x04jobs\x12\x16\n" +
+	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06limits\x12-\n" +
+	"\aclasses\x18\x02 \x03(\v2\x13.farsnap.v3.LinkUseR\aclasses\x12'\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.farsnap.v3.LinkUseR\x04jobs\x12\x16\n" +
 	"\x06stores\x18\x04 \x01(\x05R\x06stores\x12 \n" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12(\n" +
 	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\x12*\n" +
@@ -842,52 +842,52 @@ const file_farsnap_v2_link_proto_rawDesc = "" +
 	"\x0ereferred_bytes\x18\x1e \x01(\x03R\rreferredBytes\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\tR\x03uid2\xeb\x01\n" +
 	"\x04Link\x127\n" +
-	"\x03Ask\x12\x14.farsnap.v2.LinkAsks\x1a\x16.farsnap.v2.LinkStalls(\x010\x01\x12=\n" +
-	"\x05Carry\x12\x17.farsnap.v2.LinkReceipt\x1a\x17.farsnap.v2.LinkReplies(\x010\x01\x127\n" +
-	"\x05Limit\x12\x16.farsnap.v2.LinkLimits\x1a\x16.farsnap.v2.LinkLimits\x122\n" +
-	"\x04Sent\x12\x14.farsnap.v2.LinkNews\x1a\x14.farsnap.v2.LinkNewsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Ask\x12\x14.farsnap.v3.LinkAsks\x1a\x16.farsnap.v3.LinkStalls(\x010\x01\x12=\n" +
+	"\x05Carry\x12\x17.farsnap.v3.LinkReceipt\x1a\x17.farsnap.v3.LinkReplies(\x010\x01\x127\n" +
+	"\x05Limit\x12\x16.farsnap.v3.LinkLimits\x1a\x16.farsnap.v3.LinkLimits\x122\n" +
+	"\x04Sent\x12\x14.farsnap.v3.LinkNews\x1a\x14.farsnap.v3.LinkNewsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v2_link_proto_rawDescOnce sync.Once
-	file_farsnap_v2_link_proto_rawDescData []byte
+	file_farsnap_v3_link_proto_rawDescOnce sync.Once
+	file_farsnap_v3_link_proto_rawDescData []byte
 )
 
-func file_farsnap_v2_link_proto_rawDescGZIP() []byte {
-	file_farsnap_v2_link_proto_rawDescOnce.Do(func() {
-		file_farsnap_v2_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_link_proto_rawDesc), len(file_farsnap_v2_link_proto_rawDesc)))
+func file_farsnap_v3_link_proto_rawDescGZIP() []byte {
+	file_farsnap_v3_link_proto_rawDescOnce.Do(func() {
+		file_farsnap_v3_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_link_proto_rawDesc), len(file_farsnap_v3_link_proto_rawDesc)))
 	})
-	return file_farsnap_v2_link_proto_rawDescData
+	return file_farsnap_v3_link_proto_rawDescData
 }
 
-var file_farsnap_v2_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
-var file_farsnap_v2_link_proto_goTypes = []any{
-	(*LinkNews)(nil),    // 0: farsnap.v2.LinkNews
-	(*LinkAsks)(nil),    // 1: farsnap.v2.LinkAsks
-	(*LinkStalls)(nil),  // 2: farsnap.v2.LinkStalls
-	(*LinkAsk)(nil),     // 3: farsnap.v2.LinkAsk
-	(*LinkReceipt)(nil), // 4: farsnap.v2.LinkReceipt
-	(*LinkReplies)(nil), // 5: farsnap.v2.LinkReplies
-	(*LinkLimits)(nil),  // 6: farsnap.v2.LinkLimits
-	(*LinkReport)(nil),  // 7: farsnap.v2.LinkReport
-	(*LinkUse)(nil),     // 8: farsnap.v2.LinkUse
-	nil,                 // 9: farsnap.v2.LinkLimits.WeightsEntry
-	(Class)(0),          // 10: farsnap.v2.Class
+var file_farsnap_v3_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v3_link_proto_goTypes = []any{
+	(*LinkNews)(nil),    // 0: farsnap.v3.LinkNews
+	(*LinkAsks)(nil),    // 1: farsnap.v3.LinkAsks
+	(*LinkStalls)(nil),  // 2: farsnap.v3.LinkStalls
+	(*LinkAsk)(nil),     // 3: farsnap.v3.LinkAsk
+	(*LinkReceipt)(nil), // 4: farsnap.v3.LinkReceipt
+	(*LinkReplies)(nil), // 5: farsnap.v3.LinkReplies
+	(*LinkLimits)(nil),  // 6: farsnap.v3.LinkLimits
+	(*LinkReport)(nil),  // 7: farsnap.v3.LinkReport
+	(*LinkUse)(nil),     // 8: farsnap.v3.LinkUse
+	nil,                 // 9: farsnap.v3.LinkLimits.WeightsEntry
+	(Class)(0),          // 10: farsnap.v3.Class
 }
-var file_farsnap_v2_link_proto_depIdxs = []int32{
-	3,  // 0: farsnap.v2.LinkAsks.asks:type_name -> farsnap.v2.LinkAsk
-	10, // 1: farsnap.v2.LinkAsk.class:type_name -> farsnap.v2.Class
-	9,  // 2: farsnap.v2.LinkLimits.weights:type_name -> farsnap.v2.LinkLimits.WeightsEntry
-	6,  // 3: farsnap.v2.LinkReport.limits:type_name -> farsnap.v2.LinkLimits
-	8,  // 4: farsnap.v2.LinkReport.classes:type_name -> farsnap.v2.LinkUse
-	8,  // 5: farsnap.v2.LinkReport.jobs:type_name -> farsnap.v2.LinkUse
-	1,  // 6: farsnap.v2.Link.Ask:input_type -> farsnap.v2.LinkAsks
-	4,  // 7: farsnap.v2.Link.Carry:input_type -> farsnap.v2.LinkReceipt
-	6,  // 8: farsnap.v2.Link.Limit:input_type -> farsnap.v2.LinkLimits
-	0,  // 9: farsnap.v2.Link.Sent:input_type -> farsnap.v2.LinkNews
-	2,  // 10: farsnap.v2.Link.Ask:output_type -> farsnap.v2.LinkStalls
-	5,  // 11: farsnap.v2.Link.Carry:output_type -> farsnap.v2.LinkReplies
-	6,  // 12: farsnap.v2.Link.Limit:output_type -> farsnap.v2.LinkLimits
-	0,  // 13: farsnap.v2.Link.Sent:output_type -> farsnap.v2.LinkNews
+var file_farsnap_v3_link_proto_depIdxs = []int32{
+	3,  // 0: farsnap.v3.LinkAsks.asks:type_name -> farsnap.v3.LinkAsk
+	10, // 1: farsnap.v3.LinkAsk.class:type_name -> farsnap.v3.Class
+	9,  // 2: farsnap.v3.LinkLimits.weights:type_name -> farsnap.v3.LinkLimits.WeightsEntry
+	6,  // 3: farsnap.v3.LinkReport.limits:type_name -> farsnap.v3.LinkLimits
+	8,  // 4: farsnap.v3.LinkReport.classes:type_name -> farsnap.v3.LinkUse
+	8,  // 5: farsnap.v3.LinkReport.jobs:type_name -> farsnap.v3.LinkUse
+	1,  // 6: farsnap.v3.Link.Ask:input_type -> farsnap.v3.LinkAsks
+	4,  // 7: farsnap.v3.Link.Carry:input_type -> farsnap.v3.LinkReceipt
+	6,  // 8: farsnap.v3.Link.Limit:input_type -> farsnap.v3.LinkLimits
+	0,  // 9: farsnap.v3.Link.Sent:input_type -> farsnap.v3.LinkNews
+	2,  // 10: farsnap.v3.Link.Ask:output_type -> farsnap.v3.LinkStalls
+	5,  // 11: farsnap.v3.Link.Carry:output_type -> farsnap.v3.LinkReplies
+	6,  // 12: farsnap.v3.Link.Limit:output_type -> farsnap.v3.LinkLimits
+	0,  // 13: farsnap.v3.Link.Sent:output_type -> farsnap.v3.LinkNews
 	10, // [10:14] is the sub-list for method output_type
 	6,  // [6:10] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -895,28 +895,28 @@ var file_farsnap_v2_link_proto_depIdxs = []int32{
 	0,  // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v2_link_proto_init() }
-func file_farsnap_v2_link_proto_init() {
-	if File_farsnap_v2_link_proto != nil {
+func init() { file_farsnap_v3_link_proto_init() }
+func file_farsnap_v3_link_proto_init() {
+	if File_farsnap_v3_link_proto != nil {
 		return
 	}
-	file_farsnap_v2_common_proto_init()
-	file_farsnap_v2_link_proto_msgTypes[6].OneofWrappers = []any{}
+	file_farsnap_v3_common_proto_init()
+	file_farsnap_v3_link_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_link_proto_rawDesc), len(file_farsnap_v2_link_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_link_proto_rawDesc), len(file_farsnap_v3_link_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v2_link_proto_goTypes,
-		DependencyIndexes: file_farsnap_v2_link_proto_depIdxs,
-		MessageInfos:      file_farsnap_v2_link_proto_msgTypes,
+		GoTypes:           file_farsnap_v3_link_proto_goTypes,
+		DependencyIndexes: file_farsnap_v3_link_proto_depIdxs,
+		MessageInfos:      file_farsnap_v3_link_proto_msgTypes,
 	}.Build()
-	File_farsnap_v2_link_proto = out.File
-	file_farsnap_v2_link_proto_goTypes = nil
-	file_farsnap_v2_link_proto_depIdxs = nil
+	File_farsnap_v3_link_proto = out.File
+	file_farsnap_v3_link_proto_goTypes = nil
+	file_farsnap_v3_link_proto_depIdxs = nil
 }

@@ -87,6 +87,9 @@ func (p *Pin) Subtrees() tree.Subtrees { return tree.Subtrees(p.GetSubtree()) }
 // Shared reports whether every user may join the pin.
 func (p *Pin) Shared() bool { return p.Sharing == Sharing_SHARING_SHARED }
 
+// Kept reports that its owner has given the pin a lifetime. It then ends only by lapsing, or on the word of its owner or root.
+func (p *Pin) Kept() bool { return p.LifetimeNanos > 0 }
+
 // IsNamed reports whether a name or a full name means this pin to a caller.
 func (p *Pin) IsNamed(full string, caller uint32) bool {
 	uid, name := SplitName(full, caller)

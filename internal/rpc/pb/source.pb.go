@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v2/source.proto
+// source: farsnap/v3/source.proto
 
 package pb
 
@@ -51,7 +51,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[0]
+	mi := &file_farsnap_v3_source_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -63,7 +63,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[0]
+	mi := &file_farsnap_v3_source_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -76,7 +76,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SyncRequest) GetDestination() string {
@@ -220,7 +220,7 @@ type PinMark struct {
 
 func (x *PinMark) Reset() {
 	*x = PinMark{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[1]
+	mi := &file_farsnap_v3_source_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +232,7 @@ func (x *PinMark) String() string {
 func (*PinMark) ProtoMessage() {}
 
 func (x *PinMark) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[1]
+	mi := &file_farsnap_v3_source_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +245,7 @@ func (x *PinMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinMark.ProtoReflect.Descriptor instead.
 func (*PinMark) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PinMark) GetId() string {
@@ -295,7 +295,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[2]
+	mi := &file_farsnap_v3_source_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +307,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[2]
+	mi := &file_farsnap_v3_source_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +320,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Need) GetHold() uint64 {
@@ -359,7 +359,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[3]
+	mi := &file_farsnap_v3_source_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +371,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[3]
+	mi := &file_farsnap_v3_source_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +384,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetJob() string {
@@ -442,7 +442,7 @@ type JobNames struct {
 
 func (x *JobNames) Reset() {
 	*x = JobNames{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[4]
+	mi := &file_farsnap_v3_source_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +454,7 @@ func (x *JobNames) String() string {
 func (*JobNames) ProtoMessage() {}
 
 func (x *JobNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[4]
+	mi := &file_farsnap_v3_source_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +467,7 @@ func (x *JobNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNames.ProtoReflect.Descriptor instead.
 func (*JobNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobNames) GetName() string {
@@ -508,7 +508,7 @@ type HeldJob struct {
 
 func (x *HeldJob) Reset() {
 	*x = HeldJob{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[5]
+	mi := &file_farsnap_v3_source_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +520,7 @@ func (x *HeldJob) String() string {
 func (*HeldJob) ProtoMessage() {}
 
 func (x *HeldJob) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[5]
+	mi := &file_farsnap_v3_source_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +533,7 @@ func (x *HeldJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldJob.ProtoReflect.Descriptor instead.
 func (*HeldJob) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeldJob) GetClaim() *Claim {
@@ -583,7 +583,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[6]
+	mi := &file_farsnap_v3_source_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +595,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[6]
+	mi := &file_farsnap_v3_source_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +608,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncReply) GetOffer() *Snapshot {
@@ -739,7 +739,7 @@ type TunnelData struct {
 
 func (x *TunnelData) Reset() {
 	*x = TunnelData{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[7]
+	mi := &file_farsnap_v3_source_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +751,7 @@ func (x *TunnelData) String() string {
 func (*TunnelData) ProtoMessage() {}
 
 func (x *TunnelData) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[7]
+	mi := &file_farsnap_v3_source_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +764,7 @@ func (x *TunnelData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelData.ProtoReflect.Descriptor instead.
 func (*TunnelData) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TunnelData) GetData() []byte {
@@ -784,7 +784,7 @@ type TakeRequest struct {
 
 func (x *TakeRequest) Reset() {
 	*x = TakeRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[8]
+	mi := &file_farsnap_v3_source_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +796,7 @@ func (x *TakeRequest) String() string {
 func (*TakeRequest) ProtoMessage() {}
 
 func (x *TakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[8]
+	mi := &file_farsnap_v3_source_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +809,7 @@ func (x *TakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRequest.ProtoReflect.Descriptor instead.
 func (*TakeRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeRequest) GetWait() bool {
@@ -835,7 +835,7 @@ type TakeReply struct {
 
 func (x *TakeReply) Reset() {
 	*x = TakeReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[9]
+	mi := &file_farsnap_v3_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +847,7 @@ func (x *TakeReply) String() string {
 func (*TakeReply) ProtoMessage() {}
 
 func (x *TakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[9]
+	mi := &file_farsnap_v3_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +860,7 @@ func (x *TakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeReply.ProtoReflect.Descriptor instead.
 func (*TakeReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TakeReply) GetSnapshot() *Snapshot {
@@ -879,7 +879,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	mi := &file_farsnap_v3_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +891,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[10]
+	mi := &file_farsnap_v3_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +904,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PauseRequest) GetPaused() bool {
@@ -923,7 +923,7 @@ type PauseReply struct {
 
 func (x *PauseReply) Reset() {
 	*x = PauseReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	mi := &file_farsnap_v3_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +935,7 @@ func (x *PauseReply) String() string {
 func (*PauseReply) ProtoMessage() {}
 
 func (x *PauseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[11]
+	mi := &file_farsnap_v3_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +948,7 @@ func (x *PauseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseReply.ProtoReflect.Descriptor instead.
 func (*PauseReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PauseReply) GetChanged() bool {
@@ -967,7 +967,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[12]
+	mi := &file_farsnap_v3_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +979,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[12]
+	mi := &file_farsnap_v3_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +992,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -1014,7 +1014,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[13]
+	mi := &file_farsnap_v3_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1026,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[13]
+	mi := &file_farsnap_v3_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1039,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -1072,7 +1072,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v3_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1084,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[14]
+	mi := &file_farsnap_v3_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1097,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -1124,7 +1124,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v3_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1136,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[15]
+	mi := &file_farsnap_v3_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1149,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -1218,7 +1218,7 @@ type SourceReportRequest struct {
 
 func (x *SourceReportRequest) Reset() {
 	*x = SourceReportRequest{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v3_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1230,7 @@ func (x *SourceReportRequest) String() string {
 func (*SourceReportRequest) ProtoMessage() {}
 
 func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[16]
+	mi := &file_farsnap_v3_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1243,7 @@ func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReportRequest.ProtoReflect.Descriptor instead.
 func (*SourceReportRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceReportRequest) GetNamePins() bool {
@@ -1293,7 +1293,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[17]
+	mi := &file_farsnap_v3_source_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1305,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[17]
+	mi := &file_farsnap_v3_source_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1318,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1501,7 +1501,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[18]
+	mi := &file_farsnap_v3_source_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1513,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[18]
+	mi := &file_farsnap_v3_source_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1526,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1571,7 +1571,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[19]
+	mi := &file_farsnap_v3_source_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1583,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[19]
+	mi := &file_farsnap_v3_source_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1596,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1657,7 +1657,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[20]
+	mi := &file_farsnap_v3_source_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1669,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[20]
+	mi := &file_farsnap_v3_source_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1682,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1749,7 +1749,7 @@ type DestinationLedger struct {
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_farsnap_v2_source_proto_msgTypes[21]
+	mi := &file_farsnap_v3_source_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1761,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_source_proto_msgTypes[21]
+	mi := &file_farsnap_v3_source_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1774,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_source_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1861,30 +1861,30 @@ func (x *DestinationLedger) GetLeftAddresses() []string {
 	return nil
 }
 
-var File_farsnap_v2_source_proto protoreflect.FileDescriptor
+var File_farsnap_v3_source_proto protoreflect.FileDescriptor
 
-const file_farsnap_v2_source_proto_rawDesc = "" +
+const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v2/source.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x15farsnap/v2/link.proto\x1a\x18farsnap/v2/control.proto\x1a\x19farsnap/v2/machines.proto\"\xf8\x04\n" +
+	"\x17farsnap/v3/source.proto\x12\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x15farsnap/v3/link.proto\x1a\x18farsnap/v3/control.proto\x1a\x19farsnap/v3/machines.proto\"\xf8\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
-	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x04head\x12&\n" +
-	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v2.NeedR\x05needs\x12\x1a\n" +
+	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\x12&\n" +
+	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v3.NeedR\x05needs\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12.\n" +
-	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v2.SnapshotR\acatalog\x12)\n" +
-	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v2.SyncReplyR\x04last\x12\x12\n" +
+	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v3.SnapshotR\acatalog\x12)\n" +
+	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v3.SyncReplyR\x04last\x12\x12\n" +
 	"\x04term\x18\a \x01(\x06R\x04term\x12)\n" +
-	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v2.ProblemR\x05stuck\x122\n" +
+	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v3.ProblemR\x05stuck\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x18\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x18\n" +
 	"\achecked\x18\n" +
 	" \x01(\bR\achecked\x12\x12\n" +
 	"\x04site\x18\v \x01(\fR\x04site\x12\x12\n" +
 	"\x04seen\x18\f \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunvouched\x18\r \x01(\bR\tunvouched\x12\x12\n" +
 	"\x04roll\x18\x0e \x03(\tR\x04roll\x127\n" +
-	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
+	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v3.CatalogSetR\n" +
 	"catalogSet\x12 \n" +
 	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
 	"\x05epoch\x18G \x01(\x03R\x05epoch\x12\x14\n" +
@@ -1897,7 +1897,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04site\x18\b \x01(\fR\x04siteJ\x04\b\x04\x10\a\"U\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
-	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x12\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v3.ClaimR\x04pins\x12\x12\n" +
 	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\xa0\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
@@ -1911,16 +1911,16 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x122\n" +
-	"\x04jobs\x18\x04 \x03(\v2\x1e.farsnap.v2.JobNames.JobsEntryR\x04jobs\x1aL\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x1e.farsnap.v3.JobNames.JobsEntryR\x04jobs\x1aL\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v2.HeldJobR\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v3.HeldJobR\x05value:\x028\x01\"H\n" +
 	"\aHeldJob\x12'\n" +
-	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v2.ClaimR\x05claim\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v3.ClaimR\x05claim\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xac\x04\n" +
 	"\tSyncReply\x12*\n" +
-	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12(\n" +
-	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v2.SnapshotR\x04path\x12!\n" +
+	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12(\n" +
+	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x04path\x12!\n" +
 	"\fbase_unknown\x18\x03 \x01(\bR\vbaseUnknown\x12\"\n" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12\x1a\n" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
@@ -1928,9 +1928,9 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x1a\n" +
 	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
-	"\bconflict\x18\a \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\x122\n" +
+	"\bconflict\x18\a \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x16\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x16\n" +
 	"\x06intact\x18\n" +
 	" \x03(\x04R\x06intact\x12\x16\n" +
 	"\x06broken\x18\v \x03(\x04R\x06broken\x12\x12\n" +
@@ -1946,7 +1946,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\vallow_older\x18\x02 \x01(\bR\n" +
 	"allowOlder\"=\n" +
 	"\tTakeReply\x120\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\bsnapshot\"&\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\bsnapshot\"&\n" +
 	"\fPauseRequest\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\"&\n" +
 	"\n" +
@@ -1960,7 +1960,7 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"4\n" +
 	"\n" +
 	"HoldsReply\x12&\n" +
-	"\x05holds\x18\x01 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\"\xf5\x01\n" +
+	"\x05holds\x18\x01 \x03(\v2\x10.farsnap.v3.HoldR\x05holds\"\xf5\x01\n" +
 	"\x04Hold\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12\x1d\n" +
@@ -1968,21 +1968,21 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"taken_unix\x18\x03 \x01(\x03R\ttakenUnix\x12\"\n" +
 	"\fdestinations\x18\x04 \x03(\tR\fdestinations\x12\x18\n" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
-	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v2.ClaimR\x04pins\x12\x14\n" +
+	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v3.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"P\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
 	"\tname_pins\x18\x01 \x01(\bR\bnamePins\x12\x1c\n" +
 	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xd4\a\n" +
 	"\fSourceReport\x12,\n" +
-	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\x06newest\x12\x1a\n" +
+	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
 	"\x0finterval_millis\x18\x03 \x01(\x03R\x0eintervalMillis\x12A\n" +
-	"\fdestinations\x18\x04 \x03(\v2\x1d.farsnap.v2.DestinationReportR\fdestinations\x12#\n" +
+	"\fdestinations\x18\x04 \x03(\v2\x1d.farsnap.v3.DestinationReportR\fdestinations\x12#\n" +
 	"\rfiles_scanned\x18\x05 \x01(\x03R\ffilesScanned\x12!\n" +
 	"\fchanges_read\x18\x06 \x01(\x03R\vchangesRead\x123\n" +
-	"\tlast_scan\x18\a \x01(\v2\x16.farsnap.v2.FoldReportR\blastScan\x123\n" +
-	"\tlast_fold\x18\b \x01(\v2\x16.farsnap.v2.FoldReportR\blastFold\x12%\n" +
+	"\tlast_scan\x18\a \x01(\v2\x16.farsnap.v3.FoldReportR\blastScan\x123\n" +
+	"\tlast_fold\x18\b \x01(\v2\x16.farsnap.v3.FoldReportR\blastFold\x12%\n" +
 	"\x0eheld_snapshots\x18\t \x01(\x03R\rheldSnapshots\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\n" +
@@ -1994,15 +1994,15 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\x11hold_budget_bytes\x18\r \x01(\x03R\x0fholdBudgetBytes\x12(\n" +
 	"\x10free_floor_bytes\x18\x0e \x01(\x03R\x0efreeFloorBytes\x12,\n" +
 	"\x12seconds_until_full\x18\x0f \x01(\x03R\x10secondsUntilFull\x12*\n" +
-	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v2.LinkReportR\x04link\x12\x14\n" +
+	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v3.LinkReportR\x04link\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
-	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v2.ProblemR\bproblems\x12&\n" +
-	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v2.HoldR\x05holds\x12\x1f\n" +
+	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12&\n" +
+	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v3.HoldR\x05holds\x12\x1f\n" +
 	"\vpaused_unix\x18# \x01(\x03R\n" +
 	"pausedUnix\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
 	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
-	"\bmachines\x18Z \x03(\v2\x19.farsnap.v2.MachineReportR\bmachines\x12\x1b\n" +
+	"\bmachines\x18Z \x03(\v2\x19.farsnap.v3.MachineReportR\bmachines\x12\x1b\n" +
 	"\tby_reader\x18[ \x01(\bR\bbyReader\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
@@ -2012,152 +2012,152 @@ const file_farsnap_v2_source_proto_rawDesc = "" +
 	"\ffold_seconds\x18\x04 \x01(\x01R\vfoldSeconds\"\xfe\x01\n" +
 	"\x11DestinationReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
-	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
-	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12%\n" +
+	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\facknowledged\x12*\n" +
+	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v2.ProblemR\bconflict\"\xd2\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\"\xd2\x02\n" +
 	"\fSourceLedger\x12N\n" +
-	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v2.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
+	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v3.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
 	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12(\n" +
-	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v2.NeedR\x06spared\x12\x14\n" +
+	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v3.NeedR\x06spared\x12\x14\n" +
 	"\x05young\x18\a \x01(\bR\x05young\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v2.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xf7\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v3.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xf7\x03\n" +
 	"\x11DestinationLedger\x128\n" +
-	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v2.SnapshotR\facknowledged\x12*\n" +
-	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v2.SnapshotR\x05offer\x12&\n" +
-	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v2.NeedR\x05needs\x12\x18\n" +
+	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\facknowledged\x12*\n" +
+	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12&\n" +
+	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v3.NeedR\x05needs\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12.\n" +
-	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v2.SnapshotR\aadopted\x122\n" +
+	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v3.SnapshotR\aadopted\x122\n" +
 	"\n" +
-	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v2.PinMarkR\tnewestPin\x12\x12\n" +
+	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x12\n" +
 	"\x04site\x18\a \x01(\fR\x04site\x12\x18\n" +
 	"\adecided\x18\b \x01(\x04R\adecided\x12,\n" +
 	"\x12highest_at_restore\x18\t \x01(\x04R\x10highestAtRestore\x12\x1a\n" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
-	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v2.CatalogSetR\n" +
+	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v3.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
 	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\xd9\x04\n" +
 	"\x06Source\x126\n" +
-	"\x04Sync\x12\x17.farsnap.v2.SyncRequest\x1a\x15.farsnap.v2.SyncReply\x123\n" +
-	"\bNameJobs\x12\x14.farsnap.v2.JobNames\x1a\x11.farsnap.v2.Empty\x12:\n" +
-	"\x04Lend\x12\x16.farsnap.v2.TunnelData\x1a\x16.farsnap.v2.TunnelData(\x010\x01\x12C\n" +
-	"\x06Report\x12\x1f.farsnap.v2.SourceReportRequest\x1a\x18.farsnap.v2.SourceReport\x126\n" +
-	"\x04Take\x12\x17.farsnap.v2.TakeRequest\x1a\x15.farsnap.v2.TakeReply\x129\n" +
-	"\x05Pause\x12\x18.farsnap.v2.PauseRequest\x1a\x16.farsnap.v2.PauseReply\x122\n" +
-	"\x05Holds\x12\x11.farsnap.v2.Empty\x1a\x16.farsnap.v2.HoldsReply\x129\n" +
-	"\x05Break\x12\x18.farsnap.v2.BreakRequest\x1a\x16.farsnap.v2.HoldsReply\x12@\n" +
-	"\x06Forget\x12\x1e.farsnap.v2.DestinationRequest\x1a\x16.farsnap.v2.HoldsReply\x12=\n" +
-	"\bTakeOver\x12\x1e.farsnap.v2.DestinationRequest\x1a\x11.farsnap.v2.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Sync\x12\x17.farsnap.v3.SyncRequest\x1a\x15.farsnap.v3.SyncReply\x123\n" +
+	"\bNameJobs\x12\x14.farsnap.v3.JobNames\x1a\x11.farsnap.v3.Empty\x12:\n" +
+	"\x04Lend\x12\x16.farsnap.v3.TunnelData\x1a\x16.farsnap.v3.TunnelData(\x010\x01\x12C\n" +
+	"\x06Report\x12\x1f.farsnap.v3.SourceReportRequest\x1a\x18.farsnap.v3.SourceReport\x126\n" +
+	"\x04Take\x12\x17.farsnap.v3.TakeRequest\x1a\x15.farsnap.v3.TakeReply\x129\n" +
+	"\x05Pause\x12\x18.farsnap.v3.PauseRequest\x1a\x16.farsnap.v3.PauseReply\x122\n" +
+	"\x05Holds\x12\x11.farsnap.v3.Empty\x1a\x16.farsnap.v3.HoldsReply\x129\n" +
+	"\x05Break\x12\x18.farsnap.v3.BreakRequest\x1a\x16.farsnap.v3.HoldsReply\x12@\n" +
+	"\x06Forget\x12\x1e.farsnap.v3.DestinationRequest\x1a\x16.farsnap.v3.HoldsReply\x12=\n" +
+	"\bTakeOver\x12\x1e.farsnap.v3.DestinationRequest\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v2_source_proto_rawDescOnce sync.Once
-	file_farsnap_v2_source_proto_rawDescData []byte
+	file_farsnap_v3_source_proto_rawDescOnce sync.Once
+	file_farsnap_v3_source_proto_rawDescData []byte
 )
 
-func file_farsnap_v2_source_proto_rawDescGZIP() []byte {
-	file_farsnap_v2_source_proto_rawDescOnce.Do(func() {
-		file_farsnap_v2_source_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)))
+func file_farsnap_v3_source_proto_rawDescGZIP() []byte {
+	file_farsnap_v3_source_proto_rawDescOnce.Do(func() {
+		file_farsnap_v3_source_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_source_proto_rawDesc), len(file_farsnap_v3_source_proto_rawDesc)))
 	})
-	return file_farsnap_v2_source_proto_rawDescData
+	return file_farsnap_v3_source_proto_rawDescData
 }
 
-var file_farsnap_v2_source_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
-var file_farsnap_v2_source_proto_goTypes = []any{
-	(*SyncRequest)(nil),         // 0: farsnap.v2.SyncRequest
-	(*PinMark)(nil),             // 1: farsnap.v2.PinMark
-	(*Need)(nil),                // 2: farsnap.v2.Need
-	(*Claim)(nil),               // 3: farsnap.v2.Claim
-	(*JobNames)(nil),            // 4: farsnap.v2.JobNames
-	(*HeldJob)(nil),             // 5: farsnap.v2.HeldJob
-	(*SyncReply)(nil),           // 6: farsnap.v2.SyncReply
-	(*TunnelData)(nil),          // 7: farsnap.v2.TunnelData
-	(*TakeRequest)(nil),         // 8: farsnap.v2.TakeRequest
-	(*TakeReply)(nil),           // 9: farsnap.v2.TakeReply
-	(*PauseRequest)(nil),        // 10: farsnap.v2.PauseRequest
-	(*PauseReply)(nil),          // 11: farsnap.v2.PauseReply
-	(*DestinationRequest)(nil),  // 12: farsnap.v2.DestinationRequest
-	(*BreakRequest)(nil),        // 13: farsnap.v2.BreakRequest
-	(*HoldsReply)(nil),          // 14: farsnap.v2.HoldsReply
-	(*Hold)(nil),                // 15: farsnap.v2.Hold
-	(*SourceReportRequest)(nil), // 16: farsnap.v2.SourceReportRequest
-	(*SourceReport)(nil),        // 17: farsnap.v2.SourceReport
-	(*FoldReport)(nil),          // 18: farsnap.v2.FoldReport
-	(*DestinationReport)(nil),   // 19: farsnap.v2.DestinationReport
-	(*SourceLedger)(nil),        // 20: farsnap.v2.SourceLedger
-	(*DestinationLedger)(nil),   // 21: farsnap.v2.DestinationLedger
-	nil,                         // 22: farsnap.v2.JobNames.JobsEntry
-	nil,                         // 23: farsnap.v2.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),            // 24: farsnap.v2.Snapshot
-	(*Problem)(nil),             // 25: farsnap.v2.Problem
-	(*CatalogSet)(nil),          // 26: farsnap.v2.CatalogSet
-	(*LinkReport)(nil),          // 27: farsnap.v2.LinkReport
-	(*MachineReport)(nil),       // 28: farsnap.v2.MachineReport
-	(*Empty)(nil),               // 29: farsnap.v2.Empty
+var file_farsnap_v3_source_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_farsnap_v3_source_proto_goTypes = []any{
+	(*SyncRequest)(nil),         // 0: farsnap.v3.SyncRequest
+	(*PinMark)(nil),             // 1: farsnap.v3.PinMark
+	(*Need)(nil),                // 2: farsnap.v3.Need
+	(*Claim)(nil),               // 3: farsnap.v3.Claim
+	(*JobNames)(nil),            // 4: farsnap.v3.JobNames
+	(*HeldJob)(nil),             // 5: farsnap.v3.HeldJob
+	(*SyncReply)(nil),           // 6: farsnap.v3.SyncReply
+	(*TunnelData)(nil),          // 7: farsnap.v3.TunnelData
+	(*TakeRequest)(nil),         // 8: farsnap.v3.TakeRequest
+	(*TakeReply)(nil),           // 9: farsnap.v3.TakeReply
+	(*PauseRequest)(nil),        // 10: farsnap.v3.PauseRequest
+	(*PauseReply)(nil),          // 11: farsnap.v3.PauseReply
+	(*DestinationRequest)(nil),  // 12: farsnap.v3.DestinationRequest
+	(*BreakRequest)(nil),        // 13: farsnap.v3.BreakRequest
+	(*HoldsReply)(nil),          // 14: farsnap.v3.HoldsReply
+	(*Hold)(nil),                // 15: farsnap.v3.Hold
+	(*SourceReportRequest)(nil), // 16: farsnap.v3.SourceReportRequest
+	(*SourceReport)(nil),        // 17: farsnap.v3.SourceReport
+	(*FoldReport)(nil),          // 18: farsnap.v3.FoldReport
+	(*DestinationReport)(nil),   // 19: farsnap.v3.DestinationReport
+	(*SourceLedger)(nil),        // 20: farsnap.v3.SourceLedger
+	(*DestinationLedger)(nil),   // 21: farsnap.v3.DestinationLedger
+	nil,                         // 22: farsnap.v3.JobNames.JobsEntry
+	nil,                         // 23: farsnap.v3.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),            // 24: farsnap.v3.Snapshot
+	(*Problem)(nil),             // 25: farsnap.v3.Problem
+	(*CatalogSet)(nil),          // 26: farsnap.v3.CatalogSet
+	(*LinkReport)(nil),          // 27: farsnap.v3.LinkReport
+	(*MachineReport)(nil),       // 28: farsnap.v3.MachineReport
+	(*Empty)(nil),               // 29: farsnap.v3.Empty
 }
-var file_farsnap_v2_source_proto_depIdxs = []int32{
-	24, // 0: farsnap.v2.SyncRequest.head:type_name -> farsnap.v2.Snapshot
-	2,  // 1: farsnap.v2.SyncRequest.needs:type_name -> farsnap.v2.Need
-	24, // 2: farsnap.v2.SyncRequest.catalog:type_name -> farsnap.v2.Snapshot
-	6,  // 3: farsnap.v2.SyncRequest.last:type_name -> farsnap.v2.SyncReply
-	25, // 4: farsnap.v2.SyncRequest.stuck:type_name -> farsnap.v2.Problem
-	1,  // 5: farsnap.v2.SyncRequest.newest_pin:type_name -> farsnap.v2.PinMark
-	26, // 6: farsnap.v2.SyncRequest.catalog_set:type_name -> farsnap.v2.CatalogSet
-	3,  // 7: farsnap.v2.Need.pins:type_name -> farsnap.v2.Claim
-	22, // 8: farsnap.v2.JobNames.jobs:type_name -> farsnap.v2.JobNames.JobsEntry
-	3,  // 9: farsnap.v2.HeldJob.claim:type_name -> farsnap.v2.Claim
-	24, // 10: farsnap.v2.SyncReply.offer:type_name -> farsnap.v2.Snapshot
-	24, // 11: farsnap.v2.SyncReply.path:type_name -> farsnap.v2.Snapshot
-	25, // 12: farsnap.v2.SyncReply.conflict:type_name -> farsnap.v2.Problem
-	1,  // 13: farsnap.v2.SyncReply.newest_pin:type_name -> farsnap.v2.PinMark
-	24, // 14: farsnap.v2.TakeReply.snapshot:type_name -> farsnap.v2.Snapshot
-	15, // 15: farsnap.v2.HoldsReply.holds:type_name -> farsnap.v2.Hold
-	3,  // 16: farsnap.v2.Hold.pins:type_name -> farsnap.v2.Claim
-	24, // 17: farsnap.v2.SourceReport.newest:type_name -> farsnap.v2.Snapshot
-	19, // 18: farsnap.v2.SourceReport.destinations:type_name -> farsnap.v2.DestinationReport
-	18, // 19: farsnap.v2.SourceReport.last_scan:type_name -> farsnap.v2.FoldReport
-	18, // 20: farsnap.v2.SourceReport.last_fold:type_name -> farsnap.v2.FoldReport
-	27, // 21: farsnap.v2.SourceReport.link:type_name -> farsnap.v2.LinkReport
-	25, // 22: farsnap.v2.SourceReport.problems:type_name -> farsnap.v2.Problem
-	15, // 23: farsnap.v2.SourceReport.holds:type_name -> farsnap.v2.Hold
-	28, // 24: farsnap.v2.SourceReport.machines:type_name -> farsnap.v2.MachineReport
-	24, // 25: farsnap.v2.DestinationReport.acknowledged:type_name -> farsnap.v2.Snapshot
-	24, // 26: farsnap.v2.DestinationReport.offer:type_name -> farsnap.v2.Snapshot
-	25, // 27: farsnap.v2.DestinationReport.conflict:type_name -> farsnap.v2.Problem
-	23, // 28: farsnap.v2.SourceLedger.destinations:type_name -> farsnap.v2.SourceLedger.DestinationsEntry
-	2,  // 29: farsnap.v2.SourceLedger.spared:type_name -> farsnap.v2.Need
-	24, // 30: farsnap.v2.DestinationLedger.acknowledged:type_name -> farsnap.v2.Snapshot
-	24, // 31: farsnap.v2.DestinationLedger.offer:type_name -> farsnap.v2.Snapshot
-	2,  // 32: farsnap.v2.DestinationLedger.needs:type_name -> farsnap.v2.Need
-	24, // 33: farsnap.v2.DestinationLedger.adopted:type_name -> farsnap.v2.Snapshot
-	1,  // 34: farsnap.v2.DestinationLedger.newest_pin:type_name -> farsnap.v2.PinMark
-	26, // 35: farsnap.v2.DestinationLedger.catalog_set:type_name -> farsnap.v2.CatalogSet
-	5,  // 36: farsnap.v2.JobNames.JobsEntry.value:type_name -> farsnap.v2.HeldJob
-	21, // 37: farsnap.v2.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v2.DestinationLedger
-	0,  // 38: farsnap.v2.Source.Sync:input_type -> farsnap.v2.SyncRequest
-	4,  // 39: farsnap.v2.Source.NameJobs:input_type -> farsnap.v2.JobNames
-	7,  // 40: farsnap.v2.Source.Lend:input_type -> farsnap.v2.TunnelData
-	16, // 41: farsnap.v2.Source.Report:input_type -> farsnap.v2.SourceReportRequest
-	8,  // 42: farsnap.v2.Source.Take:input_type -> farsnap.v2.TakeRequest
-	10, // 43: farsnap.v2.Source.Pause:input_type -> farsnap.v2.PauseRequest
-	29, // 44: farsnap.v2.Source.Holds:input_type -> farsnap.v2.Empty
-	13, // 45: farsnap.v2.Source.Break:input_type -> farsnap.v2.BreakRequest
-	12, // 46: farsnap.v2.Source.Forget:input_type -> farsnap.v2.DestinationRequest
-	12, // 47: farsnap.v2.Source.TakeOver:input_type -> farsnap.v2.DestinationRequest
-	6,  // 48: farsnap.v2.Source.Sync:output_type -> farsnap.v2.SyncReply
-	29, // 49: farsnap.v2.Source.NameJobs:output_type -> farsnap.v2.Empty
-	7,  // 50: farsnap.v2.Source.Lend:output_type -> farsnap.v2.TunnelData
-	17, // 51: farsnap.v2.Source.Report:output_type -> farsnap.v2.SourceReport
-	9,  // 52: farsnap.v2.Source.Take:output_type -> farsnap.v2.TakeReply
-	11, // 53: farsnap.v2.Source.Pause:output_type -> farsnap.v2.PauseReply
-	14, // 54: farsnap.v2.Source.Holds:output_type -> farsnap.v2.HoldsReply
-	14, // 55: farsnap.v2.Source.Break:output_type -> farsnap.v2.HoldsReply
-	14, // 56: farsnap.v2.Source.Forget:output_type -> farsnap.v2.HoldsReply
-	29, // 57: farsnap.v2.Source.TakeOver:output_type -> farsnap.v2.Empty
+var file_farsnap_v3_source_proto_depIdxs = []int32{
+	24, // 0: farsnap.v3.SyncRequest.head:type_name -> farsnap.v3.Snapshot
+	2,  // 1: farsnap.v3.SyncRequest.needs:type_name -> farsnap.v3.Need
+	24, // 2: farsnap.v3.SyncRequest.catalog:type_name -> farsnap.v3.Snapshot
+	6,  // 3: farsnap.v3.SyncRequest.last:type_name -> farsnap.v3.SyncReply
+	25, // 4: farsnap.v3.SyncRequest.stuck:type_name -> farsnap.v3.Problem
+	1,  // 5: farsnap.v3.SyncRequest.newest_pin:type_name -> farsnap.v3.PinMark
+	26, // 6: farsnap.v3.SyncRequest.catalog_set:type_name -> farsnap.v3.CatalogSet
+	3,  // 7: farsnap.v3.Need.pins:type_name -> farsnap.v3.Claim
+	22, // 8: farsnap.v3.JobNames.jobs:type_name -> farsnap.v3.JobNames.JobsEntry
+	3,  // 9: farsnap.v3.HeldJob.claim:type_name -> farsnap.v3.Claim
+	24, // 10: farsnap.v3.SyncReply.offer:type_name -> farsnap.v3.Snapshot
+	24, // 11: farsnap.v3.SyncReply.path:type_name -> farsnap.v3.Snapshot
+	25, // 12: farsnap.v3.SyncReply.conflict:type_name -> farsnap.v3.Problem
+	1,  // 13: farsnap.v3.SyncReply.newest_pin:type_name -> farsnap.v3.PinMark
+	24, // 14: farsnap.v3.TakeReply.snapshot:type_name -> farsnap.v3.Snapshot
+	15, // 15: farsnap.v3.HoldsReply.holds:type_name -> farsnap.v3.Hold
+	3,  // 16: farsnap.v3.Hold.pins:type_name -> farsnap.v3.Claim
+	24, // 17: farsnap.v3.SourceReport.newest:type_name -> farsnap.v3.Snapshot
+	19, // 18: farsnap.v3.SourceReport.destinations:type_name -> farsnap.v3.DestinationReport
+	18, // 19: farsnap.v3.SourceReport.last_scan:type_name -> farsnap.v3.FoldReport
+	18, // 20: farsnap.v3.SourceReport.last_fold:type_name -> farsnap.v3.FoldReport
+	27, // 21: farsnap.v3.SourceReport.link:type_name -> farsnap.v3.LinkReport
+	25, // 22: farsnap.v3.SourceReport.problems:type_name -> farsnap.v3.Problem
+	15, // 23: farsnap.v3.SourceReport.holds:type_name -> farsnap.v3.Hold
+	28, // 24: farsnap.v3.SourceReport.machines:type_name -> farsnap.v3.MachineReport
+	24, // 25: farsnap.v3.DestinationReport.acknowledged:type_name -> farsnap.v3.Snapshot
+	24, // 26: farsnap.v3.DestinationReport.offer:type_name -> farsnap.v3.Snapshot
+	25, // 27: farsnap.v3.DestinationReport.conflict:type_name -> farsnap.v3.Problem
+	23, // 28: farsnap.v3.SourceLedger.destinations:type_name -> farsnap.v3.SourceLedger.DestinationsEntry
+	2,  // 29: farsnap.v3.SourceLedger.spared:type_name -> farsnap.v3.Need
+	24, // 30: farsnap.v3.DestinationLedger.acknowledged:type_name -> farsnap.v3.Snapshot
+	24, // 31: farsnap.v3.DestinationLedger.offer:type_name -> farsnap.v3.Snapshot
+	2,  // 32: farsnap.v3.DestinationLedger.needs:type_name -> farsnap.v3.Need
+	24, // 33: farsnap.v3.DestinationLedger.adopted:type_name -> farsnap.v3.Snapshot
+	1,  // 34: farsnap.v3.DestinationLedger.newest_pin:type_name -> farsnap.v3.PinMark
+	26, // 35: farsnap.v3.DestinationLedger.catalog_set:type_name -> farsnap.v3.CatalogSet
+	5,  // 36: farsnap.v3.JobNames.JobsEntry.value:type_name -> farsnap.v3.HeldJob
+	21, // 37: farsnap.v3.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v3.DestinationLedger
+	0,  // 38: farsnap.v3.Source.Sync:input_type -> farsnap.v3.SyncRequest
+	4,  // 39: farsnap.v3.Source.NameJobs:input_type -> farsnap.v3.JobNames
+	7,  // 40: farsnap.v3.Source.Lend:input_type -> farsnap.v3.TunnelData
+	16, // 41: farsnap.v3.Source.Report:input_type -> farsnap.v3.SourceReportRequest
+	8,  // 42: farsnap.v3.Source.Take:input_type -> farsnap.v3.TakeRequest
+	10, // 43: farsnap.v3.Source.Pause:input_type -> farsnap.v3.PauseRequest
+	29, // 44: farsnap.v3.Source.Holds:input_type -> farsnap.v3.Empty
+	13, // 45: farsnap.v3.Source.Break:input_type -> farsnap.v3.BreakRequest
+	12, // 46: farsnap.v3.Source.Forget:input_type -> farsnap.v3.DestinationRequest
+	12, // 47: farsnap.v3.Source.TakeOver:input_type -> farsnap.v3.DestinationRequest
+	6,  // 48: farsnap.v3.Source.Sync:output_type -> farsnap.v3.SyncReply
+	29, // 49: farsnap.v3.Source.NameJobs:output_type -> farsnap.v3.Empty
+	7,  // 50: farsnap.v3.Source.Lend:output_type -> farsnap.v3.TunnelData
+	17, // 51: farsnap.v3.Source.Report:output_type -> farsnap.v3.SourceReport
+	9,  // 52: farsnap.v3.Source.Take:output_type -> farsnap.v3.TakeReply
+	11, // 53: farsnap.v3.Source.Pause:output_type -> farsnap.v3.PauseReply
+	14, // 54: farsnap.v3.Source.Holds:output_type -> farsnap.v3.HoldsReply
+	14, // 55: farsnap.v3.Source.Break:output_type -> farsnap.v3.HoldsReply
+	14, // 56: farsnap.v3.Source.Forget:output_type -> farsnap.v3.HoldsReply
+	29, // 57: farsnap.v3.Source.TakeOver:output_type -> farsnap.v3.Empty
 	48, // [48:58] is the sub-list for method output_type
 	38, // [38:48] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
@@ -2165,30 +2165,30 @@ var file_farsnap_v2_source_proto_depIdxs = []int32{
 	0,  // [0:38] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v2_source_proto_init() }
-func file_farsnap_v2_source_proto_init() {
-	if File_farsnap_v2_source_proto != nil {
+func init() { file_farsnap_v3_source_proto_init() }
+func file_farsnap_v3_source_proto_init() {
+	if File_farsnap_v3_source_proto != nil {
 		return
 	}
-	file_farsnap_v2_common_proto_init()
-	file_farsnap_v2_link_proto_init()
-	file_farsnap_v2_control_proto_init()
-	file_farsnap_v2_machines_proto_init()
+	file_farsnap_v3_common_proto_init()
+	file_farsnap_v3_link_proto_init()
+	file_farsnap_v3_control_proto_init()
+	file_farsnap_v3_machines_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_source_proto_rawDesc), len(file_farsnap_v2_source_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_source_proto_rawDesc), len(file_farsnap_v3_source_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v2_source_proto_goTypes,
-		DependencyIndexes: file_farsnap_v2_source_proto_depIdxs,
-		MessageInfos:      file_farsnap_v2_source_proto_msgTypes,
+		GoTypes:           file_farsnap_v3_source_proto_goTypes,
+		DependencyIndexes: file_farsnap_v3_source_proto_depIdxs,
+		MessageInfos:      file_farsnap_v3_source_proto_msgTypes,
 	}.Build()
-	File_farsnap_v2_source_proto = out.File
-	file_farsnap_v2_source_proto_goTypes = nil
-	file_farsnap_v2_source_proto_depIdxs = nil
+	File_farsnap_v3_source_proto = out.File
+	file_farsnap_v3_source_proto_goTypes = nil
+	file_farsnap_v3_source_proto_depIdxs = nil
 }

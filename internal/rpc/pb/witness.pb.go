@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v2/witness.proto
+// source: farsnap/v3/witness.proto
 
 package pb
 
@@ -34,7 +34,7 @@ type WitnessHeader struct {
 
 func (x *WitnessHeader) Reset() {
 	*x = WitnessHeader{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[0]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +46,7 @@ func (x *WitnessHeader) String() string {
 func (*WitnessHeader) ProtoMessage() {}
 
 func (x *WitnessHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[0]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +59,7 @@ func (x *WitnessHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessHeader.ProtoReflect.Descriptor instead.
 func (*WitnessHeader) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *WitnessHeader) GetRevision() int64 {
@@ -112,7 +112,7 @@ type WitnessSummary struct {
 
 func (x *WitnessSummary) Reset() {
 	*x = WitnessSummary{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +124,7 @@ func (x *WitnessSummary) String() string {
 func (*WitnessSummary) ProtoMessage() {}
 
 func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +137,7 @@ func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSummary.ProtoReflect.Descriptor instead.
 func (*WitnessSummary) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WitnessSummary) GetHeader() *WitnessHeader {
@@ -184,7 +184,7 @@ type WitnessRevision struct {
 
 func (x *WitnessRevision) Reset() {
 	*x = WitnessRevision{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +196,7 @@ func (x *WitnessRevision) String() string {
 func (*WitnessRevision) ProtoMessage() {}
 
 func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +209,7 @@ func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRevision.ProtoReflect.Descriptor instead.
 func (*WitnessRevision) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessRevision) GetRevision() int64 {
@@ -232,7 +232,7 @@ type WitnessPart struct {
 
 func (x *WitnessPart) Reset() {
 	*x = WitnessPart{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +244,7 @@ func (x *WitnessPart) String() string {
 func (*WitnessPart) ProtoMessage() {}
 
 func (x *WitnessPart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +257,7 @@ func (x *WitnessPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPart.ProtoReflect.Descriptor instead.
 func (*WitnessPart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessPart) GetNumber() uint32 {
@@ -300,7 +300,7 @@ type WitnessPage struct {
 
 func (x *WitnessPage) Reset() {
 	*x = WitnessPage{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +312,7 @@ func (x *WitnessPage) String() string {
 func (*WitnessPage) ProtoMessage() {}
 
 func (x *WitnessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +325,7 @@ func (x *WitnessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPage.ProtoReflect.Descriptor instead.
 func (*WitnessPage) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessPage) GetPins() []*Pin {
@@ -372,7 +372,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +384,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +397,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Custody) GetKnownAs() []byte {
@@ -439,7 +439,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +451,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v2_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +464,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_farsnap_v2_witness_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetEpoch() int64 {
@@ -481,21 +481,21 @@ func (x *Span) GetLast() int64 {
 	return 0
 }
 
-var File_farsnap_v2_witness_proto protoreflect.FileDescriptor
+var File_farsnap_v3_witness_proto protoreflect.FileDescriptor
 
-const file_farsnap_v2_witness_proto_rawDesc = "" +
+const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x18farsnap/v2/witness.proto\x12\n" +
-	"farsnap.v2\x1a\x17farsnap/v2/common.proto\x1a\x18farsnap/v2/control.proto\"\xcf\x01\n" +
+	"\x18farsnap/v3/witness.proto\x12\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\"\xcf\x01\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
-	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v2.CustodyR\acustody\x120\n" +
-	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v2.CatalogSetR\awriters\x12-\n" +
-	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v2.AmnesiaR\aamnesia\"\x80\x02\n" +
+	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v3.CustodyR\acustody\x120\n" +
+	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v3.CatalogSetR\awriters\x12-\n" +
+	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
-	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x128\n" +
-	"\x04sums\x18\x02 \x03(\v2$.farsnap.v2.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x128\n" +
+	"\x04sums\x18\x02 \x03(\v2$.farsnap.v3.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\tR\x05store\x12\x1a\n" +
 	"\bcatalogs\x18\x05 \x03(\tR\bcatalogs\x1a7\n" +
@@ -507,90 +507,90 @@ const file_farsnap_v2_witness_proto_rawDesc = "" +
 	"\vWitnessPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x121\n" +
-	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v2.WitnessHeaderR\x06header\x12\x1a\n" +
+	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x12\x1a\n" +
 	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xb8\x03\n" +
 	"\vWitnessPage\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v2.PinR\x04pins\x125\n" +
-	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v2.WitnessPage.JobsEntryR\x04jobs\x128\n" +
-	"\x05names\x18\x03 \x03(\v2\".farsnap.v2.WitnessPage.NamesEntryR\x05names\x128\n" +
-	"\x05spent\x18\x04 \x03(\v2\".farsnap.v2.WitnessPage.SpentEntryR\x05spent\x1a7\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v3.PinR\x04pins\x125\n" +
+	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v3.WitnessPage.JobsEntryR\x04jobs\x128\n" +
+	"\x05names\x18\x03 \x03(\v2\".farsnap.v3.WitnessPage.NamesEntryR\x05names\x128\n" +
+	"\x05spent\x18\x04 \x03(\v2\".farsnap.v3.WitnessPage.SpentEntryR\x05spent\x1a7\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
 	"\n" +
 	"NamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v2.NamedPinR\x05value:\x028\x01\x1aP\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v3.NamedPinR\x05value:\x028\x01\x1aP\n" +
 	"\n" +
 	"SpentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v2.SpentNamesR\x05value:\x028\x01\"\x8f\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v3.SpentNamesR\x05value:\x028\x01\"\x8f\x01\n" +
 	"\aCustody\x12\x19\n" +
 	"\bknown_as\x18\x01 \x01(\fR\aknownAs\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vnext_voters\x18\x03 \x03(\tR\n" +
 	"nextVoters\x12*\n" +
-	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v2.SpanR\alineageJ\x04\b\x05\x10\x06\"0\n" +
+	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v3.SpanR\alineageJ\x04\b\x05\x10\x06\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last2\xbb\x01\n" +
 	"\aWitness\x129\n" +
-	"\bDescribe\x12\x11.farsnap.v2.Empty\x1a\x1a.farsnap.v2.WitnessSummary\x12>\n" +
-	"\x04Read\x12\x1b.farsnap.v2.WitnessRevision\x1a\x17.farsnap.v2.WitnessPart0\x01\x125\n" +
-	"\x05Write\x12\x17.farsnap.v2.WitnessPart\x1a\x11.farsnap.v2.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\bDescribe\x12\x11.farsnap.v3.Empty\x1a\x1a.farsnap.v3.WitnessSummary\x12>\n" +
+	"\x04Read\x12\x1b.farsnap.v3.WitnessRevision\x1a\x17.farsnap.v3.WitnessPart0\x01\x125\n" +
+	"\x05Write\x12\x17.farsnap.v3.WitnessPart\x1a\x11.farsnap.v3.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v2_witness_proto_rawDescOnce sync.Once
-	file_farsnap_v2_witness_proto_rawDescData []byte
+	file_farsnap_v3_witness_proto_rawDescOnce sync.Once
+	file_farsnap_v3_witness_proto_rawDescData []byte
 )
 
-func file_farsnap_v2_witness_proto_rawDescGZIP() []byte {
-	file_farsnap_v2_witness_proto_rawDescOnce.Do(func() {
-		file_farsnap_v2_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)))
+func file_farsnap_v3_witness_proto_rawDescGZIP() []byte {
+	file_farsnap_v3_witness_proto_rawDescOnce.Do(func() {
+		file_farsnap_v3_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_witness_proto_rawDesc), len(file_farsnap_v3_witness_proto_rawDesc)))
 	})
-	return file_farsnap_v2_witness_proto_rawDescData
+	return file_farsnap_v3_witness_proto_rawDescData
 }
 
-var file_farsnap_v2_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
-var file_farsnap_v2_witness_proto_goTypes = []any{
-	(*WitnessHeader)(nil),   // 0: farsnap.v2.WitnessHeader
-	(*WitnessSummary)(nil),  // 1: farsnap.v2.WitnessSummary
-	(*WitnessRevision)(nil), // 2: farsnap.v2.WitnessRevision
-	(*WitnessPart)(nil),     // 3: farsnap.v2.WitnessPart
-	(*WitnessPage)(nil),     // 4: farsnap.v2.WitnessPage
-	(*Custody)(nil),         // 5: farsnap.v2.Custody
-	(*Span)(nil),            // 6: farsnap.v2.Span
-	nil,                     // 7: farsnap.v2.WitnessSummary.SumsEntry
-	nil,                     // 8: farsnap.v2.WitnessPage.JobsEntry
-	nil,                     // 9: farsnap.v2.WitnessPage.NamesEntry
-	nil,                     // 10: farsnap.v2.WitnessPage.SpentEntry
-	(*CatalogSet)(nil),      // 11: farsnap.v2.CatalogSet
-	(*Amnesia)(nil),         // 12: farsnap.v2.Amnesia
-	(*Pin)(nil),             // 13: farsnap.v2.Pin
-	(*NamedPin)(nil),        // 14: farsnap.v2.NamedPin
-	(*SpentNames)(nil),      // 15: farsnap.v2.SpentNames
-	(*Empty)(nil),           // 16: farsnap.v2.Empty
+var file_farsnap_v3_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v3_witness_proto_goTypes = []any{
+	(*WitnessHeader)(nil),   // 0: farsnap.v3.WitnessHeader
+	(*WitnessSummary)(nil),  // 1: farsnap.v3.WitnessSummary
+	(*WitnessRevision)(nil), // 2: farsnap.v3.WitnessRevision
+	(*WitnessPart)(nil),     // 3: farsnap.v3.WitnessPart
+	(*WitnessPage)(nil),     // 4: farsnap.v3.WitnessPage
+	(*Custody)(nil),         // 5: farsnap.v3.Custody
+	(*Span)(nil),            // 6: farsnap.v3.Span
+	nil,                     // 7: farsnap.v3.WitnessSummary.SumsEntry
+	nil,                     // 8: farsnap.v3.WitnessPage.JobsEntry
+	nil,                     // 9: farsnap.v3.WitnessPage.NamesEntry
+	nil,                     // 10: farsnap.v3.WitnessPage.SpentEntry
+	(*CatalogSet)(nil),      // 11: farsnap.v3.CatalogSet
+	(*Amnesia)(nil),         // 12: farsnap.v3.Amnesia
+	(*Pin)(nil),             // 13: farsnap.v3.Pin
+	(*NamedPin)(nil),        // 14: farsnap.v3.NamedPin
+	(*SpentNames)(nil),      // 15: farsnap.v3.SpentNames
+	(*Empty)(nil),           // 16: farsnap.v3.Empty
 }
-var file_farsnap_v2_witness_proto_depIdxs = []int32{
-	5,  // 0: farsnap.v2.WitnessHeader.custody:type_name -> farsnap.v2.Custody
-	11, // 1: farsnap.v2.WitnessHeader.writers:type_name -> farsnap.v2.CatalogSet
-	12, // 2: farsnap.v2.WitnessHeader.amnesia:type_name -> farsnap.v2.Amnesia
-	0,  // 3: farsnap.v2.WitnessSummary.header:type_name -> farsnap.v2.WitnessHeader
-	7,  // 4: farsnap.v2.WitnessSummary.sums:type_name -> farsnap.v2.WitnessSummary.SumsEntry
-	0,  // 5: farsnap.v2.WitnessPart.header:type_name -> farsnap.v2.WitnessHeader
-	13, // 6: farsnap.v2.WitnessPage.pins:type_name -> farsnap.v2.Pin
-	8,  // 7: farsnap.v2.WitnessPage.jobs:type_name -> farsnap.v2.WitnessPage.JobsEntry
-	9,  // 8: farsnap.v2.WitnessPage.names:type_name -> farsnap.v2.WitnessPage.NamesEntry
-	10, // 9: farsnap.v2.WitnessPage.spent:type_name -> farsnap.v2.WitnessPage.SpentEntry
-	6,  // 10: farsnap.v2.Custody.lineage:type_name -> farsnap.v2.Span
-	14, // 11: farsnap.v2.WitnessPage.NamesEntry.value:type_name -> farsnap.v2.NamedPin
-	15, // 12: farsnap.v2.WitnessPage.SpentEntry.value:type_name -> farsnap.v2.SpentNames
-	16, // 13: farsnap.v2.Witness.Describe:input_type -> farsnap.v2.Empty
-	2,  // 14: farsnap.v2.Witness.Read:input_type -> farsnap.v2.WitnessRevision
-	3,  // 15: farsnap.v2.Witness.Write:input_type -> farsnap.v2.WitnessPart
-	1,  // 16: farsnap.v2.Witness.Describe:output_type -> farsnap.v2.WitnessSummary
-	3,  // 17: farsnap.v2.Witness.Read:output_type -> farsnap.v2.WitnessPart
-	16, // 18: farsnap.v2.Witness.Write:output_type -> farsnap.v2.Empty
+var file_farsnap_v3_witness_proto_depIdxs = []int32{
+	5,  // 0: farsnap.v3.WitnessHeader.custody:type_name -> farsnap.v3.Custody
+	11, // 1: farsnap.v3.WitnessHeader.writers:type_name -> farsnap.v3.CatalogSet
+	12, // 2: farsnap.v3.WitnessHeader.amnesia:type_name -> farsnap.v3.Amnesia
+	0,  // 3: farsnap.v3.WitnessSummary.header:type_name -> farsnap.v3.WitnessHeader
+	7,  // 4: farsnap.v3.WitnessSummary.sums:type_name -> farsnap.v3.WitnessSummary.SumsEntry
+	0,  // 5: farsnap.v3.WitnessPart.header:type_name -> farsnap.v3.WitnessHeader
+	13, // 6: farsnap.v3.WitnessPage.pins:type_name -> farsnap.v3.Pin
+	8,  // 7: farsnap.v3.WitnessPage.jobs:type_name -> farsnap.v3.WitnessPage.JobsEntry
+	9,  // 8: farsnap.v3.WitnessPage.names:type_name -> farsnap.v3.WitnessPage.NamesEntry
+	10, // 9: farsnap.v3.WitnessPage.spent:type_name -> farsnap.v3.WitnessPage.SpentEntry
+	6,  // 10: farsnap.v3.Custody.lineage:type_name -> farsnap.v3.Span
+	14, // 11: farsnap.v3.WitnessPage.NamesEntry.value:type_name -> farsnap.v3.NamedPin
+	15, // 12: farsnap.v3.WitnessPage.SpentEntry.value:type_name -> farsnap.v3.SpentNames
+	16, // 13: farsnap.v3.Witness.Describe:input_type -> farsnap.v3.Empty
+	2,  // 14: farsnap.v3.Witness.Read:input_type -> farsnap.v3.WitnessRevision
+	3,  // 15: farsnap.v3.Witness.Write:input_type -> farsnap.v3.WitnessPart
+	1,  // 16: farsnap.v3.Witness.Describe:output_type -> farsnap.v3.WitnessSummary
+	3,  // 17: farsnap.v3.Witness.Read:output_type -> farsnap.v3.WitnessPart
+	16, // 18: farsnap.v3.Witness.Write:output_type -> farsnap.v3.Empty
 	16, // [16:19] is the sub-list for method output_type
 	13, // [13:16] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -598,28 +598,28 @@ var file_farsnap_v2_witness_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v2_witness_proto_init() }
-func file_farsnap_v2_witness_proto_init() {
-	if File_farsnap_v2_witness_proto != nil {
+func init() { file_farsnap_v3_witness_proto_init() }
+func file_farsnap_v3_witness_proto_init() {
+	if File_farsnap_v3_witness_proto != nil {
 		return
 	}
-	file_farsnap_v2_common_proto_init()
-	file_farsnap_v2_control_proto_init()
+	file_farsnap_v3_common_proto_init()
+	file_farsnap_v3_control_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v2_witness_proto_rawDesc), len(file_farsnap_v2_witness_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_witness_proto_rawDesc), len(file_farsnap_v3_witness_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v2_witness_proto_goTypes,
-		DependencyIndexes: file_farsnap_v2_witness_proto_depIdxs,
-		MessageInfos:      file_farsnap_v2_witness_proto_msgTypes,
+		GoTypes:           file_farsnap_v3_witness_proto_goTypes,
+		DependencyIndexes: file_farsnap_v3_witness_proto_depIdxs,
+		MessageInfos:      file_farsnap_v3_witness_proto_msgTypes,
 	}.Build()
-	File_farsnap_v2_witness_proto = out.File
-	file_farsnap_v2_witness_proto_goTypes = nil
-	file_farsnap_v2_witness_proto_depIdxs = nil
+	File_farsnap_v3_witness_proto = out.File
+	file_farsnap_v3_witness_proto_goTypes = nil
+	file_farsnap_v3_witness_proto_depIdxs = nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
 
@@ -67,8 +69,9 @@ func (id *Identity) NewServer() *Server {
 		experimental.BufferPool(&buffers),
 		grpc.WaitForHandlers(true),
 		grpc.ForceServerCodecV2(codec{}),
-		grpc.UnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-			if err := s.authorize(ctx, info.FullMethod); err != nil {
+		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+			called, _ := grpc.Method(ctx) // The info has the current name, whichever was called.
+			if err := s.authorize(ctx, called); err != nil {
 				return nil, err
 			}
 			return next(ctx, req)
@@ -88,7 +91,7 @@ func (id *Identity) NewServer() *Server {
 
 // Register adds a service. All calls come before Serve.
 func (s *Server) Register(service *grpc.ServiceDesc, impl any, access Access) {
-	s.grpc.RegisterService(service, impl)
+	pb.BothVersions{ServiceRegistrar: s.grpc}.RegisterService(service, impl)
 	s.registerDirect(service, impl)
 	for method, roles := range access {
 		s.access["/"+service.ServiceName+"/"+method] = roles
@@ -106,12 +109,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) authorize(ctx context.Context, method string) error {
+func (s *Server) authorize(ctx context.Context, called string) error {
+	method := pb.CurrentName(called)
 	roles, known := s.access[method]
-	if !known {
-		s.id.strangers.note(ctx, method)
+	if !known || method != called && (!slices.Contains(roles, pki.Worker) || !pki.HasRole(Caller(ctx), pki.Worker)) {
+		s.id.strangers.note(ctx, called)
 		return status.Errorf(codes.Unimplemented,
-			speaksProtocol+"v2 and doesn't serve %q; check its address, and that both ends run the same release", method)
+			speaksProtocol+pb.Protocol+" and doesn't serve %q; check its address, and that both ends run the same release", called)
 	}
 	callsServed.WithLabelValues(method).Inc()
 	if cert := Caller(ctx); !pki.HasRole(cert, roles...) {
@@ -119,6 +123,12 @@ func (s *Server) authorize(ctx context.Context, method string) error {
 			path.Base(method), roles, cert.Subject.CommonName, cert.Subject.OrganizationalUnit)
 	}
 	return nil
+}
+
+// FromEarlierRelease reports that a call which isn't direct has come under the protocol's earlier version.
+func FromEarlierRelease(ctx context.Context) bool {
+	method, _ := grpc.Method(ctx)
+	return method != pb.CurrentName(method)
 }
 
 // Caller returns the verified certificate behind a call that a Server received.

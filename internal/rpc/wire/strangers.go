@@ -38,14 +38,14 @@ type strangers struct {
 
 func (s *strangers) note(ctx context.Context, method string) {
 	match := protocolOf.FindStringSubmatch(method)
-	if match == nil || match[1] == "v2" {
+	if match == nil || match[1] == pb.Protocol {
 		return
 	}
 	var host string
 	if p, _ := peer.FromContext(ctx); p.Addr != nil {
 		host, _, _ = net.SplitHostPort(p.Addr.String())
 	}
-	what := fmt.Sprintf("%q at %s speaks protocol %s, and the site v2, so its calls are refused", Caller(ctx).Subject.CommonName, host, match[1])
+	what := fmt.Sprintf("%q at %s speaks protocol %s, and the site %s, so its calls are refused", Caller(ctx).Subject.CommonName, host, match[1], pb.Protocol)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgetLocked()

@@ -161,7 +161,7 @@ func testUnknownMethods(t *testing.T, conn grpc.ClientConnInterface) {
 	for _, method := range []string{"/farsnap.v1.Store/Evict", pb.Store_Hydrate_FullMethodName} {
 		err := conn.Invoke(t.Context(), method, &pb.BlockRequest{}, &pb.BlockReply{})
 		assert.Equal(t, codes.Unimplemented, status.Code(err))
-		assert.ErrorContains(t, err, "speaks protocol v2")
+		assert.ErrorContains(t, err, "speaks protocol "+pb.Protocol)
 	}
 }
 
@@ -173,13 +173,35 @@ func TestACallerOfAnotherProtocolIsAProblem(t *testing.T) {
 	go func() { _ = id.NewServer().Serve(t.Context(), listener) }()
 	conn := site.Dial(listener.Addr().String(), pki.Worker, pki.Store)
 
-	require.Error(t, conn.Invoke(t.Context(), "/farsnap.v2.Store/Newer", &pb.Empty{}, &pb.Empty{}))
+	require.Error(t, conn.Invoke(t.Context(), "/farsnap."+pb.Protocol+".Store/Newer", &pb.Empty{}, &pb.Empty{}))
 	require.Empty(t, id.Problems())
 	err = conn.Invoke(t.Context(), "/farsnap.v1.Store/Read", &pb.Empty{}, &pb.Empty{})
 	require.True(t, wire.OtherRelease(err.Error()))
 	require.Len(t, id.Problems(), 1)
 	require.Contains(t, id.Problems()[0].What, "at 127.0.0.1 speaks protocol v1")
 }
+
+func TestOnlyWorkersMaySpeakTheEarlierProtocol(t *testing.T) {
+	site := wiretest.NewSite(t)
+	id := site.Identity(pki.Store)
+	server := id.NewServer()
+	server.Register(&pb.Marks_ServiceDesc, marks{}, wire.Access{"State": {pki.Worker, pki.Catalog}, "Mark": {pki.Catalog}})
+	address, _ := site.Serve(server)
+	earlier := pb.EarlierName(pb.Marks_State_FullMethodName)
+	for _, conn := range []grpc.ClientConnInterface{site.Dial(address, pki.Worker, pki.Store), site.Identity(pki.Worker).Direct(address, pki.Store)} {
+		require.NoError(t, conn.Invoke(t.Context(), earlier, &pb.Empty{}, &pb.MarkState{}))
+	}
+	require.Empty(t, id.Problems())
+
+	node := site.Dial(address, pki.Catalog, pki.Store)
+	require.NoError(t, node.Invoke(t.Context(), pb.Marks_State_FullMethodName, &pb.Empty{}, &pb.MarkState{}))
+	require.Equal(t, codes.Unimplemented, status.Code(node.Invoke(t.Context(), "/farsnap.v2.Marks/State", &pb.Empty{}, &pb.MarkState{})))
+	require.Contains(t, id.Problems()[0].What, "speaks protocol v2")
+}
+
+type marks struct{ pb.UnimplementedMarksServer }
+
+func (marks) State(context.Context, *pb.Empty) (*pb.MarkState, error) { return &pb.MarkState{}, nil }
 
 func TestAServerStopsThoughAHandshakeHangs(t *testing.T) {
 	site, address, stop := serve(t)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,9 @@ import (
 
 // ErrUnanswered is a failure of the agent or the destination, and no refusal.
 var ErrUnanswered = errors.New("the agent or the destination stopped answering")
+
+// ErrOtherRelease comes from an agent that hasn't been restarted since an upgrade. It has done nothing.
+var ErrOtherRelease = errors.New("this worker's agent runs another release than this program; root can restart `farsnap agent`")
 
 // Client talks to this machine's agent. It makes one call at a time.
 type Client struct {
@@ -125,9 +129,6 @@ func (c *Client) Borrow(ctx context.Context, r *pb.ViewRequest) (*pb.ViewGrant, 
 	tree := c.socket.Take()
 	if tree == nil {
 		return nil, nil, fmt.Errorf("%w before the view's mount arrived; try again", ErrUnanswered)
-	} else if r.Writable != nil && grant.Layer == "" || r.Record && !grant.Records {
-		tree.Close()
-		return nil, nil, errors.New("this worker's agent is of a release without --writable and --record; root can restart `farsnap agent`")
 	}
 	printWarnings(grant)
 	return grant, tree, nil
@@ -227,6 +228,11 @@ func Plain(err error) error {
 		return nil
 	case codes.Unavailable:
 		return fmt.Errorf("%w (%s); try again", ErrUnanswered, s.Message())
+	case codes.PermissionDenied:
+		if strings.HasPrefix(s.Message(), unknownCall) {
+			return ErrOtherRelease
+		}
+		fallthrough
 	default:
 		return errors.New(s.Message())
 	}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"os"
 	"time"
 
@@ -47,9 +46,6 @@ func Pin(ctx context.Context, cfg *config.Config, request *pb.ViewRequest) (*pb.
 			grant, err = c.agent.Pin(ctx, request)
 			return Plain(err)
 		})
-		if err == nil && grant.Outcome == "" && (request.Like != "" || request.LifetimeNanos != 0) {
-			err = errors.New("this worker's agent is of a release without --for and --like, and has made or joined the pin without them; root can restart `farsnap agent`")
-		}
 		return grant, err
 	}
 	p, err := newPinner(cfg, "", 1<<20)

@@ -23,15 +23,22 @@ var forwarded = map[string]proto.Message{
 	pb.Replica_Wait_FullMethodName:   &pb.HeadReply{},
 }
 
+// unknownCall begins the refusal of a call of another protocol, in every release.
+const unknownCall = "the agent doesn't pass on "
+
 // forward passes a unary call on to the destination. Only root may ask the catalog,
 // which checks no permissions.
 func (a *agent) forward(_ any, stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	method, _ := grpc.MethodFromServerStream(stream)
+	method = pb.CurrentName(method)
 	caller := local.CallerOf(ctx)
 	toCatalog := strings.HasPrefix(method, "/"+pb.Catalog_ServiceDesc.ServiceName+"/")
 	if forwarded[method] == nil && (!toCatalog || caller.UID != 0) {
-		return status.Errorf(codes.PermissionDenied, "the agent doesn't pass on %q for this user; run this as root with a node's config", method)
+		if !strings.HasPrefix(method, "/farsnap."+pb.Protocol+".") {
+			return status.Errorf(codes.PermissionDenied, unknownCall+"%q; restart it, or run the same release", method)
+		}
+		return status.Errorf(codes.PermissionDenied, "this user can't call %q through the agent; run this as root with a node's config", method)
 	}
 	// An Empty keeps the fields that it doesn't know, so it stands for any message.
 	var request, reply proto.Message = &pb.Empty{}, &pb.Empty{}

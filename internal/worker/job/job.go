@@ -198,6 +198,7 @@ func Variables(cfg *config.Config, at string, granted *pb.Pin, uid uint32) map[s
 		"FARSNAP_SNAPSHOT":       strconv.FormatUint(pin.Snapshot.Number, 10),
 		"FARSNAP_SNAPSHOT_UUID":  pin.Snapshot.UUID.String(),
 		"FARSNAP_SNAPSHOT_TAKEN": pin.Snapshot.Taken.Format(time.RFC3339),
+		"FARSNAP_PIN_ID":         granted.Id,
 		"FARSNAP_PIN":            granted.NameFor(uid),
 		"FARSNAP_SUBTREE":        pin.Subtree,
 		"FARSNAP_SUBTREES":       strings.Join(granted.Subtrees().Paths(), "\n"),

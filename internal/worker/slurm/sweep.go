@@ -98,7 +98,7 @@ func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *w
 		switch {
 		case unfinished[pin.Name] || needed[pin.Id] || named[pin.Id] || over(pin.Name) && inherited(pin):
 			renew = append(renew, pin)
-		case over(pin.Name):
+		case over(pin.Name) && !pin.Kept():
 			unpin.Ids, unpin.Uses[pin.Id] = append(unpin.Ids, pin.Id), pin.Use
 		case mayWant[pin.Id]:
 			renew = append(renew, pin)
@@ -109,10 +109,8 @@ func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *w
 			return err
 		}
 	}
-	if len(unpin.Ids) > 0 {
-		if _, err := s.Control().Unpin(ctx, unpin); err != nil {
-			return err
-		}
+	if _, err := lease.UnpinMany(ctx, s.Control(), unpin); err != nil {
+		return err
 	}
 	_, err = s.Control().Untie(ctx, untie)
 	return err
