@@ -7,6 +7,9 @@ import (
 	"io/fs"
 	"math"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
@@ -14,6 +17,9 @@ import (
 
 // ErrCovered is the error of looking up a file whose bytes and attributes the snapshot lacks.
 var ErrCovered = errors.New("a mount covers that file at the source; see `farsnap status`")
+
+// IsGap reports whether a lookup or listing has failed since the snapshot lacks that part of the tree.
+func IsGap(err error) bool { return errors.Is(err, ErrCovered) || status.Code(err) == codes.DataLoss }
 
 // Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {

@@ -463,7 +463,8 @@ func (x *ReadsReply) GetNameless() int64 {
 type FailedReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
-	Wait          bool                   `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"` // until there is one
+	Wait          bool                   `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`                // until there is one
+	OrGap         bool                   `protobuf:"varint,3,opt,name=or_gap,json=orGap,proto3" json:"or_gap,omitempty"` // ends that wait too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,9 +513,17 @@ func (x *FailedReadRequest) GetWait() bool {
 	return false
 }
 
+func (x *FailedReadRequest) GetOrGap() bool {
+	if x != nil {
+		return x.OrGap
+	}
+	return false
+}
+
 type FailedReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"` // for the user; empty if no read has failed
+	Gap           string                 `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`   // likewise, for the first error at a gap that another user may have made, which fails no job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +561,13 @@ func (*FailedReadReply) Descriptor() ([]byte, []int) {
 func (x *FailedReadReply) GetWhat() string {
 	if x != nil {
 		return x.What
+	}
+	return ""
+}
+
+func (x *FailedReadReply) GetGap() string {
+	if x != nil {
+		return x.Gap
 	}
 	return ""
 }
@@ -923,12 +939,14 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\n" +
 	"ReadsReply\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1a\n" +
-	"\bnameless\x18\x02 \x01(\x03R\bnameless\"9\n" +
+	"\bnameless\x18\x02 \x01(\x03R\bnameless\"P\n" +
 	"\x11FailedReadRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"%\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x15\n" +
+	"\x06or_gap\x18\x03 \x01(\bR\x05orGap\"7\n" +
 	"\x0fFailedReadReply\x12\x12\n" +
-	"\x04what\x18\x01 \x01(\tR\x04what\"\xca\x02\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x10\n" +
+	"\x03gap\x18\x02 \x01(\tR\x03gap\"\xca\x02\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v3.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v3.ProblemR\x04disk\x12\x1b\n" +

@@ -40,7 +40,7 @@ func (d *diskProbe) start() {
 	}
 	d.began = time.Now()
 	go func() {
-		dir := filepath.Join(d.dir, "probe")
+		dir := filepath.Join(d.dir, ".farsnap-probe")
 		err := os.MkdirAll(dir, 0o700)
 		if err == nil {
 			err = durable.WriteFile(filepath.Join(dir, "file"), make([]byte, 4096), 0o600)

@@ -8,7 +8,7 @@ import (
 	"farsnap/internal/worker/helper"
 )
 
-// entranceDir, within agent.dir, holds nothing but the entrance.
+// entranceDir, within agent.dir, holds the entrance.
 const entranceDir = "bin"
 
 // entrance is the copy of this program with which ordinary users make a mount
@@ -36,4 +36,6 @@ func (e *entrance) provide() string {
 }
 
 // removeEntrance leaves no privileged copy of an agent that has ended.
-func removeEntrance(dir string) error { return helper.Uninstall(filepath.Join(dir, entranceDir)) }
+func removeEntrance(dir string) error {
+	return helper.Uninstall(filepath.Join(dir, entranceDir, helper.Entrance))
+}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/fusefs"
@@ -24,33 +25,49 @@ const (
 	failureShownFor = time.Hour
 	// failureSaveTime bounds a failed read's wait for the disk.
 	failureSaveTime = time.Second
+	// failureSaveInterval is how often a mount's failed reads are written down.
+	failureSaveInterval = 10 * time.Second
 )
 
-// failedReads counts those of a `mount`, since this agent started.
+// failedReads counts those of a `mount`.
 type failedReads struct {
-	count int
-	last  fusefs.Failure
-	at    time.Time
+	Count int       `json:"count"`
+	At    time.Time `json:"at"` // of the last, as are the rest
+	File  string    `json:"file"`
+	Why   string    `json:"why"`
+
+	saved time.Time
 }
 
-// noteFailure charges a failed read to the job that made it, or to the mount. A job's is on disk before
-// the read returns, so that no restart lets the job succeed.
+// noteFailure charges a failed read to the job that made it, or to the mount. The first is on disk before
+// the read returns, so that no restart lets the job succeed, or hides the mount's.
 func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
-	reader, first := local.Ancestry(failure.Thread), false
+	reader, changed, why := local.Ancestry(failure.Thread), false, explain(failure)
 	table, _ := mounts.ReadOf(failure.Thread) // Without it, ancestry must do.
 	a.mu.Lock()
-	for _, u := range m.usesOfLocked(reader, table) {
+	uses := m.Uses
+	if failure.Thread != 0 {
+		uses = m.usesOfLocked(reader, table)
+	}
+	for _, u := range uses {
 		// Whoever asks for a timeout expects errors, but must be told why a reader got a signal.
 		expected := m.ReadTimeout > 0 && !u.ForJob && failure.Signal == 0
+		first := &u.Failure
+		if slices.ContainsFunc(failure.Gap, u.othersMayChange) {
+			first = &u.Gap
+		}
 		if u.isMount() && (!expected || !errors.Is(failure.Err, view.ErrTimeout)) {
-			m.failed = failedReads{m.failed.count + 1, failure, time.Now()}
-		} else if !u.isMount() && !expected && u.Failure == "" {
-			u.Failure, first = describe(failure), true
+			m.Failed = failedReads{m.Failed.Count + 1, time.Now(), failure.File, why, m.Failed.saved}
+			if time.Since(m.Failed.saved) > failureSaveInterval {
+				m.Failed.saved, changed = time.Now(), true
+			}
+		} else if !u.isMount() && !expected && *first == "" {
+			*first, changed = describe(failure.File, why), true
 			u.tell()
 		}
 	}
 	a.mu.Unlock()
-	if !first {
+	if !changed {
 		return
 	}
 	saving, saved := context.WithTimeout(context.Background(), failureSaveTime)
@@ -61,6 +78,11 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 		}
 	}()
 	<-saving.Done()
+}
+
+// othersMayChange reports whether an ordinary user but the use's own may mount on a directory, or make a subvolume in it.
+func (u *use) othersMayChange(dir tree.Attr) bool {
+	return dir.UID != 0 && dir.UID != u.Owner.GetUid() || dir.Mode&(unix.S_IWGRP|unix.S_IWOTH) != 0
 }
 
 // usesOfLocked returns the uses that a reader belongs to, given its ancestry and its mounts.
@@ -78,22 +100,25 @@ func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*us
 		}
 	}
 	for _, p := range reader {
-		// A Slurm step has several uses. Every process descends from the first.
-		if uses := slices.DeleteFunc(slices.Clone(m.Uses), func(u *use) bool { return u.Process != p }); len(uses) > 0 && p.PID != 1 {
+		// A Slurm step has several uses. A layer's hold has the first process, from which every other descends.
+		other := func(u *use) bool { return u.Process != p || u.ForJob && p.PID == 1 }
+		if uses := slices.DeleteFunc(slices.Clone(m.Uses), other); len(uses) > 0 {
 			return uses
 		}
 	}
 	return nil
 }
 
-func describe(failure fusefs.Failure) string {
+func describe(file, why string) string { return fmt.Sprintf("a read of %s failed: %s", file, why) }
+
+func explain(failure fusefs.Failure) string {
 	why := failure.Err
 	for _, known := range []error{view.ErrGone, view.ErrSourceRead} { // These come with a block's id.
 		if errors.Is(why, known) {
 			why = known
 		}
 	}
-	text := fmt.Sprintf("a read of %s failed: %.300s", failure.File, status.Convert(why).Message())
+	text := fmt.Sprintf("%.300s", status.Convert(why).Message())
 	if failure.Signal != 0 {
 		text += fmt.Sprintf("; the reader got %s, since Linux couldn't give it the error", unix.SignalName(failure.Signal))
 	}
@@ -102,18 +127,18 @@ func describe(failure fusefs.Failure) string {
 
 // problemLocked describes a mount's failed reads to a user, or returns nil.
 func (m *mounted) problemLocked(uid uint32) *pb.Problem {
-	if time.Since(m.failed.at) > failureShownFor || len(m.Uses) == 0 {
+	if time.Since(m.Failed.At) > failureShownFor || len(m.Uses) == 0 {
 		return nil
 	}
-	last, which := m.failed.last, "a mount"
+	file, which := m.Failed.File, "a mount"
 	if uid != 0 { // The reader may be another user than the mounter.
-		last.File = "a file"
+		file = "a file"
 	}
 	if uid == 0 || uid == m.Uses[0].Owner.GetUid() {
 		which = fmt.Sprintf("the mount at %q", m.Uses[0].Path)
 	}
 	return &pb.Problem{
-		What:   fmt.Sprintf("reads have failed in %s on this worker: %d; at %s, %s", which, m.failed.count, m.failed.at.UTC().Format(time.RFC3339), describe(last)),
+		What:   fmt.Sprintf("reads have failed in %s on this worker: %d; at %s, %s", which, m.Failed.Count, m.Failed.At.UTC().Format(time.RFC3339), describe(file, m.Failed.Why)),
 		Remedy: "check the results of the programs that read it, since some ignore errors; this shows for an hour, or until it is unmounted",
 	}
 }
@@ -128,21 +153,21 @@ func (u *use) tell() {
 
 func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.FailedReadReply, error) {
 	for {
-		var failure string
+		var failure, gap string
 		var news <-chan struct{}
 		_, u := s.findUse(func(_ *mounted, u *use) bool {
 			if u.ID == r.Use && u.news == nil {
 				u.news = make(chan struct{})
 			}
-			failure, news = u.Failure, u.news
+			failure, gap, news = u.Failure, u.Gap, u.news
 			return u.ID == r.Use
 		})
 		if u == nil {
 			return nil, errUseEnded
 		} else if err := u.checkOwner(local.CallerOf(ctx)); err != nil {
 			return nil, err
-		} else if failure != "" || !r.Wait {
-			return &pb.FailedReadReply{What: failure}, nil
+		} else if failure != "" || !r.Wait || r.OrGap && gap != "" {
+			return &pb.FailedReadReply{What: failure, Gap: gap}, nil
 		}
 		select {
 		case <-news:
@@ -152,13 +177,13 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 	}
 }
 
-// FailedRead describes the first failed read of a job's use. With none, it waits for one or returns "".
-func FailedRead(ctx context.Context, cfg *config.Config, use string, wait bool) (string, error) {
+// FailedRead describes the first failed read of a job's use.
+func FailedRead(ctx context.Context, cfg *config.Config, r *pb.FailedReadRequest) (*pb.FailedReadReply, error) {
 	c, err := Dial(cfg)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer c.Close()
-	reply, err := c.agent.FailedRead(ctx, &pb.FailedReadRequest{Use: use, Wait: wait})
-	return reply.GetWhat(), Plain(err)
+	reply, err := c.agent.FailedRead(ctx, r)
+	return reply, Plain(err)
 }

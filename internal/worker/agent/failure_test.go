@@ -24,6 +24,7 @@ func TestNoJobSucceedsAfterAFailedRead(t *testing.T) {
 	}
 	careless, goCareless := gated("cat 1; sleep 100; true")
 	parent, goParent := gated("( (sleep 0.2; cat 2; touch $0/read) & ); until [ -e $0/read ]; do sleep 0.02; done")
+	launcher, goLauncher := gated("( (cat 3; sleep 100) & ); sleep 100")
 	trusted, goTrusted := gated("cat 4; true", "--read-timeout=1h")
 	innocent, goInnocent := gated("true")
 	last, _ := gated("true")
@@ -34,13 +35,14 @@ func TestNoJobSucceedsAfterAFailedRead(t *testing.T) {
 
 	goCareless()
 	goParent()
+	goLauncher()
 	goTrusted()
 	refused(t, exec.Command("cat", view+"/dir/5"), "Stale file handle")
 	for uid, file := range map[uint32]string{root: `/dir/5" failed`, bob: "a read of a file failed"} {
 		status, _ := r.farsnap(uid, "status").CombinedOutput()
 		assert.Contains(t, string(status), file)
 	}
-	for file, job := range map[string]*background{"1": careless, "2": parent} {
+	for file, job := range map[string]*background{"1": careless, "2": parent, "3": launcher} { // An orphan would keep the output open.
 		assert.Equal(t, 1, job.wait(t))
 		assert.Contains(t, job.output.String(), "/dir/"+file+`" failed: the view's pin has ended`)
 	}

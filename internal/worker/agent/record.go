@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -30,6 +31,7 @@ type record struct {
 	LookAhead    bool          `json:"look_ahead"`
 	ReadTimeout  time.Duration `json:"read_timeout_nanos"`
 	Uses         []*use        `json:"uses"`
+	Failed       failedReads   `json:"failed,omitzero"`
 }
 
 // loadRecords returns the records in dir by id. A master mount without one, which
@@ -56,13 +58,15 @@ func loadRecords(dir string) (map[string]*record, error) {
 	return records, nil
 }
 
+var halfWritten = regexp.MustCompile(`^\..+\.(json|walks)\d+$`)
+
 // removeHalfWritten removes the temporary files of durable.Save that a killed agent has left.
 // A failure costs only their space.
 func removeHalfWritten(dirs ...string) {
 	for _, dir := range dirs {
 		files, _ := os.ReadDir(dir)
 		for _, file := range files {
-			if strings.HasPrefix(file.Name(), ".") && file.Type().IsRegular() {
+			if halfWritten.MatchString(file.Name()) && file.Type().IsRegular() {
 				_ = os.Remove(filepath.Join(dir, file.Name()))
 			}
 		}

@@ -16,13 +16,14 @@ import (
 	"farsnap/internal/base/dirlock"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/keeper"
 	"farsnap/internal/worker/layer"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
 
-// stopTimeout is how long a live agent gets to end its views and their pins.
+// stopTimeout is how long a live agent gets to end its views and their pins, besides the time for dropping their pages.
 const stopTimeout = 5 * time.Second
 
 var errNotRoot = errors.New("permission denied: only root may stop the agent")
@@ -60,7 +61,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 	files, err := os.ReadDir(viewsDir)
 	for _, file := range files {
 		if file.IsDir() {
-			_ = os.Remove(ledgerPath(file.Name())) // Only older kernels have one.
+			removeFromMemory(file.Name())
 			err = errors.Join(err, mounts.Destroy(filepath.Join(viewsDir, file.Name()), file.Name()))
 		}
 	}
@@ -94,8 +95,14 @@ func stopProcess(ctx context.Context, cfg *config.Config) error {
 	if err != nil {
 		return nil // It has just exited.
 	}
-	patient, cancel := context.WithTimeout(ctx, stopTimeout)
+	patient, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		defer cancel()
+		for before, now := int64(-1), int64(0); now != before && monitor.Sleep(patient, stopTimeout); {
+			before, now = now, fusefs.DrainProgress(local.Descendants(process.PID))
+		}
+	}()
 	_, _ = c.agent.Stop(patient, &pb.Empty{}) // It may exit before it replies.
 	if process.Wait(patient) == nil {
 		return nil

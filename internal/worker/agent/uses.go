@@ -44,7 +44,8 @@ type use struct {
 
 	Copy    uint64 `json:"copy,omitzero"`    // the id of a job's copy of the mount
 	Failure string `json:"failure,omitzero"` // a job's first failed read
-	// news is closed at that read, or at the use's end.
+	Gap     string `json:"gap,omitzero"`     // its first error at a gap that another user may have made
+	// news is closed at each of those, or at the use's end.
 	news chan struct{}
 
 	behind  string   // as Lease.Behind

@@ -31,7 +31,6 @@ type mounted struct {
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
 	public     bool       // it is a `mount`
-	failed     failedReads
 }
 
 // findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
@@ -115,6 +114,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	}
 	m.fs = fusefs.New(served, m.Pin.Snapshot.Tree(), a.entries)
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
+	m.fs.KeepCached(cachedPath(m.id))
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
@@ -234,10 +234,19 @@ func (m *mounted) removeRecord() {
 	defer m.saving.Unlock()
 	m.endRecorder()
 	_ = os.Remove(m.master + fusefs.WalksSuffix) // Few views have one.
-	_ = os.Remove(ledgerPath(m.id))              // Only older kernels have one.
+	removeFromMemory(m.id)
 	if err := os.Remove(m.master + recordSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("can't remove a view's record", "error", err)
 	}
+}
+
+// cachedPath is like ledgerPath, for the list of the files that a view has read.
+func cachedPath(view string) string { return "/run/farsnap-" + view + ".cached1" }
+
+// removeFromMemory removes whichever files a view has there.
+func removeFromMemory(view string) {
+	_ = os.Remove(ledgerPath(view))
+	_ = os.Remove(cachedPath(view))
 }
 
 // reportLocked describes the view to a user.

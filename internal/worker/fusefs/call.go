@@ -42,6 +42,7 @@ func (r refusal) Error() string { return unix.Errno(r).Error() }
 // for its own. Such a call isn't used again.
 type call struct {
 	server      *server
+	hands       *hands      // of its worker, if it has one
 	in          fuse.ReadIn // only the header, but for reads, listings, attributes and seeks
 	entry       tree.Entry  // here to spare an allocation
 	interrupted atomic.Bool
@@ -69,6 +70,9 @@ func (c *call) Done() <-chan struct{} {
 		c.wait, c.cancel = context.WithCancelCause(c.server.fs.live)
 		if c.server.fs.waiting.add(c) {
 			go c.server.fs.watchForDeaf()
+		}
+		if c.hands != nil {
+			c.hands.set(0)
 		}
 		if c.in.Opcode == opLookup {
 			c.server.fs.unlocker.watch(c.server.fs)
@@ -132,6 +136,9 @@ func (c *call) finish(err error) unix.Errno {
 	defer c.mu.Unlock()
 	c.running = false
 	if c.wait != nil {
+		if c.hands != nil {
+			c.hands.set(c.in.Pid)
+		}
 		c.server.fs.waiting.remove(c)
 		c.cancel(errFinished)
 	}

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"farsnap/internal/base/monitor"
 )
 
@@ -31,14 +29,14 @@ func (f *FS) watchForDeaf() {
 		reads = slices.DeleteFunc(reads, func(c waiter) bool { return time.Since(c.since) < lockedTime })
 		var deaf []thread
 		if len(reads) > 0 {
-			deaf = slices.DeleteFunc(threadsThatMayBeDying(), func(t thread) bool { return !f.wake(t, reads, shed, slices.Contains(before, t)) })
+			deaf = slices.DeleteFunc(threadsThatMayBeDying(), func(t thread) bool { return !t.wake(reads, shed, slices.Contains(before, t)) })
 		}
 		before = deaf
 	}
 }
 
 // wake reports whether the thread is deaf, in the file of one of those reads.
-func (f *FS) wake(t thread, reads []waiter, shed func(waiter), kill bool) (deaf bool) {
+func (t thread) wake(reads []waiter, shed func(waiter), kill bool) (deaf bool) {
 	if !t.waitsForPage() {
 		return false
 	}
@@ -52,9 +50,9 @@ func (f *FS) wake(t thread, reads []waiter, shed func(waiter), kill bool) (deaf 
 	if !t.dying() {
 		return false
 	}
-	files := t.files()
+	open, mapped := t.openFiles(), t.mappedFiles()
 	for _, c := range reads {
-		if c.mayBeReadAhead() && files[f.ino(c.in.NodeId).Shown()] {
+		if c.mayBeReadAhead() && (hasNode(open, c.in.NodeId) || mapped == nil || hasNode(mapped, c.in.NodeId)) {
 			if deaf = true; c.in.Pid != 0 && thread(c.in.Pid).outsideFUSE() { // See shed.
 				shed(c)
 			}
@@ -64,15 +62,4 @@ func (f *FS) wake(t thread, reads []waiter, shed func(waiter), kill bool) (deaf 
 		_ = process.Kill()
 	}
 	return deaf
-}
-
-// files returns the inode numbers of what the thread's process has open or mapped.
-func (t thread) files() map[uint64]bool {
-	inos := map[uint64]bool{}
-	for _, link := range append(t.links("fd"), t.links("map_files")...) {
-		if ino, err := cachedIno(unix.AT_FDCWD, link); err == nil {
-			inos[ino] = true
-		}
-	}
-	return inos
 }

@@ -1,8 +1,10 @@
 package fusefs
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -20,25 +22,29 @@ import (
 const (
 	// quietTime is how long a reader may take to ask for a page, once its read-ahead has failed.
 	quietTime = 100 * time.Millisecond
-	// drainTime bounds each step of Drain, since a program can try again for ever.
+	// drainTime bounds the wait for readers to go quiet, since a program can try again for ever.
 	drainTime = 1500 * time.Millisecond
 )
 
 // Drain comes before the end of the mount. Once the connection has ended, the kernel
 // cuts a read short at the first page that it lacks, and no agent hears of it. So Drain fails all requests while their
-// readers can still be signalled, and has the kernel drop the pages of open files, whose later reads then fail whole.
+// readers can still be signalled, and has the kernel drop all pages, however long that takes. Later reads then fail whole.
 // It also drops the attributes of the directories where a path can begin, so that no other file can be opened.
-// It looks for both in every process if the mount was public, and otherwise in the namespaces that show it.
+// It looks for those in every process if the mount was public, and otherwise in the namespaces that show it.
 func (f *FS) Drain(public bool) error {
-	waited := f.waiting.any()
+	waited, asked := f.waiting.any(), f.Activity()
 	f.end()
 	users := f.users(public)
 	f.closeDirectories(users)
-	open := f.openFiles(users)
-	if len(open) == 0 && !waited {
-		return nil
+	nodes, err := f.cached.nodes()
+	nodes = append(nodes, f.openFiles(users)...) // An earlier agent may have left no list.
+	if len(nodes) == 0 && !waited {
+		return err
 	}
-	err := f.evict(open)
+	err = errors.Join(err, f.evict(nodes))
+	if len(users) == 0 && !waited && f.Activity() == asked { // as at the end of most jobs
+		return err
+	}
 	for began, seen := time.Now(), int64(-1); (seen != f.Requests() || f.waiting.any()) && time.Since(began) < drainTime; {
 		seen = f.Requests()
 		time.Sleep(quietTime)
@@ -80,7 +86,7 @@ func (f *FS) openFiles(users map[string][]thread) (nodes []uint64) {
 	for _, processes := range users {
 		overlays := f.overlays(int(processes[0]))
 		for _, process := range processes {
-			nodes = append(nodes, f.filesOf(process, "fd", overlays)...)
+			nodes = append(nodes, f.filesOf(process, overlays)...)
 		}
 	}
 	return nodes
@@ -89,10 +95,10 @@ func (f *FS) openFiles(users map[string][]thread) (nodes []uint64) {
 // FindOverlays has fn asked for the ids of a thread's mounts that lie over this one. Call it before Serve.
 func (f *FS) FindOverlays(fn func(thread int) []uint64) { f.overlays = fn }
 
-// filesOf returns the nodes of this mount's regular files among the links in one of a thread's directories in /proc.
-func (f *FS) filesOf(t thread, dir string, overlays []uint64) (nodes []uint64) {
+// filesOf returns the nodes of this mount's regular files that a thread has open.
+func (f *FS) filesOf(t thread, overlays []uint64) (nodes []uint64) {
 	const overlayBits = 3 << 62 // with which an overlay marks its layers' inode numbers
-	for _, link := range t.links(dir) {
+	for _, link := range t.links("fd") {
 		switch stat, _ := cachedStat(unix.AT_FDCWD, link); {
 		case stat.Mode&unix.S_IFMT != unix.S_IFREG:
 		case unix.Mkdev(stat.Dev_major, stat.Dev_minor) == f.dev:
@@ -105,7 +111,8 @@ func (f *FS) filesOf(t thread, dir string, overlays []uint64) (nodes []uint64) {
 }
 
 func (f *FS) evict(nodes []uint64) error {
-	list, _ := binary.Append(nil, binary.NativeEndian, nodes) // Numbers always encode.
+	slices.Sort(nodes)
+	list, _ := binary.Append(nil, binary.NativeEndian, slices.Compact(nodes)) // Numbers always encode.
 	cmd := evictor.Command()
 	cmd.Stdin, cmd.ExtraFiles = bytes.NewReader(list), []*os.File{f.device.Load()}
 	device, err := f.device.Load().SyscallConn()
@@ -114,18 +121,22 @@ func (f *FS) evict(nodes []uint64) error {
 		return nil
 	}
 	if err == nil {
-		ended := make(chan error, 1)
-		go func() { ended <- cmd.Wait() }()
-		select {
-		case err = <-ended:
-		case <-time.After(drainTime): // It goes on with the file that it has begun.
-			err = os.ErrDeadlineExceeded
-		}
+		err = cmd.Wait()
 	}
 	if err != nil {
-		return fmt.Errorf("drop the pages of open files: %w", err)
+		return fmt.Errorf("drop the pages of its files: %w", err)
 	}
 	return nil
+}
+
+// DrainProgress returns a number that changes while any of those processes drops pages for Drain.
+func DrainProgress(processes []int) (ticks int64) {
+	for _, id := range processes {
+		if name, _ := thread(id).read("comm"); name == string(evictor)+"\n" {
+			ticks += 1 + thread(id).ticks()
+		}
+	}
+	return ticks
 }
 
 // evictor has the kernel drop the pages of the nodes on its input, through the device on descriptor 3. That
@@ -133,7 +144,7 @@ func (f *FS) evict(nodes []uint64) error {
 var evictor = helper.Define("farsnap-evict", func([]string) error {
 	f := &FS{}
 	f.device.Store(os.NewFile(3, "device"))
-	for node := uint64(0); binary.Read(os.Stdin, binary.NativeEndian, &node) == nil; {
+	for list, node := bufio.NewReader(os.Stdin), uint64(0); binary.Read(list, binary.NativeEndian, &node) == nil; {
 		f.invalidate(fuse.NotifyInvalInodeOut{Ino: node})
 	}
 	return nil

@@ -45,3 +45,45 @@ for way in ways:
 	require.NoError(t, late.Process.Signal(unix.SIGHUP))
 	assert.Equal(t, 3, strings.Count(r.await(late), "not connected"))
 }
+
+// A descriptor that lies in a socket shows nowhere in /proc, like those of io_uring and of loop devices.
+func TestNoHiddenFileIsCutShortByTheEndOfItsMount(t *testing.T) {
+	r, _ := newHalfRig(t, lost)
+	p := r.python(`import socket
+signal.pthread_sigmask(0, [1])
+os.read(f, 1)
+a, b = socket.socketpair()
+socket.send_fds(a, [b'.'], [f])
+os.close(f)
+signal.sigwait([1])
+os.read(socket.recv_fds(b, 1, 1)[1][0], 2 * B)`)
+	require.Eventually(t, func() bool { return thread(p.Process.Pid).settle().within("sigtimedwait") }, soon, tick)
+	require.NoError(t, r.fs.Drain(false))
+	require.NoError(t, mounts.Abort(viewID(t)))
+	require.NoError(t, p.Process.Signal(unix.SIGHUP))
+	assert.Contains(t, r.await(p), "not connected")
+}
+
+func TestTheNextAgentKnowsTheFilesThatTheKernelStillHas(t *testing.T) {
+	v, path := newFakeView(), filepath.Join(t.TempDir(), "cached")
+	early, late := v.add(tree.Root, "early", unix.S_IFREG, 1), v.add(tree.Root, "late", unix.S_IFREG, 1)
+	r := newRig(t, v)
+	r.fs.KeepCached(path)
+	go r.fs.Serve(r.device)
+	_, err := unix.Read(r.open("early", 0), make([]byte, 1))
+	require.NoError(t, err)
+	for forgotten := range uint64(pageSize/nodeBytes - 1) {
+		r.fs.noteCached(100 + forgotten)
+	}
+	r.fs.pruneCached()
+	_, err = r.readFile("late")
+	require.NoError(t, err)
+
+	next := New(v, tree.Snapshot{}, NewEntries(MaxEntriesBytes))
+	next.KeepCached(path)
+	defer next.cached.close()
+	nodes, err := next.cached.nodes()
+	require.NoError(t, err)
+	assert.Subset(t, nodes, []uint64{uint64(early), uint64(late)})
+	assert.NotContains(t, nodes, uint64(100))
+}

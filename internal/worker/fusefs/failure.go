@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
 )
 
@@ -20,12 +21,8 @@ import (
 // In those cases the reader gets a signal, before the request is answered. Until then its
 // thread can't end, so the id can't be another's.
 
-const (
-	// arrivalTime is how long a request may take from the device to the waiting calls.
-	arrivalTime = 5 * time.Millisecond
-	// namingTime bounds the question to a catalog node for a file's name.
-	namingTime = 200 * time.Millisecond
-)
+// namingTime bounds the question to a catalog node for a file's name.
+const namingTime = 200 * time.Millisecond
 
 var (
 	pageSize = uint32(os.Getpagesize())
@@ -35,10 +32,12 @@ var (
 
 // Failure is a failed request that a program has waited for. Failed read-ahead is none.
 type Failure struct {
-	Thread int
+	Thread int    // 0 if the request can't be traced to a program
 	File   string // for people: a quoted path or name, or an inode's number
 	Err    error
 	Signal unix.Signal // that the reader gets in place of an error, or 0
+	// Gap is set if the snapshot lacks that part of the tree. Whoever may change one of these directories can cause that.
+	Gap []tree.Attr
 }
 
 // Watch takes the mount's device number, and has report called with each failure
@@ -67,12 +66,29 @@ func (f *FS) fail(c *call, request []byte, err error) {
 		}
 		failure.Signal = f.signal(c, at)
 	}
+	if t.ofNoProgram() {
+		failure.Thread = 0
+	}
 	if c.in.Opcode == opLookup {
 		failure.File = strconv.Quote(nameAfter[fuse.InHeader](request))
 	} else {
 		failure.File = f.name(c, t)
 	}
+	if c.in.Opcode != opRead && view.IsGap(err) {
+		failure.Gap = f.gapAt(c)
+	}
 	f.report(failure)
+}
+
+// gapAt returns a request's directory, and the one above it if that is itself the gap.
+func (f *FS) gapAt(c *call) []tree.Attr {
+	var dir, above tree.Entry
+	if f.find(c, c.in.NodeId, &dir) != nil {
+		return nil
+	} else if !dir.IsUnreadable() || f.find(c, f.node(dir.Parent), &above) != nil {
+		return []tree.Attr{dir.Attr}
+	}
+	return []tree.Attr{dir.Attr, above.Attr}
 }
 
 // readsOnePage is true for the request that a reader makes for itself, once read-ahead has failed it.
@@ -84,6 +100,9 @@ func (f *FS) awaited(c *call) (at position, awaited bool) {
 	t := thread(c.in.Pid)
 	if !c.mayBeReadAhead() { // Without CAP_ASYNC_DIO, a thread waits for each of its direct reads.
 		return t.settle(), true
+	}
+	if t == 0 { // Nothing tells of a thread in another PID namespace.
+		return at, c.readsOnePage()
 	}
 	if !c.readsOnePage() || time.Since(f.waiting.since(c)) > t.age() { // The id of read-ahead's thread may have been reused.
 		return at, false
@@ -97,28 +116,34 @@ func (f *FS) awaited(c *call) (at position, awaited bool) {
 		if at = t.settle(); !at.within("fuse_read_folio", "fuse_readpage+") && (at.stack != "" || !t.waitsForAnswer()) {
 			break
 		}
-		if fd, _, reads := at.systemCall().source(); reads && !at.within("filemap_fault") {
-			// An overlay may put a mark of its own in the number's high bits.
-			if ino, err := cachedIno(unix.AT_FDCWD, t.link(fd)); err == nil && uint32(ino) != uint32(c.in.NodeId) {
-				break
-			}
+		if t.waitsForOtherFile(at, c.in.NodeId) {
+			break
 		}
-		c.server.awaitArrivals()
-		if !superseded() && t.switches() == at.switches {
+		c.server.awaitArrivals(t, at)
+		if superseded() {
+			break
+		}
+		// A later request may have left the waiting calls since, and have yet to be answered.
+		if c.server.awaitArrivals(t, at); t.switches() == at.switches {
 			return at, true
 		}
 	}
 	return at, false
 }
 
-// awaitArrivals gives the requests that the kernel has queued time to be answered, or to join the waiting calls.
-func (s *server) awaitArrivals() {
-	_ = s.device.Control(func(device uintptr) { // It fails only once the mount has ended.
-		for began := time.Now(); readable(device) && time.Since(began) < sleepTime; {
-			time.Sleep(lookPause)
-		}
-	})
-	time.Sleep(arrivalTime)
+// waitsForOtherFile reports whether the page that a thread waits for surely isn't a node's. It may be another mount's.
+func (t thread) waitsForOtherFile(at position, node uint64) bool {
+	if at.within("vfs_iocb_iter_read", "kernel_read") { // as for a file system whose image the node is
+		return false
+	} else if at.faulting() {
+		return !t.mayMap(node)
+	}
+	fd, _, reads := at.systemCall().source()
+	if !reads || at.within("filemap_fault") {
+		return false
+	}
+	ino, err := cachedIno(unix.AT_FDCWD, t.link(fd))
+	return err == nil && !heldFile{ino: ino}.is(node)
 }
 
 // signal returns the signal that the failure of an awaited read costs its thread, or 0 if the call fails whole.
@@ -126,7 +151,7 @@ func (f *FS) signal(c *call, at position) unix.Signal {
 	t := thread(c.in.Pid)
 	fd, start, _ := at.systemCall().source()
 	switch {
-	case t.dying():
+	case t.dying(), t.ofNoProgram():
 		return 0
 	case at.faulting():
 		// The kernel's own SIGBUS takes one more try, but it tells a handler the address.
@@ -154,7 +179,7 @@ func (f *FS) signal(c *call, at position) unix.Signal {
 func (f *FS) name(c *call, t thread) string {
 	ino := f.ino(c.in.NodeId)
 	if c.entry.Ino == ino {
-		if path := t.pathOf(&c.entry.Attr, "fd", "map_files"); path != "" {
+		if path := t.pathOf(&c.entry.Attr); path != "" {
 			return strconv.Quote(path)
 		}
 	}

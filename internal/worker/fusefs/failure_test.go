@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -24,7 +26,7 @@ func newHalfRig(t *testing.T, fate func(context.Context, *fakeView) error) (*rig
 	testenv.NeedPrograms(t, "python3")
 	v, failures := newFakeView(), make(chan Failure, 1000)
 	v.add(tree.Root, "half", unix.S_IFREG, 8*block.Size)
-	v.atHand, v.pause, v.before = block.Size, 4*arrivalTime, func(ctx context.Context, name string) error {
+	v.atHand, v.pause, v.before = block.Size, 20*time.Millisecond, func(ctx context.Context, name string) error {
 		if name == "read half" {
 			return fate(ctx, v)
 		}
@@ -111,4 +113,29 @@ func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 	assert.Contains(t, r.await(fresh), "not connected")
 	r.await(begun)
 	assert.False(t, begun.ProcessState.Success())
+}
+
+// On a busy machine, the agent can have a request in hand for long, though that waits for nothing.
+func TestFailedReadAheadHarmsNoReaderWhoseOwnRequestIsSlow(t *testing.T) {
+	var requests atomic.Int32
+	touched := make(chan struct{})
+	r, failures := newHalfRig(t, func(ctx context.Context, _ *fakeView) error {
+		if requests.Add(1) == 1 {
+			ctx.Done()
+			<-touched
+			return view.ErrGone
+		}
+		close(touched)
+		time.Sleep(300 * time.Millisecond)
+		return nil
+	})
+	p := r.python(`import time
+pages = mmap.mmap(f, 0, prot=1)
+pages.madvise(mmap.MADV_RANDOM)
+os.posix_fadvise(f, B, 1, os.POSIX_FADV_WILLNEED)
+time.sleep(0.1)
+pages[2 * B]`)
+	assert.Empty(t, r.await(p))
+	assert.True(t, p.ProcessState.Success(), p.ProcessState)
+	assert.Empty(t, failures)
 }

@@ -98,6 +98,7 @@ type FS struct {
 	device   atomic.Pointer[os.File]
 	ledger   *Ledger // nil unless requests fail with the agent
 	waiting  waiting
+	cached   cached
 	dev      uint64
 	report   func(Failure)
 

@@ -176,6 +176,9 @@ func (f *FS) dispatch(c *call, request, out []byte) (n int, err error) {
 			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
 		}
 	}()
+	if c.in.Opcode == opRead { // Drain must know of each read that finds the mount live.
+		f.noteCached(c.in.NodeId)
+	}
 	if err := f.live.Err(); err != nil {
 		return 0, err
 	}

@@ -131,11 +131,14 @@ func (f *FS) dropBareLocked() {
 }
 
 // invalidate does nothing if the kernel has forgotten the node, or the mount has ended.
-func (f *FS) invalidate(what fuse.NotifyInvalInodeOut) {
+func (f *FS) invalidate(what fuse.NotifyInvalInodeOut) { _ = f.notify(what) }
+
+// notify is invalidate, and fails with ENOENT if the kernel has forgotten the node.
+func (f *FS) notify(what fuse.NotifyInvalInodeOut) error {
 	notice := struct {
 		fuse.OutHeader
 		fuse.NotifyInvalInodeOut
 	}{NotifyInvalInodeOut: what}
 	notice.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(notice)), Status: -fuse.NOTIFY_INVAL_INODE}
-	_ = binary.Write(f.device.Load(), binary.NativeEndian, &notice)
+	return binary.Write(f.device.Load(), binary.NativeEndian, &notice)
 }

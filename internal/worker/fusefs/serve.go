@@ -34,6 +34,7 @@ type server struct {
 	fs     *FS
 	device syscall.RawConn
 
+	crew       crew
 	workers    sync.WaitGroup
 	idle       atomic.Int32
 	lastThread atomic.Uint32 // the one behind the latest request
@@ -46,6 +47,7 @@ func (f *FS) Serve(device *os.File) {
 	if f.ledger != nil {
 		defer f.ledger.close()
 	}
+	defer f.cached.close()
 	raw, err := device.SyscallConn()
 	if err != nil {
 		return // It has been closed.
@@ -74,7 +76,9 @@ func (s *server) ensureIdle() {
 func (s *server) work(device uintptr) {
 	b := bufferPool.Get().(*buffers)
 	defer b.release()
-	c, asked := &call{server: s}, time.Now()
+	h, leave := s.crew.join()
+	defer leave()
+	c, asked := &call{server: s, hands: h}, time.Now()
 	var t turn
 	var l lingerer
 	defer t.take(0)
@@ -90,6 +94,7 @@ func (s *server) work(device uintptr) {
 			asked = time.Now()
 		}
 		l.linger(device)
+		h.beginRead()
 		size, errno := read(device, b.request[:])
 		if errno == unix.ENODEV || errno == unix.EPERM {
 			s.fs.end()
@@ -97,6 +102,7 @@ func (s *server) work(device uintptr) {
 		} else if errno != 0 {
 			continue // The error is that of one request, which the kernel has failed.
 		}
+		h.set(as[fuse.InHeader](b.request[:]).Pid)
 		s.idle.Add(-1)
 		s.fs.count(as[fuse.InHeader](b.request[:]))
 		l.note(as[fuse.ReadIn](b.request[:]))
@@ -107,7 +113,7 @@ func (s *server) work(device uintptr) {
 		}
 		reply := s.answer(c, b, size)
 		if c.waited() {
-			c = &call{server: s}            // Others may still hold the old one.
+			c = &call{server: s, hands: h}  // Others may still hold the old one.
 			wantedIdle = max(wantedIdle, 2) // The next request may wait too, and then needs no new worker.
 		}
 		// This comes before the reply, or the job's next request would find no worker idle.

@@ -106,17 +106,27 @@ func (t thread) age() time.Duration {
 	return time.Duration(now.Nano()) - time.Duration(started)*tick
 }
 
-// pathOf returns the path at which the thread has a file, by the links in those of its directories in /proc.
-func (t thread) pathOf(file *tree.Attr, dirs ...string) (path string) {
-	for _, dir := range dirs {
-		for _, link := range t.links(dir) {
-			if stat, _ := cachedStat(unix.AT_FDCWD, link); uint32(stat.Ino) == uint32(file.Ino.Shown()) && int64(stat.Size) == file.Size {
-				path, _ = os.Readlink(link)
-				return path
+// pathOf returns the path at which the thread has a file open or mapped, if it can tell.
+func (t thread) pathOf(file *tree.Attr) string {
+	for _, list := range []func() []heldFile{t.openFiles, t.mappedFiles} {
+		for _, held := range list() {
+			if held.is(file.Ino.Shown()) && int64(held.size) == file.Size {
+				return held.path
 			}
 		}
 	}
 	return ""
+}
+
+// ofNoProgram reports whether the thread is the kernel's own, as a loop device's is, or lies outside this PID namespace.
+func (t thread) ofNoProgram() bool {
+	const flagsField, kernelThread = 6, 0x200000 // PF_KTHREAD
+	fields := t.stat()
+	if len(fields) <= flagsField {
+		return t == 0
+	}
+	flags, _ := strconv.ParseUint(fields[flagsField], 10, 64)
+	return flags&kernelThread != 0
 }
 
 func signalSet(status, name string) uint64 {

@@ -86,7 +86,7 @@ func borrowRequests(device int, walks string, fn func(*FS, []waiter)) {
 func (f *FS) freeDeaf(deaf []thread, requests []waiter) []waiter {
 	for _, t := range deaf {
 		if !slices.ContainsFunc(requests, func(c waiter) bool { return thread(c.in.Pid) == t }) {
-			f.wake(t, requests, func(waiter) {}, true)
+			t.wake(requests, func(waiter) {}, true)
 		}
 	}
 	return slices.DeleteFunc(requests, func(c waiter) bool {

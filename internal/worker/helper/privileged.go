@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -37,7 +39,11 @@ func init() {
 // calls Raised, the copy has no more rights than the user who runs it.
 func Install(path string) error {
 	dir := filepath.Dir(path)
-	if err := cmp.Or(os.MkdirAll(dir, 0o711), os.Chmod(dir, 0o711)); err != nil { // whatever the umask
+	err := os.Mkdir(dir, 0o711)
+	if err == nil {
+		err = os.Chmod(dir, 0o711) // whatever the umask
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	program, err := os.Open(Path)
@@ -64,17 +70,25 @@ func Install(path string) error {
 	return file.CloseAtomicallyReplace()
 }
 
-// Uninstall removes dir, where Install has put copies. They lose the capability first,
-// since a user can go on running a file that they have open.
-func Uninstall(dir string) error {
-	copies, _ := os.ReadDir(dir) // RemoveAll reports what can't be read.
-	for _, file := range copies {
-		err := unix.Lremovexattr(filepath.Join(dir, file.Name()), capabilityAttribute)
-		if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
+// Uninstall removes the copies that Install has made for path, and their directory if it has nothing else.
+// They lose the capability first, since a user can go on running a file that they have open.
+func Uninstall(path string) error {
+	dir, name := filepath.Split(path)
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, file := range files {
+		if file.Name() != name && !strings.HasPrefix(file.Name(), "."+name) {
+			continue
+		}
+		if err := unix.Lremovexattr(dir+file.Name(), capabilityAttribute); err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
 			return fmt.Errorf("take the capability from %s in %s: %w", file.Name(), dir, err)
 		}
+		err = errors.Join(err, os.Remove(dir+file.Name()))
 	}
-	return os.RemoveAll(dir)
+	_ = unix.Rmdir(dir) // What else it has is the site's.
+	return err
 }
 
 // MayRaise reports whether this thread is permitted CAP_SYS_ADMIN.

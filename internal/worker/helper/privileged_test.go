@@ -35,7 +35,7 @@ func TestARemovedCopyKeepsNoCapability(t *testing.T) {
 	require.NoError(t, err)
 
 	for range 2 {
-		require.NoError(t, Uninstall(filepath.Dir(path)))
+		require.NoError(t, Uninstall(path))
 	}
 	require.NoDirExists(t, filepath.Dir(path))
 	_, err = unix.Fgetxattr(int(kept.Fd()), capabilityAttribute, nil)

@@ -52,6 +52,7 @@ type Job struct {
 	keep  []byte // the directory that keeps its writes, if any
 	// signals has those that came since Prepare began, and that the program would otherwise forget.
 	signals  chan os.Signal
+	family   family
 	outlived bool
 	shell    bool
 }
@@ -107,6 +108,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	if err := adoptOrphans(); err != nil {
 		return Status{}, err
 	}
+	j.family = newFamily()
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return Status{}, os.NewSyscallError("socketpair", err)
@@ -139,6 +141,9 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	status, err := e.supervise(running, program, nil, j.signals)
 	stop()
 	watching.Wait()
+	if failure != nil && !j.shell || lost {
+		j.family.kill()
+	}
 	j.outlived = place.close()
 	if failure != nil && (status.Code == 0 || errors.Is(failure, errEnded)) {
 		status = Status{Code: 1}
@@ -166,7 +171,7 @@ var errEnded = errors.New("the job was ended for a failed read")
 func (j *Job) awaitFailure(running context.Context, tree *os.File, kill func()) error {
 	watching, stop := context.WithCancel(context.Background())
 	defer stop()
-	reads := WatchReads(watching, j.cfg, j.grant.Use, tree)
+	reads := WatchReads(watching, j.cfg, j.grant.Use, tree, os.Stderr)
 	select {
 	case <-reads.Failed.Done():
 	case <-running.Done():
@@ -183,9 +188,13 @@ func (j *Job) awaitFailure(running context.Context, tree *os.File, kill func()) 
 		return failure
 	}
 	fmt.Fprintf(os.Stderr, "farsnap: %v; the job has failed, so discard its results; `farsnap status` may say more\n", failure)
+	told := time.Now()
 	if monitor.Sleep(running, FailureGrace) {
 		kill()
 		return errEnded
+	}
+	for len(j.family.members()) > 0 && time.Since(told) < FailureGrace {
+		time.Sleep(lossCheckInterval)
 	}
 	return failure
 }

@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/signal"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/mounts"
 )
@@ -25,16 +28,18 @@ var ErrViewEnded = errors.New("the view ended while the job ran, so its reads ma
 
 // Reads watches for a job's first failed read.
 type Reads struct {
-	cfg *config.Config
-	use string
+	cfg     *config.Config
+	use     string
+	out     io.Writer
+	toldGap sync.Once
 	// Failed ends at that read, and its cause says which it was.
 	Failed context.Context
 	fail   context.CancelCauseFunc
 }
 
-// WatchReads watches a use of a view, whose mount is tree, until ctx ends.
-func WatchReads(ctx context.Context, cfg *config.Config, use string, tree *os.File) *Reads {
-	r := &Reads{cfg: cfg, use: use}
+// WatchReads watches a use of a view, whose mount is tree, until ctx ends. It tells out of the first error that fails no job.
+func WatchReads(ctx context.Context, cfg *config.Config, use string, tree *os.File, out io.Writer) *Reads {
+	r := &Reads{cfg: cfg, use: use, out: out}
 	r.Failed, r.fail = context.WithCancelCause(context.Background())
 	go func() {
 		for r.ask(ctx, true) != nil && ctx.Err() == nil {
@@ -58,11 +63,23 @@ func hasEnded(tree *os.File) (ended bool) {
 
 // ask fails unless the agent answers.
 func (r *Reads) ask(ctx context.Context, wait bool) error {
-	what, err := agent.FailedRead(ctx, r.cfg, r.use, wait)
-	if what != "" {
-		r.fail(errors.New(what))
+	for orGap := true; ; orGap = false {
+		reply, err := agent.FailedRead(ctx, r.cfg, &pb.FailedReadRequest{Use: r.use, Wait: wait, OrGap: orGap})
+		if err != nil {
+			return err
+		}
+		if reply.Gap != "" {
+			r.toldGap.Do(func() {
+				fmt.Fprintf(r.out, "farsnap: %s; another user may have made that gap, so the job goes on without those files\n", reply.Gap)
+			})
+		}
+		if reply.What != "" {
+			r.fail(errors.New(reply.What))
+		}
+		if reply.What != "" || !wait {
+			return nil
+		}
 	}
-	return err
 }
 
 // Check returns the failure of any read that has returned by now. Where only

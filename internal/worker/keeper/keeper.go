@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,8 +31,15 @@ type Keeper struct {
 	mu      sync.Mutex
 	conn    *local.Conn
 	exited  <-chan struct{} // closed when conn breaks
-	answers <-chan struct{}
+	answers *answers
 	devices map[string]*os.File
+}
+
+// answers counts the devices that a keeper has been sent, and has confirmed. It may confirm one long after the wait for that has ended.
+type answers struct {
+	sent      int64
+	confirmed atomic.Int64
+	news      chan struct{}
 }
 
 // Connect joins the keeper at socket or starts one, and returns the devices that
@@ -91,21 +99,25 @@ func Stop(socket string) error {
 }
 
 func (k *Keeper) hand(name string, device *os.File) error {
+	late := time.Now().Add(answerTimeout)
+	_ = k.conn.SetWriteDeadline(late)
 	if err := sendDevice(k.conn, name, int(device.Fd())); err != nil {
 		return err
 	}
-	select {
-	case <-k.answers:
-		return nil
-	case <-k.exited:
-		return errNoKeeper
-	case <-time.After(answerTimeout):
-		return os.ErrDeadlineExceeded
+	for k.answers.sent++; k.answers.confirmed.Load() < k.answers.sent; {
+		select {
+		case <-k.answers.news:
+		case <-k.exited:
+			return errNoKeeper
+		case <-time.After(time.Until(late)):
+			return os.ErrDeadlineExceeded
+		}
 	}
+	return nil
 }
 
 func (k *Keeper) adopt(conn *local.Conn) {
-	exited, answers := make(chan struct{}), make(chan struct{}, 1)
+	exited, answers := make(chan struct{}), &answers{news: make(chan struct{}, 1)}
 	k.conn, k.exited, k.answers = conn, exited, answers
 	go func() {
 		defer close(exited)
@@ -114,7 +126,11 @@ func (k *Keeper) adopt(conn *local.Conn) {
 			if _, _, err := receive(conn); err != nil {
 				return
 			}
-			answers <- struct{}{}
+			answers.confirmed.Add(1)
+			select {
+			case answers.news <- struct{}{}:
+			default:
+			}
 		}
 	}()
 }

@@ -45,7 +45,7 @@ var watcher = helper.Define("farsnap-watch", func(args []string) error {
 	signal.Ignore(unix.SIGPIPE)
 	closing := advise(cfg, use, stats)
 	tree := os.NewFile(3, "view")
-	return watch(id, top, tree, os.NewFile(4, "socket"), job.WatchReads(context.Background(), cfg, use, tree), closing)
+	return watch(id, top, tree, os.NewFile(4, "socket"), job.WatchReads(context.Background(), cfg, use, tree, os.Stdout), closing)
 })
 
 // advise tells the step why it waits, until closing is called for the last word.

@@ -1,0 +1,92 @@
+package fusefs
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Listing a process's mappings takes its lock of them. A page fault can hold that lock until the agent
+// answers, so no answer may depend on the listing.
+const (
+	// mappingsTime is how long anybody waits for a listing, from its start.
+	mappingsTime = 200 * time.Millisecond
+	// maxListings bounds the threads that stuck listings take.
+	maxListings = 64
+)
+
+// heldFile is a file that a process has open or mapped.
+type heldFile struct {
+	ino, size uint64
+	path      string
+}
+
+// is compares only the low bits, since an overlay may put a mark of its own in the others.
+func (h heldFile) is(node uint64) bool { return uint32(h.ino) == uint32(node) }
+
+// held returns the files that the links in one of the thread's directories in /proc lead to.
+func (t thread) held(dir string) (files []heldFile) {
+	for _, link := range t.links(dir) {
+		if stat, err := cachedStat(unix.AT_FDCWD, link); err == nil {
+			path, _ := os.Readlink(link) // It may have been closed since.
+			files = append(files, heldFile{stat.Ino, stat.Size, path})
+		}
+	}
+	return files
+}
+
+func (t thread) openFiles() []heldFile { return t.held("fd") }
+
+type listing struct {
+	due   time.Time
+	done  chan struct{}
+	files []heldFile
+}
+
+// listings has those that are under way, by process.
+var listings = struct {
+	sync.Mutex
+	of map[string]*listing
+}{of: map[string]*listing{}}
+
+// mappedFiles returns nil if it can't tell soon.
+func (t thread) mappedFiles() []heldFile {
+	status, _ := t.read("status")
+	process := field(status, "Tgid")
+	listings.Lock()
+	l := listings.of[process]
+	if l == nil && len(listings.of) < maxListings {
+		l = &listing{due: time.Now().Add(mappingsTime), done: make(chan struct{})}
+		listings.of[process] = l
+		go func() {
+			defer close(l.done)
+			l.files = t.held("map_files")
+			listings.Lock()
+			defer listings.Unlock()
+			delete(listings.of, process)
+		}()
+	}
+	listings.Unlock()
+	if l == nil {
+		return nil
+	}
+	select {
+	case <-l.done:
+		return l.files
+	case <-time.After(time.Until(l.due)):
+		return nil
+	}
+}
+
+// mayMap is false only if the thread's process surely has no mapping of a node.
+func (t thread) mayMap(node uint64) bool {
+	files := t.mappedFiles()
+	return files == nil || hasNode(files, node)
+}
+
+func hasNode(files []heldFile, node uint64) bool {
+	return slices.ContainsFunc(files, func(h heldFile) bool { return h.is(node) })
+}
