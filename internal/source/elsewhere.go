@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
@@ -40,7 +42,7 @@ func (h homes) save(dir string) error {
 }
 
 // findElsewhere comes before the first look at the holds, which ends the doubt about those that it finds.
-func (s *daemon) findElsewhere() error {
+func (s *daemon) findElsewhere(ctx context.Context) error {
 	now := homes{s.driver.Home(), map[uuid.UUID]string{}}
 	if now.Current == "" {
 		return nil
@@ -48,6 +50,11 @@ func (s *daemon) findElsewhere() error {
 	last, err := loadHomes(s.cfg.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
 		return err
+	}
+	if last.Current == "" {
+		if last.Current, err = s.unrecordedHome(ctx); err != nil {
+			return err
+		}
 	}
 	s.mu.Update(func() {
 		for _, needed := range s.retentionLocked().Needed() {
@@ -69,4 +76,19 @@ func (s *daemon) findElsewhere() error {
 		slog.Warn("can't record which file system has the holds, so a start on another would take them for deleted; check source.dir", "error", err)
 	}
 	return nil
+}
+
+// unrecordedHome returns that of a run which left no record. Only a needed hold that is here shows it to be this one.
+func (s *daemon) unrecordedHome(ctx context.Context) (string, error) {
+	if _, doubtsByItself := s.driver.(driver.Reholder); doubtsByItself {
+		return "", nil
+	}
+	held, err := s.driver.Held(ctx)
+	here := driver.SetOf(held)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.retentionLocked().Needed(), func(needed tree.Snapshot) bool { return here[needed.UUID] }) {
+		return "", err
+	}
+	return "an earlier run", err
 }

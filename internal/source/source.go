@@ -171,10 +171,13 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	if s.space, err = retain.LoadMeter(s.cfg.Dir); err != nil {
 		return err
 	}
+	if len(s.ledger.Broken) > 0 { // The last run may have just broken one for the floor.
+		s.space.Breaking()
+	}
 	if err := s.guard.Load(s.cfg.Dir); err != nil {
 		return err
 	}
-	if err := s.findElsewhere(); err != nil {
+	if err := s.findElsewhere(ctx); err != nil {
 		return err
 	}
 	if err := s.listHeld(ctx); err != nil {

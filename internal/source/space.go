@@ -12,6 +12,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/retain"
 )
@@ -73,7 +74,7 @@ func (s *daemon) measure(ctx context.Context) error {
 	return nil
 }
 
-// defendFloor breaks the oldest hold if free space is below the operator's floor.
+// defendFloor breaks the oldest hold that is in sight on a file system whose free space is below the operator's floor.
 func (s *daemon) defendFloor(ctx context.Context) error {
 	if s.backup.GiveWay(ctx, &s.space) {
 		return nil
@@ -82,8 +83,14 @@ func (s *daemon) defendFloor(ctx context.Context) error {
 		if !s.space.MustBreak(int64(s.cfg.FreeFloor)) {
 			return nil, nil
 		}
-		s.space.Breaking()
-		return retain.ChooseBreak(holds, &pb.BreakRequest{})
+		breakable, err := retain.ChooseBreak(holds, &pb.BreakRequest{All: true})
+		for _, h := range breakable {
+			if s.space.Measures(s.held[slices.IndexFunc(s.held, driver.Is(uuid.MustParse(h.Uuid)))]) {
+				s.space.Breaking()
+				return []*pb.Hold{h}, nil
+			}
+		}
+		return nil, err
 	})
 	for _, h := range broken {
 		slog.Warn("free space is below source.free_floor; broke a hold", "snapshot", h.Number, "uuid", h.Uuid, "jobs", joblist.Quote(h.Pins))

@@ -73,3 +73,25 @@ func TestTheFallOfFreeSpaceOutlastsARestart(t *testing.T) {
 	measure(190 * gb)
 	assert.NotZero(t, due())
 }
+
+func (unaccounted) Release(context.Context, uuid.UUID) error { return nil }
+
+func TestTheFloorBreaksOnlyHoldsOfTheFileSystemThatIsShort(t *testing.T) {
+	s, _ := pinnedSource()
+	s.cfg.Dir, s.cfg.FreeFloor = t.TempDir(), 100*gb
+	s.driver, s.link = unaccounted{}, link.NewServer(nil, 0, 0)
+	s.backup.Config, s.backup.Mu = s.cfg, &s.mu
+	defend := func(space driver.Space) (held []uint64) {
+		s.space.Note(space, s.held, time.Now())
+		require.NoError(t, s.defendFloor(t.Context()))
+		s.space.Stale = false
+		for _, h := range s.retentionLocked().Holds() {
+			held = append(held, h.Number)
+		}
+		return held
+	}
+	assert.Equal(t, []uint64{1, 2, 3, 4}, defend(driver.Space{Held: -1, Doubt: driver.ErrUnmeasured}))
+	assert.Contains(t, fmt.Sprint(s.budgetLocked().SpaceProblems()), "no effect")
+	s.held[0].Doubt = errElsewhere
+	assert.Equal(t, []uint64{1, 2, 4}, defend(driver.Space{Total: 1000 * gb, Free: gb, Held: -1, Apart: map[uuid.UUID]bool{s.held[1].UUID: true}}))
+}

@@ -41,6 +41,8 @@ var (
 	// ErrUnreadable reports a file that is there, but that no wait will make readable.
 	// The errors of a damaged disk needn't be wrapped in it: see IsDamage.
 	ErrUnreadable = errors.New("the file can't be read")
+	// ErrUnmeasured is a Space's Doubt that no wait will end.
+	ErrUnmeasured = errors.New("nothing shows how much room the snapshots have")
 	// ErrNoDiff reports that Changes can't vouch for the difference between two
 	// snapshots, as after a rollback. It comes before any file is emitted.
 	ErrNoDiff = tree.ErrNoDiff
@@ -103,6 +105,10 @@ type Reader interface {
 // Space is the file system's own accounting, in bytes.
 type Space struct {
 	Total, Free int64
+	// Doubt says why there are no figures. Those of another file system than the snapshots' must never stand in.
+	Doubt error
+	// Apart has the holds that may be on another file system, so that releasing them frees nothing here.
+	Apart map[uuid.UUID]bool
 	// Freeing is when the oldest release was made that Free doesn't yet show in
 	// full, or zero if it shows all.
 	Freeing time.Time

@@ -15,7 +15,15 @@ func SpaceOf(path string) (Space, error) {
 	if err := unix.Statfs(path, &st); err != nil {
 		return Space{}, fmt.Errorf("read the free space of %s: %w", path, err)
 	}
-	return Space{Total: int64(st.Blocks) * st.Frsize, Free: int64(st.Bavail) * st.Frsize, Held: -1}, nil
+	return SpaceIn(&st), nil
+}
+
+// SpaceIn is SpaceOf for a file system that has answered.
+func SpaceIn(st *unix.Statfs_t) Space {
+	if st.Blocks == 0 {
+		return Space{Held: -1, Doubt: fmt.Errorf("%w: their file system gives no size", ErrUnmeasured)}
+	}
+	return Space{Total: int64(st.Blocks) * st.Frsize, Free: int64(st.Bavail) * st.Frsize, Held: -1}
 }
 
 // Only returns the figures for the snapshots that stay. Held becomes the least

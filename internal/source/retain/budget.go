@@ -99,8 +99,10 @@ func (st *Meter) grownSinceOldestHold() (grown int64) {
 	if st.Last.Total == 0 {
 		return 0 // Nothing has been measured since the start.
 	}
-	for _, free := range st.MostFree {
-		grown = max(grown, free-st.Last.Free)
+	for id, free := range st.MostFree {
+		if !st.Last.Apart[id] {
+			grown = max(grown, free-st.Last.Free)
+		}
 	}
 	return grown
 }

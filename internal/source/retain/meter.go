@@ -22,16 +22,16 @@ type Meter struct {
 	Last      driver.Space
 	accounted time.Time // when the file system last said what the holds cost
 	Accounts  bool      // it has said so since the start
-	// Stale says that Last comes from before a release. No hold is broken on such
-	// figures.
+	// Stale says that Last comes from before a release, or is in doubt. No hold is broken on
+	// such figures.
 	Stale    bool
 	Releases int // so far
 	// While free space is below the floor: since when the source has been waiting for
 	// earlier releases to show, and the most that the later ones can free.
 	lowSince time.Time
 	coming   int64
-	// When a hold was last broken for the floor, and what was free then.
-	broke freeSample
+	// When a hold was last broken for the floor.
+	broke time.Time
 
 	trend               []freeSample // one for each MeasureInterval of the trendWindow at most
 	SecondsLeft         int64        // until the file system is full, or -1
@@ -78,20 +78,19 @@ func (st *Meter) Probing(probing bool) {
 // Note takes in a measurement that began at that time.
 func (st *Meter) Note(space driver.Space, held []driver.Snapshot, began time.Time) {
 	now := time.Now()
-	st.Last = space
+	st.Last, st.Stale = space, st.Stale || space.Doubt != nil
 	if space.Held >= 0 {
 		st.accounted, st.Accounts = now, true
 	}
 	st.trend = slices.DeleteFunc(st.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
-	if n := len(st.trend); n == 0 || now.Sub(st.trend[n-1].at) >= MeasureInterval {
+	if n := len(st.trend); space.Doubt == nil && (n == 0 || now.Sub(st.trend[n-1].at) >= MeasureInterval) {
 		st.trend = append(st.trend, freeSample{now, space.Free})
 	}
 	st.SecondsLeft = secondsUntilFull(st.trend)
 
 	mostFree := make(map[uuid.UUID]int64, len(held))
 	for _, h := range held {
-		// Where a file system isn't mounted, the figure is that of another.
-		if mostFree[h.UUID] = st.MostFree[h.UUID]; h.Doubt == nil {
+		if mostFree[h.UUID] = st.MostFree[h.UUID]; st.Measures(h) {
 			mostFree[h.UUID] = max(st.MostFree[h.UUID], space.Free)
 		}
 	}
@@ -100,6 +99,11 @@ func (st *Meter) Note(space driver.Space, held []driver.Snapshot, began time.Tim
 	for _, r := range st.released {
 		st.pending += r.bytes
 	}
+}
+
+// Measures reports whether the last figures are known to be of the file system that has a hold.
+func (st *Meter) Measures(h driver.Snapshot) bool {
+	return h.Doubt == nil && st.Last.Doubt == nil && !st.Last.Apart[h.UUID]
 }
 
 // MustBreak reports whether free space is below the floor, and will stay so when
@@ -113,8 +117,8 @@ func (st *Meter) MustBreak(floor int64) bool {
 		return false
 	case space.Held == 0 || st.Stale:
 		return false
-	case !st.Accounts && time.Since(st.broke.at) < freeingTime && space.Free <= st.broke.free:
-		return false // The space comes back only when the site's tool has pruned.
+	case !st.Accounts && time.Since(st.broke) < freeingTime:
+		return false // The space comes back only when the site's tool has pruned, and no rise shows that it has finished.
 	case space.Freeing.IsZero() || time.Since(space.Freeing) > longestFreeing:
 		return true
 	case space.Freeing.Before(st.lowSince):
@@ -128,5 +132,5 @@ func (st *Meter) MustBreak(floor int64) bool {
 
 // Breaking comes before a hold is broken for the floor. The next wait takes in that release.
 func (st *Meter) Breaking() {
-	st.lowSince, st.broke = time.Time{}, freeSample{time.Now(), st.Last.Free}
+	st.lowSince, st.broke = time.Time{}, time.Now()
 }

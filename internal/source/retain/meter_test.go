@@ -41,9 +41,12 @@ func TestTheFloorWaitsForReleasesButNotForEver(t *testing.T) {
 
 func TestTheFloorWaitsForTheSitesToolButNotForABusySnapshot(t *testing.T) {
 	const floor = 100
-	st := Meter{Last: driver.Space{Free: 40, Held: -1}, broke: freeSample{time.Now(), 40}}
+	st := Meter{Last: driver.Space{Free: 40, Held: -1}}
+	st.Breaking()
 	assert.False(t, st.MustBreak(floor), "nothing has been pruned since the last break")
 	st.Last.Free = 50
+	assert.False(t, st.MustBreak(floor), "a user has deleted something, or the pruning has only begun")
+	st.broke = st.broke.Add(-freeingTime)
 	assert.True(t, st.MustBreak(floor), "that wasn't enough")
 
 	st = Meter{Last: driver.Space{Free: 40, Held: 500, Freeing: time.Now().Add(-2 * longestFreeing)}, lowSince: time.Now()}

@@ -1,12 +1,15 @@
 package retain
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/printable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 )
 
 const (
@@ -22,6 +25,13 @@ func (s Budget) SpaceProblems() (problems []*pb.Problem) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	space := s.Meter.Last
+	if errors.Is(space.Doubt, driver.ErrUnmeasured) && s.Config.FreeFloor+s.Config.HoldBudget > 0 {
+		const what = "source.free_floor and source.hold_budget have no effect"
+		return []*pb.Problem{{
+			What: printable.Line(fmt.Sprintf("%s: %v", what, space.Doubt)), Public: what,
+			Remedy: "remove those settings, and watch the pool that has the snapshots; when it runs short, end pins or run `farsnap holds break`",
+		}}
+	}
 	freeSome := "farsnap's holds aren't the cause; delete files or the site's own snapshots, or add space"
 	if s.holdsMatter() {
 		freeSome = "see `farsnap holds`; end old pins, lower source.hold_budget, or run `farsnap holds break`"

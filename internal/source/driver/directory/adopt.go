@@ -224,7 +224,7 @@ func (r *round) checkNewer(s *subject) error {
 	return nil
 }
 
-// adopt records the hold before it runs the command, so that none can leak. A sweep
+// adopt records the hold, with its identity, before it runs the command, so that none can leak. A sweep
 // clears up after a failure.
 func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	if err := r.manifests.db.Unwritable(); err != nil {
@@ -232,16 +232,24 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	}
 	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(s.path), Rules: r.rules(), Inherited: r.inherited[s.path]}
 	// Its name may have been that of one that is gone, whose release must come first.
-	err := r.sweepGone(ctx, r.previous())
-	if err = cmp.Or(err, r.state.update(func(s *state) { s.Holds = append(s.Holds, *h) })); err != nil {
+	if err := r.sweepGone(ctx, r.previous()); err != nil {
 		return nil, err
 	}
-	err = r.runHold(ctx, h)
+	if err := r.describe(s, h); isMissing(err) {
+		return nil, errMoved
+	} else if err != nil {
+		return nil, err
+	}
+	if err := r.state.update(func(s *state) { s.Holds = append(s.Holds, *h) }); err != nil {
+		return nil, err
+	}
+	r.mounts.Store(h.Manifest, sighting{in: s.top.mountID()})
+	err := r.runHold(ctx, h)
 	if h.Inherited { // This record now stands for the earlier tries.
-		tries := slices.DeleteFunc(r.sharers(h), func(other hold) bool { return other.Ready })
+		tries := slices.DeleteFunc(r.twins(h), func(other checked) bool { return other.Ready })
 		r.state.amend(edit(h, func(h *hold) { h.Commanded = err == nil }))
 		for _, try := range tries {
-			r.forget(&try)
+			r.forget(&try.hold)
 		}
 	}
 	if err != nil {
@@ -268,7 +276,9 @@ func (r *round) sweepGone(ctx context.Context, base *hold) error {
 		return slices.ContainsFunc(r.holds, func(c checked) bool { return c.is(h) && c.isGone() })
 	}
 	if isGone(*base) {
-		r.releaseGone(ctx, base)
+		if err := r.releaseGone(ctx, base); err != nil {
+			return err
+		}
 	}
 	return r.sweep(ctx, func(h hold) bool { return isGone(h) && !base.is(h) })
 }

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -259,15 +258,3 @@ func isEmpty(path string) bool {
 }
 
 func isMissing(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
-
-// Space implements driver.Driver. What snapshots cost isn't known.
-func (d *Driver) Space(context.Context) (driver.Space, error) {
-	// A snapshot may be a mount of its own, so ask where the pattern starts.
-	// ZFS answers only outside .zfs.
-	dir := d.pattern.base()
-	if !slices.ContainsFunc(d.pattern, isWild) {
-		dir = d.pattern.String()
-	}
-	dir, _, _ = strings.Cut(dir+"/", "/.zfs/")
-	return driver.SpaceOf(filepath.Clean(dir + "/"))
-}

@@ -76,6 +76,9 @@ func (h *hold) isMount() bool {
 	return slices.ContainsFunc(h.Way, step.isOwnMount)
 }
 
+// needsSeal reports whether only its seal tells a copy from a later one that gets its inode number.
+func (h *hold) needsSeal() bool { return h.kind() == plainCopy && !h.Identity.isUnique() }
+
 func (h *hold) snapshot() driver.Snapshot {
 	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age, Made: cmp.Or(h.Made, h.Taken)}
 }
@@ -112,10 +115,13 @@ func hasLeft(checked error) bool {
 	return errors.Is(checked, driver.ErrGone) || errors.Is(checked, errUnmounted)
 }
 
-// holds looks for the snapshots of all the ready holds at once.
-func (d *Driver) holds() (all []checked) {
+// holds looks for the snapshots of all the ready holds.
+func (d *Driver) holds() []checked { return d.checkAll(func(h hold) bool { return h.Ready }) }
+
+// checkAll looks for the snapshots of some holds at once.
+func (d *Driver) checkAll(wanted func(hold) bool) (all []checked) {
 	for _, h := range d.state.get().Holds {
-		if h.Ready {
+		if wanted(h) {
 			all = append(all, checked{hold: h})
 		}
 	}
@@ -139,7 +145,7 @@ func (d *Driver) Held(context.Context) (held []driver.Snapshot, err error) {
 	return held, nil
 }
 
-// sweep ends the holds that it is told to. Their release commands may fail, since nothing may be held.
+// sweep ends the holds that it is told to.
 func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
@@ -147,26 +153,35 @@ func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 		if !ends(h) {
 			continue
 		}
-		if err := d.runRelease(ctx, &h); ctx.Err() != nil {
-			return ctx.Err()
-		} else if errors.Is(err, errFenced) {
+		if err := d.tryRelease(ctx, &h); err != nil {
 			return err
-		} else if err != nil {
-			slog.Warn("could not release a snapshot that may not be held", "error", err)
 		}
 		d.forget(&h)
 	}
 	return nil
 }
 
+// tryRelease lets the command fail, since nothing may be held. Its error says that the command has yet to be run.
+func (d *Driver) tryRelease(ctx context.Context, h *hold) error {
+	if err := d.runRelease(ctx, h); ctx.Err() != nil {
+		return ctx.Err()
+	} else if errors.Is(err, errFenced) {
+		return err
+	} else if err != nil {
+		slog.Warn("could not release a snapshot that may not be held", "error", err)
+	}
+	return nil
+}
+
 // releaseGone is sweep for a hold that is gone, and whose manifest is still of use.
-func (d *Driver) releaseGone(ctx context.Context, h *hold) {
+func (d *Driver) releaseGone(ctx context.Context, h *hold) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
-	if err := d.runRelease(ctx, h); err != nil {
-		slog.Warn("could not release a snapshot that is gone", "error", err)
+	err := d.tryRelease(ctx, h)
+	if err == nil {
+		d.state.amend(edit(h, func(h *hold) { h.Replaced, h.Released = true, true }))
 	}
-	d.state.amend(edit(h, func(h *hold) { h.Replaced, h.Released = true, ctx.Err() == nil }))
+	return err
 }
 
 // isAbandoned reports whether the hold's adoption or release didn't end, and nobody can need it.
@@ -180,9 +195,9 @@ func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	if errors.Is(err, driver.ErrGone) {
 		return nil
 	}
-	left := hasLeft(d.check(h)) // This finds its present name.
+	left := hasLeft(d.check(h))
 	d.state.amend(edit(h, func(h *hold) { h.Ready = false }))
-	if err := d.runRelease(ctx, h); err != nil && !left {
+	if err := d.runRelease(ctx, h); err != nil && (!left || errors.Is(err, errFenced)) {
 		d.state.amend(edit(h, func(h *hold) { h.Ready = true }))
 		return err
 	}
@@ -196,33 +211,73 @@ func (d *Driver) forget(h *hold) {
 	d.mounts.Delete(h.Manifest)
 }
 
-// sharers returns the other holds that the site's hold on h's path stands for.
-func (d *Driver) sharers(h *hold) (others []hold) {
-	for _, other := range d.state.get().Holds {
-		if h.is(other) || !bytes.Equal(other.Path, h.Path) {
-			continue
-		}
-		if !other.Ready && other.Inherited || other.Ready && !hasLeft(d.check(&other)) && bytes.Equal(other.Path, h.Path) {
-			others = append(others, other)
-		}
-	}
-	return others
+// neighbours returns the other holds that may be at h's path, and that jobs may need.
+func (d *Driver) neighbours(h *hold) []checked {
+	others := d.checkAll(func(other hold) bool { return !h.is(other) && (other.Ready || other.Inherited) })
+	return slices.DeleteFunc(others, func(other checked) bool { return !bytes.Equal(other.Path, h.Path) || hasLeft(other.err) })
 }
 
-// runHold runs the hold command, unless it has been run for another hold of the same directory.
+// twins returns the other holds that are known to be of the directory which is at h's path.
+func (d *Driver) twins(h *hold) []checked {
+	return slices.DeleteFunc(d.neighbours(h), func(other checked) bool {
+		return other.err != nil || other.needsSeal() && !other.Age.Time.Equal(h.Age.Time)
+	})
+}
+
+// isCommanded reports whether the hold command is known to have been run for h's directory.
+func (d *Driver) isCommanded(h *hold) bool {
+	return slices.ContainsFunc(d.twins(h), func(other checked) bool { return other.Ready || other.Commanded })
+}
+
+// runHold runs the hold command if it must. That goes by name, so it counts only if the snapshot has kept that.
 func (d *Driver) runHold(ctx context.Context, h *hold) error {
-	if slices.ContainsFunc(d.sharers(h), func(other hold) bool { return other.Ready || other.Commanded }) {
+	if len(d.config.Hold) == 0 || d.isCommanded(h) {
 		return nil
 	}
-	return d.holdCommand(ctx, string(h.Path))
+	if err := d.holdCommand(ctx, string(h.Path)); err != nil {
+		return err
+	}
+	return h.checkStill(string(h.Path))
 }
 
-// runRelease runs the release command, unless another hold has the same directory.
+// checkStill returns errMoved if h's snapshot has left that path.
+func (h *hold) checkStill(path string) error {
+	t, err := h.openAt(path)
+	if errors.Is(err, errAnother) || isMissing(err) {
+		return errMoved
+	} else if err == nil {
+		t.Close()
+	}
+	return err
+}
+
+func (d *Driver) holdAgain(ctx context.Context, h *hold) {
+	if err := d.holdCommand(ctx, string(h.Path)); err != nil {
+		slog.Info("could not hold a snapshot that may be held already", "error", err)
+	}
+}
+
+// runRelease runs the release command on h's present name, unless that may end the site's hold for another.
 func (d *Driver) runRelease(ctx context.Context, h *hold) error {
-	if h.Released || len(d.sharers(h)) > 0 {
+	if h.Released || len(d.config.Release) == 0 {
 		return nil
 	}
-	return d.releaseCommand(ctx, string(h.Path))
+	here := d.check(h) == nil
+	if slices.ContainsFunc(d.neighbours(h), func(other checked) bool { return !here || other.err == nil || other.Identity.is(h.Identity) }) {
+		return nil
+	}
+	before := d.state.get().Holds
+	err := d.releaseCommand(ctx, string(h.Path))
+	// The command goes by name, so it may have hit any snapshot that was renamed meanwhile.
+	for _, now := range d.holds() {
+		if now.err == nil && slices.ContainsFunc(before, func(was hold) bool { return was.is(now.hold) && !bytes.Equal(was.Path, now.Path) }) {
+			d.holdAgain(context.WithoutCancel(ctx), &now.hold)
+		}
+	}
+	if was := h.Path; ctx.Err() == nil && d.check(h) == nil && !bytes.Equal(h.Path, was) {
+		return d.runRelease(ctx, h)
+	}
+	return err
 }
 
 // Home implements driver.Driver. This driver tells file systems apart by itself.

@@ -117,20 +117,30 @@ func (p pattern) inReadOnlySubvolume(path string) bool {
 // isReadOnlyMount reports whether the match has a whole file system to itself, which was mounted
 // read-only. After a disk error, only the superblock is.
 func (p pattern) isReadOnlyMount(path string, t *top) (bool, error) {
-	var st unix.Statx_t
-	if err := unix.Statx(int(t.dir.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st); err != nil {
+	mount, err := t.mountInfo()
+	if mount == nil {
 		return false, err
 	}
-	mounts, err := mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) { return uint64(m.ID) != st.Mnt_id, false })
-	if err != nil || len(mounts) != 1 {
-		return false, err
-	}
-	readOnly := func(options string) bool { return slices.Contains(strings.Split(options, ","), "ro") }
 	own := slices.ContainsFunc(p.bounds(path), func(dir string) bool {
 		st, err := lstat(dir + "/.")
 		return err == nil && isMountRoot(&st) && st.Mnt_id == t.mount
 	})
-	return own && (mounts[0].Root == "/" || t.isBtrfsTop()) && readOnly(mounts[0].Options) && readOnly(mounts[0].VFSOptions), nil
+	return own && (mount.Root == "/" || t.isBtrfsTop()) && isReadOnly(mount.Options) && isReadOnly(mount.VFSOptions), nil
+}
+
+func isReadOnly(options string) bool { return slices.Contains(strings.Split(options, ","), "ro") }
+
+// mountInfo returns nil if the table lacks the mount.
+func (t *top) mountInfo() (*mountinfo.Info, error) {
+	var st unix.Statx_t
+	if err := unix.Statx(int(t.dir.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st); err != nil {
+		return nil, err
+	}
+	mounts, err := mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) { return uint64(m.ID) != st.Mnt_id, false })
+	if err != nil || len(mounts) != 1 {
+		return nil, err
+	}
+	return mounts[0], nil
 }
 
 // awaitWrites puts on disk all that the snapshot will ever have. A copy may be only in memory, so

@@ -44,8 +44,10 @@ func stepAt(path string) (step, error) {
 		path = dataset
 	}
 	err = unix.Statfs(path+"/.", &fsys)
-	return step{FileSystem: hash(fsys.Type, fsys.Fsid), Mount: isMountRoot(&st)}, err
+	return step{FileSystem: fileSystemOf(&fsys), Mount: isMountRoot(&st)}, err
 }
+
+func fileSystemOf(fsys *unix.Statfs_t) uint64 { return hash(fsys.Type, fsys.Fsid) }
 
 func (p pattern) wayTo(path string) ([]step, error) {
 	dirs := ancestry(path)
@@ -149,7 +151,7 @@ func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
 func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 	// ZFS gives a snapshot's name the inode number of its top, which shows without a mount.
 	zfs := under(string(h.Path), ".zfs")
-	if !zfs && !h.Identity.isUnique() || h.Identity.Subvolume == none && h.isMount() && !isAutomount(string(h.Path)) {
+	if !zfs && !h.Identity.isUnique() && !h.needsSeal() || h.Identity.Subvolume == none && h.isMount() && !isAutomount(string(h.Path)) {
 		return "", driver.ErrGone // Nothing tells it from others of its series.
 	}
 	// Looking inside automounts mounts them all. Names that rotate are worth that.
@@ -164,7 +166,7 @@ func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 		}
 	}
 	for _, path := range paths {
-		if slices.ContainsFunc(d.pattern.own(path), isLink) {
+		if slices.ContainsFunc(d.pattern.own(path), isLink) || !zfs && h.needsSeal() && !d.hasSealOf(h, path) {
 			continue
 		}
 		if zfs {
@@ -180,6 +182,15 @@ func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 		}
 	}
 	return "", driver.ErrGone
+}
+
+// hasSealOf reports whether a directory has the seal under which h was adopted.
+func (d *Driver) hasSealOf(h *hold, path string) bool {
+	var st unix.Statx_t // A client's cache may have what had that name before a rotation.
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_FORCE_SYNC, statxMask, &st)
+	base, _ := lstat(d.pattern.base() + "/.") // Without it, only fewer seals count.
+	s, _ := sealOf(path, base.Uid)
+	return match{seal: s}.hasSealOf(h.Age.Time)
 }
 
 func isShortage(err error) bool {

@@ -65,15 +65,19 @@ type findings struct {
 	unread  error // why a file lacks checksums, if one does
 }
 
-// record walks a subject into h, and returns once the manifest is durable. Inode numbers
+// describe gives h all that it takes to find a subject again, under any name.
+func (d *Driver) describe(s *subject, h *hold) (err error) {
+	h.Trust, h.Summed = s.kind, s.kind != snapshot
+	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
+	h.Age, h.LastMount = s.age, s.top.mountID().lasting()
+	h.Way, err = d.pattern.wayTo(s.path)
+	return err
+}
+
+// record walks a subject into the hold that describes it, and returns once the manifest is durable. Inode numbers
 // come from the listing if there is one, and else from the previous hold.
 func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guard driver.Age) (found findings, err error) {
-	h.Trust, h.Summed, h.Sealed = s.kind, s.kind != snapshot, true
-	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
-	h.LastMount = s.top.mountID().lasting()
-	if h.Way, err = d.pattern.wayTo(s.path); err != nil {
-		return found, err
-	}
+	h.Sealed = true
 	slow := time.AfterFunc(slowWrites, func() {
 		const public = "the next snapshot waits for writes to reach the source's disks"
 		d.stalled.Store(&driver.Problem{What: public + ", in " + strconv.Quote(s.path), Public: public, Remedy: "if this lasts, check those disks"})
@@ -99,7 +103,7 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 		if s.listing == nil {
 			return found, errEdited
 		}
-		s.age, s.made = driver.Age{}, time.Time{} // That seal is another snapshot's.
+		s.age = driver.Age{} // That seal is another snapshot's.
 	}
 	h.Age, h.Made = s.ageAfter(guard, found.written), earlier(cmp.Or(s.made, h.Taken), h.Taken)
 	if s.age == (driver.Age{}) { // It is held again, and nothing says how old it is.
@@ -119,13 +123,9 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 		}
 	}
 	// A file system that was unmounted meanwhile stays open for the walk, but not at its path.
-	t, err := h.openAt(s.path)
-	if errors.Is(err, errAnother) || isMissing(err) {
-		return found, errMoved
-	} else if err != nil {
+	if err := h.checkStill(s.path); err != nil {
 		return found, err
 	}
-	t.Close()
 	d.mounts.Store(h.Manifest, sighting{in: s.top.mountID()})
 	return found, d.manifests.seal(ctx, h)
 }

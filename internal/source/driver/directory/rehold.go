@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 
 	"github.com/google/uuid"
@@ -98,15 +97,16 @@ func (d *Driver) putBack(ctx context.Context, h *hold) error {
 	if errors.Is(seen, driver.ErrGone) {
 		return seen
 	} else if seen == nil {
-		d.holdAgain(ctx, h)
+		d.holdRegained(ctx, h)
 	}
 	lastIno := d.recall().LastIno
 	return d.state.update(func(s *state) { d.regain(s, *h, lastIno) })
 }
 
-func (d *Driver) holdAgain(ctx context.Context, h *hold) {
-	if err := d.runHold(ctx, h); err != nil {
-		slog.Info("could not hold a snapshot that may be held already", "error", err)
+// holdRegained runs the hold command for a hold that the state had lost, unless another stands for it.
+func (d *Driver) holdRegained(ctx context.Context, h *hold) {
+	if !d.isCommanded(h) {
+		d.holdAgain(ctx, h)
 	}
 }
 
@@ -157,6 +157,9 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 	}
 	known := slices.ContainsFunc(d.state.get().Holds, h.is)
 	next := *h
+	if err := d.describe(s, &next); err != nil {
+		return err
+	}
 	d.manifests.delete(h) // An interrupted call leaves a part.
 	found, err := d.record(ctx, s, &next, &hold{}, driver.Age{})
 	if err == nil && !proves(&found) {
@@ -170,10 +173,10 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 		return err
 	}
 	if known {
-		next.Age = h.Age
+		next.Age, next.Made = h.Age, h.Made
 		return d.state.update(edit(h, func(h *hold) { next.Ready = h.Ready; *h = next }))
 	}
-	d.holdAgain(ctx, &next)
+	d.holdRegained(ctx, &next)
 	unrecorded := d.recall().mayLack(h.Taken)
 	return d.state.update(func(s *state) {
 		if d.regain(s, next, found.lastIno); unrecorded {
@@ -224,16 +227,10 @@ func (d *Driver) ReleaseStrays(ctx context.Context) error {
 	}
 	released := map[string]bool{}
 	for _, h := range d.recall().Holds {
-		if h.Ready {
-			_ = d.check(&h) // This finds its present name.
-		}
+		_ = d.check(&h) // This finds its present name.
 		if !released[string(h.Path)] {
-			if err := d.runRelease(ctx, &h); ctx.Err() != nil {
-				return ctx.Err()
-			} else if errors.Is(err, errFenced) {
+			if err := d.tryRelease(ctx, &h); err != nil {
 				return err
-			} else if err != nil {
-				slog.Info("could not release a snapshot that may not be held", "error", err)
 			}
 		}
 		released[string(h.Path)] = true
@@ -244,8 +241,9 @@ func (d *Driver) ReleaseStrays(ctx context.Context) error {
 	}
 	matches, _ := d.matches() // One that doesn't answer couldn't be released.
 	var strays []string
+	r := &round{holds: d.holds()}
 	for _, m := range matches {
-		if len(d.config.Release) > 0 && len(d.sharers(&hold{Path: []byte(m.path)})) == 0 {
+		if len(d.config.Release) > 0 && r.heldAt(m.path) == nil {
 			strays = append(strays, m.path)
 		}
 	}

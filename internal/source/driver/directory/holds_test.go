@@ -1,0 +1,128 @@
+package directory
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
+	"farsnap/internal/source/driver/drivertest"
+	"farsnap/internal/source/reign"
+)
+
+const rotate = "for n in 3 2 1 0; do [ ! -e snaps/h.$n ] || mv snaps/h.$n snaps/h.$((n + 1)); done; "
+
+var nextHourly = rotate + fmt.Sprintf(publish, "snaps/h.0")
+
+// markHolds gives the site holds that follow renames. Each command runs the scripts before-VERB and after-VERB once, if they exist.
+func (s *site) markHolds() {
+	script := `cd ` + s.dir + `; once() { [ ! -e $1 ] || { mv $1 running; sh running; }; }; once before-$0; mark=marks/$(stat -c %d-%i "$1")
+		if [ $0 = hold ]; then touch $mark; else rm -f $mark; fi; once after-$0`
+	s.config.Hold, s.config.Release = []string{"sh", "-c", script, "hold"}, []string{"sh", "-c", script, "release"}
+	s.shell("mkdir marks; echo one >data/f")
+}
+
+func (s *site) requireMarked(names string) {
+	s.t.Helper()
+	s.shell(`cd snaps; held=$(for n in *; do [ ! -e ../marks/$(stat -c %d-%i $n) ] || echo $n; done | xargs); echo "held: $held"; [ "$held" = "` + names + `" ]`)
+}
+
+func TestAHoldOutOfSightStandsForNoOtherAtItsPath(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	s.shell("mkdir old; mount -t tmpfs none old; mount --bind old snaps; " + nextHourly)
+	requireAdopts(t, h, "f")
+	s.shell(unmount + "snaps; " + nextHourly)
+	taken, err := h.Driver.Take(t.Context())
+	require.NoError(t, err)
+	s.requireMarked("h.0")
+	require.NoError(t, h.Driver.Release(t.Context(), taken.UUID))
+	s.requireMarked("")
+}
+
+func TestAnUnfinishedAdoptionStandsForNoOtherAtItsPath(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	s.shell(nextHourly + "; echo touch snaps/h.0/late >after-hold")
+	requireRefused(t, h, "h.0", errEdited)
+	h.Restart(func() { s.shell(nextHourly) })
+	requireAdopts(t, h, "f")
+	s.requireMarked("h.0 h.1")
+	require.NoError(t, h.Driver.(driver.Reholder).ReleaseStrays(t.Context()))
+	s.requireMarked("h.0")
+}
+
+func TestARotationDuringAnAdoptionLeaksNoHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(publish))
+	h.Take()
+	s.shell(nextHourly + "; echo '" + rotate + "' >after-hold")
+	requireRefused(t, h, "h.0", errMoved)
+	s.requireMarked("1")
+}
+
+func TestARotationDuringAReleaseEndsNoOtherHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	s.shell(nextHourly)
+	first, err := h.Driver.Take(t.Context())
+	require.NoError(t, err)
+	s.shell(nextHourly)
+	requireAdopts(t, h, "f")
+	s.shell("echo '" + rotate + "' >before-release")
+	require.NoError(t, h.Driver.Release(t.Context(), first.UUID))
+	s.requireMarked("h.1")
+}
+
+func TestACopyWithoutAnIdentityIsFollowedByItsSeal(t *testing.T) {
+	t.Parallel()
+	testenv.NeedFUSE(t)
+	testenv.NeedPrograms(t, "bindfs")
+	s := mounting(t)
+	s.shell("echo one >data/f; mkdir client; bindfs snaps client")
+	s.config.Follow = s.dir + "/client/*"
+	h := drivertest.New(t, s.subject(publish))
+	a := h.Take()
+	s.shell("mv snaps/1 snaps/old; mkdir snaps/1; stat --cached=never client/1")
+	require.NoError(t, h.Read(a, "f"))
+}
+
+func TestALossOfStateGivesNoSnapshotMoreTime(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("echo one >data/f")
+	a := h.Take()
+	loseState(s, h, "true")
+	rehold(t, h, a)
+	held, err := h.Driver.Held(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, a.Made, held[0].Made)
+}
+
+func TestAReleaseThatTheFenceStoppedIsStillDue(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	commands := s.logCommands()
+	h := drivertest.New(t, s.subject(publish))
+	h.Take()
+	r, err := reign.Place(s.dir + "/machines").Found(&pb.SourceMachine{})
+	require.NoError(t, err)
+	h.Driver.(*Driver).UseFence(r)
+	s.shell("rm -r snaps/1; mv machines away; touch data/f; " + nextHourly)
+	_, err = h.Driver.Take(t.Context())
+	require.Error(t, err)
+	s.shell("mv away machines")
+	requireAdopts(t, h, "f")
+	require.Equal(t, "hold 1|release 1|hold h.0|", commands())
+}
