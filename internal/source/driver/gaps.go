@@ -48,13 +48,17 @@ func IsExcluded(patterns []string, top, gap string) bool {
 
 // MountsOn returns the mounts whose points are in the file system that host shows. A directory
 // that is bound onto itself counts as a part of the host.
-func MountsOn(table []*mountinfo.Info, host *mountinfo.Info) (mounts []*mountinfo.Info) {
+func MountsOn(table []*mountinfo.Info, host *mountinfo.Info) []*mountinfo.Info {
+	return mountsBelow(table, host, host.Mountpoint)
+}
+
+func mountsBelow(table []*mountinfo.Info, host *mountinfo.Info, top string) (mounts []*mountinfo.Info) {
 	for _, m := range table {
-		if m.Parent != host.ID || len(m.Mountpoint) <= len(host.Mountpoint) {
+		if m.Parent != host.ID || len(m.Mountpoint) <= len(top) {
 			continue
 		}
 		if own, _ := moved(m.Mountpoint, host.Mountpoint, host.Root); m.Root == own && m.Major == host.Major && m.Minor == host.Minor {
-			mounts = append(mounts, MountsOn(table, m)...)
+			mounts = append(mounts, mountsBelow(table, m, top)...)
 		} else {
 			mounts = append(mounts, m)
 		}
@@ -75,9 +79,14 @@ func MountPointsIn(dir string) (points []string, err error) {
 		return nil, &fs.PathError{Op: "stat", Path: dir, Err: err}
 	}
 	table, err := mounttable.Read(nil)
-	own := slices.IndexFunc(table, func(m *mountinfo.Info) bool { return uint64(m.ID) == st.Mnt_id })
-	if own < 0 { // as in a chroot
-		return nil, err
+	return pointsIn(table, int(st.Mnt_id), dir), err
+}
+
+// pointsIn is MountPointsIn for a directory in that mount.
+func pointsIn(table []*mountinfo.Info, mount int, dir string) (points []string) {
+	own := slices.IndexFunc(table, func(m *mountinfo.Info) bool { return m.ID == mount })
+	if own < 0 { // A chroot's table lacks the mount that it is in, but has those on that.
+		own, table = len(table), append(table, &mountinfo.Info{ID: mount, Root: "/", Mountpoint: "/"})
 	}
 	for host, top := range showing(table, table[own], dir) {
 		for _, m := range MountsOn(table, host) {
@@ -87,5 +96,5 @@ func MountPointsIn(dir string) (points []string, err error) {
 		}
 	}
 	slices.Sort(points)
-	return slices.Compact(points), nil
+	return slices.Compact(points)
 }

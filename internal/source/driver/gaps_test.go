@@ -32,3 +32,21 @@ func TestADirectoryBoundOntoItselfHidesNothing(t *testing.T) {
 	}
 	assert.Equal(t, table[2:4], MountsOn(table, table[0]))
 }
+
+func TestAMountOnADirectoryThatIsBoundOntoItselfHidesIt(t *testing.T) {
+	table := []*mountinfo.Info{
+		{ID: 1, Minor: 1, Root: "/", Mountpoint: "/srv"},
+		{ID: 2, Parent: 1, Minor: 1, Root: "/a", Mountpoint: "/srv/a"},
+		{ID: 3, Parent: 2, Minor: 1, Root: "/a", Mountpoint: "/srv/a"},
+		{ID: 4, Parent: 3, Minor: 2, Root: "/", Mountpoint: "/srv/a"},
+	}
+	assert.Equal(t, table[3:], MountsOn(table, table[0]))
+}
+
+func TestMountsAreFoundInAChroot(t *testing.T) {
+	table := []*mountinfo.Info{
+		{ID: 2, Parent: 1, Minor: 2, Root: "/", Mountpoint: "/proc"},
+		{ID: 3, Parent: 1, Minor: 3, Root: "/", Mountpoint: "/data/a"},
+	}
+	assert.Equal(t, []string{"a"}, pointsIn(table, 1, "/data"))
+}

@@ -1,12 +1,17 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
+	"time"
+
+	"github.com/google/uuid"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
@@ -18,14 +23,21 @@ import (
 // directory above, or editing the config changes no inode, so each snapshot judges all of them again.
 
 // withGaps marks the gaps in what produce says of the next snapshot.
-func (p *Publisher) withGaps(ctx context.Context, next tree.Snapshot, mode catalog.Mode, produce producer) producer {
+func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, produce producer) producer {
 	return func(emit driver.Emit) error {
 		gaps, err := p.driver.Gaps(ctx, next.UUID)
 		if err != nil {
 			return fmt.Errorf("look for nested subvolumes and mounts: %w", err)
 		}
+		missed, err := p.missedGaps(next, gaps)
+		if err != nil {
+			return err
+		}
 		isGap := func(f *driver.File) bool {
 			path, found := gaps.Paths[f.Attr.Ino]
+			if was, ok := missed[f.Attr.Ino]; ok && was.ctime == f.Attr.Ctime {
+				path, found = was.path, true
+			}
 			if f.Attr.Ino >= tree.FirstMadeUp && gaps.MadeUp != nil {
 				path, found = gaps.MadeUp(f.Links[0])
 			}
@@ -41,6 +53,41 @@ func (p *Publisher) withGaps(ctx context.Context, next tree.Snapshot, mode catal
 		defer base.Close()
 		return markChanges(ctx, base, gaps, isGap, produce, emit)
 	}
+}
+
+// missedGap is a gap of the last snapshot that has no mount now.
+type missedGap struct {
+	path  string
+	ctime tree.Time
+}
+
+// missedGaps returns those whose mounts may have been there when the site took the next snapshot.
+func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedGap, error) {
+	last, i := p.catalog.Before(next.Number), slices.IndexFunc(next.Held, driver.Is(next.UUID))
+	if last.Number == 0 || i < 0 || next.Held[i].Age.Live {
+		return nil, nil
+	}
+	base, err := p.catalog.At(last.Version())
+	if err != nil {
+		return nil, err
+	}
+	var entries []tree.Entry
+	away := map[tree.Ino]time.Time{}
+	err = base.Gaps(func(e tree.Entry) bool {
+		if _, found := now.Paths[e.Ino]; !found && e.Ino < tree.FirstMadeUp {
+			if away[e.Ino] = cmp.Or(p.away[e.Ino], time.Now()); !next.Taken.After(away[e.Ino]) || next.Held[i].Repeats != uuid.Nil {
+				entries = append(entries, e)
+			}
+		}
+		return true
+	})
+	base.Close()
+	p.away = away
+	missed := map[tree.Ino]missedGap{}
+	for _, e := range entries {
+		missed[e.Ino] = missedGap{strings.TrimPrefix(cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), "/"), e.Ctime}
+	}
+	return missed, err
 }
 
 // marking gives each file the mark that isGap says it should have.

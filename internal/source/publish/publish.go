@@ -35,6 +35,7 @@ type Publisher struct {
 	catalog *catalog.Catalog
 	recheck atomic.Pointer[recheckState]
 	marked  atomic.Pointer[marked]
+	away    map[tree.Ino]time.Time // since when the mounts of some gaps have been missed
 }
 
 // New returns one that writes to c.
@@ -103,7 +104,7 @@ func (p *Publisher) fold(ctx context.Context, next Next, mode catalog.Mode, prod
 	if mode == catalog.Full {
 		tally, metric = &p.Scans, filesScannedTotal
 	}
-	produce, err := p.guarded(ctx, next, mode, p.withGaps(ctx, next.Snapshot, mode, produce))
+	produce, err := p.guarded(ctx, next, mode, p.withGaps(ctx, next, mode, produce))
 	if err != nil {
 		return err
 	}

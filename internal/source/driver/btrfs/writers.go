@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,11 +78,11 @@ func (w *writeWait) passLock(object, generation uint64) error {
 	}
 	defer unix.Close(fd)
 	path := fmt.Sprintf("/proc/self/fd/%d", fd)
-	// The kernel locks the inode before it refuses the name. Opening the file would break its leases.
-	if err := unix.Removexattr(path, "farsnap.none"); !errors.Is(err, unix.EROFS) {
+	if isRefusedUnderLock(path) {
 		return nil
 	}
 	// A read-only mount refuses too soon. Looking for data locks the extents, which a writer has too.
+	// That is second best, since opening the file breaks a write lease.
 	f, err := os.Open(path)
 	if err != nil {
 		return err
@@ -91,6 +92,27 @@ func (w *writeWait) passLock(object, generation uint64) error {
 		return err
 	}
 	return nil
+}
+
+// isRefusedUnderLock asks to remove a trusted xattr, with CAP_SYS_ADMIN set aside. The kernel locks the inode and then
+// refuses. A request that got any further would recall NFS delegations, and wait for clients that may be down.
+func isRefusedUnderLock(path string) bool {
+	runtime.LockOSThread() // Each thread has its own capabilities.
+	defer runtime.UnlockOSThread()
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	var all [2]unix.CapUserData
+	if unix.Capget(&header, &all[0]) != nil {
+		return false
+	}
+	fewer := all
+	if fewer[0].Effective &^= 1 << unix.CAP_SYS_ADMIN; unix.Capset(&header, &fewer[0]) != nil {
+		return false
+	}
+	refusal := unix.Removexattr(path, "trusted.farsnap.none")
+	if err := unix.Capset(&header, &all[0]); err != nil {
+		panic(fmt.Sprintf("a thread can't take back its capabilities: %v", err)) // Its other callers would miss xattrs.
+	}
+	return errors.Is(refusal, unix.EPERM)
 }
 
 func (w *writeWait) end() error {

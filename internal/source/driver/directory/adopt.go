@@ -214,14 +214,12 @@ func (r *round) checkNewer(s *subject) error {
 		}
 	}
 	tied := s.hasSealOf(last.Time) || age.Time.IsZero() && age.Series == last.Series && age.Rank == last.Rank
-	// A date and a Unix time are of different series, but no zone explains a day between them.
-	_, _, named := dateIn(last.Rank, time.Now())
-	if age.Before(last) || age.Time.IsZero() && s.made.Add(zoneSkew).Before(named) {
+	if age.Before(last) {
 		return driver.ErrOlder
 	} else if tied && s.path != string(r.state.get().Newest) {
 		return errUnordered
 	}
-	return nil
+	return r.checkName(s)
 }
 
 // adopt records the hold, with its identity, before it runs the command, so that none can leak. A sweep

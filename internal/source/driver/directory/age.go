@@ -14,6 +14,7 @@ import (
 // or a date in its name. Numbers in names don't, since they may count either way.
 
 // The series: of names with a date, of names with a Unix time, and of received subvolumes with neither.
+// A date that may have a western offset is in a series of that offset's, such as "date-0500".
 const dateSeries, unixSeries, sentSeries = "date", "unix", "btrfs send"
 
 var errUnordered = errors.New("nothing says whether it is newer than the others")
@@ -52,10 +53,10 @@ func (m match) compare(other match) int {
 
 // ageAfter completes the age of a match that follows the last one published. The source compares ages of different series
 // and drivers by time. A name's zone isn't known, so for that a match which has only its name counts from its last write.
-func (m match) ageAfter(last driver.Age, written time.Time) driver.Age {
-	age := m.age
-	if age.Time = cmp.Or(age.Time, written); m.seal == nil && age.Series != "" && age.Series == last.Series && age.Rank > last.Rank {
-		age.Time = later(age.Time, last.Time) // Within a series the rank decides.
+func (s *subject) ageAfter(last driver.Age, written time.Time) driver.Age {
+	age := s.age
+	if age.Time = cmp.Or(age.Time, written); s.seal == nil && s.outranks {
+		age.Time = later(age.Time, last.Time)
 	}
 	return age
 }

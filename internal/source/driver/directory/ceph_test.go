@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/tree"
 )
 
@@ -58,4 +60,32 @@ func TestOnlyAFileThatWasLongStillKeepsItsChecksums(t *testing.T) {
 		got, _ := next.get(next.blockKey(r.Ino, 3))
 		assert.Equal(t, [3]bool{c.carried, c.carried, c.carried}, [3]bool{carried, string(got) == string(sum), s.all == whole}, fmt.Sprint("case ", i))
 	}
+}
+
+func TestOnlyCephLosesTheTopBitsOfAnInodeNumber(t *testing.T) {
+	testenv.NeedRoot(t)
+	mount := func(kind, options string) string {
+		dir := t.TempDir()
+		require.NoError(t, unix.Mount(kind, dir, kind, 0, options))
+		t.Cleanup(func() { assert.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+		return dir
+	}
+	upper, lower := mount("tmpfs", ""), mount("tmpfs", "")
+	require.NoError(t, os.MkdirAll(lower+"/.snap/1", 0o755))
+	path := mount("overlay", "xino=on,lowerdir="+upper+":"+lower) + "/.snap/1" // Those bits name the layer.
+	st, err := lstat(path)
+	require.NoError(t, err)
+	require.NotZero(t, st.Ino>>cephInodeBits)
+	marks, err := marksOf(path)
+	require.NoError(t, err)
+	assert.Equal(t, int64(st.Ino), marks[0])
+}
+
+func TestPublishIsSuggestedOnlyWhereASealCanBeWritten(t *testing.T) {
+	for _, m := range []match{{path: "/ceph/.snap/a", kind: unsteady}, {path: "/tank/.zfs/snapshot/a"}, {path: "/filer/.snapshot/a"}} {
+		assert.Contains(t, remedyFor(m, m.unfit()), "date and time")
+		assert.NotContains(t, remedyFor(m, m.unfit()), "publish")
+	}
+	m := match{path: "/btrfs/.snap/a", kind: snapshot}
+	assert.Contains(t, remedyFor(m, m.unfit()), "publish")
 }

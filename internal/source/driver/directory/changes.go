@@ -152,6 +152,7 @@ func (d *Driver) compare(ctx context.Context, older, newer side, emit driver.Emi
 	if err != nil {
 		return err
 	}
+	timed := !older.hold.Summed && !newer.hold.Summed && newer.top.hasAllTimes()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	err = d.merge(older, newer, func(was, is held) error {
@@ -164,7 +165,7 @@ func (d *Driver) compare(ctx context.Context, older, newer side, emit driver.Emi
 			return addIfChanged(was, is, false)
 		case is.Size > 0 && older.hold.Summed && newer.hold.Summed:
 			return addIfChanged(was, is, d.sameSum(was, is))
-		case is.Size == 0 || !older.hold.Summed && !newer.hold.Summed && untouched(was, is) && !written[is.inode]:
+		case is.Size == 0 || timed && untouched(was, is) && !written[is.inode]:
 			return addIfChanged(was, is, true)
 		}
 		group.Go(func() error { return addIfChanged(was, is, d.sameBytes(ctx, was, is)) })

@@ -23,6 +23,7 @@ var (
 	digits   = regexp.MustCompile(`\d+`)
 	unixTime = regexp.MustCompile(`(?:^|\D)([12]\d{9})(?:\D|$)`)
 	day      = regexp.MustCompile(`^(20\d\d)(?:(\d\d)(\d\d)|\D(\d\d?)\D(\d\d?))`)
+	western  = regexp.MustCompile(`^-(0[1-9]00|1[01]00|0[239]30)$`)
 	// What follows the year of a date that begins like yearLast is a time, though it may look like a month and a day.
 	yearLast = regexp.MustCompile(`(?i)((^|\D)\d\d?\D\d\d?\D|(^|[^a-z])(` + months + `)(\D?\d\d?)?[\W_]{0,2})$`)
 	// clock has a time with separators or one without, then AM or PM, and then an offset from UTC.
@@ -42,7 +43,10 @@ func dateIn(name string, now time.Time) (series, rank string, at time.Time) {
 				at = earlier(utc, local)
 			}
 		}
-		return dateSeries, utc.UTC().Format(dateForm), at.UTC()
+		if west := utc.Add(westOf(stamp.dashed)); stamp.dashed != "" && !west.After(now) {
+			at = west
+		}
+		return dateSeries + stamp.dashed, utc.UTC().Format(dateForm), at.UTC()
 	}
 	if found := unixTime.FindStringSubmatch(name); found != nil {
 		if seconds, _ := strconv.ParseInt(found[1], 10, 64); seconds < now.Add(zoneSkew).Unix() {
@@ -52,8 +56,22 @@ func dateIn(name string, now time.Time) (series, rank string, at time.Time) {
 	return "", "", time.Time{}
 }
 
-// stamp is as much of dateForm as a name gives, and its offset from UTC if it has one.
-type stamp struct{ digits, offset string }
+// stamp is the date in a name.
+type stamp struct {
+	digits string // as much of dateForm as it gives
+	offset string // from UTC, if it has one
+	dashed string // what may be an offset west of UTC, or else a dash and another number
+	width  int    // of the number after the day, which may be a job's
+}
+
+func (s stamp) hasMinutes() bool { return len(s.digits) >= len(dayForm+"1504") }
+
+// westOf returns how far an offset is behind UTC, or zero for none.
+func westOf(offset string) time.Duration {
+	zoned, _ := time.Parse("-0700", offset)
+	_, east := zoned.Zone()
+	return -time.Duration(east) * time.Second
+}
 
 // stampIn returns the most exact date in a name, since another may be that of the data or of their expiry. It is zero if two are as exact.
 func stampIn(name string) (best stamp) {
@@ -68,7 +86,7 @@ func stampIn(name string) (best stamp) {
 		if name = before; len(found.digits) > len(best.digits) {
 			best, tied = found, false
 		}
-		tied = tied || len(found.digits) == len(best.digits) && found != best
+		tied = tied || len(found.digits) == len(best.digits) && found.digits+found.offset+found.dashed != best.digits+best.offset+best.dashed
 	}
 	if tied {
 		return stamp{}
@@ -88,6 +106,7 @@ func stampAt(text string) stamp {
 		return stamp{}
 	}
 	s, rest := stamp{digits: padded(d[1:])}, text[len(d[0]):]
+	s.width = len(digits.FindString(rest))
 	c := clock.FindStringSubmatch(rest)
 	if _, err := time.Parse(dayForm, s.digits); err != nil || c == nil && strings.IndexAny(rest, "0123456789") == 0 {
 		return stamp{}
@@ -100,6 +119,8 @@ func stampAt(text string) stamp {
 	}
 	if strings.HasPrefix(offset, "+") || rest[0] == 'T' { // Outside ISO 8601, a dash may only be a separator.
 		s.offset = offset
+	} else if western.MatchString(offset) {
+		s.dashed = offset
 	}
 	s.digits += hms
 	return s

@@ -217,13 +217,13 @@ func marksOf(path string) (marks [3]int64, err error) {
 	case isAutomount(path):
 		return marks, nil
 	}
-	if under(path, ".snap") {
+	var fsys unix.Statfs_t
+	if err = unix.Statfs(path, &fsys); under(path, ".snap") && (fsys.Type == unix.FUSE_SUPER_MAGIC || fsys.Type == unix.CEPH_SUPER_MAGIC) {
 		st.Ino &= 1<<cephInodeBits - 1
 	}
 	marks = [3]int64{int64(st.Ino), birthOf(&st)}
 	// The tops of btrfs snapshots differ only in their fsid.
-	var fsys unix.Statfs_t
-	if err = unix.Statfs(path, &fsys); fsys.Type == unix.BTRFS_SUPER_MAGIC {
+	if fsys.Type == unix.BTRFS_SUPER_MAGIC {
 		marks[2] = int64(fsys.Fsid.Val[1])
 	}
 	return marks, err

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -84,6 +87,27 @@ func (p pattern) kindOf(path string, t *top) (kind, error) {
 	}
 	return plainCopy, nil
 }
+
+// hasAllTimes reports whether each write that is in a snapshot has left its ctime there. A block snapshot
+// of a file system that wasn't frozen may have an overwrite, and lack the journal's record of it.
+func (t *top) hasAllTimes() bool {
+	switch uint32(t.fs.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC:
+		return isLVMSnapshot(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(t.device), unix.Minor(t.device)))
+	}
+	return true
+}
+
+// isLVMSnapshot reports whether a device in sysfs lies on LVM's store for a snapshot, or in its thin pool. LVM freezes for each.
+func isLVMSnapshot(device string) bool {
+	below, _ := filepath.Glob(device + "/slaves/*/dm/uuid")
+	return slices.ContainsFunc(below, func(path string) bool {
+		id, _ := os.ReadFile(path)
+		return lvmLayer.Match(id)
+	})
+}
+
+var lvmLayer = regexp.MustCompile(`^LVM-\w+-(cow|tpool)\n`)
 
 func (t *top) refusesWrites() bool {
 	return errors.Is(unix.Faccessat(int(t.dir.Fd()), ".", unix.W_OK, 0), unix.EROFS)

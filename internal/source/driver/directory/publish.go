@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -115,6 +118,9 @@ func (t *top) fingerprint(ctx context.Context) (f fingerprint, err error) {
 	return f, err
 }
 
+// keptMountSeals is how many seals of mounts outlast their mount points. Nothing shows whether a device is gone.
+const keptMountSeals = 1024
+
 // sealsIn returns the time of the last publication in a folder, and the seals there whose directories are gone.
 func sealsIn(folder string, owner uint32) (last time.Time, orphans map[string]bool, err error) {
 	before, err := lstat(folder)
@@ -123,10 +129,14 @@ func sealsIn(folder string, owner uint32) (last time.Time, orphans map[string]bo
 	}
 	entries, err := os.ReadDir(folder)
 	orphans = map[string]bool{}
+	ofMounts := map[string]time.Time{}
 	for _, e := range entries {
 		if path := filepath.Join(folder, e.Name()); isSeal(e.Name()) {
 			if s, err := loadSeal(path, owner); err == nil {
 				last, orphans[path] = later(last, s.Published), true
+				if strings.HasPrefix(e.Name(), namedSeal) {
+					ofMounts[path] = s.Published
+				}
 			}
 		}
 	}
@@ -134,10 +144,16 @@ func sealsIn(folder string, owner uint32) (last time.Time, orphans map[string]bo
 		if !e.IsDir() {
 			continue
 		}
-		path, unknown := sealPath(filepath.Join(folder, e.Name()))
+		dir := filepath.Join(folder, e.Name())
+		delete(orphans, mountSealPath(dir))
+		path, unknown := sealPath(dir)
 		if delete(orphans, path); unknown != nil {
 			clear(orphans)
 		}
+	}
+	latest := slices.SortedFunc(maps.Keys(ofMounts), func(a, b string) int { return ofMounts[b].Compare(ofMounts[a]) })
+	for _, path := range latest[:min(len(latest), keptMountSeals)] {
+		delete(orphans, path)
 	}
 	if after, unknown := lstat(folder); unknown != nil || after.Ctime != before.Ctime { // A rotation may have hidden one.
 		clear(orphans)

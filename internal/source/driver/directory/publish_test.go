@@ -152,12 +152,7 @@ func TestPublishingAgainWithOtherRightsKeepsTheOrder(t *testing.T) {
 	t.Parallel()
 	s, h := copying(t)
 	s.shell("touch data/one; " + fmt.Sprintf(publish, "snaps/1") + "; touch data/two; " + fmt.Sprintf(publish, "snaps/2"))
-	path, err := sealPath(s.dir + "/snaps/1")
-	require.NoError(t, err)
-	first, err := loadSeal(path, 0)
-	require.NoError(t, err)
-	first.Partial, first.Marks = true, tree.Digest{} // as by a user to whom a directory is closed
-	require.NoError(t, durable.SaveForAll(path, sealFormat, first))
+	makePartial(t, s.dir+"/snaps/1")
 	requireAdopts(t, h, "two")
 	s.shell("publish snaps/1")
 	requireNothingNew(t, h)
@@ -198,11 +193,47 @@ func TestCopiesThatWereAdoptedWithoutASealStayHeld(t *testing.T) {
 
 func TestFrozenSeal(t *testing.T) {
 	t.Parallel()
-	text, err := os.ReadFile("testdata/seal-1.json")
+	for name, top := range map[string]tree.Digest{"seal-1.json": {}, "seal-2.json": {Hi: 6, Lo: 7}} {
+		text, err := os.ReadFile("testdata/" + name)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "seal")
+		require.NoError(t, os.WriteFile(path, text, 0o644))
+		got, err := loadSeal(path, 0)
+		require.NoError(t, err)
+		require.Equal(t, &seal{time.Unix(1e9, 1).UTC(), 2, uuid.UUID{3}, fingerprint{tree.Digest{Hi: 4, Lo: 1 << 63}, top, true, 5}}, got)
+	}
+}
+
+// makePartial has a copy's seal be as that of a user to whom a directory is closed.
+func makePartial(t *testing.T, dir string) {
+	path, err := sealPath(dir)
 	require.NoError(t, err)
-	path := filepath.Join(t.TempDir(), "seal")
-	require.NoError(t, os.WriteFile(path, text, 0o644))
-	got, err := loadSeal(path, 0)
+	s, err := loadSeal(path, 0)
 	require.NoError(t, err)
-	require.Equal(t, &seal{time.Unix(1e9, 1).UTC(), 2, uuid.UUID{3}, fingerprint{tree.Digest{Hi: 4, Lo: 1 << 63}, true, 5}}, got)
+	s.Partial, s.Marks = true, tree.Digest{}
+	require.NoError(t, durable.SaveForAll(path, sealFormat, s))
+}
+
+func TestAPartialSealCoversNoDeletion(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("mkdir data/d data/e; touch data/d/f; " + fmt.Sprintf(publish, "snaps/1"))
+	makePartial(t, s.dir+"/snaps/1")
+	requireAdopts(t, h, "f")
+	s.shell(fmt.Sprintf(publish, "snaps/2") + "; rm -r snaps/2/d")
+	makePartial(t, s.dir+"/snaps/2")
+	requireRefused(t, h, "snaps/2", errEdited)
+}
+
+func TestAnUnmountedSnapshotKeepsItsSeal(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	h := drivertest.New(t, s.subject(ext4Images))
+	h.Release(h.Take())
+	s.shell(unmount + "snaps/1; rmdir snaps/1")
+	h.Take()
+	s.shell("mkdir snaps/1; mount -o loop,ro img-1 snaps/1")
+	done, err := Publish(t.Context(), s.dir+"/snaps/1")
+	require.NoError(t, err)
+	require.True(t, done.Already)
 }

@@ -33,6 +33,8 @@ type subject struct {
 	match
 	top  *top
 	kind kind
+	// outranks says that its name proves it newer than the last one published.
+	outranks bool
 	// remounted says that other file systems may have been mounted or unmounted in it since its adoption.
 	remounted bool
 	// listing has the inode numbers, when it is held again.

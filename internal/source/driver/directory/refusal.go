@@ -24,12 +24,22 @@ func withCause(err, cause error) error {
 	return fmt.Errorf("%w (%s)", err, cause.Error())
 }
 
+// mayBeSealed is false in a file system's own folder of snapshots, where no file can be made.
+func (m match) mayBeSealed() bool {
+	return !isAutomount(m.path) && (m.kind != unsteady || !under(m.path, ".snap"))
+}
+
 // remedyFor returns what the site can do about a refused match, or "" if err is no refusal.
 func remedyFor(m match, err error) string {
 	publish := fmt.Sprintf("run `farsnap publish %s`", m.path)
+	const date = "have the site's tool put the date and time in each name, as in auto-2026-03-02_1405"
 	switch {
+	case errors.Is(err, errOtherForm):
+		return "keep to one form of name, with the date and time; if this one is the newest, run `farsnap snapshot --allow-older`"
+	case errors.Is(err, errUnordered) && !m.mayBeSealed():
+		return date
 	case errors.Is(err, errUnordered):
-		return "have the site's tool put the date and time in each name, as in auto-2026-03-02_1405; or, if this one is the newest, " + publish
+		return date + "; or, if this one is the newest, " + publish
 	case errors.Is(err, errUnsealed) && m.mounted:
 		return "once it is whole, mount it read-only, or " + publish
 	case errors.Is(err, errUnsealed) || errors.Is(err, errEdited) || errors.Is(err, errChanging):

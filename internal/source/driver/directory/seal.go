@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,7 +23,8 @@ import (
 // directory, and not for its own once that has been written to.
 const (
 	sealPrefix = ".farsnap-seal-"
-	sealFormat = 1
+	namedSeal  = sealPrefix + "name-"
+	sealFormat = 2
 )
 
 var (
@@ -41,6 +43,8 @@ type seal struct {
 // fingerprint shows any change below a top. The top itself may be renamed.
 type fingerprint struct {
 	Marks tree.Digest `json:"marks"`
+	// TopMarks has only the names in the top, which every walk sees. Format 1 lacks it.
+	TopMarks tree.Digest `json:"top_marks,omitzero"`
 	// Partial says that some directory couldn't be listed.
 	Partial bool `json:"partial,omitempty"`
 	// Changed is the newest ctime, in nanoseconds.
@@ -50,43 +54,52 @@ type fingerprint struct {
 func (f *fingerprint) add(e entry) {
 	if e.Parent != 0 && !e.foreign {
 		f.Marks, f.Changed = f.Marks.Add(changeMark(e)), max(f.Changed, e.Ctime.Time().UnixNano())
+		if e.isInTop() {
+			f.TopMarks = f.TopMarks.Add(changeMark(e))
+		}
 	}
 }
 
 // covers reports whether a walk found the tree as it was sealed. If either walk missed a directory,
-// their marks can't be compared, and then no file that was seen may have changed since.
+// their marks can't be compared, and then no file that was seen may have changed since. A deletion
+// changes its directory, so only one in the top needs more.
 func (s *seal) covers(found fingerprint) bool {
 	if s.Partial || found.Partial {
-		return found.Changed <= max(s.Changed, s.Published.UnixNano())
+		return found.Changed <= max(s.Changed, s.Published.UnixNano()) && cmp.Or(s.TopMarks, found.TopMarks) == found.TopMarks
 	}
 	return found.Marks == s.Marks
 }
 
 // isUnchanged is covers, but exact unless only one of the walks missed a directory, as when root publishes after another user.
 func (s *seal) isUnchanged(found fingerprint) bool {
-	return s.fingerprint == found || s.Partial != found.Partial && s.covers(found)
+	return s.Marks == found.Marks || s.Partial != found.Partial && s.covers(found)
 }
 
 // sealPath names a directory's seal by its inode, so that the seal follows a rename, and other machines find
 // it too. The tops of subvolumes share one number, so they go by UUID. So do those of mounts, which go by name.
 func sealPath(dir string) (string, error) {
-	key := fmt.Sprintf("name-%016x", hash(filepath.Base(dir)))
+	var name string
 	st, err := lstat(dir)
 	switch {
 	case err != nil:
 		return "", err
 	case isMountRoot(&st) || isAutomount(dir):
+		return mountSealPath(dir), nil
 	case st.Ino == btrfsTop:
 		t, err := openTop(dir)
 		if err != nil {
 			return "", err
 		}
 		t.Close()
-		key = t.Subvolume.String()
+		name = sealPrefix + t.Subvolume.String()
 	default:
-		key = fmt.Sprint(st.Ino)
+		name = fmt.Sprint(sealPrefix, st.Ino)
 	}
-	return filepath.Join(filepath.Dir(dir), sealPrefix+key), nil
+	return filepath.Join(filepath.Dir(dir), name), nil
+}
+
+func mountSealPath(dir string) string {
+	return filepath.Join(filepath.Dir(dir), fmt.Sprintf("%s%016x", namedSeal, hash(filepath.Base(dir))))
 }
 
 func isSeal(name string) bool { return strings.HasPrefix(name, sealPrefix) }
@@ -121,7 +134,7 @@ func loadSeal(path string, folderOwner uint32) (*seal, error) {
 	case st.Mode&unix.S_IFMT != unix.S_IFREG || st.Mode&0o022 != 0:
 		err = errors.New("it is no file that only its owner can write")
 	default:
-		err = durable.Load(fmt.Sprintf("/proc/self/fd/%d", fd), sealFormat, &s)
+		err = durable.LoadSince(fmt.Sprintf("/proc/self/fd/%d", fd), 1, sealFormat, &s)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("its seal %q doesn't count: %w", path, err)

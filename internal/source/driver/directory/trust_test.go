@@ -267,3 +267,24 @@ func TestACopysChecksumsShowItsHoles(t *testing.T) {
 	require.Equal(t, tree.Range{Start: 1 << 40, End: 1<<40 + 4}, driver.Data(r, block.Size))
 	require.Zero(t, driver.Data(r, 1<<40+4))
 }
+
+func TestABlockSnapshotMayHaveAWriteWithoutItsTime(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.shell(`echo first-bytes >data/f; mkfs.ext4 -q -d data 1.img 8M >/dev/null; debugfs -w -R "set_inode_field f ctime @1000" 1.img
+		sed s/first-bytes/other-bytes/ 1.img >2.img`)
+	h := drivertest.New(t, s.subject("n=%s; mkdir $n; mount -o loop,ro ${n##*/}.img $n; publish $n"))
+	a, b := h.Take(), h.Take()
+	changes := h.Changes(a, b)
+	require.Len(t, changes, 1)
+	require.False(t, changes[b.Inos["f"]].SameContents)
+}
+
+func TestOnlyLVMsOwnSnapshotsAreKnownToBeFrozen(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	for id, want := range map[string]bool{"LVM-aB1-cow": true, "LVM-aB1-tpool": true, "LVM-aB1": false, "mpath-36001": false} {
+		s.shell("mkdir -p slaves/dm-1/dm; echo " + id + " >slaves/dm-1/dm/uuid")
+		require.Equal(t, want, isLVMSnapshot(s.dir), id)
+	}
+}

@@ -42,6 +42,8 @@ type entry struct {
 // path is relative to the top, and only for messages: the middle of a long one is left out.
 func (e entry) path() string { return e.walker.pathOf(e.Name) }
 
+func (e entry) isInTop() bool { return len(e.walker.way) == 1 }
+
 // open opens a regular file for reading. It is good only during the visit.
 func (e entry) open() (*os.File, error) {
 	fd, err := unix.Openat(int(e.walker.dir.Fd()), e.Name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)

@@ -1,0 +1,61 @@
+package publish
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// mounter is a driver whose tree has only the mount point "b".
+type mounter struct {
+	*nested
+	points map[tree.Ino]string
+}
+
+func (m *mounter) Gaps(context.Context, uuid.UUID) (driver.Gaps, error) {
+	return driver.Gaps{Paths: m.points}, nil
+}
+
+func (*mounter) Scan(_ context.Context, _ uuid.UUID, emit driver.Emit) error {
+	return emit([]driver.File{
+		{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: 0o40755}, Links: []tree.Link{{}}},
+		{Attr: tree.Attr{FileID: tree.FileID{Ino: 7}, Mode: 0o40755}, Links: []tree.Link{{Parent: tree.Root, Name: "b"}}},
+	})
+}
+
+func (*mounter) Changes(context.Context, uuid.UUID, uuid.UUID, driver.Emit) error { return nil }
+
+func TestAMountThatIsAwayAtAnAdoptionIsStillAGap(t *testing.T) {
+	m := &mounter{nested: &nested{dir: t.TempDir()}}
+	p := New(&config.Source{Dir: t.TempDir()}, m, newCatalogless(t, m).catalog)
+	isGap := func(mounted, live bool) bool {
+		if m.points = nil; mounted {
+			m.points = map[tree.Ino]string{7: "b"}
+		}
+		last := p.catalog.Newest()
+		next := Next{Snapshot: tree.Snapshot{Number: last.Number + 1, UUID: uuid.New(), Taken: time.Now()}}
+		next.Held = []driver.Snapshot{{UUID: next.UUID, Age: driver.Age{Live: live}}}
+		if last.Number == 0 {
+			require.NoError(t, p.Scan(t.Context(), next))
+		} else {
+			require.NoError(t, p.Diff(t.Context(), last, next))
+		}
+		require.NoError(t, p.Review())
+		return len(p.Problems()) > 0
+	}
+	require.True(t, isGap(true, false))
+	require.True(t, isGap(false, false))
+	require.False(t, isGap(false, false), "it has been away since before this snapshot")
+	require.True(t, isGap(true, true))
+	require.False(t, isGap(false, true), "it was away when the source took this one")
+	require.True(t, isGap(true, false))
+	p.cfg.ExcludeNested = []string{"b"}
+	require.False(t, isGap(false, false))
+}
