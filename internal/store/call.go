@@ -31,6 +31,7 @@ type call struct {
 	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
 	ungrouped    bool                  // that one doesn't place by groups
+	shared       bool                  // several jobs have read the blocks on that one
 	own          bool                  // the blocks are wanted on this disk
 	send         func(*pb.Reply) error // may not keep the reply itself
 
@@ -185,10 +186,13 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 	if use.Marked() && c.withFrames {
 		c.out.Fields().Marked = true
 	}
+	if c.shared && !use.Shared {
+		return c.s.disk.Note(id, disk.Several), true
+	}
 	if use.Shared || use.Job == c.jobHash || c.jobHash == 0 {
 		return use, false
 	}
-	return c.s.disk.Note(id, c.jobHash), true
+	return c.s.noteReader(id, c.jobHash), true
 }
 
 func (c *call) lack(id block.ID) {

@@ -5,18 +5,23 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/store/disk"
 )
 
 const (
 	putBytes = 2 << 20
 	// directBytes are worth a connection of their own. Among many stores, few shares are so large.
 	directBytes = putBytes
+	// directRest is how long puts keep to the shared connection, once that has done what a direct one couldn't.
+	directRest = time.Minute
 )
 
 // rest is how many times as long as it works a copier rests, while there are reads.
@@ -51,15 +56,16 @@ func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, r rest, term
 
 // lacks returns those of the blocks that aren't on the store's disk, or if checked, that it can't read there.
 func (p *peer) lacks(ctx context.Context, ids []block.ID, checked bool) ([]block.ID, error) {
-	missing, unsure, err := p.look(ctx, ids, checked)
+	missing, unsure, err := p.look(ctx, ids, &pb.BlockRequest{Checked: checked})
 	return append(missing, unsure...), err
 }
 
 // look is lacks, but sets apart those that may be on a disk which the store can't read just now.
-func (p *peer) look(ctx context.Context, ids []block.ID, checked bool) (missing, unsure []block.ID, err error) {
+func (p *peer) look(ctx context.Context, ids []block.ID, request *pb.BlockRequest) (missing, unsure []block.ID, err error) {
 	ctx, cancel := p.whileUp(ctx)
 	defer cancel()
-	stream, err := p.client.Hydrate(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), HydratedOnly: true, Store: p.name, Checked: checked})
+	request.Ids, request.HydratedOnly, request.Store = block.PackIDs(ids), true, p.name
+	stream, err := p.client.Hydrate(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,7 +102,11 @@ func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *
 	var frames mem.BufferSlice
 	left = ids
 	for size := 0; len(left) > 0 && size < putBytes; left = left[1:] {
-		frame := s.peek(left[0])
+		frame, use := s.peek(left[0])
+		if frame == nil {
+			continue
+		}
+		request.Jobs, request.Shared = append(request.Jobs, use.Job), append(request.Shared, use.Shared)
 		frames, size = append(frames, frame), size+frame.Len()
 	}
 	if err = p.put(ctx, frames, request); err != nil && !request.Retiring && s.staying.Err() != nil {
@@ -107,12 +117,23 @@ func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *
 
 // put frees the frames.
 func (p *peer) put(ctx context.Context, frames mem.BufferSlice, request *pb.StoreFrames) error {
-	client := p.client
-	if frames.Len() >= directBytes {
-		client = p.direct
+	if failed := p.directFailed.Load(); frames.Len() < directBytes || failed != nil && time.Since(*failed) < directRest {
+		return putOn(ctx, p.client, frames, request)
 	}
+	frames.Ref()
+	err := putOn(ctx, p.direct, frames, request)
+	if status.Code(err) != codes.Unavailable {
+		frames.Free()
+	} else if err = putOn(ctx, p.client, frames, request); status.Code(err) != codes.Unavailable {
+		p.directFailed.Store(new(time.Now()))
+	}
+	return err
+}
+
+func putOn(ctx context.Context, client pb.StoreClient, frames mem.BufferSlice, request *pb.StoreFrames) error {
 	stream, err := client.Put(ctx)
 	if err != nil {
+		frames.Free()
 		return err
 	}
 	// When a send fails, the reply says why.
@@ -121,13 +142,17 @@ func (p *peer) put(ctx context.Context, frames mem.BufferSlice, request *pb.Stor
 	return err
 }
 
-// peek returns a frame, or an empty buffer, without making it any more likely to stay.
-func (s *Store) peek(id block.ID) mem.Buffer {
+// peek returns a frame, or nil, without making it any more likely to stay.
+func (s *Store) peek(id block.ID) (mem.Buffer, disk.Use) {
 	if e := s.hot.peek(id); e != nil {
-		return e.buffer
+		return e.buffer, e.use()
 	}
 	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
-	frame, _, _ := s.disk.GetInto(*buffer, id)
+	frame, use, ok := s.disk.GetInto(*buffer, id)
+	if !ok {
+		wire.Buffers().Put(buffer)
+		return nil, use
+	}
 	*buffer = append((*buffer)[:0], frame...) // It is there already, unless it was too long.
-	return mem.NewBuffer(buffer, wire.Buffers())
+	return mem.NewBuffer(buffer, wire.Buffers()), use
 }

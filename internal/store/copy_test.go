@@ -178,3 +178,38 @@ func TestAStoreIsRepairingAsSoonAsItKnowsOfALoss(t *testing.T) {
 		})
 	}
 }
+
+func TestBothCopiesKnowTheirReaders(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 2, 2), files(20, 1000)
+	awaitUse := func(shared bool) {
+		r.eventually("both stores to know the readers", func() bool {
+			return !slices.ContainsFunc(ids, func(id block.ID) bool {
+				first, _ := r.nodes[0].disk.Has(id)
+				second, _ := r.nodes[1].disk.Has(id)
+				return first != second || first.Job == 0 || first.Shared != shared
+			})
+		})
+	}
+	r.read("a", ids)
+	awaitUse(false)
+	r.nodes[1].disk.Remove(r.ordered(slices.Clone(ids), r.nodes[0]))
+	r.read("b", ids)
+	awaitUse(true)
+	r.nodes[0].wipe()
+	r.nodes[0].start()
+	awaitUse(true)
+}
+
+func TestLargePutsDoWithoutDirectConnections(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 2, 1), files(1, 3*putBytes)
+	from, to := r.nodes[0], r.nodes[1]
+	from.plant(ids)
+	p := from.newPeer(to.name, to.address)
+	p.direct = from.newPeer(to.name, r.freeAddress()).direct
+	require.NoError(t, from.give(r.ctx, p, ids, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{} }))
+	r.wan.Cut()
+	from.wipe()
+	to.mustServe(t, ids)
+}

@@ -221,7 +221,7 @@ func (s *Store) end(f *flight, frame block.Frame, fromSource bool, err error) {
 		sourceWaits.Observe(time.Since(since).Seconds())
 	}
 	if other != 0 && err == nil {
-		s.disk.Note(f.id, other)
+		s.noteReader(f.id, other)
 	}
 	for i, c := range waiters {
 		a := arrival{id: f.id, frame: frame, err: err}

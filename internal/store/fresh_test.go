@@ -111,8 +111,8 @@ func TestAnotherStoresCopyEndsAFetchOfItsBlock(t *testing.T) {
 	read := r.startRead("job", ids)
 	r.eventually("the fetch", func() bool { return owner.flights.oldestFetch() > 0 })
 	standIn.plant(ids)
-	frame := mem.BufferSlice{standIn.peek(ids[0])}
-	require.NoError(t, standIn.roster.Load().others()[0].put(r.ctx, frame, &pb.StoreFrames{}))
+	frame, _ := standIn.peek(ids[0])
+	require.NoError(t, standIn.roster.Load().others()[0].put(r.ctx, mem.BufferSlice{frame}, &pb.StoreFrames{}))
 	require.Zero(t, owner.flights.oldestFetch())
 	<-read
 }

@@ -303,7 +303,7 @@ func (p *peer) has(ctx context.Context, ids []block.ID, checked bool) (has map[b
 	has = map[block.ID]bool{}
 	for chunk := range slices.Chunk(ids, pb.MaxCallBlocks) {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-		missing, doubted, err := p.look(ctx, chunk, checked)
+		missing, doubted, err := p.look(ctx, chunk, &pb.BlockRequest{Checked: checked})
 		cancel()
 		if err != nil {
 			return has, unsure, err

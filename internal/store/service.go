@@ -90,6 +90,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 		c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
 	}
 	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
+	c.shared = c.forwarded && request.Shared
 	c.ungrouped = c.forwarded && request.Store != "" && !request.Groups
 	return c.run(stream.Context(), ids)
 }
@@ -168,17 +169,18 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 	}
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
+	jobs := slices.Concat(request.Jobs, make([]uint32, len(frames))) // An earlier release names none.
 	putIfRoom := v.s.disk.PutIfRoom
 	if request.Moving {
 		putIfRoom = v.s.disk.PutMoved
 	}
-	for _, frame := range frames {
+	for i, frame := range frames {
 		switch {
 		case v.s.reads(frame.ID()):
 			done(nil)
 		case !request.IfRoom:
-			v.s.disk.Put(frame, 0, priority, done)
-		case !putIfRoom(frame, 0, priority, done):
+			v.s.disk.Put(frame, jobs[i], priority, done)
+		case !putIfRoom(frame, jobs[i], priority, done):
 			err = status.Error(codes.ResourceExhausted, "the store is full")
 			done(nil)
 		}
@@ -188,8 +190,10 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 			err = status.Error(codes.Unavailable, failed.Error())
 		}
 	}
-	for _, frame := range frames {
-		v.s.suspects.note(frame.ID())
+	for i, frame := range frames {
+		if v.s.suspects.note(frame.ID()); i < len(request.Shared) && request.Shared[i] {
+			v.s.disk.Note(frame.ID(), disk.Several)
+		}
 	}
 	if err == nil {
 		v.s.endFlights(frames)

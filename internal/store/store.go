@@ -89,6 +89,7 @@ type Store struct {
 	versions  versionCache
 	referrals referrals
 	copies    chan freshBlock // fetched from the source, and not yet offered to others
+	shared    chan block.ID   // read by a second job, which their other holders have yet to hear
 	gathering sync.Mutex      // for taking from copies
 	uncopied  atomic.Int64    // blocks in copies, or taken from it and still being sent
 	late      atomic.Int64    // those that have waited for timing.copyLate
@@ -143,7 +144,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
-		released: make(chan struct{}, 1),
+		released: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
@@ -186,7 +187,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.followSource, s.search,
+		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.spreadShared,
 		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks,
 	} {
 		tasks.Go(func() { task(ctx) })

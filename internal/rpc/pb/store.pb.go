@@ -207,6 +207,7 @@ type BlockRequest struct {
 	Down         []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
 	Groups       bool                   `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                                // the caller is a store that places blocks by groups
 	Arriving     bool                   `protobuf:"varint,35,opt,name=arriving,proto3" json:"arriving,omitempty"`                            // with hydrated_only: wait for the blocks that the source has been asked for already
+	Shared       bool                   `protobuf:"varint,80,opt,name=shared,proto3" json:"shared,omitempty"`                                // from another store: several jobs have read the blocks there
 	Signed       bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
 	// Read: the block.Part that will do of each block. A store may send the whole frame all the same.
 	PartSkip      int32 `protobuf:"varint,14,opt,name=part_skip,json=partSkip,proto3" json:"part_skip,omitempty"`
@@ -304,6 +305,13 @@ func (x *BlockRequest) GetGroups() bool {
 func (x *BlockRequest) GetArriving() bool {
 	if x != nil {
 		return x.Arriving
+	}
+	return false
+}
+
+func (x *BlockRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
 	}
 	return false
 }
@@ -682,12 +690,15 @@ func (x *KeepRequest) GetOnlyLook() bool {
 }
 
 type StoreFrames struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`                // end to end
-	IfRoom        bool                   `protobuf:"varint,2,opt,name=if_room,json=ifRoom,proto3" json:"if_room,omitempty"` // evict nothing for them; RESOURCE_EXHAUSTED if some don't fit
-	Thin          bool                   `protobuf:"varint,3,opt,name=thin,proto3" json:"thin,omitempty"`                   // with if_room: drop what an earlier store in its order has, to make room
-	Retiring      bool                   `protobuf:"varint,4,opt,name=retiring,proto3" json:"retiring,omitempty"`           // the caller is, so the operator waits for these
-	Moving        bool                   `protobuf:"varint,45,opt,name=moving,proto3" json:"moving,omitempty"`              // with if_room: the caller will drop its copies, so the store's slack counts as room
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Frames   []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`                // end to end
+	IfRoom   bool                   `protobuf:"varint,2,opt,name=if_room,json=ifRoom,proto3" json:"if_room,omitempty"` // evict nothing for them; RESOURCE_EXHAUSTED if some don't fit
+	Thin     bool                   `protobuf:"varint,3,opt,name=thin,proto3" json:"thin,omitempty"`                   // with if_room: drop what an earlier store in its order has, to make room
+	Retiring bool                   `protobuf:"varint,4,opt,name=retiring,proto3" json:"retiring,omitempty"`           // the caller is, so the operator waits for these
+	Moving   bool                   `protobuf:"varint,45,opt,name=moving,proto3" json:"moving,omitempty"`              // with if_room: the caller will drop its copies, so the store's slack counts as room
+	// The disk.Use of each frame, so that eviction treats both copies alike.
+	Jobs          []uint32 `protobuf:"fixed32,80,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	Shared        []bool   `protobuf:"varint,81,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +766,20 @@ func (x *StoreFrames) GetMoving() bool {
 		return x.Moving
 	}
 	return false
+}
+
+func (x *StoreFrames) GetJobs() []uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *StoreFrames) GetShared() []bool {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
 }
 
 type StoreHeartbeat struct {
@@ -1333,7 +1358,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\rR\x05parts\":\n" +
 	"\fDigestsReply\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\rR\x06counts\x12\x12\n" +
-	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xce\x02\n" +
+	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xe6\x02\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v3.ClassR\x05class\x12\x10\n" +
@@ -1344,6 +1369,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
 	"\x06groups\x18- \x01(\bR\x06groups\x12\x1a\n" +
 	"\barriving\x18# \x01(\bR\barriving\x12\x16\n" +
+	"\x06shared\x18P \x01(\bR\x06shared\x12\x16\n" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
 	"\vpart_length\x18\x0f \x01(\x05R\n" +
@@ -1382,13 +1408,15 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"oneMachine\x12\x16\n" +
 	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
-	"\tonly_look\x18- \x01(\bR\bonlyLook\"\x86\x01\n" +
+	"\tonly_look\x18- \x01(\bR\bonlyLook\"\xb2\x01\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
 	"\x04thin\x18\x03 \x01(\bR\x04thin\x12\x1a\n" +
 	"\bretiring\x18\x04 \x01(\bR\bretiring\x12\x16\n" +
-	"\x06moving\x18- \x01(\bR\x06moving\"\xa4\x02\n" +
+	"\x06moving\x18- \x01(\bR\x06moving\x12\x12\n" +
+	"\x04jobs\x18P \x03(\aR\x04jobs\x12\x16\n" +
+	"\x06shared\x18Q \x03(\bR\x06shared\"\xa4\x02\n" +
 	"\x0eStoreHeartbeat\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

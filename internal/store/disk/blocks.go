@@ -64,6 +64,9 @@ func (d *Disk) get(buf []byte, id block.ID) (_ block.Frame, _ Use, bad bool) {
 	}
 }
 
+// Several is the job for Note if several have asked another store.
+const Several = 0
+
 // Note records that a job asked for a block.
 func (d *Disk) Note(id block.ID, job uint32) (use Use) {
 	d.edit(func(x *index) {
@@ -74,7 +77,7 @@ func (d *Disk) Note(id block.ID, job uint32) (use Use) {
 		if at.use.Job == 0 {
 			at.use.Job = job
 		}
-		at.use.Shared = at.use.Shared || at.use.Job != job
+		at.use.Shared = at.use.Shared || at.use.Job != job || job == Several
 		x.set(blockKey(id), at.encode())
 		use = at.use
 	})

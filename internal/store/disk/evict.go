@@ -36,7 +36,7 @@ func (d *Disk) evictNext() {
 			d.space.poke()
 			err = nil
 		} else {
-			d.space.requeue(seg, from)
+			d.space.requeue(seg, from, nil)
 		}
 		// A protected pool that is all in use would otherwise go round for ever.
 		_, evicted := d.space.figures()
@@ -87,7 +87,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 			if to != probation {
 				d.unshare(residents)
 			}
-			d.space.requeue(seg, to)
+			d.space.requeue(seg, to, tallyOf(residents))
 			return nil
 		}
 	}
@@ -105,6 +105,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	}
 	d.space.remove(seg, bytes[pools])
 	d.edit(func(x *index) {
+		x.delete(tallyKey(seg.salt))
 		if x.delete(segmentKey(seg.salt)); x.extents[seg.salt].blocks > 0 {
 			d.dangling.Add(1)
 		}

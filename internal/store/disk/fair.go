@@ -2,33 +2,46 @@ package disk
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	// A job is heavy if it has filled over 1/heavyFraction of probation.
-	heavyFraction = 4
+	// A job is light if a quarter of probation is filled by jobs that are lightFactor times as large, or by none that runs.
+	lightFactor = 1.5
+	// The lightest are spared first. Among those with under one part in smallPart, it is those that have fetched last.
+	smallPart = 8
 	// A light job's blocks are spared for this long after it last fetched one.
 	lightGrace = 24 * time.Hour
-	// A sealed segment remembers only the jobs that filled 1/tallyFraction of it.
-	tallyFraction = 32
+	// A sealed segment remembers about so many of the jobs that filled it.
+	talliedJobs = 32
 )
 
-// tally says how many bytes each job has written. It is only a hint, and starts
-// empty after a restart.
+// tally says how many bytes each job has written, second copies included. It is only a hint.
 type tally map[uint32]int64
 
-// over returns the jobs that have written more than least.
-func (t tally) over(least int64) tally {
-	rest := tally{}
+// sample bounds a tally of that many bytes. A few of the small entries stand for all of
+// them, so that sums over many segments stay right however many jobs share each.
+func (t tally) sample(total int64) tally {
+	rest, least := tally{}, total/talliedJobs+1
 	for job, bytes := range t {
-		if bytes > least {
-			rest[job] = bytes
+		if bytes > rand.N(least) {
+			rest[job] = max(bytes, least)
 		}
 	}
 	return rest
+}
+
+func tallyOf(residents []resident) tally {
+	t := tally{}
+	for _, r := range residents {
+		t[r.at.use.Job] += saltSize + int64(r.at.length)
+	}
+	return t
 }
 
 // charge tallies a batch. Fetched says that it is new, and not being moved.
@@ -42,47 +55,94 @@ func (s *space) charge(seg *segment, batch []write, fetched bool) {
 		seg.records += size
 		seg.authors = seg.authors.with(wr.use.Job, size, seg.records)
 		seg.filled[wr.use.Job] += size
-		if fetched && wr.use.Job != 0 {
-			s.lastFetch[wr.use.Job] = now
+		if fetched {
+			s.noteFetchLocked(wr.use.Job, now)
 		}
+	}
+}
+
+func (s *space) noteFetchLocked(job uint32, at time.Time) {
+	if job != 0 && job != markedJob && at.After(s.lastFetch[job]) {
+		s.lastFetch[job] = at
 	}
 }
 
 func (s *space) forgetIdleLocked() {
 	now := time.Now()
-	maps.DeleteFunc(s.lastFetch, func(_ uint32, last time.Time) bool { return now.Sub(last) > lightGrace })
+	for job, last := range s.lastFetch {
+		if now.Sub(last) > lightGrace {
+			delete(s.lastFetch, job)
+			delete(s.peak, job)
+		}
+	}
 }
 
-// sparedJobs returns the light jobs, if heavy ones have half of probation and so
-// can make room by themselves. Sparing then copies about as much as eviction frees.
-// Second copies, which belong to no job, are neither counted nor spared. The lightest come first in the budget.
+// tallyRow is how the index keeps one job of a segment's tally.
+type tallyRow struct {
+	Job              uint32
+	Bytes, LastFetch int64
+}
+
+func (s *space) encodeTallyLocked(t tally) (buf []byte) {
+	for job, bytes := range t {
+		buf, _ = binary.Append(buf, binary.BigEndian, tallyRow{job, bytes, s.lastFetch[job].Unix()})
+	}
+	return buf
+}
+
+// restoreTally gives a segment that was found at Open what encodeTallyLocked made of its tally.
+func (s *space) restoreTally(seg *segment, saved []byte) {
+	rows := make([]tallyRow, len(saved)/binary.Size(tallyRow{}))
+	_, _ = binary.Decode(saved, binary.BigEndian, rows)
+	s.adoptTally(seg, rows)
+}
+
+func (s *space) adoptTally(seg *segment, rows []tallyRow) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg.filled != nil {
+		return
+	}
+	seg.filled = tally{}
+	for _, r := range rows {
+		seg.filled[r.Job] += r.Bytes
+		s.noteFetchLocked(r.Job, time.Unix(r.LastFetch, 0))
+	}
+}
+
+// sparedJobs returns the light jobs. The others have half of probation, and so can make room by
+// themselves: sparing copies about as much as eviction frees.
 func (s *space) sparedJobs() map[uint32]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all := tally{}
+	all, total := tally{}, int64(0)
 	for _, seg := range s.segments {
 		if seg.pool == probation {
+			total += seg.records
 			for job, bytes := range seg.filled {
 				all[job] += bytes
 			}
 		}
 	}
-	total, sum := s.pooled[probation]-all[0], int64(0)
-	delete(all, 0)
+	// A job's size is the most that it has had here, or what is left of a large one would pass for a light one.
+	yielding := total
+	for job := range s.lastFetch {
+		s.peak[job], yielding = max(s.peak[job], all[job]), yielding-all[job]
+	}
+	jobs := slices.SortedFunc(maps.Keys(s.lastFetch), func(a, b uint32) int { return cmp.Compare(s.peak[a], s.peak[b]) })
+	heavy := int64(math.MaxInt64)
+	for _, job := range slices.Backward(jobs) {
+		if yielding <= total/4 {
+			heavy, yielding = s.peak[job], yielding+all[job]
+		}
+	}
+	slices.SortFunc(jobs, func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(max(all[a], total/smallPart), max(all[b], total/smallPart)), s.lastFetch[b].Compare(s.lastFetch[a]))
+	})
 	s.spared = 0
-	if s.sparing {
-		total -= total / 4 // Heavy jobs stay right at the mark, and each dip would cost the others.
-	}
-	heavy := all.over(total / heavyFraction)
-	for _, bytes := range heavy {
-		sum += bytes
-	}
-	if s.sparing = sum > total/2; !s.sparing {
-		return nil
-	}
-	spared, limit := map[uint32]bool{}, s.sparedLimitLocked()
-	for _, job := range slices.SortedFunc(maps.Keys(s.lastFetch), func(a, b uint32) int { return cmp.Compare(all[a], all[b]) }) {
-		if spared[job] = heavy[job] == 0 && s.spared+all[job] <= limit; spared[job] {
+	spared, limit := map[uint32]bool{}, min(s.sparedLimitLocked(), total/2)
+	for _, job := range jobs {
+		if spared[job] = lightFactor*float64(s.peak[job]) < float64(heavy) && s.spared+all[job] <= limit; spared[job] {
 			s.spared += all[job]
 		}
 	}

@@ -65,3 +65,31 @@ func TestASegmentIsAsOldAsItsLastWrite(t *testing.T) {
 		require.NoError(t, d.Close())
 	}
 }
+
+func TestALightJobIsSparedAmongManyAndAfterARestart(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 32 << 20, 8 << 10
+	for name, c := range map[string]struct {
+		first, jobs uint32
+		restart     bool
+	}{"eight jobs": {2, 8, false}, "forty jobs": {2, 40, false}, "copies of no job": {0, 1, false}, "a restart": {2, 1, true}} {
+		fs := vfs.NewMem()
+		d, light := mustOpen(t, fs, "/s", capacity), fresh(capacity/200/size, size)
+		require.NoError(t, put(d, Bulk, light))
+		if c.restart {
+			require.NoError(t, d.Close())
+			d = mustOpen(t, fs, "/s", capacity)
+		}
+		for range 2 * capacity / size / 80 {
+			done := make(chan error, 80)
+			for i, id := range fresh(cap(done), size) {
+				d.Put(frameOf(id), c.first+uint32(i)%c.jobs, Bulk, func(err error) { done <- err })
+			}
+			for range cap(done) {
+				require.NoError(t, <-done)
+			}
+		}
+		assert.Equal(t, len(light), present(t, d, light), name)
+		require.NoError(t, d.Close())
+	}
+}

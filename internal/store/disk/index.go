@@ -26,6 +26,7 @@ const (
 	groupedKey      = 'v' // present once the last three are made
 	keptBytesKey    = 't' // -> the size of all labelled frames
 	oldKeptBytesKey = 'k' // present until the totals of an earlier release have been made again
+	tallyPrefix     = 'j' // salt -> tallyRows
 	labelPrefix     = 'l' // name -> a copy of the label file
 	userBytesPrefix = 'u' // user -> the size of the frames that they have labelled
 	segmentPrefix   = 's' // salt -> segmentState; present once all rows are indexed
@@ -91,6 +92,8 @@ func blockKey(id block.ID) []byte {
 func segmentKey(salt uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{segmentPrefix}, salt)
 }
+
+func tallyKey(salt uint64) []byte { return binary.BigEndian.AppendUint64([]byte{tallyPrefix}, salt) }
 
 // index is a Pebble database whose first error sticks. Its methods then give
 // empty answers, so whoever acts on an absence must look at err.

@@ -23,7 +23,7 @@ const (
 	loopingScore, topScore = 2, 8
 )
 
-// loops finds the jobs that fetch their blocks again. Second copies count as one job.
+// loops finds the jobs that fetch their blocks again. Second copies that name no job count as one.
 type loops struct {
 	capacity int64
 

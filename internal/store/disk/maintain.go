@@ -83,11 +83,12 @@ func (d *Disk) borrows() bool { return d.opts.lent != nil && d.space.found > d.o
 
 // saveSegments marks sealed segments as indexed, with their state.
 func (d *Disk) saveSegments() {
-	states := d.space.takeDirty()
+	states, tallies := d.space.takeDirty()
 	d.edit(func(x *index) {
 		x.write(func(b *pebble.Batch) {
 			for salt, state := range states {
 				_ = b.Set(segmentKey(salt), state.encode(), nil)
+				_ = b.Set(tallyKey(salt), tallies[salt], nil)
 			}
 		})
 	})

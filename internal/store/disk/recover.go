@@ -131,6 +131,7 @@ func (d *Disk) loadIndex(fs vfs.FS) (*index, error) {
 				d.noteDamage(seg.name(), io.ErrUnexpectedEOF)
 			}
 			d.space.restore(seg, state, nil)
+			x.get(tallyKey(seg.salt), func(saved []byte) { d.space.restoreTally(seg, saved) })
 		} else if added >= cmp.Or(d.opts.promptRows, promptRows) || size > promptScan && d.space.writerOf(seg) != nil {
 			d.space.restore(seg, segmentState{pool: pool}, ErrIndexing)
 			putOff = true
@@ -171,7 +172,8 @@ func (d *Disk) indexSegment(x *index, seg *segment) (added int) {
 		d.noteDamage(seg.name(), err)
 		err = nil
 	}
-	state := segmentState{}
+	state, now := segmentState{}, time.Now().Unix()
+	var jobs []tallyRow
 	state.pool, _ = d.space.describe(seg)
 	for some := range slices.Chunk(rows, maxBatchRows) {
 		var seen []sighting
@@ -180,6 +182,7 @@ func (d *Disk) indexSegment(x *index, seg *segment) (added int) {
 			state.records += saltSize + int64(r.length)
 			old := x.sight(r.id)
 			at := seg.locationOf(r, old.at.use)
+			jobs = append(jobs, tallyRow{at.use.Job, saltSize + int64(r.length), now})
 			if at == old.at {
 				continue
 			} else if d.space.segment(old.at.salt) != nil {
@@ -207,5 +210,7 @@ func (d *Disk) indexSegment(x *index, seg *segment) (added int) {
 		x.set(segmentKey(seg.salt), state.encode())
 	}
 	d.space.restore(seg, state, err)
+	d.space.adoptTally(seg, jobs)
+	d.space.touch(seg)
 	return added
 }

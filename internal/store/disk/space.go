@@ -15,6 +15,7 @@ type space struct {
 	segmentSize int64
 	found       int64         // the segments' bytes at Open
 	wake        chan struct{} // tells the evictor to look
+	queued      atomic.Int64  // bytes that Put has taken, and has yet to answer for
 	someUnread  atomic.Bool
 	regrouping  atomic.Bool // see Set.Grouped
 
@@ -36,8 +37,8 @@ type space struct {
 	passes int   // passing segments evicted in a row
 
 	lastFetch map[uint32]time.Time // by job, for the last lightGrace
-	sparing   bool                 // what sparedJobs last decided
-	spared    int64                // the light jobs' bytes then
+	peak      tally                // the most that each of those has had on probation
+	spared    int64                // the light jobs' bytes, as sparedJobs last found them
 
 	reviewed int64 // bytes of marked segments looked at during an overflow
 	shedding bool  // see overflowLocked
@@ -48,7 +49,7 @@ func (s *space) init(capacity int64) {
 	s.segmentSize = min(max(capacity/128, 512<<10), 1<<30)
 	s.wake = make(chan struct{}, 1)
 	s.dirty = map[*segment]bool{}
-	s.lastFetch = map[uint32]time.Time{}
+	s.lastFetch, s.peak = map[uint32]time.Time{}, tally{}
 	s.freed.L = &s.mu
 }
 
@@ -166,7 +167,7 @@ func (s *space) grow(seg *segment, n int) {
 func (s *space) sealed(seg *segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.writer, seg.filled = nil, seg.filled.over(seg.size/tallyFraction)
+	seg.writer, seg.filled = nil, seg.filled.sample(seg.records)
 	s.dirty[seg] = true
 }
 
@@ -181,13 +182,15 @@ func (s *space) remove(seg *segment, evicted int64) {
 	s.freed.Broadcast()
 }
 
-// requeue makes a sealed segment the newest of a pool. Its tally goes, since one
-// that the index contradicts could have every segment spared for ever.
-func (s *space) requeue(seg *segment, to pool) {
+// requeue makes a sealed segment the newest of a pool. Unless nil, filled replaces its tally,
+// since one that the index contradicts could have every segment spared for ever.
+func (s *space) requeue(seg *segment, to pool, filled tally) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.renewLocked(seg) {
-		seg.filled, seg.passing = nil, false
+		if seg.passing = false; filled != nil {
+			seg.filled = filled.sample(seg.records)
+		}
 		s.moveLocked(seg, to)
 		s.dirty[seg] = true
 	}
@@ -278,18 +281,24 @@ func (s *space) whyUnread(seg *segment) error {
 	return seg.unread
 }
 
-// takeDirty returns, by salt, the sealed segments that have changed.
-func (s *space) takeDirty() map[uint64]segmentState {
+// takeDirty returns, by salt, the sealed segments that have changed, and their tallies.
+func (s *space) takeDirty() (states map[uint64]segmentState, tallies map[uint64][]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	states := map[uint64]segmentState{}
+	states, tallies = map[uint64]segmentState{}, map[uint64][]byte{}
 	for seg := range s.dirty {
 		if seg.writer == nil && seg.unread == nil {
-			states[seg.salt] = seg.segmentState
+			states[seg.salt], tallies[seg.salt] = seg.segmentState, s.encodeTallyLocked(seg.filled)
 		}
 	}
 	clear(s.dirty)
-	return states
+	return states, tallies
+}
+
+func (s *space) touch(seg *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dirty[seg] = true
 }
 
 // survey takes in the size of the other files, and the file system's free

@@ -51,7 +51,7 @@ func (s *space) hasSpare(n int64) bool {
 }
 
 // roomy reports whether the disk has more room than eviction ever leaves.
-func (s *space) roomy() bool { return s.hasSpare(2 * s.segmentSize) }
+func (s *space) roomy() bool { return s.hasSpare(2*s.segmentSize + s.queued.Load()) }
 
 func (s *space) nextToThin() *segment {
 	s.mu.Lock()

@@ -58,11 +58,15 @@ type write struct {
 
 // Put stores a frame, and calls done once it is synced and can be found, or has
 // failed. It doesn't block: callers bound what they have outstanding. Done runs
-// on a writer's goroutine, so it must be brief.
+// on a writer's goroutine, so it must be brief. The frame isn't touched after that.
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
 	// Of the frames without a job, only second copies may pass. The others must last until they are labelled.
 	passing := (job != 0 || p == Spare) && d.space.loops.note(job, frame.ID(), len(frame)) && !d.space.roomy()
-	d.queue(write{frame: frame, use: Use{Job: job}, done: done}, p, passing)
+	d.space.queued.Add(int64(len(frame)))
+	d.queue(write{frame: frame, use: Use{Job: job}, done: func(err error) {
+		d.space.queued.Add(-int64(len(frame)))
+		done(err)
+	}}, p, passing)
 }
 
 // putIfRoom is Set.PutIfRoom, and may go that far over the mark at which eviction starts.
@@ -120,13 +124,13 @@ type writer struct {
 	pool    pool
 	urgent  bool // its batches are mostly of a few pages
 	passing bool
+	buf     []byte // of whoever has a batch under way, which is one at a time
 
 	mu     sync.Mutex
 	seg    *segment // nil between segments
 	file   vfs.File
 	offset int64
 	rows   []row
-	buf    []byte
 }
 
 func (w *writer) serve(l *lane) {
@@ -136,7 +140,11 @@ func (w *writer) serve(l *lane) {
 			return
 		}
 		started := time.Now()
+		staging := w.stage(batch) // A batch that stalls is answered early, and its callers then reuse their frames.
 		w.d.watched(l, batch, func() error {
+			if staging != nil {
+				return staging
+			}
 			err := w.admit(batch)
 			for try := 0; full(err) && try < fullRetries; try++ {
 				w.d.survey(true)
@@ -150,7 +158,7 @@ func (w *writer) serve(l *lane) {
 	}
 }
 
-// admit appends a batch of new frames once there is room for it.
+// admit commits a staged batch of new frames once there is room for it.
 func (w *writer) admit(batch []write) error {
 	if w.d.ctx.Err() != nil {
 		return ErrClosed
@@ -162,7 +170,7 @@ func (w *writer) admit(batch []write) error {
 		err = w.d.space.reserve(size)
 	}
 	if err == nil {
-		err = w.append(batch)
+		err = w.commit(batch)
 		w.d.space.unreserve(size)
 	}
 	if err != nil {
@@ -181,9 +189,31 @@ func batchSize(batch []write) (n int) {
 	return alignUp(n)
 }
 
-// append writes, syncs and indexes a batch. After an error the segment is never
-// written again, since a second sync could report success for lost pages.
 func (w *writer) append(batch []write) error {
+	if err := w.stage(batch); err != nil {
+		return err
+	}
+	return w.commit(batch)
+}
+
+// stage moves the batch's frames to where commit writes them from. It waits for nothing.
+func (w *writer) stage(batch []write) error {
+	if w.buf == nil {
+		if err := w.allocate(); err != nil {
+			return err
+		}
+	}
+	buf := w.buf
+	for i, wr := range batch {
+		buf = append(buf[:len(buf)+saltSize], wr.frame...)
+		batch[i].frame = buf[len(buf)-len(wr.frame):]
+	}
+	return nil
+}
+
+// commit writes, syncs and indexes a staged batch. After an error the segment is never
+// written again, since a second sync could report success for lost pages.
+func (w *writer) commit(batch []write) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	size := batchSize(batch)
@@ -195,16 +225,11 @@ func (w *writer) append(batch []write) error {
 			return err
 		}
 	}
-	if w.buf == nil {
-		if err := w.allocateLocked(); err != nil {
-			return err
-		}
-	}
 	buf, rows := w.buf, w.rows
 	for _, wr := range batch {
 		buf = binary.BigEndian.AppendUint64(buf, w.seg.salt)
 		rows = append(rows, row{wr.frame.ID(), uint32(w.offset) + uint32(len(buf)), uint32(len(wr.frame))})
-		buf = append(buf, wr.frame...)
+		buf = buf[:len(buf)+len(wr.frame)]
 	}
 	clear(buf[len(buf):size])
 	if err := w.writeLocked(buf[:size]); err != nil {
@@ -243,7 +268,7 @@ func (d *Disk) noteReplaced(moves []relocation) {
 	}
 }
 
-func (w *writer) allocateLocked() (err error) {
+func (w *writer) allocate() (err error) {
 	if limit := w.d.batchLimit(); w.urgent || limit < hugePage {
 		w.buf = alignedBuffer(limit)
 		return nil

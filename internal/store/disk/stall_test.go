@@ -1,0 +1,32 @@
+package disk
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAStalledWriteLeavesItsCallersBufferAlone(t *testing.T) {
+	t.Parallel()
+	gate, ids := make(chan struct{}), fresh(2, 1000)
+	d := mustOpen(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, segmentSuffix) {
+			<-gate
+		}
+		return nil
+	})), "/s", MinCapacity)
+	defer d.Close()
+	buffer, done := frameOf(ids[0]), make(chan error)
+	d.Put(buffer, 1, Bulk, func(err error) { done <- err })
+	assert.ErrorIs(t, <-done, errStuck)
+	copy(buffer, frameOf(ids[1])[:500])
+	close(gate)
+	require.Eventually(t, func() bool { return !d.Lacks(ids[0]) || !d.Lacks(ids[1]) }, time.Minute, time.Millisecond)
+	assert.True(t, d.Lacks(ids[1]))
+	assert.Equal(t, 1, present(t, d, ids))
+}
