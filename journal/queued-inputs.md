@@ -15,3 +15,11 @@ None but the last was built. The sweep already reads waiting jobs' variables. It
 A failed warm releases the job too: a hint may only cost time, and a held job has no log to say why. An administrator's hold stays, unless it comes between the sweep's look and its release.
 
 Turns are taken in the sweep. Warms that one user starts by hand still share the link.
+
+## Later finds
+
+- **Eight seats.** At most eight users' warms ran at once, to bound memory. With ten users waiting for the link, another's job stayed held though its input was hydrated. The seats are gone.
+  Memory now follows the number of users with a warm under way: by the code, up to 32 MiB of listings and two bitmaps of inodes each. Giving up a seat every minute would keep the old bound, but each warm would start its walk again.
+- **A hold that wasn't for the warm.** A job submitted without `--hold` got no warning, and a later `scontrol hold` was lifted. The plug-in now asks sbatch's own options, warns, and tells the sweep by a variable.
+  That uses two symbols which sbatch exports and doesn't promise; without them it behaves as before. It was run only on Slurm 22.05. The sweep's first sight of a job would have been a guess.
+  Slurm has one hold for a user, so a job that was submitted with `--hold` can't also be held for another reason until its warm has ended.

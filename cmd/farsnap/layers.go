@@ -141,7 +141,10 @@ func saveLayerCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		r := &pb.LayerRequest{Id: args[0]}
 		cfg, err := loadConfig()
-		if err == nil && cmd.Flags().Changed("to") {
+		if _, missing := os.Stat(*to); err == nil && *to != "" && missing != nil && os.Geteuid() == 0 {
+			*to, err = abspath.Of(*to) // The copy makes it, as the layer's user.
+			r.Keep = []byte(*to)
+		} else if err == nil && cmd.Flags().Changed("to") {
 			r.Keep, err = makeKept("--to", *to)
 		}
 		if err != nil {

@@ -36,9 +36,9 @@ SPANK_PLUGIN(farsnap, 1)
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
 #define SEEN "SLURM_FARSNAP_SEEN"
+#define UNHELD "SLURM_FARSNAP_UNHELD" /* tells the sweep that a job's hold came later, and isn't for its warm */
 #define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has ended */
 #define UNSAVED "farsnap:unsaved" /* likewise, of one whose writes couldn't be copied out */
-#define KEEP_NOTHING "/dev/null" /* the value of a bare --farsnap-writable */
 
 #define MAX_COMPONENTS 128 /* Slurm's limit for a heterogeneous job */
 
@@ -48,7 +48,13 @@ SPANK_PLUGIN(farsnap, 1)
 
 enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, WARM, FLAGS };
 
+static const char keep_nothing[] = "/dev/null"; /* the value of a bare --farsnap-writable */
+
 extern slurm_conf_t slurm_conf;
+
+/* SPANK has no way to read sbatch's own options, but sbatch exports what cli_filter plug-ins use for that. They are weak, since no installed header promises them. */
+extern struct slurm_opt opt __attribute__((weak));
+extern bool slurm_option_isset(struct slurm_opt *, const char *name) __attribute__((weak));
 
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
@@ -103,10 +109,22 @@ static int on_command_line(const char *value)
 	return 0;
 }
 
+/* A flag without a value has no such pointer. It was typed if getopt has just passed it, or a shortening of it, there. */
+static int is_typed_bare(int which)
+{
+	int count = 0;
+
+	while (arguments[count])
+		count++;
+	const char *last = optind > 1 && optind <= count ? arguments[optind - 1] : "";
+
+	return !strncmp(last, "--farsnap-", 10) && !strncmp(last + 2, flags[which].name, strlen(last + 2));
+}
+
 /* The command line overrides a script, as with Slurm's own options. Two values in one place are an error. */
 static int refuse_repeat(int which, const char *value)
 {
-	int typed = on_command_line(value);
+	int typed = value == keep_nothing ? is_typed_bare(which) : on_command_line(value);
 	const char *earlier = given[typed][which], *scripts = given[0][which];
 
 	if (earlier && strcmp(earlier, value)) {
@@ -129,12 +147,14 @@ static int take_writable(const char *dir)
 		slurm_error("farsnap: --farsnap-writable= is empty or too long; check the variable that it comes from");
 		return -1;
 	}
-	if (*dir == '~') {
-		slurm_error("farsnap: --farsnap-writable: nothing expands ~ there; write the whole path");
+	if (*dir == '~' || *dir == '$' || strstr(dir, "/$")) {
+		slurm_error("farsnap: --farsnap-writable: nothing expands ~ or $ there; write the whole path");
 		return -1;
 	}
 	if (refuse_repeat(WRITABLE, dir) || (*dir != '/' && !getcwd(here, sizeof(here))))
 		return -1;
+	if (dir == keep_nothing && !given[0][WRITABLE_REBASE]) /* An inherited one was for an inherited directory. */
+		unsetenv(variables[WRITABLE_REBASE]);
 	snprintf(path, sizeof(path), "%s%s%s", here, *here ? "/" : "", dir);
 	return setenv(variables[WRITABLE], path, 1);
 }
@@ -167,7 +187,7 @@ static int take_flag(int which, const char *value, int remote)
 	if (which == SUBTREE || which == WARM)
 		return take_path(which, value);
 	if (which == WRITABLE)
-		return take_writable(value ?: KEEP_NOTHING);
+		return take_writable(value ?: keep_nothing);
 	if (which == LOOK_AHEAD || which == WRITABLE_REBASE)
 		value = "1";
 	return *value && !refuse_repeat(which, value) ? setenv(variables[which], value, 1) : -1;
@@ -268,7 +288,7 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 			setenv(name, value, 1);
 		else
 			spank_setenv(sp, name, value, 1);
-		keeps_writes |= !strcmp(name, variables[WRITABLE]) && strcmp(value, KEEP_NOTHING);
+		keeps_writes |= !strcmp(name, variables[WRITABLE]) && strcmp(value, keep_nothing);
 	}
 	posix_spawn_file_actions_destroy(&files);
 	for (int i = 0; i < 3; i++)
@@ -304,24 +324,31 @@ static void *relay_advice(void *pipe)
 	return NULL;
 }
 
+/* The thread takes none of slurmstepd's signals. */
+static int start_thread(void *(*work)(void *), long argument)
+{
+	sigset_t all, old;
+	pthread_t thread;
+
+	sigfillset(&all);
+	pthread_sigmask(SIG_SETMASK, &all, &old);
+	int error = pthread_create(&thread, NULL, work, (void *)argument) ?: pthread_detach(thread);
+
+	pthread_sigmask(SIG_SETMASK, &old, NULL);
+	return error;
+}
+
 /* This comes before the step's namespace, so that the thread shares nothing with it. */
 static void open_advice(void)
 {
 	int ends[2];
-	sigset_t all, old;
-	pthread_t relay;
 
 	if (pipe2(ends, O_CLOEXEC))
 		return;
-	sigfillset(&all);
-	pthread_sigmask(SIG_SETMASK, &all, &old);
-	if (pthread_create(&relay, NULL, relay_advice, (void *)(long)ends[0])) {
+	if (start_thread(relay_advice, ends[0]))
 		close(ends[0]);
-	} else {
-		pthread_detach(relay);
+	else
 		advice = fcntl(ends[1], F_DUPFD_CLOEXEC, WATCH_FD + 1); /* clear of those that run() fills */
-	}
-	pthread_sigmask(SIG_SETMASK, &old, NULL);
 	close(ends[1]);
 }
 
@@ -398,10 +425,31 @@ int slurm_spank_init(spank_t sp, int, char **)
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR) {
 		forget_replayed_flags();
 		unsetenv(variables[WARM]); /* No job inherits that, since it would lift its hold. */
+		unsetenv(UNHELD);
 	}
 	for (int i = 0; i < FLAGS; i++)
 		spank_option_register(sp, &flags[i]);
 	return 0;
+}
+
+/* A heterogeneous job is held if any component is. In doubt, a job counts as held, or it might stay so. */
+static int note_hold(void)
+{
+	static int components;
+	int first = !components++;
+
+	if (!getenv(variables[WARM]) || !&opt || !slurm_option_isset)
+		return unsetenv(UNHELD);
+	if (slurm_option_isset(&opt, "export-file")) {
+		slurm_error("farsnap: --export-file hides --farsnap-warm from the sweep; use --export, or run `farsnap warm` first");
+		return -1;
+	}
+	if (slurm_option_isset(&opt, "hold"))
+		return unsetenv(UNHELD);
+	if (!first)
+		return 0;
+	slurm_info("farsnap: the job may start before --farsnap-warm has fetched its inputs; add --hold to make it wait");
+	return setenv(UNHELD, "1", 1);
 }
 
 /*
@@ -477,7 +525,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	uint32_t step;
 
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
-		return refuse_bad_flags(sp, argc, argv) ?: submit_flags(sp);
+		return refuse_bad_flags(sp, argc, argv) ?: note_hold() ?: submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	spank_unsetenv(sp, SEEN);
@@ -583,6 +631,29 @@ static void save_writes(spank_t sp, int last, int argc, char **argv)
 		fail_job();
 }
 
+static void *reap_group(void *group)
+{
+	for (;;)
+		if (waitpid(-(long)group, NULL, WNOHANG) <= 0)
+			usleep(50000);
+	return NULL;
+}
+
+/*
+ * After its last task, slurmstepd reaps no more of the orphans that we have it adopt. With proctrack/pgid it would
+ * wait for their zombies to leave the step's process group, whose id is that of the first task, and drain the node.
+ */
+static void reap_orphans(spank_t sp, int last)
+{
+	static pid_t first;
+	int task = -1;
+
+	if (!spank_get_item(sp, S_TASK_ID, &task) && !task)
+		spank_get_item(sp, S_TASK_PID, &first);
+	if (last && first > 1 && start_thread(reap_group, first))
+		slurm_error("farsnap: can't reap the step's orphans");
+}
+
 /*
  * Slurm has yet to report the task's status. The watcher takes a look, and answers with
  * a NUL, or with the reason why it has ended the job. After the last task on the step's first
@@ -597,6 +668,7 @@ int slurm_spank_task_exit(spank_t sp, int argc, char **argv)
 	spank_get_item(sp, S_JOB_LOCAL_TASK_COUNT, &tasks);
 	spank_get_item(sp, S_JOB_NODEID, &node);
 	send(watch, ++ended == tasks && !node ? "\1" : "", 1, MSG_NOSIGNAL);
+	reap_orphans(sp, ended == tasks);
 	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason) {
 		fail_job();
 		slurm_error("farsnap: %s", reason);
@@ -621,8 +693,11 @@ static int was_ended(uint32_t id, const char *mark)
 	if (slurm_load_job(&jobs, id, SHOW_ALL))
 		return 0; /* No task that has lost its view ends while the controller is down. */
 	for (slurm_job_info_t *job = jobs->job_array; job < jobs->job_array + jobs->record_count; job++)
-		lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) > JOB_COMPLETE &&
-			job->admin_comment && strstr(job->admin_comment, mark);
+		if (job->job_id == id && job->het_job_id && job->het_job_id != id)
+			lost |= was_ended(job->het_job_id, mark); /* srun may name any component, and only the first lists all. */
+		else
+			lost |= (job->job_id == id || job->het_job_id == id) && (job->job_state & JOB_STATE_BASE) > JOB_COMPLETE &&
+				job->admin_comment && strstr(job->admin_comment, mark);
 	slurm_free_job_info_msg(jobs);
 	return lost;
 }

@@ -31,6 +31,8 @@ type Writable struct {
 	Rebase bool   `protobuf:"varint,3,opt,name=rebase,proto3" json:"rebase,omitempty"` // the directory may have been kept over another snapshot
 	// From a scheduler: the job's steps share the layer, which lasts as long as this file.
 	JobFile       string `protobuf:"bytes,4,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"`
+	Run           string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`      // tells this run of the job from all others, and is the same on all of its nodes
+	Nodes         int32  `protobuf:"varint,6,opt,name=nodes,proto3" json:"nodes,omitempty"` // how many those are
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,11 +95,28 @@ func (x *Writable) GetJobFile() string {
 	return ""
 }
 
+func (x *Writable) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Writable) GetNodes() int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
 type LayerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	JobFile       string                 `protobuf:"bytes,2,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"` // in place of the id
-	Keep          []byte                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`                      // for Rescue: another directory, which comes with the call
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	JobFile        string                 `protobuf:"bytes,2,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"`                         // in place of the id
+	Keep           []byte                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`                                              // for Rescue: another directory, which comes with the call
+	EndedUnixNanos int64                  `protobuf:"varint,4,opt,name=ended_unix_nanos,json=endedUnixNanos,proto3" json:"ended_unix_nanos,omitempty"` // for Save and End: when the step or job ended, if not just now
+	// For those too: the call returns a failure once the copy has made no progress for so long. The copy goes on.
+	PatienceNanos int64 `protobuf:"varint,5,opt,name=patience_nanos,json=patienceNanos,proto3" json:"patience_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +170,20 @@ func (x *LayerRequest) GetKeep() []byte {
 		return x.Keep
 	}
 	return nil
+}
+
+func (x *LayerRequest) GetEndedUnixNanos() int64 {
+	if x != nil {
+		return x.EndedUnixNanos
+	}
+	return 0
+}
+
+func (x *LayerRequest) GetPatienceNanos() int64 {
+	if x != nil {
+		return x.PatienceNanos
+	}
+	return 0
 }
 
 type Layer struct {
@@ -310,16 +343,20 @@ var File_farsnap_v3_layers_proto protoreflect.FileDescriptor
 const file_farsnap_v3_layers_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v3/layers.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"e\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\x8d\x01\n" +
 	"\bWritable\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\fR\x04keep\x12\x16\n" +
 	"\x06rebase\x18\x03 \x01(\bR\x06rebase\x12\x19\n" +
-	"\bjob_file\x18\x04 \x01(\tR\ajobFile\"M\n" +
+	"\bjob_file\x18\x04 \x01(\tR\ajobFile\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\x12\x14\n" +
+	"\x05nodes\x18\x06 \x01(\x05R\x05nodes\"\x9e\x01\n" +
 	"\fLayerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bjob_file\x18\x02 \x01(\tR\ajobFile\x12\x12\n" +
-	"\x04keep\x18\x03 \x01(\fR\x04keep\"\xd4\x01\n" +
+	"\x04keep\x18\x03 \x01(\fR\x04keep\x12(\n" +
+	"\x10ended_unix_nanos\x18\x04 \x01(\x03R\x0eendedUnixNanos\x12%\n" +
+	"\x0epatience_nanos\x18\x05 \x01(\x03R\rpatienceNanos\"\xd4\x01\n" +
 	"\x05Layer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path"
 	"time"
 
@@ -31,9 +32,9 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 		return "", errors.New("the directory that keeps the writes needs an absolute path of under 4096 bytes")
 	}
 	snapshot := m.Pin.Snapshot.Tree()
-	request := layer.Request{Lower: top, Rebase: w.Rebase, Spec: layer.Spec{
+	request := layer.Request{Nodes: int(w.Nodes), Rebase: w.Rebase, Spec: layer.Spec{
 		UID: caller.UID, GIDs: caller.GIDs, View: m.id, Size: w.Size, Since: time.Now(), Process: u.Process, JobFile: w.JobFile, Keep: w.Keep,
-		Base: layer.Base{Snapshot: snapshot.UUID, Number: snapshot.Number, Subtree: m.Pin.Subtree},
+		Lower: top, Run: w.Run, Base: layer.Base{Snapshot: snapshot.UUID, Number: snapshot.Number, Subtree: m.Pin.Subtree},
 	}}
 	if len(w.Keep) > 0 && r.Borrower == nil {
 		if request.Proof = caller.Conn.Take(); request.Proof == nil {
@@ -41,7 +42,7 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 		}
 		defer request.Proof.Close()
 	}
-	if w.JobFile != "" {
+	if w.JobFile != "" || len(w.Keep) > 0 && !u.Shell { // An idle shell's view must be free to end.
 		request.Hold = func(id string) error { return a.holdFor(id, m, u) }
 	}
 	u.layer, top, err = a.layers.Join(ctx, request)
@@ -50,7 +51,7 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 
 var errNoKept = errors.New("the directory that keeps the writes didn't come with the call")
 
-// holdFor keeps a view between a job's steps, by a use that has the id of the job's layer.
+// holdFor keeps a view between a job's steps and until its writes are compared with it, by a use that has the id of the job's layer.
 // Its process is the machine's first, so only releaseHold ends it.
 func (a *agent) holdFor(id string, m *mounted, step *use) error {
 	first, err := local.FindProcess(1)
@@ -101,7 +102,7 @@ func (s layerService) Rescue(ctx context.Context, r *pb.LayerRequest) (*pb.Layer
 	caller := local.CallerOf(ctx)
 	proof := caller.Conn.Take()
 	defer proof.Close()
-	if len(r.Keep) > 0 && proof == nil {
+	if len(r.Keep) > 0 && proof == nil && caller.UID != 0 {
 		return nil, errNoKept
 	}
 	return s.layers.Rescue(caller.UID, r, proof)
@@ -117,7 +118,9 @@ func (c *Client) GiveKept(path []byte) error {
 		return nil
 	}
 	dir, err := mounts.OpenDir(string(path))
-	c.socket.Give(dir)
+	if err == nil {
+		c.socket.Give(dir)
+	}
 	return err
 }
 
@@ -127,7 +130,8 @@ func CallLayers[Request, Reply any](ctx context.Context, cfg *config.Config,
 ) (reply Reply, err error) {
 	err = CallPastRestart(ctx, cfg, func(c *Client) (err error) {
 		request, _ := any(r).(*pb.LayerRequest)
-		if err := c.GiveKept(request.GetKeep()); err != nil {
+		// Root leaves a new directory for the layer's user to make.
+		if err := c.GiveKept(request.GetKeep()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		reply, err = method(pb.NewLayersClient(c.conn), ctx, r)

@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -165,6 +168,43 @@ func TestKeptWrites(t *testing.T) {
 		require.Zero(t, slow.wait(t))
 		assert.Equal(t, "1\n2", ok(t, r.job("cat alice/a alice/b", keep)))
 	})
+	t.Run("an old removal takes no other job's file", func(t *testing.T) {
+		keep := "--writable=" + r.home + "/removed"
+		ok(t, r.job("rm alice/f", keep))
+		slow := r.startToGate(t, "rm alice/old/f; GATE", keep)
+		ok(t, r.job("echo result >alice/f", keep))
+		r.openGate(t)
+		require.Zero(t, slow.wait(t))
+		assert.Equal(t, "result", ok(t, r.job("cat alice/f; ls alice/old", keep)))
+	})
+	t.Run("a directory that a job left alone undoes no other job's work", func(t *testing.T) {
+		keep := "--writable=" + r.home + "/alone"
+		ok(t, r.job("cd alice; mkdir -p packed/d removed closed/d; touch closed/d/log", keep))
+		slow := r.startToGate(t, "echo slow >alice/closed/d/log; GATE", keep)
+		ok(t, r.job("cd alice; rm -r packed removed; echo result >packed; chmod 700 closed", keep))
+		r.openGate(t)
+		require.Zero(t, slow.wait(t))
+		assert.Equal(t, "result\nslow\n700", ok(t, r.job("cd alice; cat packed closed/d/log; stat -c %a closed; [ ! -e removed ]", keep)))
+	})
+	t.Run("a read-only directory stays removed", func(t *testing.T) {
+		keep := "--writable=" + r.home + "/thawed"
+		ok(t, r.job("chmod u+w alice/frozen; rm -r alice/frozen", keep))
+		assert.Equal(t, "f\nold", ok(t, r.job("ls alice", keep)))
+	})
+	t.Run("a hard link outlasts its directory's name", func(t *testing.T) {
+		keep := "--writable=" + r.home + "/linked"
+		ok(t, r.job("cd alice; mkdir d; touch a; ln a d/a; ln a z", keep))
+		ok(t, r.job("mv alice/d alice/e", keep))
+		assert.Equal(t, "new\nnew", ok(t, r.job("cd alice; echo new >e/a; cat a z", keep)))
+	})
+	t.Run("a copy to FUSE is synced", func(t *testing.T) {
+		at, server := mountSyncWatcher(t)
+		ok(t, r.job("mkdir alice/out; seq 1000 | tee alice/out/a >alice/f", "--writable="+at))
+		assert.FileExists(t, at+"/alice/out/a")
+		for node, change := range server.unsynced.Range {
+			t.Errorf("the layer has gone, and node %d has an unsynced %s", node, change)
+		}
+	})
 	t.Run("it gives no rights", func(t *testing.T) {
 		keep := "--writable=" + r.home + "/planted"
 		refused(t, r.job("echo more >>bob/drop; touch alice/new", keep), "you may not read (1)")
@@ -222,6 +262,50 @@ func TestKeptWrites(t *testing.T) {
 		ok(t, r.job("true", keep))
 	})
 	r.awaitNoLayer(t)
+}
+
+// syncWatcher is a FUSE server that knows what one with a cache of its own would lose in a power cut.
+type syncWatcher struct {
+	fuse.RawFileSystem
+	unsynced sync.Map // of a node to its last change
+}
+
+func mountSyncWatcher(t *testing.T) (at string, w *syncWatcher) {
+	top, err := fs.NewLoopbackRoot(emptyDir(t, alice))
+	require.NoError(t, err)
+	at, w = emptyDir(t, alice), &syncWatcher{RawFileSystem: fs.NewNodeFS(top, &fs.Options{})}
+	server, err := fuse.NewServer(w, at, &fuse.MountOptions{AllowOther: true, DirectMountStrict: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH})
+	require.NoError(t, err)
+	go server.Serve()
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(at, unix.MNT_FORCE|unix.MNT_DETACH)) })
+	require.NoError(t, server.WaitMount())
+	return at, w
+}
+
+func (w *syncWatcher) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
+	if host, _ := os.Hostname(); string(data[0]) != host { // The mark of a copy under way needs only its name.
+		w.unsynced.Store(in.NodeId, "write")
+	}
+	return w.RawFileSystem.Writev(cancel, in, data)
+}
+
+func (w *syncWatcher) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	w.unsynced.Store(in.NodeId, "directory "+name)
+	return w.RawFileSystem.Mkdir(cancel, in, name, out)
+}
+
+func (w *syncWatcher) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	w.unsynced.Store(in.Newdir, "name "+to)
+	return w.RawFileSystem.Rename(cancel, in, from, to)
+}
+
+func (w *syncWatcher) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	w.unsynced.Delete(in.NodeId)
+	return fuse.OK
+}
+
+func (w *syncWatcher) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return w.Fsync(cancel, in)
 }
 
 func TestLayersAndKills(t *testing.T) {

@@ -40,7 +40,7 @@ func (j *Job) endLayer() error {
 			fmt.Fprintf(os.Stderr, "farsnap: waiting for the agent to copy the job's writes to %q\n", j.keep)
 		}).Stop()
 	}
-	request := &pb.LayerRequest{Id: j.grant.Layer}
+	request := &pb.LayerRequest{Id: j.grant.Layer, EndedUnixNanos: time.Now().UnixNano()}
 	report, err := agent.CallLayers(ctx, j.cfg, pb.LayersClient.End, request)
 	for errors.Is(err, unix.ECONNREFUSED) && ctx.Err() == nil { // Like a read, this waits for the next agent.
 		report, err = agent.CallLayers(ctx, j.cfg, pb.LayersClient.End, request)

@@ -1,34 +1,91 @@
 package layer
 
 import (
-	"os"
-	"time"
-
 	"github.com/google/uuid"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
 )
 
-// baseline is the upper directory as it was at the last copy to or from a kept directory.
+// baseline is the upper directory as it was last seen, and what the kept directory still lacks of it.
 // All that is here runs in a task whose working directory is the layer's.
 type baseline struct {
-	kept   uuid.UUID
+	origin
 	stamps map[string]stamp
 }
 
-// stamp changes whenever an entry does. A job can't set any part of it.
-type stamp struct {
-	Ino   uint64 `json:"ino"`
-	Ctime int64  `json:"ctime_nanos"`
-	IsDir bool   `json:"dir,omitzero"`
+// origin is the state of a kept directory that a layer started from.
+type origin struct {
+	Kept  uuid.UUID `json:"kept"`
+	Saves uint64    `json:"saves,omitzero"`
 }
 
-func stampOf(e entry) stamp { return stamp{e.Stat.Ino, e.Stat.Ctim.Nano(), e.Mode.IsDir()} }
+// due says why a path has to be copied out. A greater one includes the lesser.
+type due uint8
+
+const (
+	notDue due = iota
+	// incidental is a directory's time, or another name of a file that has a new one. It yields to any other layer's change.
+	incidental
+	// doubted may be a change or a mere copy-up, since the view wasn't there to tell.
+	doubted
+	changed
+)
+
+// stamp is what is known of one path.
+type stamp struct {
+	// While these two stay the same, so does a file. A job can't set them. Ctime is 0 if a write may have been under way.
+	Ino   uint64 `json:"ino,omitzero"`
+	Ctime int64  `json:"ctime_nanos,omitzero"`
+	IsDir bool   `json:"dir,omitzero"`
+	look
+	Digest []byte `json:"digest,omitempty"` // of a file that was copied in
+
+	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
+	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.
+	Covers bool `json:"covers,omitzero"` // The snapshot has that path too.
+	Hides  bool `json:"hides,omitzero"`  // Nothing of the snapshot shows at or below it.
+	Unsure bool `json:"unsure,omitzero"` // It hides, but the snapshot may have nothing there.
+
+	Due    due  `json:"due,omitzero"`
+	Clears bool `json:"clears,omitzero"` // That it hides is a part of what is due.
+	Own    bool `json:"own,omitzero"`    // An earlier copy has saved it as this job's change.
+}
+
+// look is what a copy keeps of an entry, but for its contents. Format 1 has none.
+type look struct {
+	Mode  uint32   `json:"mode,omitzero"`
+	GID   uint32   `json:"gid,omitzero"`
+	ACL   uint64   `json:"acl,omitzero"`
+	Size  int64    `json:"size,omitzero"`
+	Mtime [2]int64 `json:"mtime,omitzero"`
+}
+
+func lookOf(e entry) look {
+	l := look{Mode: e.Stat.Mode, GID: e.Stat.Gid, Mtime: [2]int64{e.Stat.Mtim.Sec, e.Stat.Mtim.Nsec}}
+	if !e.Mode.IsDir() {
+		l.Size = e.Stat.Size
+	}
+	if e.ACL != nil {
+		l.ACL = xxh3.Hash(e.ACL)
+	}
+	return l
+}
+
+// dueSince compares a directory with what it was.
+func (l look) dueSince(was look) due {
+	if l == was {
+		return notDue
+	} else if l.Mtime = was.Mtime; l == was {
+		return incidental
+	}
+	return changed
+}
 
 // storedBaseline has paths as bytes, since they needn't be UTF-8.
 type storedBaseline struct {
-	Kept    uuid.UUID     `json:"kept"`
+	origin
 	Entries []storedStamp `json:"entries"`
 }
 
@@ -39,8 +96,8 @@ type storedStamp struct {
 
 func loadBaseline() (baseline, error) {
 	var stored storedBaseline
-	err := durable.Load(baselineFile, format, &stored)
-	b := baseline{stored.Kept, map[string]stamp{}}
+	err := durable.LoadSince(baselineFile, 1, format, &stored)
+	b := baseline{stored.origin, map[string]stamp{}}
 	for _, e := range stored.Entries {
 		b.stamps[string(e.Path)] = e.stamp
 	}
@@ -56,7 +113,7 @@ func (b baseline) save() error {
 }
 
 func (b baseline) write() error {
-	stored := storedBaseline{Kept: b.kept}
+	stored := storedBaseline{origin: b.origin}
 	for name, stamp := range b.stamps {
 		stored.Entries = append(stored.Entries, storedStamp{[]byte(name), stamp})
 	}
@@ -69,48 +126,3 @@ func fileTime() int64 {
 	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // It fails only for a bad clock.
 	return now.Nano()
 }
-
-// walkUpper visits the upper directory's entries. If asked, it returns the stamps for a new baseline.
-func walkUpper(stamping bool, visit func(entry) error) (map[string]stamp, error) {
-	upper, err := os.Open(upperDir)
-	if err != nil {
-		return nil, err
-	}
-	defer upper.Close()
-	if !stamping {
-		return nil, walk(upper, "", visit)
-	}
-	// A write to a mapping changes the ctime only if its page was clean.
-	began, stamps := fileTime(), map[string]stamp{}
-	if err := syncFileSystem(diskDir); err != nil {
-		return nil, err
-	}
-	return stamps, walk(upper, "", func(e entry) error {
-		stamp := stampOf(e)
-		if stamp.Ctime >= began { // It could change again unseen, so the next copy takes it anyway.
-			stamp.Ctime = 0
-		}
-		stamps[string(e.Path)] = stamp
-		return visit(e)
-	})
-}
-
-type noteOrder struct {
-	Dir  string
-	Kept uuid.UUID
-}
-
-// noter writes a layer's first baseline, before its job starts.
-var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err error) {
-	if err := os.Chdir(o.Dir); err != nil {
-		return none, err
-	}
-	for loaded := time.Now(); fileTime() <= loaded.UnixNano() && time.Since(loaded) < time.Second; {
-		time.Sleep(time.Millisecond)
-	}
-	stamps, err := walkUpper(true, func(entry) error { return nil })
-	if err != nil {
-		return none, err
-	}
-	return none, baseline{o.Kept, stamps}.save()
-})

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +21,7 @@ const blockSize = 4096
 
 // makeDisk sets the layer's space aside, and mounts an empty file system in it.
 func (l *layer) makeDisk(ctx context.Context) error {
-	if err := os.Mkdir(l.dir, 0o700); err != nil {
+	if err := cmp.Or(os.Mkdir(l.dir, 0o700), os.WriteFile(l.path(unusedFile), nil, 0o600)); err != nil {
 		return err
 	}
 	image, err := os.OpenFile(l.path(imageFile), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
@@ -70,6 +72,9 @@ func (l *layer) mountDisk() error {
 		return err
 	}
 	defer device.Close()
+	if err := allowDiscards(device, false); err != nil {
+		slog.Warn("fstrim could take a layer's room; let the agent write to /sys", "error", err)
+	}
 	if err := os.MkdirAll(at, 0o700); err != nil {
 		return err
 	}
@@ -107,6 +112,37 @@ func attachLoop(image *os.File) (*os.File, error) {
 			return nil, os.NewSyscallError("set up a loop device", err)
 		}
 	}
+}
+
+// allowDiscards sets whether a trim of a loop device frees its image's room. The setting outlasts the image, so it is put back for the device's next user.
+func allowDiscards(device *os.File, allow bool) (err error) {
+	queue, limit := filepath.Join("/sys/block", filepath.Base(device.Name()), "queue"), []byte("0")
+	if allow {
+		if limit, err = os.ReadFile(queue + "/discard_max_hw_bytes"); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(queue+"/discard_max_bytes", limit, 0)
+}
+
+// copiesOnWrite reports whether a file system may lack room for a write to space that was set aside.
+func copiesOnWrite(path string) bool {
+	const zfsMagic = 0x2fc12fc1
+	var stat unix.Statfs_t
+	return unix.Statfs(path, &stat) == nil && (stat.Type == unix.BTRFS_SUPER_MAGIC || stat.Type == zfsMagic)
+}
+
+// unmountAll leaves the image as it is.
+func (l *layer) unmountAll() error {
+	if device, err := deviceAt(l.path(diskDir)); err == nil {
+		defer releaseDevice(device)
+	}
+	return errors.Join(unmount(l.path(topDir)), unmount(l.path(diskDir)))
+}
+
+func releaseDevice(device *os.File) {
+	_ = allowDiscards(device, true) // If that fails, so did forbidding them.
+	device.Close()
 }
 
 // mount makes a private mount. Otherwise what is mounted within one copy would show in all the others.
@@ -158,17 +194,16 @@ func unmount(path string) error {
 // outlived the job still has it. That process gets errors from then on.
 func (l *layer) destroyMounts() error {
 	at := l.path(diskDir)
-	unmountBoth := func() error { return errors.Join(unmount(l.path(topDir)), unmount(at)) }
 	device, err := deviceAt(at)
 	if errors.Is(err, fs.ErrNotExist) {
-		return unmountBoth()
+		return l.unmountAll()
 	} else if err != nil {
 		return err
 	}
 	defer device.Close()
 	// The kernel logs the shutdown of a journal like a disk's failure, so that comes only if it must.
 	if l.isKept() {
-		if err := unmountBoth(); err != nil {
+		if err := l.unmountAll(); err != nil {
 			return err
 		}
 		if unused, err := os.OpenFile(device.Name(), os.O_RDONLY|os.O_EXCL, 0); err == nil {
@@ -178,7 +213,7 @@ func (l *layer) destroyMounts() error {
 			return err
 		}
 	}
-	if err := cmp.Or(shutDown(at), unmountBoth()); err != nil {
+	if err := cmp.Or(shutDown(at), l.unmountAll()); err != nil {
 		return err
 	}
 	// The device shrinks first, or it would read as zeros beyond the image's end.

@@ -1,98 +1,162 @@
 package layer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
-	"farsnap/internal/base/durable"
-	"farsnap/internal/rpc/pb"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/worker/local"
 )
 
-// stopTimeout bounds Stop's copies, which a user's lock or a dead file server could hold up for ever.
-const stopTimeout = 30 * time.Second
-
-var (
-	errRunning = errors.New("that layer's job is still running; end the job first")
-	errUnsaved = errors.New("its copy failed, or the worker went down under its job")
+const (
+	// stopTimeout bounds Stop's copies, which a user's lock or a dead file server could hold up for ever.
+	stopTimeout  = 30 * time.Second
+	pollInterval = 20 * time.Millisecond
 )
 
-// take returns the layer that r names, which is then busy, or nil if the user has no such layer.
-func (s *Set) take(uid uint32, r *pb.LayerRequest) *layer {
-	found := s.matching(func(l *layer) bool {
-		return l.isOpenTo(uid) && (l.id == r.Id || r.JobFile != "" && l.JobFile == r.JobFile)
+var errTorn = errors.New("the worker's disk was full or failed, and has lost some of the job's writes")
+
+// jobIsOver is true only with proof.
+func (s Spec) jobIsOver() bool {
+	if s.JobFile != "" {
+		return !exists(s.JobFile)
+	}
+	now, err := local.FindProcess(s.Process.PID)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && now != s.Process
+}
+
+// watch ends a layer whose job didn't, because it was killed or no agent ran.
+func (s *Set) watch(l *layer) {
+	ctx, ended := context.Background(), time.Time{}
+	// A `run` that is still there asks for the end itself, and must hear how that went.
+	if l.JobFile == "" && s.stateOf(l).Stage != unsaved && !l.jobIsOver() {
+		_ = l.Process.Wait(ctx) // It fails only when its context ends.
+		if ended = time.Now(); time.Since(s.opened) < time.Second && l.Since.Before(s.opened) {
+			ended = time.Time{} // It was a zombie already.
+		}
+	}
+	for l.JobFile != "" && !s.hasEnded(l) && !l.jobIsOver() {
+		monitor.Sleep(ctx, jobCheckInterval)
+	}
+	s.markEnded(l, ended)
+	s.conclude(l)
+}
+
+func (s *Set) hasEnded(l *layer) bool { return s.stateOf(l).Stage != running }
+
+// markEnded records the end of a layer's job, once. The time is zero if nobody saw it.
+func (s *Set) markEnded(l *layer, at time.Time) {
+	ended := cmp.Or(at, l.lastSeenRunning())
+	s.update(l, func(now *state) {
+		if now.Stage == running {
+			now.Stage, now.Ended, now.Late = ending, ended, at.IsZero()
+		}
 	})
-	if len(found) == 0 {
-		return nil
-	}
-	l := found[len(found)-1] // An earlier run of a requeued job may have left one.
-	if l.busy.Lock(); l.gone {
-		l.busy.Unlock()
-		return nil
-	}
-	return l
 }
 
-// copyOut reports on a busy layer as it was before a copy, with that copy's outcome. For nil
-// the report is empty, so that a call can be repeated after the layer has gone.
-func (s *Set) copyOut(l *layer, to target, save func(*layer, target) (unreadable int64, err error)) *pb.Layer {
-	if l == nil {
-		return &pb.Layer{}
+// awaitEarlier comes before a job's start. It ends the layers that the job takes the place of, and waits for the copies that are due to its directory.
+func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
+	for _, l := range s.matching(func(l *layer) bool { return l.UID == spec.UID && l.whole }) {
+		sharesDir := spec.isKept() && filepath.Clean(string(l.Keep)) == filepath.Clean(string(spec.Keep))
+		// A `run` asks again if the agent died before its answer.
+		replaced := l.JobFile == spec.JobFile && (l.Run != spec.Run || spec.JobFile == "" && l.Process == spec.Process)
+		if replaced {
+			s.markEnded(l, time.Time{})
+			go s.conclude(l)
+		} else if !sharesDir || !s.hasEnded(l) && !l.jobIsOver() {
+			continue
+		}
+		for len(s.matching(func(other *layer) bool { return other == l && l.Stage != unsaved })) > 0 {
+			if !monitor.Sleep(ctx, pollInterval) {
+				return fmt.Errorf("an earlier job's writes are still being copied to %q: %w", l.Keep, ctx.Err())
+			}
+		}
+		if sharesDir && len(s.matching(func(other *layer) bool { return other == l && !l.Spent })) > 0 {
+			host, _ := os.Hostname()
+			return fmt.Errorf("--writable=%q: it has none or only a part of an earlier job's writes; run `farsnap layers save %s` on the worker %q, or `farsnap layers discard %[2]s`", spec.Keep, l.id, host)
+		}
 	}
+	return nil
+}
+
+// conclude copies out and removes a layer whose job has ended. It leaves an unsaved one alone.
+func (s *Set) conclude(l *layer) {
+	l.busy.Lock()
 	defer l.busy.Unlock()
-	if len(to.Path) == 0 {
-		to = target{Path: l.Keep}
+	if !l.gone && s.stateOf(l).Stage == ending {
+		unreadable, _ := s.end(l, target{}) // The state has its failure.
+		l.unreadable.Store(unreadable)
 	}
-	report := s.report(l)
-	unreadable, err := save(l, to)
-	if report.Keep, report.Unreadable, report.Failure = to.Path, unreadable, ""; err != nil {
-		report.Failure = strings.ToValidUTF8(err.Error(), "?")
+}
+
+// end needs the layer to be busy. An empty target is the layer's own directory.
+func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
+	defer s.release(l.id)
+	out, err := s.save(l, to, s.stateOf(l).Ended, true)
+	if err == nil || !l.isKept() && !l.isOrphan() {
+		err = cmp.Or(s.remove(l), err)
+	} else {
+		err = errors.Join(err, unmount(l.path(topDir)))
 	}
-	return report
-}
-
-// Save copies a running job's writes so far to the directory that keeps them.
-func (s *Set) Save(uid uint32, r *pb.LayerRequest) *pb.Layer {
-	return s.copyOut(s.take(uid, r), target{}, func(l *layer, to target) (int64, error) { return l.save(s.saving, to, false) })
-}
-
-// End saves a layer if it is kept, and then removes it. If the save fails, the layer stays.
-func (s *Set) End(uid uint32, r *pb.LayerRequest) *pb.Layer {
-	return s.copyOut(s.take(uid, r), target{}, s.end)
-}
-
-// takeUnsaved is take for a layer that has stayed after its job.
-func (s *Set) takeUnsaved(uid uint32, id string) (*layer, error) {
-	l := s.take(uid, &pb.LayerRequest{Id: id})
-	if l == nil {
-		return nil, fmt.Errorf("you have no layer %.40q on this worker; `farsnap layers` lists those that aren't saved yet", id)
-	} else if !s.hasEnded(l) {
-		l.busy.Unlock()
-		return nil, errRunning
-	}
-	return l, nil
-}
-
-// Rescue is End for a layer that has stayed. proof is r.Keep as the caller opened it.
-func (s *Set) Rescue(uid uint32, r *pb.LayerRequest, proof *os.File) (*pb.Layer, error) {
-	l, err := s.takeUnsaved(uid, r.Id)
-	return s.copyOut(l, target{r.Keep, proof}, s.end), err
-}
-
-// Discard removes a layer that has stayed.
-func (s *Set) Discard(uid uint32, id string) error {
-	l, err := s.takeUnsaved(uid, id)
 	if err != nil {
-		return err
+		slog.Warn("a job's layer wasn't saved", "layer", l.id, "uid", l.UID, "error", err)
+		s.update(l, func(now *state) {
+			now.Stage, now.Failure, now.Spent = unsaved, describe(err), now.Spent || now.Torn || out.Overtaken > 0 && to.Path == nil
+		})
 	}
-	defer l.busy.Unlock()
-	return s.remove(l)
+	return out.Unreadable, err
+}
+
+func describe(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
+
+// save copies a busy layer's changes out, as those of a step or job that ended at that time.
+func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, err error) {
+	l.noteProgress()
+	order := saveOrder{Spec: l.Spec, At: at, Last: last, Elsewhere: to.Path != nil && !bytes.Equal(to.Path, l.Keep)}
+	if order.Elsewhere {
+		order.Keep = to.Path
+	}
+	if !order.isKept() {
+		if copiesOnWrite(l.dir) && isMounted(l.path(diskDir)) && syncFileSystem(l.path(diskDir)) != nil {
+			err = errTorn
+		}
+		return out, err
+	}
+	ctx, interrupt := context.WithCancelCause(s.saving)
+	defer interrupt(nil)
+	s.mu.Lock()
+	l.interrupt, order.Late = interrupt, l.Late || l.Stage == unsaved
+	s.mu.Unlock()
+	if err = l.mountDisk(); err == nil && syncFileSystem(l.path(diskDir)) != nil {
+		s.update(l, func(now *state) { now.Torn = true })
+	}
+	torn := s.stateOf(l).Torn
+	if err == nil && (!torn || order.Elsewhere) {
+		out, err = l.copyOut(ctx, order, to.proof)
+	}
+	host, _ := os.Hostname()
+	remedy := fmt.Sprintf("on %s, `farsnap layers save %s --to DIR` copies the job's files elsewhere, and `farsnap layers discard %[2]s` gives them up", host, l.id)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("the job's writes can't be copied to %q: %w; they stay on %s, so mend that and run `farsnap layers save %s` there", order.Keep, err, host, l.id)
+	case torn && order.Elsewhere:
+		err = fmt.Errorf("%w; what is left is in %q, so check it, and run `farsnap layers discard %s`", errTorn, order.Keep, l.id)
+	case torn:
+		err = fmt.Errorf("%w; %s", errTorn, remedy)
+	case out.Overtaken > 0:
+		err = fmt.Errorf("%q has changed since, so %d of the job's files, such as %q, were left out, and all else was copied; %s", order.Keep, out.Overtaken, out.Example, remedy)
+	}
+	return out, err
 }
 
 // Stop ends all layers in agentDir, where no agent may be running, and leaves no mount. One that
@@ -105,47 +169,26 @@ func Stop(agentDir string) error {
 	var cancel context.CancelFunc
 	s.saving, cancel = context.WithTimeout(s.saving, stopTimeout)
 	defer cancel()
-	var ending sync.WaitGroup
+	var concluding sync.WaitGroup
 	all := s.matching(func(*layer) bool { return true })
 	for _, l := range all {
-		if l.failure == nil {
-			ending.Go(func() { _, _ = s.end(l, target{Path: l.Keep}) }) // It logs a failure.
+		if !s.hasEnded(l) && !l.jobIsOver() {
+			s.markEnded(l, time.Now())
+			_ = l.noteRun() // Only an earlier release's layer lacks that.
 		}
+		s.markEnded(l, time.Time{})
+		concluding.Go(func() { s.conclude(l) })
 	}
-	ending.Wait()
+	concluding.Wait()
 	for _, l := range all {
-		err = errors.Join(err, unmount(l.path(diskDir)))
+		err = errors.Join(err, l.unmountAll())
 	}
 	return err
 }
 
-// end needs the layer to be busy.
-func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
-	if l.gone {
-		return 0, nil
-	}
-	s.markEnded(l)
-	if unreadable, err = l.save(s.saving, to, true); err != nil {
-		err = errors.Join(err, unmount(l.path(topDir)), syncFileSystem(l.path(diskDir)))
-	} else {
-		err = s.remove(l)
-	}
-	if err != nil {
-		slog.Warn("a job's layer stays on this worker", "layer", l.id, "uid", l.UID, "error", err)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	l.failure = err
-	return unreadable, err
-}
-
-// remove takes the record first, so that no agent saves from a layer that is partly gone.
 func (s *Set) remove(l *layer) error {
-	err := os.Remove(l.path(recordFile))
-	if err == nil && l.isKept() {
-		err = durable.SyncDir(l.dir)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	defer s.release(l.id)
+	if err := s.withdraw(l); err != nil {
 		return err
 	}
 	if err := l.destroyMounts(); err != nil {

@@ -1,29 +1,29 @@
 package layer
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/worker/local"
 )
 
-// entry is one name on its way between a layer and a kept directory.
+// entry is one name in a layer, a view or a kept directory.
 type entry struct {
 	Path   []byte
 	Mode   fs.FileMode
 	Stat   syscall.Stat_t
 	Target []byte // of a symbolic link
-
-	// These are for the way out.
-	Hides     bool // nothing of the snapshot shows at or below Path
-	Gone      bool // the last copy had Path, and the layer doesn't, or has another type there
-	Unchanged bool // since the last copy
+	ACL    []byte
 
 	file *os.File // open, for a regular file or a directory
 }
@@ -40,8 +40,8 @@ func namesIn(root *os.Root, name string) ([]string, error) {
 	return names, err
 }
 
-// walk visits all below a directory, parents first. It follows no link, and what it says of an
-// entry is true of that entry's open file, even while a job changes the tree.
+// walk visits all below a directory, parents first, and obeys fs.SkipDir. It follows no link, and what it
+// says of an entry is true of that entry's open file, even while a job changes the tree.
 func walk(dir *os.File, prefix string, visit func(entry) error) error {
 	names, err := dir.Readdirnames(0)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -50,7 +50,7 @@ func walk(dir *os.File, prefix string, visit func(entry) error) error {
 	slices.Sort(names)
 	for _, name := range names {
 		full := path.Join(prefix, name)
-		e, err := openEntry(dir, name)
+		e, err := readEntry(local.PathOf(dir)+"/"+name, true)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
@@ -61,15 +61,16 @@ func walk(dir *os.File, prefix string, visit func(entry) error) error {
 			err = walk(e.file, full, visit)
 		}
 		e.file.Close()
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.SkipDir) {
 			return err
 		}
 	}
 	return nil
 }
 
-func openEntry(dir *os.File, name string) (e entry, err error) {
-	fd, err := unix.Openat(int(dir.Fd()), name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+// readEntry doesn't follow a link at the path's end. If asked, it opens a regular file or a directory.
+func readEntry(name string, open bool) (e entry, err error) {
+	fd, err := unix.Open(name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return e, err
 	}
@@ -82,17 +83,68 @@ func openEntry(dir *os.File, name string) (e entry, err error) {
 	e.Mode, e.Stat = info.Mode(), *info.Sys().(*syscall.Stat_t)
 	switch e.Mode.Type() {
 	case fs.ModeSymlink:
-		e.Target = make([]byte, unix.PathMax)
-		size, err := unix.Readlinkat(fd, "", e.Target)
-		e.Target = e.Target[:max(size, 0)]
+		target := make([]byte, unix.PathMax)
+		size, err := unix.Readlinkat(fd, "", target)
+		e.Target = slices.Clone(target[:max(size, 0)])
 		return e, err
 	case fs.ModeDir, 0:
+		if e.ACL, err = xattr(handle, access.ACLXattr); err != nil || !open {
+			return e, err
+		}
 		if fd, err = unix.Open(local.PathOf(handle), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-			e.file = os.NewFile(uintptr(fd), name)
+			e.file = os.NewFile(uintptr(fd), path.Base(name))
 		}
 	}
 	return e, err
 }
 
-// isCopied is false for sockets, pipes and devices, which hold nothing.
+// xattr returns nil for one that the file lacks, and only then.
+func xattr(file *os.File, name string) ([]byte, error) {
+	for size := 256; ; size *= 16 {
+		value := make([]byte, size)
+		switch size, err := unix.Getxattr(local.PathOf(file), name, value); {
+		case err == nil:
+			return value[:size], nil
+		case errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP):
+			return nil, nil
+		case !errors.Is(err, unix.ERANGE) || len(value) >= maxXattr:
+			return nil, os.NewSyscallError("getxattr", err)
+		}
+	}
+}
+
+// isCopied is false for sockets, pipes and devices, which hold nothing. A whiteout, which is overlayfs's mark of a
+// removed name, is a device.
 func (e entry) isCopied() bool { return e.Mode.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 }
+
+// eachExtent visits the parts of a regular file that aren't holes.
+func (e entry) eachExtent(visit func(start int64, data io.Reader) error) error {
+	for end := int64(0); end < e.Stat.Size; {
+		start, err := e.file.Seek(end, unix.SEEK_DATA)
+		if err == nil {
+			end, err = e.file.Seek(start, unix.SEEK_HOLE)
+		}
+		if errors.Is(err, unix.ENXIO) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if err := visit(start, io.NewSectionReader(e.file, start, end-start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// digest hashes a file's contents or a link's target.
+func (e entry) digest(buffer []byte) (_ []byte, err error) {
+	hash := xxh3.New()
+	if _, err = hash.Write(e.Target); e.Mode.IsRegular() {
+		err = e.eachExtent(func(start int64, data io.Reader) error {
+			_, err := io.CopyBuffer(hash, data, buffer)
+			return errors.Join(err, binary.Write(hash, binary.LittleEndian, start))
+		})
+	}
+	sum := hash.Sum128().Bytes()
+	return sum[:], err
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv/frozen"
@@ -18,10 +19,10 @@ import (
 func TestFrozen(t *testing.T) {
 	base := Base{Snapshot: uuid.UUID{1}, Number: 7, Subtree: []byte("projects/\xff")}
 	spec := Spec{
-		UID: 1001, GIDs: []uint32{50, 1001}, View: "view", Size: minSize, Since: time.Unix(1_800_000_000, 0).UTC(),
+		UID: 1001, GIDs: []uint32{50, 1001}, View: "view", Size: MinSize, Since: time.Unix(1_800_000_000, 0).UTC(),
 		Process: local.Process{PID: 2, Started: 3}, JobFile: "/agent/slurm/4.json", Keep: []byte("/home/\xff"), Base: base,
 	}
-	noted := baseline{uuid.UUID{2}, map[string]stamp{"a": {11, 12, true}, "a/\xff": {13, 14, false}}}
+	noted := baseline{origin{Kept: uuid.UUID{2}}, map[string]stamp{"a": {Ino: 11, Ctime: 12, IsDir: true}, "a/\xff": {Ino: 13, Ctime: 14}}}
 	listed := manifest{ID: uuid.UUID{2}, Base: base, Removed: [][]byte{[]byte("a/\xfe")}}
 	start, err := os.Getwd()
 	require.NoError(t, err)
@@ -47,7 +48,7 @@ func TestFrozen(t *testing.T) {
 			b, err := loadBaseline()
 			require.NoError(t, err)
 			require.Equal(t, noted, b)
-			k, err := openKept(dir+"/kept", nil, Base{})
+			k, err := openKept(dir+"/kept", nil, Base{}, unix.LOCK_SH)
 			require.NoError(t, err)
 			require.Equal(t, listed, k.manifest)
 			return k.lock.Close()

@@ -22,6 +22,8 @@ import (
 const (
 	ownDir       = ".farsnap-layer"
 	manifestFile = ownDir + "/manifest.json"
+	historyFile  = ownDir + "/history.json"
+	startsDir    = ownDir + "/starts"
 	lockFile     = ownDir + "/lock"
 	partFile     = ownDir + "/part" // a file on its way in
 	// savingPrefix and a layer's id name a file that is there while that layer's copy is incomplete.
@@ -46,6 +48,12 @@ type manifest struct {
 	// Removed has the snapshot's paths that jobs have removed, with all below them. A file or
 	// directory that is kept at such a path was made afterwards.
 	Removed [][]byte `json:"removed,omitempty"`
+	// Unsure has paths that count as removed only if the base has them, which their copy had no view to ask.
+	Unsure [][]byte `json:"unsure,omitempty"`
+	// TopMode is the mode that a job has given the view's top.
+	TopMode *uint32 `json:"top_mode,omitempty"`
+	// Saves counts the copies that have changed the directory.
+	Saves uint64 `json:"saves,omitzero"`
 }
 
 // target names a kept directory to a task.
@@ -72,7 +80,7 @@ type kept struct {
 
 // openKept locks a directory against other jobs' copies, on this machine and others. It makes a
 // missing or empty one a kept directory over base.
-func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
+func openKept(dir string, proof *os.File, base Base, how int) (k kept, err error) {
 	if proof == nil {
 		err = os.MkdirAll(dir, 0o700)
 	}
@@ -88,8 +96,7 @@ func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
 	if err != nil {
 		return k, fmt.Errorf("%w; give a directory that you can write", err)
 	}
-	names, err := namesIn(k.root, ".")
-	if err != nil {
+	if names, err := namesIn(k.root, "."); err != nil {
 		return k, err
 	} else if len(names) > 0 && !slices.Contains(names, ownDir) {
 		return k, errors.New("it has files that no job kept there; give a new or empty directory")
@@ -100,19 +107,40 @@ func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
 	if k.lock, err = k.root.OpenFile(lockFile, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return k, err
 	}
-	if err := k.flock(unix.LOCK_EX); err != nil {
-		return k, err
+	err = k.relock(how)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = k.relock(unix.LOCK_EX)
 	}
-	if info, err := os.Lstat(manifestFile); err == nil && (!info.Mode().IsRegular() || info.Size() > maxManifest) {
-		return k, fmt.Errorf("its %s is no file of under 1 GiB; give another directory", manifestFile)
-	}
-	if err = durable.Load(manifestFile, format, &k.manifest); !errors.Is(err, fs.ErrNotExist) {
+	if !errors.Is(err, fs.ErrNotExist) {
 		return k, err
-	} else if len(names) > 1 {
-		return k, fmt.Errorf("it has lost %s, which names its snapshot; give a new or empty directory", manifestFile)
+	} else if names, err := namesIn(k.root, "."); err != nil || len(names) > 1 {
+		return k, cmp.Or(err, fmt.Errorf("it has lost %s, which names its snapshot; give a new or empty directory", manifestFile))
 	}
 	k.manifest = manifest{ID: uuid.New(), Base: base}
 	return k, k.saveManifest()
+}
+
+// relock takes or converts the lock, and reads the manifest, which may have changed meanwhile.
+func (k *kept) relock(how int) error {
+	stop := beatWhileOthersDo(k.lock)
+	// On NFS, two that convert their shared locks would wait for each other.
+	err := cmp.Or(unix.Flock(int(k.lock.Fd()), unix.LOCK_UN), unix.Flock(int(k.lock.Fd()), how))
+	if stop(); err != nil {
+		return os.NewSyscallError("flock", err)
+	}
+	pulse.Lock()
+	pulse.hasLock = true
+	pulse.Unlock()
+	k.manifest = manifest{}
+	return loadOwn(manifestFile, &k.manifest)
+}
+
+// loadOwn reads one of our files, in whose place the user may have put anything.
+func loadOwn(name string, state any) error {
+	if info, err := os.Lstat(name); err == nil && (!info.Mode().IsRegular() || info.Size() > maxManifest) {
+		return fmt.Errorf("its %s is no file of under 1 GiB; give another directory", name)
+	}
+	return durable.LoadSince(name, 1, format, state)
 }
 
 func isWorkingDir(dir *os.File) bool {
@@ -121,11 +149,32 @@ func isWorkingDir(dir *os.File) bool {
 	return givenErr == nil && foundErr == nil && os.SameFile(given, found)
 }
 
-func (k kept) flock(how int) error {
-	return os.NewSyscallError("flock", unix.Flock(int(k.lock.Fd()), how))
+func (k kept) saveManifest() error {
+	for _, paths := range []*[][]byte{&k.Removed, &k.Unsure} {
+		*paths = slices.CompactFunc(slices.SortedFunc(slices.Values(*paths), bytes.Compare), bytes.Equal)
+	}
+	return durable.Save(manifestFile, format, k.manifest)
 }
 
-func (k kept) saveManifest() error { return durable.Save(manifestFile, format, k.manifest) }
+// walkJobs visits the files that jobs have kept, by their paths in the view.
+func (k kept) walkJobs(visit func(entry) error) error {
+	dir, err := k.root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return walk(dir, "", func(e entry) error {
+		beat()
+		name, isJobs := viewPath(string(e.Path))
+		if isJobs && e.isCopied() {
+			e.Path = []byte(name)
+			return visit(e)
+		} else if name != ownDir {
+			return fs.SkipDir
+		}
+		return nil
+	})
+}
 
 // checkBase refuses to mix writes with a tree that they weren't made on.
 func (k kept) checkBase(base Base, rebase bool) error {

@@ -15,28 +15,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/durable"
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/access"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
 )
 
 const (
-	// format is that of a layer's record and baseline, and of a kept directory's manifest.
-	format = 1
+	// format is that of a layer's record and baseline, and of a kept directory's manifest and history.
+	format = 2
 
 	layersDir = "layers" // in agent.dir, with a directory for each layer
 
 	// The names in a layer's directory.
 	recordFile   = "layer.json"
+	spareFile    = "spare.json" // a second copy of the record
+	unusedFile   = "unused"     // there while the layer has nothing to lose
 	baselineFile = "baseline.json"
 	imageFile    = "image"
 	diskDir      = "disk" // the image's mount
@@ -47,16 +49,21 @@ const (
 	jobCheckInterval = 5 * time.Second
 )
 
-// Spec describes a layer. It is also the layer's record, which is written once the layer is whole.
+var idPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
+
+// Spec describes a layer.
 type Spec struct {
 	UID   uint32    `json:"uid"`
 	GIDs  []uint32  `json:"gids"`
 	View  string    `json:"view"`
-	Size  int64     `json:"size"` // Join chooses one for 0.
+	Lower string    `json:"lower,omitzero"` // the top of the view's master mount
+	Size  int64     `json:"size"`           // Join chooses one for 0.
 	Since time.Time `json:"since"`
 	// The layer ends with its Process, or when its JobFile goes.
 	Process local.Process `json:"process,omitzero"`
 	JobFile string        `json:"job_file,omitzero"`
+	// Run tells one run of a scheduler's job from all others. All of its nodes have the same.
+	Run string `json:"run,omitzero"`
 	// Keep is the directory that keeps the writes, if any.
 	Keep []byte `json:"keep,omitempty"`
 	Base Base   `json:"base"`
@@ -69,7 +76,7 @@ func (s Spec) isKept() bool { return len(s.Keep) > 0 }
 // Request is what it takes to make a layer.
 type Request struct {
 	Spec
-	Lower  string   // the top of the view's master mount
+	Nodes  int      // of the run
 	Rebase bool     // Keep may have been kept over another snapshot.
 	Proof  *os.File // Keep as the caller opened it, or nil if root vouches for the path
 	// Hold, unless nil, keeps the view until the new layer with that id is released.
@@ -80,6 +87,7 @@ type Request struct {
 type Set struct {
 	dir     string
 	limit   int64
+	opened  time.Time
 	release func(id string)
 	saving  context.Context // of each copy out, which goes on when its caller has left
 
@@ -90,36 +98,38 @@ type Set struct {
 
 type layer struct {
 	Spec
+	state   // guarded by Set.mu
 	id, dir string
 	// busy is held while the layer is made, saved or removed. Only its own user waits for that.
 	busy sync.Mutex
 
 	unallocated bool      // Its size isn't set aside yet.
 	allocated   time.Time // when this agent set it aside
-	ended, gone bool
-	failure     error // why it stays after its end
+	whole, gone bool
+	unreadable  atomic.Int64            // of its last copy
+	interrupt   context.CancelCauseFunc // ends the copy that is under way
+
+	recording sync.Mutex                // held while the record is written or withdrawn
+	progress  atomic.Pointer[time.Time] // when its work last got on
 }
 
 func (l *layer) path(name string) string { return filepath.Join(l.dir, name) }
 
 // Open finds the layers that the last agent left in agentDir. With a limit of 0, all layers may
-// take half of the free space. release is called when a layer's job has ended, perhaps repeatedly.
+// take half of the free space. release is called when a layer needs its view no more, perhaps repeatedly.
 func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
-	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, release: release, saving: context.Background(), layers: map[string]*layer{}}
+	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, opened: time.Now(), release: release, saving: context.Background(), layers: map[string]*layer{}}
 	dirs, err := os.ReadDir(s.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil
 	}
 	for _, dir := range dirs {
 		l := &layer{id: dir.Name(), dir: filepath.Join(s.dir, dir.Name())}
-		err := durable.Load(l.path(recordFile), format, &l.Spec)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+		if !dir.IsDir() || !idPattern.MatchString(l.id) && !exists(l.path(baselineFile)) { // It is the site's own.
+			continue
 		}
-		// One without a record never had a job. One without its overlay has failed to save, or has been
-		// through a reboot. That waits for its user, since a later job may have kept newer files.
-		if l.ended = err != nil || !isMounted(l.path(topDir)); l.ended && l.isKept() {
-			l.failure = errUnsaved
+		if err := l.recover(); err != nil {
+			return nil, err
 		}
 		s.layers[l.id] = l
 	}
@@ -137,6 +147,9 @@ func (s *Set) Resume() {
 // step of the job has.
 func (s *Set) Join(ctx context.Context, r Request) (id, top string, err error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return "", "", err
+	}
+	if err := s.awaitEarlier(ctx, r.Spec); err != nil {
 		return "", "", err
 	}
 	measured := time.Now()
@@ -168,12 +181,15 @@ func (s *Set) admit(spec Spec, free int64, measured time.Time) (l *layer, isNew 
 		switch {
 		case l.UID != spec.UID:
 			space.others += l.Size
-		case spec.JobFile != "" && l.JobFile == spec.JobFile && !l.ended:
+		case spec.JobFile != "" && l.JobFile == spec.JobFile && l.Stage == running:
 			return l, false, nil
 		default:
 			space.own += l.Size
 			space.jobs++
 		}
+	}
+	if spec.hadLayer() {
+		return nil, false, errLayerEnded
 	}
 	if spec.Size, err = space.grant(spec.Size); err != nil {
 		return nil, false, err
@@ -181,18 +197,19 @@ func (s *Set) admit(spec Spec, free int64, measured time.Time) (l *layer, isNew 
 	id := uuid.NewString()[24:]
 	l = &layer{Spec: spec, id: id, dir: filepath.Join(s.dir, id), unallocated: true}
 	l.busy.Lock()
+	l.noteProgress()
 	s.layers[id] = l
 	return l, true, nil
 }
 
 // share waits until the layer that another step is making is whole.
 func (s *Set) share(l *layer, spec Spec) error {
-	if _, err := os.Stat(l.path(recordFile)); err != nil {
+	if len(s.matching(func(other *layer) bool { return other == l && l.whole })) == 0 {
 		l.busy.Lock()
 		defer l.busy.Unlock()
 	}
 	if s.hasEnded(l) || l.View != spec.View {
-		return errors.New("the job's writable layer on this node has ended, or lost its view; submit the job again")
+		return errLayerEnded
 	}
 	return nil
 }
@@ -200,7 +217,7 @@ func (s *Set) share(l *layer, spec Spec) error {
 func (s *Set) create(ctx context.Context, l *layer, r Request) error {
 	defer l.busy.Unlock()
 	if err := s.build(ctx, l, r); err != nil {
-		s.markEnded(l)
+		s.markEnded(l, time.Now())
 		return errors.Join(err, s.remove(l))
 	}
 	go s.watch(l)
@@ -214,7 +231,7 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 	s.mu.Lock()
 	l.unallocated, l.allocated = false, time.Now()
 	s.mu.Unlock()
-	if err := l.mountOverlay(ctx, r.Lower); err != nil {
+	if err := l.mountOverlay(ctx); err != nil {
 		return fmt.Errorf("--writable: %w; the worker needs overlayfs, so root should run `modprobe overlay`", err)
 	}
 	if l.isKept() {
@@ -230,38 +247,7 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 			return err
 		}
 	}
-	return durable.Save(l.path(recordFile), format, l.Spec)
-}
-
-// watch ends a layer whose job didn't, because it was killed or no agent ran.
-func (s *Set) watch(l *layer) {
-	ctx := context.Background()
-	if l.JobFile == "" && !s.hasEnded(l) {
-		_ = l.Process.Wait(ctx) // It fails only when its context ends.
-	}
-	for ; l.JobFile != "" && !s.hasEnded(l); monitor.Sleep(ctx, jobCheckInterval) {
-		if _, err := os.Stat(l.JobFile); errors.Is(err, fs.ErrNotExist) {
-			break
-		}
-	}
-	l.busy.Lock()
-	defer l.busy.Unlock()
-	if l.failure == nil {
-		_, _ = s.end(l, target{Path: l.Keep}) // It logs a failure, and List shows it.
-	}
-}
-
-func (s *Set) hasEnded(l *layer) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return l.ended
-}
-
-func (s *Set) markEnded(l *layer) {
-	s.mu.Lock()
-	l.ended = true
-	s.mu.Unlock()
-	s.release(l.id)
+	return s.establish(l)
 }
 
 // matching returns layers, oldest first. It calls match with mu held.
@@ -278,7 +264,9 @@ func (s *Set) matching(match func(*layer) bool) (found []*layer) {
 }
 
 // Unsaved counts the layers that have stayed after their jobs.
-func (s *Set) Unsaved() int { return len(s.matching(func(l *layer) bool { return l.failure != nil })) }
+func (s *Set) Unsaved() int {
+	return len(s.matching(func(l *layer) bool { return l.Stage == unsaved }))
+}
 
 func (l *layer) isOpenTo(uid uint32) bool { return uid == 0 || uid == l.UID }
 
@@ -297,8 +285,6 @@ func (s *Set) report(l *layer) *pb.Layer {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if report.Ended = l.ended; l.failure != nil {
-		report.Failure = strings.ToValidUTF8(l.failure.Error(), "?")
-	}
+	report.Ended, report.Failure = l.Stage != running, l.Failure
 	return report
 }

@@ -10,9 +10,9 @@ import (
 	"path"
 	"time"
 
-	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
 
@@ -24,6 +24,8 @@ var errSlowLoad = errors.New("it wasn't copied to this worker in the time that a
 type loadOrder struct {
 	Spec
 	Rebase, HasProof bool
+	Node             string
+	Nodes            int
 }
 
 // load copies the kept directory into a new layer, and notes what that then holds.
@@ -39,55 +41,63 @@ func (l *layer) load(ctx context.Context, r Request) error {
 		return err
 	}
 	defer top.Close()
-	var kept uuid.UUID
-	if err := loader.run(ctx, loadOrder{l.Spec, r.Rebase, r.Proof != nil}, &kept, new(l.user()), top, r.Proof); err != nil {
+	pipe, err := l.listen()
+	if err != nil {
 		return err
 	}
-	return noter.run(ctx, noteOrder{Dir: l.dir, Kept: kept}, nil, nil)
+	defer pipe.Close()
+	host, _ := os.Hostname()
+	order := loadOrder{Spec: l.Spec, Rebase: r.Rebase, HasProof: r.Proof != nil, Node: host + path.Dir(l.dir), Nodes: r.Nodes}
+	var from origin
+	if err := loader.run(ctx, order, &from, new(l.user()), top, r.Proof, pipe); err != nil {
+		return err
+	}
+	return noter.run(ctx, noteOrder{Dir: l.dir, Lower: l.Lower, Origin: from}, nil, nil)
 }
 
-// loader runs as the user, and is given the overlay's top. It returns the kept directory's id.
-var loader = defineTask("farsnap-load", func(o loadOrder) (uuid.UUID, error) {
-	k, err := openKept(string(o.Keep), inheritedProof(o.HasProof), o.Base)
+// loader runs as the user, and is given the overlay's top.
+var loader = defineTask("farsnap-load", func(o loadOrder) (from origin, err error) {
+	pulse.pipe = os.NewFile(firstFile+2, "pulse")
+	k, err := openKept(string(o.Keep), inheritedProof(o.HasProof), o.Base, unix.LOCK_SH)
 	if err != nil {
-		return k.ID, err
+		return from, err
 	}
 	defer k.lock.Close()
-	if err := errors.Join(k.checkWhole(), k.checkBase(o.Base, o.Rebase)); err != nil {
-		return k.ID, err
-	}
-	moved := k.Base.Snapshot != o.Base.Snapshot
-	if !moved { // Nothing is written, so a job's other nodes needn't wait.
-		if err := k.flock(unix.LOCK_SH); err != nil {
-			return k.ID, err
+	writes := func() bool { return k.Base.Snapshot != o.Base.Snapshot || len(k.Unsure) > 0 }
+	if writes() {
+		if err := k.relock(unix.LOCK_EX); err != nil {
+			return from, err
 		}
 	}
-	switch err := k.replay(os.NewFile(firstFile, "top")); {
-	case errors.Is(err, unix.ENOSPC):
-		return k.ID, fmt.Errorf("it doesn't fit in the layer (%w); give a larger --writable-size", err)
-	case err != nil:
-		return k.ID, fmt.Errorf("it can't be laid over snapshot %d: %w; take out what you may not write there, or give another directory", o.Base.Number, err)
-	case moved:
-		k.Base = o.Base
-		return k.ID, k.saveManifest()
+	start, isPast, err := k.atStartOf(o.Run)
+	if err != nil {
+		return from, err
+	} else if err := errors.Join(start.checkWhole(), start.checkBase(o.Base, o.Rebase)); err != nil {
+		return from, err
 	}
-	return k.ID, nil
+	w := newWriter(os.NewFile(firstFile, "top"))
+	if err := cmp.Or(k.closeLikeTopOf(w), start.settleUnsure(w, o.Base)); err != nil {
+		return from, err
+	}
+	switch err = start.replay(w); {
+	case errors.Is(err, unix.ENOSPC):
+		return from, fmt.Errorf("it doesn't fit in the layer (%w); give a larger --writable-size", err)
+	case err != nil:
+		return from, fmt.Errorf("it can't be laid over snapshot %d: %w; take out what you may not write there, or give another directory", o.Base.Number, err)
+	case writes() && !isPast:
+		start.Base = o.Base
+		err = start.saveManifest()
+	}
+	if err == nil && o.Nodes > 1 {
+		err = k.noteStart(o.Run, o.Node, o.Nodes)
+	}
+	return origin{start.ID, start.Saves}, err
 })
 
-// replay repeats the kept writes through the overlay, so the kernel checks each as it would a job's.
-func (k kept) replay(top *os.File) error {
-	defer top.Close()
-	w, removed := newWriter(top), map[string][]string{}
-	for _, name := range k.Removed {
-		parent := path.Dir(string(name))
-		removed[parent] = append(removed[parent], string(name))
-	}
-	// A directory's removals come after its mode, which may allow them, and before its new files.
-	removeIn := func(dir string) (err error) {
-		for _, name := range removed[dir] {
-			err = cmp.Or(err, w.remove(name, os.RemoveAll))
-		}
-		delete(removed, dir)
+// closeLikeTopOf finds out before the job runs if its results couldn't be kept from other users.
+func (k kept) closeLikeTopOf(view *writer) error {
+	top, err := readEntry(local.PathOf(view.top)+"/", false)
+	if err != nil {
 		return err
 	}
 	dir, err := k.root.Open(".")
@@ -95,23 +105,63 @@ func (k kept) replay(top *os.File) error {
 		return err
 	}
 	defer dir.Close()
+	return closeLike(dir, top)
+}
+
+// settleUnsure asks the view which of the unsure paths were removals.
+func (k *kept) settleUnsure(view *writer, base Base) error {
+	for _, name := range k.Unsure {
+		switch _, err := view.read(string(name)); {
+		case isMissing(err):
+		case base.Snapshot != k.Base.Snapshot:
+			return fmt.Errorf("it isn't known whether a job made %.300q or replaced it, and snapshot %d has that path too; "+
+				"first run any job with this directory on snapshot %d, or give another directory", name, base.Number, k.Base.Number)
+		default:
+			k.Removed = append(k.Removed, name)
+		}
+	}
+	k.Unsure = nil
+	return nil
+}
+
+// replay repeats the kept writes through the overlay, so the kernel checks each as it would a job's.
+func (k kept) replay(w *writer) error {
+	var top unix.Stat_t
+	if err := unix.Fstat(int(w.top.Fd()), &top); err != nil {
+		return err
+	} else if int(top.Uid) != os.Geteuid() {
+		return k.replayBelow(w)
+	}
+	at := local.PathOf(w.top)
+	return cmp.Or(unix.Chmod(at, top.Mode|0o700), k.replayBelow(w), unix.Chmod(at, *cmp.Or(k.TopMode, &top.Mode)|0o500))
+}
+
+func (k kept) replayBelow(w *writer) error {
+	removed := map[string][]string{}
+	for _, name := range k.Removed {
+		parent := path.Dir(string(name))
+		removed[parent] = append(removed[parent], string(name))
+	}
+	// A directory's removals come after its mode, which may allow them, and before its new files.
+	removeIn := func(dir string) (err error) {
+		for _, name := range removed[dir] {
+			err = cmp.Or(err, w.remove(name, removeAll))
+			beat()
+		}
+		delete(removed, dir)
+		return err
+	}
 	if err := removeIn("."); err != nil {
 		return err
 	}
-	err = walk(dir, "", func(e entry) error {
-		name, isJobs := viewPath(string(e.Path))
-		e.Path = []byte(name)
-		switch {
-		case !isJobs || !e.isCopied():
-			return nil
-		case e.Mode.IsDir():
+	err := k.walkJobs(func(e entry) error {
+		name := string(e.Path)
+		if e.Mode.IsDir() {
 			return cmp.Or(w.mkdir(e), removeIn(name))
 		}
-		err := w.remove(name, os.RemoveAll)
-		if errors.Is(err, fs.ErrPermission) && e.Mode.IsRegular() { // The user may write some files that they can't replace.
-			writable := e
-			writable.Mode |= 0o200
-			return cmp.Or(w.setAttributes(name, writable), w.fill(name, os.O_TRUNC, e))
+		err := w.remove(name, removeAll)
+		if errors.Is(err, fs.ErrPermission) && e.Mode.IsRegular() {
+			return w.overwrite(e)
 		} else if err != nil {
 			return err
 		}
@@ -121,4 +171,14 @@ func (k kept) replay(top *os.File) error {
 		err = cmp.Or(err, removeIn(dir))
 	}
 	return cmp.Or(err, w.finish())
+}
+
+// overwrite is for a file that the user may write but not replace. A chmod would fetch the old contents, so it comes only if it must.
+func (w *writer) overwrite(e entry) error {
+	name, writable := string(e.Path), e
+	if err := w.fill(name, os.O_TRUNC, e); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	writable.Mode |= 0o200
+	return cmp.Or(w.setAttributes(name, writable), w.fill(name, os.O_TRUNC, e))
 }

@@ -22,8 +22,8 @@ type overlayOrder struct {
 	Kept             bool
 }
 
-func (l *layer) mountOverlay(ctx context.Context, lower string) error {
-	return overlayer.run(ctx, overlayOrder{Dir: l.dir, Lower: lower, View: l.View, Kept: l.isKept()}, nil, nil)
+func (l *layer) mountOverlay(ctx context.Context) error {
+	return overlayer.run(ctx, overlayOrder{Dir: l.dir, Lower: l.Lower, View: l.View, Kept: l.isKept()}, nil, nil)
 }
 
 // overlayer makes the lookups in the view that the agent, which serves them, must not.
@@ -41,12 +41,11 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	if err := cmp.Or(os.Mkdir(upperDir, 0o700), os.Mkdir(workDir, 0o700), os.Mkdir(topDir, 0o700), imitate(o.Lower, upperDir)); err != nil {
 		return none, err
 	}
-	// Redirects let a job rename the snapshot's directories, and xino gives all files one device number.
-	// A kept directory can't express a redirect, and either feature marks each new directory as
-	// one that replaces the snapshot's. Without them, such a rename gives EXDEV, and mv copies.
+	// Redirects let a job rename the snapshot's directories. A kept directory can't express one, so
+	// there such a rename gives EXDEV, and mv copies. xino gives all files one device and lasting numbers.
 	features := "redirect_dir=on,xino=on"
 	if o.Kept {
-		features = "redirect_dir=nofollow,xino=off"
+		features = "redirect_dir=nofollow,xino=on"
 	}
 	return none, mount(mounts.LayerSource(o.View), topDir, "overlay", fmt.Sprintf(
 		"lowerdir=%s,upperdir=%s,workdir=%s,index=off,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))

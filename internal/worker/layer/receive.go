@@ -1,103 +1,283 @@
 package layer
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"slices"
+	"time"
 
-	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/worker/local"
 )
 
+// maxPacket fits a socket's default buffer, and a path of some 100,000 bytes.
+const maxPacket = 160 << 10
+
 type receiveOrder struct {
-	Save saveOrder
-	Kept uuid.UUID // of the directory that has the entries that are unchanged
+	Save   saveOrder
+	Origin origin
 }
 
-// receiver runs as the user, and is given a socket to the saver. It returns the kept directory's id.
-// It writes only what the job has changed, so jobs and nodes that share a directory add up.
-var receiver = defineTask("farsnap-keep", func(o receiveOrder) (uuid.UUID, error) {
+type receipt struct {
+	origin
+	outcome
+}
+
+// receiver runs as the user, and is given a socket to the saver. It writes only what the job has
+// changed, so jobs and nodes that share a directory add up.
+var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err error) {
+	pulse.pipe = os.NewFile(firstFile+2, "pulse")
 	conn, err := local.FileConn(os.NewFile(firstFile, "socket"))
 	if err != nil {
-		return uuid.Nil, err
+		return got, err
 	}
-	k, err := openKept(string(o.Save.Keep), inheritedProof(o.Save.HasProof), o.Save.Base)
+	k, err := openKept(string(o.Save.Keep), inheritedProof(o.Save.HasProof), o.Save.Base, unix.LOCK_EX)
 	if err != nil {
-		return k.ID, err
+		return got, err
 	}
 	defer k.lock.Close()
 	if k.checkBase(o.Save.Base, false) != nil {
-		return k.ID, errors.New("it now lies over another snapshot or subtree, so these need another directory (--to)")
+		return got, errors.New("it now lies over another snapshot or subtree, so these need another directory (--to)")
 	}
-	host, _ := os.Hostname()
-	marker := path.Join(ownDir, savingPrefix+o.Save.ID)
-	if err := cmp.Or(k.root.WriteFile(marker, []byte(host), 0o600), durable.SyncDir(ownDir)); err != nil {
-		return k.ID, err
-	}
-	if err := k.receive(conn, k.ID == o.Kept); err != nil {
-		return k.ID, err
-	}
-	slices.SortFunc(k.Removed, bytes.Compare)
-	k.Removed = slices.CompactFunc(k.Removed, bytes.Equal)
-	if err := k.saveManifest(); err != nil {
-		return k.ID, err
-	}
-	return k.ID, cmp.Or(k.root.Remove(marker), durable.SyncDir(ownDir))
-})
-
-// receive takes entries up to the last. With current set, the directory has had the layer's last copy.
-func (k *kept) receive(conn *local.Conn, current bool) error {
 	top, err := k.root.Open(".")
 	if err != nil {
-		return err
+		return got, err
 	}
 	defer top.Close()
-	w, packet := newWriter(top), make([]byte, 1<<20)
-	for {
-		var e entry
-		size, err := conn.Read(packet)
-		if err = cmp.Or(err, json.Unmarshal(packet[:size], &e)); err != nil {
-			return err
-		} else if len(e.Path) == 0 {
-			// syncfs reports the failed writes since its descriptor was opened.
-			return cmp.Or(w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(top.Fd()))))
+	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves, passed: map[string]entry{}}
+	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
+	if got.origin = o.Origin; !a.current {
+		got.origin = origin{Kept: k.ID}
+	}
+	a.referee = referee{self: author{o.Save.ID, o.Save.Run, o.Save.At}, start: got.Saves, late: o.Save.Late, above: map[string][2]rivals{}}
+	if a.history, err = loadHistory(); err == nil {
+		err = a.receive(conn)
+	}
+	if got.outcome = a.outcome; o.Save.Last {
+		k.forgetStart(o.Save.Run)
+	}
+	return got, err
+})
+
+// applier makes one layer's changes in a kept directory, which is locked.
+type applier struct {
+	kept
+	referee
+	outcome
+	order   saveOrder
+	w       *writer
+	current bool             // The directory has all that isn't due.
+	begun   bool             // It has this copy's marker.
+	passed  map[string]entry // the layer's directories that haven't been needed so far
+	clears  []string
+	failed  failures
+}
+
+func (a *applier) marker() string { return path.Join(ownDir, savingPrefix+a.order.ID) }
+
+// receive takes packets up to the last.
+func (a *applier) receive(conn *local.Conn) error {
+	for text := make([]byte, maxPacket); ; beat() {
+		var p packet
+		size, err := conn.Read(text)
+		if err = cmp.Or(err, json.Unmarshal(text[:size], &p)); err != nil || len(p.Path) == 0 {
+			return cmp.Or(err, a.finish(err == nil && p.Stamp.Due == notDue))
 		}
-		if e.Hides {
-			k.Removed = append(k.Removed, e.Path)
+		if p.file = conn.Take(); a.isWanted(&p) {
+			if err := a.begin(); err != nil {
+				return err
+			}
+			a.failed.add(p.Path, a.apply(p))
+		} else if p.Mode.IsDir() {
+			a.passed[string(p.Path)] = p.entry
 		}
-		e.Path, e.file = []byte(keptPath(string(e.Path))), conn.Take()
-		err = k.put(w, e, current)
-		e.file.Close()
-		if errno, ok := errors.AsType[unix.Errno](err); ok {
-			return fmt.Errorf("%q: %w", e.Path, errno)
-		} else if err != nil {
-			return err
+		p.file.Close()
+		// Even if a later job has put something there, what the snapshot has is removed.
+		if p.Stamp.Hides && (p.Stamp.Due > incidental || !a.current) {
+			if err := a.begin(); err != nil {
+				return err
+			}
+			a.hide(p)
 		}
 	}
 }
 
-func (k *kept) put(w *writer, e entry, current bool) error {
-	switch name := string(e.Path); {
-	case e.Gone && current:
-		if err := w.remove(name, os.Remove); !errors.Is(err, unix.ENOTEMPTY) { // What others have put in a directory stays.
-			return err
+// isWanted decides whether a packet changes the directory. Nothing older or unchanged may replace another's write.
+func (a *applier) isWanted(p *packet) bool {
+	others := a.rivalsFor(*p)
+	if !a.current {
+		p.Stamp.Due = max(p.Stamp.Due, incidental)
+	}
+	// A step has saved it, and a job that has ended before this one has changed it since.
+	if p.Stamp.Own && (!a.current || a.order.Last && !a.order.Late && others.otherJob) {
+		p.Stamp.Due = changed
+	}
+	switch {
+	case p.Stamp.Due == notDue, p.Stamp.Absent && !a.current:
+		return false
+	case p.Stamp.Due == incidental, p.Stamp.Due == doubted && p.Mode.IsDir():
+		return !others.any
+	case others.later && (!a.late || p.Mode.IsDir() || p.Stamp.Absent):
+		return false
+	case others.later, p.Stamp.Due == doubted && others.any, a.late && a.hasNewer(*p):
+		if a.Overtaken++; a.Example == nil {
+			a.Example = p.Path[:min(len(p.Path), 300)]
 		}
-	case e.Mode.IsDir():
-		return w.mkdir(e)
-	case e.isCopied() && (!e.Unchanged || !current):
-		defer func() { _ = w.remove(partFile, os.Remove) }()
-		if err := cmp.Or(w.remove(partFile, os.Remove), w.create(partFile, e)); err != nil {
-			return err
-		}
-		return k.root.Rename(partFile, name)
+		return false
+	}
+	return true
+}
+
+// hasNewer reports whether another file was written at a path after the job's end. That finds what the history lacks, such as a user's own edits.
+func (a *applier) hasNewer(p packet) bool {
+	there, err := a.w.read(keptPath(string(p.Path)))
+	isOurs := there.Stat.Mtim.Sec == p.Stat.Mtim.Sec && there.Stat.Mtim.Nsec <= p.Stat.Mtim.Nsec && there.Stat.Size == p.Stat.Size
+	return err == nil && !there.Mode.IsDir() && !isOurs &&
+		time.Unix(there.Stat.Mtim.Unix()).After(a.order.At) && time.Unix(there.Stat.Ctim.Unix()).After(a.order.At)
+}
+
+// begin comes before the first change.
+func (a *applier) begin() error {
+	if a.begun {
+		return nil
+	}
+	if err := a.preserveStarts(); err != nil {
+		return err
+	}
+	host, _ := os.Hostname()
+	if err := cmp.Or(a.root.WriteFile(a.marker(), []byte(host), 0o600), durable.SyncDir(ownDir)); err != nil {
+		return err
+	}
+	for number := range a.Authors { // A copy may have been cut off between its history and its manifest.
+		a.Saves = max(a.Saves, number)
+	}
+	a.begun, a.Saves = true, a.Saves+1
+	a.Authors[a.Saves] = a.self
+	if top, passed := a.passed["."]; passed {
+		return closeLike(a.w.top, top)
 	}
 	return nil
+}
+
+func (a *applier) apply(p packet) error {
+	name := string(p.Path)
+	if name == "." {
+		a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}
+		return closeLike(a.w.top, p.entry)
+	}
+	if p.Stamp.Absent {
+		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}
+		return a.removeOne(keptPath(name))
+	}
+	err := a.enter(path.Dir(name))
+	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {
+		err = a.w.mkdir(p.entry)
+	} else if err == nil {
+		err = a.w.replace(p.entry)
+	}
+	if err == nil && (p.Stamp.Due > incidental || !a.current) {
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers})
+	}
+	return err
+}
+
+// removeOne leaves a directory in which others have put something.
+func (a *applier) removeOne(name string) error {
+	if dir, err := a.w.read(path.Dir(name)); err == nil && dir.Mode.IsDir() {
+		a.w.keepTime(dir)
+	}
+	if err := a.w.remove(name, os.Remove); !errors.Is(err, unix.ENOTEMPTY) {
+		return err
+	}
+	return nil
+}
+
+// enter readies a directory that the job hasn't changed for a change below it. If it is there, it stays as it is.
+func (a *applier) enter(name string) error {
+	e, passed := a.passed[name]
+	if !passed || name == "." {
+		return nil
+	}
+	delete(a.passed, name)
+	there, err := a.w.read(keptPath(name))
+	if err == nil && there.Mode.IsDir() {
+		a.w.keepTime(there)
+		return nil
+	} else if err == nil {
+		a.notePut(name, mark{Save: a.Saves})
+	}
+	e.Path = []byte(keptPath(name))
+	return cmp.Or(a.enter(path.Dir(name)), a.w.mkdir(e))
+}
+
+func (a *applier) hide(p packet) {
+	if p.Stamp.Unsure {
+		a.Unsure = append(a.Unsure, p.Path)
+	} else {
+		a.Removed = append(a.Removed, p.Path)
+	}
+	if name := string(p.Path); p.Stamp.Clears && a.current && !a.rivalsOf(a.get(name, cleared)).later {
+		a.Marks[keyOf(name, cleared)] = mark{Save: a.Saves}
+		a.clears = append(a.clears, name)
+	}
+}
+
+// clear removes earlier jobs' versions of the snapshot's files from a directory that this job has removed. Their new files stay, since it never saw those.
+func (a *applier) clear(dir string) error {
+	file, err := a.w.open(keptPath(dir), os.O_RDONLY|unix.O_DIRECTORY)
+	if isMissing(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	var doomed []string
+	consider := func(e entry) error {
+		m := a.get(string(e.Path), itself)
+		if others := a.rivalsOf(m); others.any && !others.later && m.Covers || e.Mode.IsDir() && m.Save <= a.start {
+			doomed = append(doomed, keptPath(string(e.Path)))
+		}
+		return nil
+	}
+	if !a.w.made[keptPath(dir)] && !a.rivalsOf(a.get(dir, itself)).later {
+		doomed = append(doomed, keptPath(dir))
+	}
+	err = walk(file, dir, consider)
+	for _, name := range slices.Backward(doomed) {
+		err = cmp.Or(err, a.removeOne(name))
+	}
+	return err
+}
+
+// finish records what was done, even if that isn't all. The marker goes only once all is on disk.
+func (a *applier) finish(gotAll bool) error {
+	if a.begun {
+		for _, dir := range a.clears {
+			a.failed.add([]byte(dir), a.clear(dir))
+		}
+		// syncfs reports the failed writes since its descriptor was opened.
+		err := cmp.Or(a.w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(a.w.top.Fd()))))
+		if err = cmp.Or(a.failed.err(), err, a.history.save(), a.saveManifest()); err != nil {
+			return err
+		}
+	}
+	if !gotAll {
+		return nil
+	} else if err := a.root.Remove(a.marker()); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, durable.SyncDir(ownDir))
+	}
+	return nil
+}
+
+// obeysSyncfs is false in doubt. On FUSE and SMB, syncfs succeeds and tells the server nothing. NFS commits each file at its close.
+func obeysSyncfs(dir *os.File) bool {
+	var stat unix.Statfs_t
+	known := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.NFS_SUPER_MAGIC}
+	return unix.Fstatfs(int(dir.Fd()), &stat) == nil && slices.Contains(known, uint32(stat.Type))
 }

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	minSize = 32 << 20
+	// MinSize is that of the smallest layer.
+	MinSize = 32 << 20
 	// A job that asks for no size gets one part in defaultShare of what its user may still take, with one more part for
 	// each layer that the user has. So one job gets much, and a job for each core of a large worker still starts.
 	defaultShare   = 8
@@ -38,11 +39,11 @@ func (r room) grant(asked int64) (int64, error) {
 	left := max((min(limit, usable-agentsRoom)-r.others)/2-r.own, 0)
 	size := asked
 	if asked == 0 {
-		size = min(max(left/(defaultShare+r.jobs), minSize), maxDefaultSize) &^ (1<<20 - 1)
+		size = min(max(left/(defaultShare+r.jobs), MinSize), maxDefaultSize) &^ (1<<20 - 1)
 	}
 	switch {
-	case size < minSize:
-		return 0, fmt.Errorf("--writable-size is too small; give at least %s", humanize.IBytes(minSize))
+	case size < MinSize:
+		return 0, fmt.Errorf("--writable-size is too small; give at least %s", humanize.IBytes(MinSize))
 	case size > left:
 		return 0, fmt.Errorf("--writable needs %s of this worker's disk, and you may take %s more; give a smaller --writable-size, "+
 			"end what `farsnap layers` lists, or ask the operator for more room (agent.writable_limit)", humanize.IBytes(uint64(size)), humanize.IBytes(uint64(left)))

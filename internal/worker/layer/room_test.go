@@ -15,7 +15,7 @@ func TestOneUserLeavesRoomForOthers(t *testing.T) {
 			r.own, r.free, r.jobs = r.own+size, r.free-size, r.jobs+1
 		}
 		require.Greater(t, r.jobs, int64(120))
-		require.InDelta(t, allowed/2-minSize/2, r.own, minSize/2)
+		require.InDelta(t, allowed/2-MinSize/2, r.own, MinSize/2)
 		r.own, r.others = 0, r.own
 		_, err := r.grant(allowed / 4)
 		require.NoError(t, err)

@@ -10,158 +10,228 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
+	"time"
 
-	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/model/access"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/worker/local"
 )
 
+// maxRounds bounds a copy from a layer whose files go faster than they are copied.
+const maxRounds = 3
+
 type saveOrder struct {
 	Spec
-	ID, Dir        string
-	Last, HasProof bool
+	ID, Dir string
+	At      time.Time // when the job or step ended
+	// Last is set once the job has ended, and Late if other jobs can't be expected to have made way for this copy.
+	Last, Late bool
+	// Elsewhere is set if the user has named the directory for this copy.
+	Elsewhere, HasProof bool
 }
 
-// save copies a kept layer's changes out, and counts the files that the user may not read.
-func (l *layer) save(ctx context.Context, to target, last bool) (unreadable int64, err error) {
-	if !l.isKept() {
-		return 0, nil
-	}
-	order := saveOrder{Spec: l.Spec, ID: l.id, Dir: l.dir, Last: last, HasProof: to.proof != nil}
-	order.Keep = to.Path
-	if err = l.mountDisk(); err == nil {
-		err = saver.run(ctx, order, &unreadable, nil, nil, to.proof)
-	}
+// outcome counts the files that a copy has left out.
+type outcome struct {
+	Unreadable int64 // The user may not read them.
+	Overtaken  int64 // The kept directory has newer ones, or may have.
+	Example    []byte
+}
+
+// packet is one path on its way out of a layer. One without a path is the last.
+type packet struct {
+	entry
+	Stamp stamp
+}
+
+// copyOut copies a kept layer's changes.
+func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (out outcome, err error) {
+	pipe, err := l.listen()
 	if err != nil {
-		host, _ := os.Hostname()
-		err = fmt.Errorf("the job's writes can't be copied to %q: %w; they stay on %s, so mend that and run `farsnap layers save %s` there", to.Path, err, host, l.id)
+		return out, err
 	}
-	return unreadable, err
+	defer pipe.Close()
+	order.ID, order.Dir, order.HasProof = l.id, l.dir, proof != nil
+	err = saver.run(ctx, order, &out, nil, nil, proof, pipe)
+	return out, err
 }
 
 // saver reads the upper directory as root, since its user can't list all of that. It never touches
 // the kept directory, but passes each entry and its open file to a receiver.
-var saver = defineTask("farsnap-save", func(o saveOrder) (unreadable int64, err error) {
+var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error) {
 	if err := os.Chdir(o.Dir); err != nil {
-		return 0, err
+		return out, err
 	}
-	before, err := loadBaseline()
-	if err != nil {
-		return 0, err
+	pulse.pipe = os.NewFile(firstFile+2, "pulse")
+	b, err := loadBaseline()
+	if lost := errors.Is(err, durable.ErrDamaged) || errors.Is(err, fs.ErrNotExist); lost && !o.Elsewhere {
+		return out, errors.New("the list of what the job started with is damaged, so these need another directory (--to)")
+	} else if err != nil && !lost {
+		return out, err
 	}
+	view, proof := &lower{path: o.Lower}, inheritedProof(o.HasProof)
+	for round := 1; ; round++ {
+		s := sender{survey: survey{before: b.stamps, view: view, since: o.Since}, order: o, final: o.Last && round == maxRounds}
+		if err := s.run(); err != nil {
+			return out, err
+		}
+		s.joinLinks()
+		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
+		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
+		if b.stamps = s.stamps; s.hasDue() {
+			if err := b.save(); err != nil && !o.Last {
+				return out, err
+			}
+		}
+		if b.origin, err = s.deliver(b.origin, proof); err != nil || s.Overtaken > 0 {
+			return s.outcome, err
+		}
+		s.settle()
+		if done := !s.restless || round == maxRounds; done && o.Last {
+			return s.outcome, nil
+		} else if done {
+			return s.outcome, b.save()
+		}
+	}
+})
+
+// sender passes what a survey has found to a receiver.
+type sender struct {
+	survey
+	outcome
+	order saveOrder
+	final bool // No later round or copy can make up for this one.
+	conn  *local.Conn
+	sent  []string
+}
+
+func (s *sender) hasDue() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.stamps)), func(s stamp) bool { return s.Due != notDue })
+}
+
+func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return 0, os.NewSyscallError("socketpair", err)
+		return from, os.NewSyscallError("socketpair", err)
 	}
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
-	conn, err := local.FileConn(os.NewFile(uintptr(pair[0]), "socket"))
-	if err != nil {
-		return 0, err
+	if s.conn, err = local.FileConn(os.NewFile(uintptr(pair[0]), "socket")); err != nil {
+		return from, err
 	}
-	var kept uuid.UUID
+	var got receipt
 	received := make(chan error)
 	go func() {
-		err := receiver.run(context.Background(), receiveOrder{o, before.kept}, &kept, new(o.user()), theirs, inheritedProof(o.HasProof))
+		err := receiver.run(context.Background(), receiveOrder{s.order, from}, &got, new(s.order.user()), theirs, proof, pulse.pipe)
 		theirs.Close()
 		received <- err
 	}()
-	s := sender{conn: conn, user: o.user(), unseen: before.stamps}
-	stamps, err := walkUpper(!o.Last, s.visit)
-	if err == nil {
-		err = cmp.Or(s.sendGone(""), s.send(entry{}))
+	var left failures
+	err = s.sendAll(&left)
+	s.conn.Close()
+	if theirErr := <-received; err == nil || isHangUp(err) {
+		err = cmp.Or(theirErr, err, left.err())
 	}
-	conn.Close()
-	if theirErr := <-received; err == nil || errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
-		err = cmp.Or(theirErr, err)
-	}
-	if err != nil || o.Last {
-		return s.unreadable, err
-	}
-	return s.unreadable, baseline{kept, stamps}.save()
-})
-
-type sender struct {
-	conn       *local.Conn
-	user       access.User
-	unseen     map[string]stamp // the baseline's paths that the walk hasn't met
-	unreadable int64
+	s.Overtaken, s.Example = got.Overtaken, got.Example
+	return got.origin, err
 }
 
-// send sends one packet. An entry without a path is the last.
-func (s *sender) send(e entry) error {
-	packet, err := json.Marshal(e)
+func isHangUp(err error) bool { return errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) }
+
+// sendAll sends what is there, parents first, and then what isn't, children first. So a file that was renamed is never missing under both names.
+func (s *sender) sendAll(left *failures) error {
+	disk, err := os.Open(diskDir)
 	if err != nil {
 		return err
 	}
-	if e.Mode.IsRegular() {
+	defer disk.Close()
+	for _, f := range s.found {
+		if s.stamps[string(f.Path)].Absent {
+			continue
+		}
+		err := s.sendFound(disk, f)
+		if isHangUp(err) {
+			return err
+		}
+		left.add(f.Path, err)
+	}
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.stamps))) {
+		if s.stamps[name].Absent && (!s.restless || s.final) {
+			left.add([]byte(name), s.send(entry{Path: []byte(name), Mode: fs.ModeIrregular}))
+		}
+	}
+	last := packet{}
+	if left.count > 0 {
+		last.Stamp.Due = changed
+	}
+	return json.NewEncoder(s.conn).Encode(last)
+}
+
+func (s *sender) sendFound(disk *os.File, f found) error {
+	if !f.Mode.IsRegular() {
+		return s.send(f.entry)
+	}
+	// A file that the user may write but not read has come into the layer whole.
+	if f.Stat.Uid != s.order.UID && !s.order.user().May(f.attr(), access.Read) {
+		if s.stamps[string(f.Path)].Due > incidental {
+			s.Unreadable++
+		}
+		return nil
+	}
+	fd, err := unix.OpenByHandleAt(int(disk.Fd()), f.handle, unix.O_RDONLY|unix.O_CLOEXEC)
+	if errors.Is(err, unix.ESTALE) { // It has been removed or replaced since.
+		s.restless = true
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("open_by_handle_at", err)
+	}
+	f.file = os.NewFile(uintptr(fd), "file")
+	defer f.file.Close()
+	return s.send(f.entry)
+}
+
+func (s *sender) send(e entry) error {
+	text, err := json.Marshal(packet{e, s.stamps[string(e.Path)]})
+	if err != nil {
+		return err
+	} else if len(text) > maxPacket {
+		return unix.ENAMETOOLONG
+	}
+	if e.file != nil {
 		s.conn.Give(e.file)
 	}
-	_, err = s.conn.Write(packet)
+	s.sent = append(s.sent, string(e.Path))
+	_, err = s.conn.Write(text)
 	return err
 }
 
-func (s *sender) visit(e entry) error {
-	name := string(e.Path)
-	was, known := s.unseen[name]
-	if known && was.IsDir && !e.Mode.IsDir() {
-		if err := s.sendGone(name + "/"); err != nil {
-			return err
-		}
+// settle notes that the kept directory has what was sent.
+func (s *sender) settle() {
+	for _, name := range s.sent {
+		now := s.stamps[name]
+		now.Own, now.Due, now.Clears = now.Own || now.Due == changed, notDue, false
+		s.stamps[name] = now
 	}
-	delete(s.unseen, name)
-	e.Unchanged = was == stampOf(e)
-	switch {
-	case !e.isCopied(): // A whiteout, which is overlayfs's mark of a removed name, is one of these.
-		e.Hides, e.Gone = true, known && !e.Unchanged
-	case e.Mode.IsDir():
-		opaque, err := xattr(e.file, "trusted.overlay.opaque")
-		if err != nil {
-			return err
-		}
-		e.Hides = opaque == "y"
-	case e.Mode.IsRegular() && e.Stat.Uid != s.user.UID:
-		// A file that the user may write but not read has come into the layer whole.
-		const name = "system.posix_acl_access"
-		attr := tree.Attr{Mode: e.Stat.Mode, UID: e.Stat.Uid, GID: e.Stat.Gid}
-		if acl, err := xattr(e.file, name); err != nil {
-			return err
-		} else if acl != "" {
-			attr.Xattrs = []tree.Xattr{{Name: name, Value: acl}}
-		}
-		if !s.user.May(&attr, access.Read) {
-			s.unreadable++
-			return nil
-		}
-	}
-	return s.send(e)
 }
 
-// sendGone sends the unseen paths in a directory, which is "" or ends with a slash, children first.
-func (s *sender) sendGone(dir string) error {
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.unseen))) {
-		if strings.HasPrefix(name+"/", dir) {
-			delete(s.unseen, name)
-			if err := s.send(entry{Path: []byte(name), Mode: fs.ModeIrregular, Gone: true}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+// failures counts the paths that can't be copied, so that they don't strand the others.
+type failures struct {
+	count int
+	first error
 }
 
-// xattr returns "" for one that the file lacks.
-func xattr(file *os.File, name string) (string, error) {
-	size, err := unix.Fgetxattr(int(file.Fd()), name, nil)
-	if errors.Is(err, unix.ENODATA) {
-		return "", nil
+func (f *failures) add(name []byte, err error) {
+	if errno, ok := errors.AsType[unix.Errno](err); ok {
+		err = errno
 	}
-	value := make([]byte, max(size, 0))
-	if err == nil {
-		size, err = unix.Fgetxattr(int(file.Fd()), name, value)
+	if err != nil {
+		f.count, f.first = f.count+1, cmp.Or(f.first, fmt.Errorf("%.300q: %w", name, err))
 	}
-	return string(value[:min(max(size, 0), len(value))]), os.NewSyscallError("getxattr", err)
+}
+
+func (f *failures) err() error {
+	if f.count > 1 {
+		return fmt.Errorf("%d paths failed, such as %w", f.count, f.first)
+	}
+	return f.first
 }

@@ -6,79 +6,62 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
+)
 
-	"farsnap/internal/worker/local"
+const (
+	bufferSize = 1 << 20
+	// flushEvery keeps the last sync of a large copy from looking like a hang.
+	flushEvery = 256 << 20
 )
 
 // writer puts entries into a tree, with this process's rights. Both ways of the copy use it.
-// os.Root won't do, since it can't pass a directory that the user may search but not list.
 type writer struct {
-	top    *os.File
+	beneath
 	links  map[[2]uint64]string // the first name of each file that has several
-	dirs   []entry
+	times  map[string]entry     // the directories that it has made or written in
+	made   map[string]bool
 	buffer []byte
+
+	isOut    bool // The tree is a kept directory.
+	syncs    bool // each file and directory
+	unsynced int64
 }
 
 func newWriter(top *os.File) *writer {
-	return &writer{top: top, links: map[[2]uint64]string{}, buffer: make([]byte, 1<<20)}
+	return &writer{beneath: beneath{top}, links: map[[2]uint64]string{}, times: map[string]entry{}, made: map[string]bool{}, buffer: make([]byte, bufferSize)}
 }
 
-// open follows no symbolic link, and never leaves the tree.
-func (w *writer) open(name string, flags int) (*os.File, error) {
-	how := &unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-	if flags&os.O_CREATE != 0 {
-		how.Mode = 0o600
-	}
-	for {
-		if fd, err := unix.Openat2(int(w.top.Fd()), name, how); err == nil {
-			return os.NewFile(uintptr(fd), name), nil
-		} else if !errors.Is(err, unix.EINTR) {
-			return nil, &fs.PathError{Op: "open", Path: name, Err: err}
-		}
-	}
-}
-
-// at calls act with a path that leads to name, in the same way. act mustn't follow a link there.
-func (w *writer) at(op, name string, act func(path string) error) error {
-	if !filepath.IsLocal(name) {
-		return &fs.PathError{Op: op, Path: name, Err: fs.ErrInvalid}
-	}
-	dir, err := w.open(path.Dir(name), unix.O_PATH|unix.O_DIRECTORY)
+// replace puts a file or link in the place of whatever is at its path in a kept directory.
+func (w *writer) replace(e entry) error {
+	defer func() { _ = w.remove(partFile, os.Remove) }()
+	err := cmp.Or(w.remove(partFile, os.Remove), w.create(partFile, e))
 	if err == nil {
-		defer dir.Close()
-		err = act(local.PathOf(dir) + "/" + path.Base(name))
+		err = w.at("rename", string(e.Path), func(path string) error {
+			if err := unix.Rename(partFile, path); !errors.Is(err, unix.EISDIR) {
+				return err
+			}
+			return cmp.Or(removeAll(path), unix.Rename(partFile, path))
+		})
 	}
-	if errno, ok := errors.AsType[unix.Errno](err); ok {
-		return &fs.PathError{Op: op, Path: name, Err: errno}
-	}
-	return err
-}
-
-// remove calls os.Remove or os.RemoveAll, and is content if nothing has that name.
-func (w *writer) remove(name string, remove func(string) error) error {
-	err := w.at("remove", name, remove)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
-		return nil
+	if id := [2]uint64{e.Stat.Dev, e.Stat.Ino}; err != nil && w.links[id] == string(e.Path) {
+		delete(w.links, id)
 	}
 	return err
 }
 
 // create makes a file or link at a free name, which is e's path or will be renamed to that.
 func (w *writer) create(name string, e entry) error {
-	if e.Mode.Type() == fs.ModeSymlink {
-		return w.at("symlink", name, func(path string) error { return os.Symlink(string(e.Target), path) })
-	}
 	if id := [2]uint64{e.Stat.Dev, e.Stat.Ino}; w.links[id] != "" {
-		return w.at("link", name, func(path string) error {
-			return w.at("link", w.links[id], func(first string) error { return os.Link(first, path) })
-		})
+		return w.link(w.links[id], name)
 	} else if e.Stat.Nlink > 1 {
 		w.links[id] = string(e.Path)
+	}
+	if e.Mode.Type() == fs.ModeSymlink {
+		err := w.at("symlink", name, func(path string) error { return os.Symlink(string(e.Target), path) })
+		_ = w.setTime(name, e) // Not every file system has a time for a link.
+		return err
 	}
 	return w.fill(name, os.O_CREATE|os.O_EXCL, e)
 }
@@ -89,31 +72,34 @@ func (w *writer) fill(name string, flags int, e entry) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(w.copyData(to, e), to.Close(), w.setAttributes(name, e))
+	err = e.eachExtent(func(start int64, data io.Reader) error { return w.copyData(to, start, data) })
+	return cmp.Or(err, to.Truncate(e.Stat.Size), w.close(to), w.setAttributes(name, e))
 }
 
-func (w *writer) copyData(to *os.File, e entry) error {
-	for end := int64(0); end < e.Stat.Size; {
-		start, err := e.file.Seek(end, unix.SEEK_DATA)
-		if err == nil {
-			end, err = e.file.Seek(start, unix.SEEK_HOLE)
+func (w *writer) copyData(to *os.File, start int64, data io.Reader) error {
+	for at := io.NewOffsetWriter(to, start); ; beat() {
+		size, err := io.CopyBuffer(at, io.LimitReader(data, bufferSize), w.buffer)
+		if w.unsynced += size; err == nil && w.isOut && w.unsynced >= flushEvery {
+			w.unsynced, err = 0, cmp.Or(to.Sync(), unix.Syncfs(int(w.top.Fd())))
 		}
-		if errors.Is(err, unix.ENXIO) {
-			break
-		} else if err != nil {
-			return err
-		}
-		if _, err := io.CopyBuffer(io.NewOffsetWriter(to, start), io.NewSectionReader(e.file, start, end-start), w.buffer); err != nil {
+		if err != nil || size < bufferSize {
 			return err
 		}
 	}
-	return to.Truncate(e.Stat.Size)
+}
+
+func (w *writer) close(file *os.File) (err error) {
+	if w.syncs {
+		err = file.Sync()
+	}
+	return cmp.Or(err, file.Close())
 }
 
 // mkdir makes a directory unless one is there, in place of any other file.
 func (w *writer) mkdir(e entry) error {
-	w.dirs = append(w.dirs, e)
-	err := w.at("mkdir", string(e.Path), func(path string) error {
+	name := string(e.Path)
+	w.times[name], w.made[name] = e, true
+	err := w.at("mkdir", name, func(path string) error {
 		if info, err := os.Lstat(path); err == nil && info.IsDir() {
 			return nil
 		} else if err == nil {
@@ -123,35 +109,34 @@ func (w *writer) mkdir(e entry) error {
 		}
 		return os.Mkdir(path, 0o700)
 	})
-	return cmp.Or(err, w.setAttributes(string(e.Path), e))
+	return cmp.Or(err, w.setAttributes(name, e))
+}
+
+// keepTime comes before a change in a directory that is there already.
+func (w *writer) keepTime(dir entry) {
+	if _, known := w.times[string(dir.Path)]; !known && string(dir.Path) != "." {
+		w.times[string(dir.Path)] = dir
+	}
 }
 
 // finish sets the directories' times again, which each new name has changed.
-func (w *writer) finish() (err error) {
-	for _, e := range w.dirs {
-		err = cmp.Or(err, w.setAttributes(string(e.Path), e))
+func (w *writer) finish() error {
+	for name, e := range w.times {
+		if err := cmp.Or(w.setTime(name, e), w.syncDir(name)); err != nil && !isMissing(err) {
+			return err
+		}
+		beat()
 	}
-	return err
+	return w.syncDir(".")
 }
 
-// setAttributes leaves other users' files as they are. The user can always read a copy, and enter
-// and change a copied directory. No copy is setuid, since its contents may be another user's.
-func (w *writer) setAttributes(name string, e entry) error {
-	file, err := w.open(name, unix.O_PATH)
+func (w *writer) syncDir(name string) error {
+	if !w.syncs {
+		return nil
+	}
+	dir, err := w.open(name, os.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil || int(stat.Uid) != os.Geteuid() {
-		return err
-	}
-	path, mode := local.PathOf(file), e.Mode.Perm()|0o400
-	if e.Mode.IsDir() {
-		mode |= 0o700 | e.Mode&(fs.ModeSetgid|fs.ModeSticky)
-	}
-	if stat.Gid != e.Stat.Gid && os.Chown(path, -1, int(e.Stat.Gid)) != nil {
-		mode &^= 0o070 &^ (mode << 3) // Another group gets no more than everybody had.
-	}
-	return cmp.Or(os.Chmod(path, mode), os.Chtimes(path, time.Time{}, time.Unix(e.Stat.Mtim.Unix())))
+	return w.close(dir)
 }

@@ -1,6 +1,9 @@
 package mounts
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // LayerSource returns the source of an overlay that makes a view writable.
 func LayerSource(view string) string { return layerPrefix + view }
@@ -16,6 +19,9 @@ func (t Table) Under(id uint64) string {
 	}
 	return ""
 }
+
+// ViewOrUnder returns the id of the view that a mount shows, with a layer or without, or "".
+func (t Table) ViewOrUnder(id uint64) string { return cmp.Or(t.View(id), t.Under(id)) }
 
 // LayersOver returns the ids of the mounts that make a view writable.
 func (t Table) LayersOver(view string) (ids []uint64) {

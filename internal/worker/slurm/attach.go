@@ -68,9 +68,9 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 	}
 	switch s.hook {
 	case "prolog":
-		return s.submitted.save(cfg, s.job)
+		return s.submitted.begin(cfg, s.job)
 	case "epilog":
-		return errors.Join(retire(cfg, s.job), s.endLayer(ctx, cfg))
+		return errors.Join(s.endLayer(ctx, cfg, options.StartTimeout), retire(cfg, s.job))
 	case "save":
 		return s.saveLayer(ctx, cfg, options.StartTimeout)
 	}

@@ -13,8 +13,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -22,13 +20,13 @@ import (
 )
 
 // This file serves --farsnap-warm. The sweep warms a waiting job's inputs with its user's rights, and then
-// lifts that user's hold. Slurm's record of the job is the only state: see journal/queued-inputs.md.
+// lifts the hold that it was submitted with. Slurm's record of the job is the only state: see journal/queued-inputs.md.
 
 const (
 	warmVariable  = "SLURM_FARSNAP_WARM"
 	maxInputBytes = 8 << 10
-	// usersAtOnce bounds the memory of warms.
-	usersAtOnce = 8
+	// unheldVariable says that the job was submitted without --hold, so that any hold is for another purpose.
+	unheldVariable = "SLURM_FARSNAP_UNHELD"
 
 	// These go in a job's AdminComment.
 	warmedMark = "farsnap:warmed"
@@ -49,10 +47,10 @@ func inputsOf(lines, at string) (string, error) {
 	return strings.Join(paths, "\n"), nil
 }
 
-// warmer takes each user's jobs in turn, so that their first starts early.
+// warmer takes each user's jobs in turn, so that their first starts early. That also bounds its memory.
+// Users don't take turns with each other, since a warm may wait for the link for hours.
 type warmer struct {
 	cfg     *config.Config
-	seats   *semaphore.Weighted
 	running sync.WaitGroup
 
 	mu     sync.Mutex
@@ -61,7 +59,7 @@ type warmer struct {
 }
 
 func newWarmer(cfg *config.Config) *warmer {
-	return &warmer{cfg: cfg, seats: semaphore.NewWeighted(usersAtOnce), jobs: map[uint64]context.CancelFunc{}, queues: map[uint32][]func(){}}
+	return &warmer{cfg: cfg, jobs: map[uint64]context.CancelFunc{}, queues: map[uint32][]func(){}}
 }
 
 // follow takes the jobs that have yet to start, and gives up the warms of all others.
@@ -91,7 +89,7 @@ func (w *warmer) follow(ctx context.Context, stateDir string, waiting map[string
 		if !slices.ContainsFunc(pins, func(p *pb.Pin) bool { return pin != "" && p.IsNamed(pin, job.uid) }) {
 			pin = "" // The job will make it, on the newest snapshot.
 		}
-		if w.queues[job.uid] = append(w.queues[job.uid], func() { w.serve(ctx, job, pin, env[warmVariable]) }); len(w.queues[job.uid]) == 1 {
+		if w.queues[job.uid] = append(w.queues[job.uid], func() { w.serve(ctx, job, pin, env) }); len(w.queues[job.uid]) == 1 {
 			w.running.Go(func() { w.work(job.uid) })
 		}
 	}
@@ -110,12 +108,8 @@ func (w *warmer) work(uid uint32) {
 }
 
 // serve leaves a job to the next sweep if Slurm's commands fail.
-func (w *warmer) serve(ctx context.Context, job queued, pin, inputs string) {
-	if w.seats.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer w.seats.Release(1)
-	if err := w.warm(ctx, job, pin, inputs); err != nil && ctx.Err() == nil {
+func (w *warmer) serve(ctx context.Context, job queued, pin string, env map[string]string) {
+	if err := w.warm(ctx, job, pin, env); err != nil && ctx.Err() == nil {
 		slog.Warn("can't tend a job that names its inputs; trying again", "job", job.leader, "error", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -126,8 +120,8 @@ func (w *warmer) serve(ctx context.Context, job queued, pin, inputs string) {
 	}
 }
 
-func (w *warmer) warm(ctx context.Context, job queued, pin, inputs string) error {
-	id := fmt.Sprint(job.leader)
+func (w *warmer) warm(ctx context.Context, job queued, pin string, env map[string]string) error {
+	id, inputs := fmt.Sprint(job.leader), env[warmVariable]
 	whole := queued{handle: id} // with all tasks or components
 	if done, err := isMarked(ctx, id, warmedMark); done || err != nil {
 		return err
@@ -144,7 +138,7 @@ func (w *warmer) warm(ctx context.Context, job queued, pin, inputs string) error
 	}
 	// Root could lift an administrator's hold too.
 	reasons, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=Reason: ")
-	if err == nil && strings.Contains(reasons, "JobHeldUser") && !strings.Contains(reasons, "JobHeldAdmin") {
+	if err == nil && env[unheldVariable] == "" && strings.Contains(reasons, "JobHeldUser") && !strings.Contains(reasons, "JobHeldAdmin") {
 		_, err = command(ctx, "scontrol", "release", id)
 	}
 	if err != nil {

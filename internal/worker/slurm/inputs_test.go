@@ -48,3 +48,42 @@ func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
 	assert.Contains(t, ok(t, r.as(t, root, "scontrol", "show", "job", stopped.id)), "JobHeldAdmin")
 	refused(t, r.as(t, alice, "srun", "--farsnap-warm=cold", "true"), "only for sbatch")
 }
+
+func TestWaitingWarmsHoldUpNoOtherUser(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	ok(t, r.as(t, root, "farsnap", "warm", "version"))
+	require.NoError(t, r.Kill("source"))
+	submit := func(uid uint32, input string) *job {
+		return &job{rig: r, t: t, id: ok(t, r.as(t, uid, "sbatch", "--parsable", "--output=/dev/null", "--hold", "--farsnap-warm="+input, "--wrap", "true"))}
+	}
+	for _, uid := range []uint32{1, 2, 3, 7, 8, 9, 10, 13, 33, 34} { // Every Debian system has these too.
+		submit(uid, "cold")
+	}
+	submit(alice, "version").awaitState("COMPLETED") // So the sweep has seen the others.
+	submit(bob, "version").awaitState("COMPLETED")
+}
+
+func TestOnlyAHoldThatWasSubmittedIsLifted(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	r.stopSweep()
+	var said strings.Builder
+	sbatch := r.as(t, alice, "sbatch", "--parsable", "--output=/dev/null", "--begin=now+1hour", "--farsnap-warm=cold", "--wrap", "true")
+	sbatch.Stderr = &said
+	printed, err := sbatch.Output()
+	require.NoError(t, err)
+	assert.Contains(t, said.String(), "add --hold")
+	id := strings.TrimSpace(string(printed))
+	ok(t, r.as(t, alice, "scontrol", "hold", id))
+	parts := r.submit(t, "#SBATCH --hold --farsnap-warm=cold\n#SBATCH hetjob\n#SBATCH -n1\necho ran")
+	r.startSweep(t)
+	show := func() string { return ok(t, r.as(t, root, "scontrol", "show", "job", id)) }
+	await(t, "the warm", func() bool { return strings.Contains(show(), "farsnap:warmed") })
+	assert.Contains(t, show(), "JobHeldUser")
+	parts.awaitLines("ran")
+}

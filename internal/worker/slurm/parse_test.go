@@ -19,11 +19,11 @@ func TestParseQueue(t *testing.T) {
 	queue, err := parseQueue(sampleQueue)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]queued{
-		"7":  {"slurm/1000/kestrel/7", 1000, 7, "7", 0, true, false},
-		"9":  {"slurm/1000/kestrel/8", 1000, 8, "8_1", 1, false, false},
-		"8":  {"slurm/1000/kestrel/8", 1000, 8, "8_2-4%1", 0, false, false},
-		"10": {"slurm/5/kestrel/10", 5, 10, "10", 2, true, true},
-		"11": {"slurm/5/kestrel/10", 5, 10, "11", 2, true, false},
+		"7":  {"slurm/1000/kestrel/7", 1000, 7, "7", 0, "RUNNING", false, false},
+		"9":  {"slurm/1000/kestrel/8", 1000, 8, "8_1", 1, "COMPLETING", true, false},
+		"8":  {"slurm/1000/kestrel/8", 1000, 8, "8_2-4%1", 0, "PENDING", true, false},
+		"10": {"slurm/5/kestrel/10", 5, 10, "10", 2, "RUNNING", false, true},
+		"11": {"slurm/5/kestrel/10", 5, 10, "11", 2, "RUNNING", false, false},
 	}, queue)
 
 	_, err = parseQueue(sampleQueue + "12 1000 kes")

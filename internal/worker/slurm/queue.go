@@ -59,7 +59,8 @@ type queued struct {
 	// also the array's, and would stand for all of its tasks.
 	handle   string
 	restarts uint64
-	running  bool
+	state    string
+	isTask   bool // of an array
 	// leadsOthers says that it is a heterogeneous job's first component, whose handle stands for all.
 	leadsOthers bool
 }
@@ -93,8 +94,8 @@ func parseQueue(output string) (map[string]queued, error) {
 		if _, err := fmt.Sscan(line, &id, &uid, &cluster, &leader, &task, &heterogeneous, &restarts, &state); err != nil {
 			return nil, fmt.Errorf("squeue printed %.100q, which this release of farsnap can't read (%w); check that it supports your Slurm", line, err)
 		}
-		job := queued{handle: id, restarts: restarts, running: state == "RUNNING"}
-		if task != "N/A" {
+		job := queued{handle: id, restarts: restarts, state: state, isTask: task != "N/A"}
+		if job.isTask {
 			job.handle = fmt.Sprintf("%d_%s", leader, task)
 		}
 		if first, err := strconv.ParseUint(heterogeneous, 10, 32); err == nil && first != 0 { // else it is "N/A"

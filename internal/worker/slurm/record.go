@@ -8,10 +8,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
+	"farsnap/internal/worker/layer"
 )
 
 const (
@@ -40,6 +42,9 @@ type record struct {
 	// Own names the job's own pin. The node's first step fills it in, so that later
 	// ones needn't ask the controller.
 	Own string `json:"own,omitempty"`
+	// That step also names this run of a writable job, and counts its nodes.
+	Run   string `json:"run,omitzero"`
+	Nodes int32  `json:"nodes,omitzero"`
 }
 
 func recordPath(cfg *config.Config, job, ending string) string {
@@ -76,6 +81,12 @@ func (r record) save(cfg *config.Config, job string) error {
 	return durable.Save(path, recordFormat, r)
 }
 
+// begin is the prolog.
+func (r record) begin(cfg *config.Config, job string) error {
+	_ = os.Remove(recordPath(cfg, job, live+layer.RunSuffix)) // Few jobs have had a layer here before.
+	return r.save(cfg, job)
+}
+
 // retire is the epilog. It also removes the records that were retired long ago.
 func retire(cfg *config.Config, job string) error {
 	path := recordPath(cfg, job, live)
@@ -85,6 +96,9 @@ func retire(cfg *config.Config, job string) error {
 		unused := filepath.Ext(entry.Name()) == retired || entry.Name()[0] == '.' // A kill can leave a temporary file.
 		if info, err := entry.Info(); err == nil && unused && time.Since(info.ModTime()) > afterlife {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
+			if path := recordPath(cfg, strings.TrimSuffix(entry.Name(), retired), live); !exists(path) {
+				_ = os.Remove(path + layer.RunSuffix)
+			}
 		}
 	}
 	err := errors.Join(os.Chtimes(path, time.Time{}, time.Now()), os.Rename(path, recordPath(cfg, job, retired)))
@@ -92,6 +106,11 @@ func retire(cfg *config.Config, job string) error {
 		return nil
 	}
 	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // record returns the whole record of the step's job.
@@ -121,6 +140,10 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 // its submitter.
 func (s *step) identify(ctx context.Context, cfg *config.Config, r *record) error {
 	job, err := findJob(ctx, s.job)
+	if err == nil {
+		s.retireAbandoned(ctx, cfg)
+		err = r.nameRun(ctx, job)
+	}
 	if r.Own = job.pin; err != nil || r.Pin != nil {
 		return err
 	}
@@ -129,7 +152,7 @@ func (s *step) identify(ctx context.Context, cfg *config.Config, r *record) erro
 	case err != nil:
 	case !cron:
 		r.Submission, err = s.unseenSubmission(ctx, cfg, job)
-	case !job.running: // Its count of restarts may already be that of the next run.
+	case job.state != "RUNNING": // Its count of restarts may already be that of the next run.
 		err = fmt.Errorf("job %s isn't running", s.job)
 	default:
 		var run submitted

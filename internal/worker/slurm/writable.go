@@ -6,15 +6,22 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/job"
+	"farsnap/internal/worker/layer"
 )
 
 const (
@@ -24,6 +31,11 @@ const (
 
 	// unsaved marks a job whose writes couldn't be copied out. The plug-in then fails its `srun`.
 	unsaved = "farsnap:unsaved"
+
+	// endCheckInterval is how soon a step that waits for a copy notices that its job was cancelled. Slurm drains a node on which that takes long.
+	endCheckInterval = 5 * time.Second
+	// abandonedCheckInterval is how often at most a node asks whether the jobs that have layers there still run.
+	abandonedCheckInterval = 30 * time.Second
 )
 
 // writable is what a job was submitted with. Its steps on one node share a layer.
@@ -62,6 +74,8 @@ func (w writable) request() (*pb.Writable, error) {
 		return nil, errors.New("--farsnap-writable-rebase needs --farsnap-writable=DIR")
 	case w.Size != "" && (len(w.Dir) == 0 || size <= 0):
 		return nil, errors.New("--farsnap-writable-size needs --farsnap-writable, and a size such as 10GiB")
+	case w.Size != "" && size < layer.MinSize:
+		return nil, fmt.Errorf("--farsnap-writable-size is %d bytes; give at least %s, with its unit", int64(size), humanize.IBytes(layer.MinSize))
 	case len(w.Dir) == 0:
 		return nil, nil
 	case kept:
@@ -81,7 +95,7 @@ func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) (err error) {
 	if r.Writable, err = w.request(); r.Writable == nil {
 		return err
 	}
-	r.Writable.JobFile = recordPath(cfg, s.job, live)
+	r.Writable.JobFile, r.Writable.Run, r.Writable.Nodes = recordPath(cfg, s.job, live), s.submitted.Run, s.submitted.Nodes
 	r.LookAhead = s.submitted.LookAhead // A step with options of its own would get another view than the layer lies over.
 	if gids := r.Borrower.Gids; len(gids) > 0 && gids[len(gids)-1] != gids[0] {
 		r.Borrower.Gids = append(slices.Clip(gids), gids[0]) // The agent takes the last for the primary group.
@@ -89,12 +103,87 @@ func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) (err error) {
 	return nil
 }
 
+// nameRun gives the same name on each of a run's nodes.
+func (r *record) nameRun(ctx context.Context, job queued) error {
+	if len(r.Writable.Dir) == 0 {
+		return nil
+	}
+	whole := fmt.Sprint(job.leader) // with all components
+	if job.isTask {
+		whole = job.handle
+	}
+	r.Run, r.Nodes = fmt.Sprint(job.pin, " ", whole, " ", r.Submission, " ", job.restarts), 0
+	counts, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+whole, "--Format=NumNodes: ")
+	for text := range strings.FieldsSeq(counts) {
+		count, err := strconv.ParseInt(text, 10, 24)
+		if err != nil { // Too many only keep a directory's earlier state until the job ends.
+			count = 1 << 20
+		}
+		r.Nodes += int32(count)
+	}
+	return err
+}
+
+// retireAbandoned makes up for the epilogs that Slurm skips on a node that was down. The agent then ends those jobs' layers.
+func (s *step) retireAbandoned(ctx context.Context, cfg *config.Config) {
+	var others []string
+	checked := recordPath(cfg, "checked", "")
+	entries, _ := os.ReadDir(filepath.Dir(checked)) // The next job tries again.
+	for _, entry := range entries {
+		if id, hasLayer := strings.CutSuffix(entry.Name(), live+layer.RunSuffix); hasLayer && id != s.job && exists(recordPath(cfg, id, live)) {
+			others = append(others, id)
+		}
+	}
+	if info, err := os.Stat(checked); len(others) == 0 || err == nil && time.Since(info.ModTime()).Abs() < abandonedCheckInterval {
+		return
+	}
+	_ = os.WriteFile(checked, []byte(s.job), 0o600)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	asked := time.Now()
+	queue, err := readQueue(ctx, "--jobs="+strings.Join(append(others, s.job), ","))
+	for _, id := range others {
+		info, statErr := os.Stat(recordPath(cfg, id, live))
+		isOld := statErr == nil && asked.Sub(info.ModTime()) > time.Second // No new run's prolog has come meanwhile.
+		if job, listed := queue[id]; err == nil && isOld && (!listed || job.state == "PENDING" || hasRunAgain(cfg, id, job)) {
+			_ = retire(cfg, id)
+		}
+	}
+}
+
+func hasRunAgain(cfg *config.Config, id string, job queued) bool {
+	var r record
+	err := durable.LoadSince(recordPath(cfg, id, live), 1, recordFormat, &r)
+	return err == nil && r.Run != "" && job.state == "RUNNING" && !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
+}
+
+// layerRequest waits for a copy only while that makes progress, so that no file server holds the node.
+func (s *step) layerRequest(cfg *config.Config, startTimeout time.Duration) *pb.LayerRequest {
+	return &pb.LayerRequest{JobFile: recordPath(cfg, s.job, live), EndedUnixNanos: time.Now().UnixNano(), PatienceNanos: int64(2 * startTimeout)}
+}
+
+// untilOver returns a context that ends with errJobOver once the controller says so.
+func (s *step) untilOver(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for monitor.Sleep(ctx, endCheckInterval) {
+			queue, err := readQueue(ctx, "--jobs="+s.job)
+			if job, listed := queue[s.job]; err == nil && (!listed || job.state == "COMPLETING") {
+				cancel(errJobOver)
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+var errJobOver = errors.New("the job is over")
+
 // endLayer is for the epilog. It waits for the last copy, so that the job is complete only after that.
-func (s *step) endLayer(ctx context.Context, cfg *config.Config) error {
+func (s *step) endLayer(ctx context.Context, cfg *config.Config, startTimeout time.Duration) error {
 	if len(s.submitted.Writable.Dir) == 0 {
 		return nil
 	}
-	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.End, &pb.LayerRequest{JobFile: recordPath(cfg, s.job, live)})
+	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.End, s.layerRequest(cfg, startTimeout))
 	if err == nil && report.Failure != "" {
 		err = errors.New(report.Failure)
 	}
@@ -103,12 +192,16 @@ func (s *step) endLayer(ctx context.Context, cfg *config.Config) error {
 
 // saveLayer is for the end of a step's last task on this node. The epilog would be too late to fail the job.
 func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout time.Duration) error {
-	request := &pb.LayerRequest{JobFile: recordPath(cfg, s.job, live)}
-	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.Save, request)
-	for began := time.Now(); errors.Is(err, unix.ECONNREFUSED) && ctx.Err() == nil && time.Since(began) < agentTimeout; {
-		report, err = agent.CallLayers(ctx, cfg, pb.LayersClient.Save, request)
+	saving, stop := s.untilOver(ctx)
+	defer stop(nil)
+	request := s.layerRequest(cfg, agentTimeout)
+	report, err := agent.CallLayers(saving, cfg, pb.LayersClient.Save, request)
+	for began := time.Now(); errors.Is(err, unix.ECONNREFUSED) && saving.Err() == nil && time.Since(began) < agentTimeout; {
+		report, err = agent.CallLayers(saving, cfg, pb.LayersClient.Save, request)
 	}
-	if err != nil {
+	if errors.Is(context.Cause(saving), errJobOver) { // The epilog waits for the copy.
+		return nil
+	} else if err != nil {
 		err = fmt.Errorf("the job's writes aren't copied out yet (%w); the agent copies them when it can, and `farsnap layers` lists them until then", err)
 	} else if err = job.JudgeLayer(io.Discard, report, ""); err == nil {
 		return nil

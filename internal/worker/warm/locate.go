@@ -38,7 +38,7 @@ func newLocator() (*locator, error) {
 	l.here, _ = unix.Getwd()
 	l.local = lru.New[string, string](maxLocalPaths)
 	for id, m := range table {
-		if table.View(id) != "" {
+		if table.ViewOrUnder(id) != "" {
 			l.mounts[m.Mountpoint] = sync.OnceValue(func() mount { return visibleAt(m.Mountpoint, table) })
 			if above := table[uint64(m.Parent)]; above != nil && above.FSType == "tmpfs" && above.Source == "farsnap" {
 				l.ways[m.Mountpoint] = above.Mountpoint
@@ -48,7 +48,7 @@ func newLocator() (*locator, error) {
 	if dir, err := mounts.OpenDir("/proc/self/cwd"); err == nil {
 		defer dir.Close()
 		spot, _ := mounts.Inspect(dir) // Without its mount, only the path can tell.
-		if view := table.View(spot.Mount); view != "" && l.here != "" {
+		if view := table.ViewOrUnder(spot.Mount); view != "" && l.here != "" {
 			found, _, _ := l.mountOf(l.here)
 			l.astray = found.view != view
 		} else {
@@ -67,6 +67,9 @@ func visibleAt(point string, table mounts.Table) mount {
 	defer dir.Close()
 	spot, err := mounts.Inspect(dir)
 	if m := table[spot.Mount]; err == nil && m != nil && m.Mountpoint == point {
+		if view := table.Under(spot.Mount); view != "" { // An overlay's root is the view's top.
+			return mount{view, m.Root}
+		}
 		return mount{table.View(spot.Mount), strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
 	}
 	return mount{}

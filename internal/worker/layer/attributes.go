@@ -1,0 +1,85 @@
+package layer
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/worker/local"
+)
+
+var errTooOpen = errors.New("it is open to users whom the view's top keeps out, and you can't close it; give a directory of your own")
+
+func (e entry) attr() *tree.Attr {
+	attr := &tree.Attr{Mode: e.Stat.Mode, UID: e.Stat.Uid, GID: e.Stat.Gid}
+	if e.ACL != nil {
+		attr.Xattrs = []tree.Xattr{{Name: access.ACLXattr, Value: string(e.ACL)}}
+	}
+	return attr
+}
+
+// setAttributes leaves other users' files as they are. The user can always read a copy, and enter
+// and change a copied directory. No copy is setuid, since its contents may be another user's,
+// and none is open to a user whom its original keeps out.
+func (w *writer) setAttributes(name string, e entry) error {
+	file, err := w.open(name, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil || int(stat.Uid) != os.Geteuid() {
+		return err
+	}
+	path, mode := local.PathOf(file), e.Mode.Perm()|0o400
+	if e.Mode.IsDir() {
+		mode |= 0o700 | e.Mode&(fs.ModeSetgid|fs.ModeSticky)
+	}
+	sameGroup := stat.Gid == e.Stat.Gid || os.Chown(path, -1, int(e.Stat.Gid)) == nil
+	if e.ACL != nil && (!sameGroup || unix.Setxattr(path, access.ACLXattr, e.ACL, 0) != nil) {
+		mode &^= 0o077
+	} else if both := mode & (mode >> 3) & 0o007; !sameGroup {
+		mode = mode&^0o077 | both<<3 | both
+	}
+	// A copy may have inherited an ACL. A directory of the view keeps its own, which the kept directory may have had no way to store.
+	if e.ACL == nil && (w.isOut || !e.Mode.IsDir()) {
+		_ = unix.Removexattr(path, access.ACLXattr) // It fails where there is none.
+	}
+	return cmp.Or(os.Chmod(path, mode), w.setTime(name, e))
+}
+
+// setTime too leaves other users' files as they are. os.Chtimes knows no year after 2262.
+func (w *writer) setTime(name string, e entry) error {
+	return w.at("set the time of", name, func(path string) error {
+		var stat unix.Stat_t
+		if err := unix.Lstat(path, &stat); err != nil || int(stat.Uid) != os.Geteuid() {
+			return err
+		}
+		return unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.Timespec(e.Stat.Mtim)}, unix.AT_SYMLINK_NOFOLLOW)
+	})
+}
+
+// closeLike takes from a kept directory's group and others what the view's top doesn't give to everybody.
+func closeLike(dir *os.File, top entry) error {
+	info, err := dir.Stat()
+	if err != nil {
+		return err
+	}
+	mode := info.Mode()
+	for _, bit := range []access.Bit{access.Read, access.Search} {
+		if !access.OpenToAll(top.attr(), bit) {
+			mode &^= fs.FileMode(bit) * 0o011
+		}
+	}
+	if mode == info.Mode() {
+		return nil
+	} else if dir.Chmod(mode) != nil {
+		return errTooOpen
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package layer
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxScans bounds the search for a moment at which a layer's names are at rest.
+const maxScans = 4
+
+// survey works out how the upper directory differs from what the job started with.
+type survey struct {
+	before  map[string]stamp
+	view    *lower
+	since   time.Time // the job's start
+	loading bool      // The job has yet to start, so nothing is its change.
+	began   int64
+	buffer  []byte
+
+	found    []found // parents first
+	stamps   map[string]stamp
+	bare     map[string]bool // the directories in which nothing of the snapshot shows
+	restless bool            // A path that seems to have gone may only have been renamed.
+}
+
+// found is an entry of the upper directory. The handle opens a regular file, whatever its name is by then.
+type found struct {
+	entry
+	handle unix.FileHandle
+}
+
+// run scans until no directory has changed, since a scan misses a file that is renamed meanwhile, by another
+// step or by a process that has outlived the job.
+func (s *survey) run() error {
+	s.began, s.buffer = fileTime(), make([]byte, bufferSize)
+	if err := syncFileSystem(diskDir); err != nil { // A write to a mapping changes the ctime only if its page was clean.
+		return err
+	}
+	for range maxScans {
+		if err := s.scan(); err != nil {
+			return err
+		} else if !s.restless {
+			break
+		}
+	}
+	for name, was := range s.before {
+		if _, found := s.stamps[name]; !found {
+			if now := (stamp{Absent: true, Covers: was.Covers}).after(was); now.Due != notDue || now.Own {
+				s.stamps[name] = now
+			}
+		}
+	}
+	return nil
+}
+
+func (s *survey) scan() error {
+	top, err := readEntry(upperDir, true)
+	if err != nil {
+		return err
+	}
+	defer top.file.Close()
+	earlier := s.stamps
+	top.Path, s.found, s.stamps, s.bare = []byte("."), nil, map[string]stamp{}, map[string]bool{}
+	visit := func(e entry) (err error) {
+		name, f := string(e.Path), found{entry: e}
+		if f.file = nil; e.Mode.IsRegular() {
+			if f.handle, _, err = unix.NameToHandleAt(int(e.file.Fd()), "", unix.AT_EMPTY_PATH); err != nil {
+				return os.NewSyscallError("name_to_handle_at", err)
+			}
+		}
+		beat()
+		s.found = append(s.found, f)
+		if s.stamps[name] = earlier[name]; !e.Mode.IsRegular() || !earlier[name].isOf(e) {
+			s.stamps[name], err = s.judge(e)
+		}
+		return err
+	}
+	if err := errors.Join(visit(top), walk(top.file, "", visit)); err != nil {
+		return err
+	}
+	s.restless = false
+	for _, f := range s.found {
+		if f.Mode.IsDir() && !s.restless {
+			var now unix.Stat_t
+			err := beneath{top.file}.at("stat", string(f.Path), func(path string) error { return unix.Lstat(path, &now) })
+			s.restless = err != nil || now.Ino != f.Stat.Ino || now.Ctim.Nano() != f.Stat.Ctim.Nano()
+		}
+	}
+	return nil
+}
+
+// isOf reports whether an entry is sure to be as it was when the stamp was made.
+func (s stamp) isOf(e entry) bool {
+	return s.Ino == e.Stat.Ino && s.Ctime == e.Stat.Ctim.Nano() && (s.look == look{} || s.look == lookOf(e))
+}
+
+// after completes the stamp of a path that is absent.
+func (s stamp) after(was stamp) stamp {
+	s.Due, s.Own, s.Clears = was.Due, was.Own, s.Hides && (was.Clears || !was.Hides)
+	if !was.Absent || s.Clears {
+		s.Due, s.Clears = changed, s.Hides
+	}
+	return s
+}
+
+// judge returns an entry's new stamp.
+func (s *survey) judge(e entry) (now stamp, err error) {
+	name := string(e.Path)
+	was, known := s.before[name]
+	if !e.Mode.IsDir() && was.isOf(e) {
+		if was.Absent = !e.isCopied(); was.Absent { // Format 1 didn't say.
+			was.Hides = true
+		}
+		return was, nil
+	}
+	var under entry
+	viewErr := fs.ErrNotExist
+	if isWhiteout := e.Mode&fs.ModeCharDevice != 0 && e.Stat.Rdev == 0; isWhiteout {
+		viewErr = nil
+	} else if !s.bare[path.Dir(name)] {
+		under, viewErr = s.view.read(name, false)
+	}
+	isNew := isMissing(viewErr)
+	now = stamp{Ino: e.Stat.Ino, Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Own: was.Own}
+	switch {
+	case !e.isCopied():
+		was.Absent = was.Absent || !known
+		now = stamp{Absent: true, Hides: !isNew}.after(was)
+	case e.Mode.IsDir():
+		err = s.judgeDir(e, under, viewErr, &now)
+	default:
+		now.Hides = under.Mode.IsDir() || was.Hides
+		err = s.judgeFile(e, under, viewErr, &now)
+	}
+	now.Covers = viewErr == nil || !isNew && was.Covers
+	now.Unsure = now.Hides && !now.Covers
+	now.Clears = now.Hides && (now.Clears || was.Clears || !was.Hides && now.Due == changed)
+	if s.loading {
+		now.Due, now.Clears, now.Mirror = notDue, false, false
+	}
+	return now, err
+}
+
+func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
+	name := string(e.Path)
+	was, known := s.before[name]
+	// overlayfs also marks a new directory that replaces nothing. That is no removal, and must hide nothing of a later snapshot.
+	mark, err := xattr(e.file, "trusted.overlay.opaque")
+	opaque, same := string(mark) == "y", was.IsDir && was.Ino == now.Ino
+	isNew := isMissing(viewErr) || same && was.look != look{} && !was.Covers && !was.Hides && was.Due != doubted && viewErr != nil
+	now.Hides, s.bare[name] = opaque && !isNew, opaque || isMissing(viewErr)
+	switch {
+	case was.isOf(e):
+		now.Due = was.Due
+	case same && was.look == look{}:
+		now.Due = doubted
+	case same && was.Hides == now.Hides:
+		now.Due = max(was.Due, now.dueSince(was.look))
+	case known || opaque || isNew:
+		now.Due = changed
+	case viewErr != nil:
+		now.Due = doubted
+	default:
+		now.Due = now.dueSince(lookOf(under))
+	}
+	return err
+}
+
+func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error) {
+	if now.Ctime >= s.began || !s.loading && e.isBeingWritten() {
+		now.Ctime = 0
+	}
+	was, known := s.before[string(e.Path)]
+	written := time.Unix(e.Stat.Mtim.Unix())
+	switch now.Due = changed; {
+	case s.loading:
+		now.Digest, err = e.digest(s.buffer)
+	case was.Digest != nil && was.Ino == now.Ino && was.look == now.look: // A link, or a chmod to the same mode, gives a new ctime.
+		if digest, err := e.digest(s.buffer); err == nil && bytes.Equal(digest, was.Digest) { // The copy reports a failed read.
+			now.Digest, now.Due = digest, was.Due
+		}
+	case known && !was.Mirror && was.Due != doubted, isMissing(viewErr):
+	default:
+		if viewErr == nil {
+			now.Mirror, viewErr = s.view.isCopyOf(e, under, s.buffer)
+		}
+		if now.Mirror {
+			now.Due = notDue
+		} else if viewErr != nil && (written.Before(s.since) || written.After(time.Unix(e.Stat.Ctim.Unix()))) {
+			now.Due = doubted
+		}
+	}
+	return err
+}
+
+// isBeingWritten reports whether a write may be under way, which has set the ctime only at its start.
+// The kernel refuses a read lease while anybody has the file open for writing.
+func (e entry) isBeingWritten() bool {
+	if !e.Mode.IsRegular() {
+		return false
+	}
+	_, err := unix.FcntlInt(e.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	_, _ = unix.FcntlInt(e.file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Otherwise it ends when the file is closed.
+	return err != nil
+}
+
+// joinLinks has all names of a file copied if one is, so that they stay one file.
+func (s *survey) joinLinks() {
+	copied := map[uint64]bool{}
+	for now := range maps.Values(s.stamps) {
+		if now.Due != notDue && !now.Absent {
+			copied[now.Ino] = true
+		}
+	}
+	for name, now := range s.stamps {
+		if copied[now.Ino] && !now.Absent {
+			now.Due = max(now.Due, incidental)
+			s.stamps[name] = now
+		}
+	}
+}
+
+type noteOrder struct {
+	Dir, Lower string
+	Origin     origin
+}
+
+// noter writes a layer's first baseline, before its job starts.
+var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err error) {
+	if err := os.Chdir(o.Dir); err != nil {
+		return none, err
+	}
+	for loaded := time.Now(); fileTime() <= loaded.UnixNano() && time.Since(loaded) < time.Second; {
+		time.Sleep(time.Millisecond)
+	}
+	s := survey{view: &lower{path: o.Lower}, loading: true}
+	if err := s.run(); err != nil {
+		return none, err
+	}
+	return none, baseline{o.Origin, s.stamps}.write()
+})

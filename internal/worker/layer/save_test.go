@@ -1,0 +1,132 @@
+package layer
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/testenv"
+)
+
+const soon, tick = 20 * time.Second, time.Millisecond
+
+func emptyLayer(t *testing.T) (order saveOrder, upper, keep string) {
+	testenv.NeedRoot(t)
+	keep = t.TempDir()
+	order = saveOrder{Spec: Spec{GIDs: []uint32{0}, Keep: []byte(keep), Lower: t.TempDir()}, Dir: t.TempDir()}
+	upper = filepath.Join(order.Dir, upperDir)
+	require.NoError(t, os.MkdirAll(upper, 0o700))
+	require.NoError(t, noter.run(t.Context(), noteOrder{Dir: order.Dir, Lower: order.Lower}, nil, nil))
+	return order, upper, keep
+}
+
+func shell(t *testing.T, dir, script string) string {
+	output, err := exec.Command("env", "-C", dir, "sh", "-ec", script).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return strings.TrimSpace(string(output))
+}
+
+// stallingPages returns zeros. Whoever touches their second half waits until gate is closed.
+func stallingPages(t *testing.T) (pages []byte, gate *os.File) {
+	const version, handshake, register, missing = 0xaa, 0xc018aa3f, 0xc020aa00, 1 // from linux/userfaultfd.h
+	const size = 8 << 20                                                          // A write touches up to a huge page at once.
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
+	if errno != 0 {
+		testenv.Need(t, "userfaultfd", errno)
+	}
+	pages, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	ioctl := func(request uintptr, argument [4]uint64) {
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&argument)))
+		require.Zero(t, errno)
+	}
+	ioctl(handshake, [4]uint64{version})
+	ioctl(register, [4]uint64{uint64(uintptr(unsafe.Pointer(&pages[size]))), uint64(size), missing})
+	return pages, os.NewFile(fd, "gate")
+}
+
+// Under Slurm, one step may end while another is in the middle of a long write.
+func TestAWriteThatOutlastsACopyIsInTheNext(t *testing.T) {
+	order, upper, keep := emptyLayer(t)
+	file, err := os.Create(upper + "/checkpoint")
+	require.NoError(t, err)
+	pages, gate := stallingPages(t)
+	defer gate.Close()
+
+	var steps errgroup.Group
+	steps.Go(func() error {
+		defer file.Close()
+		_, err := file.Write(pages)
+		return err
+	})
+	require.Eventually(t, func() bool {
+		var stat unix.Stat_t
+		return unix.Stat(file.Name(), &stat) == nil && stat.Size > 0 && stat.Ctim.Nano() < fileTime()
+	}, soon, tick)
+	steps.Go(func() error { return saver.run(t.Context(), order, nil, nil) })
+	require.Eventually(t, func() bool {
+		return unix.Access(filepath.Join(keep, partFile), 0) == nil || unix.Access(keep+"/checkpoint", 0) == nil
+	}, soon, tick)
+	gate.Close()
+	require.NoError(t, steps.Wait())
+
+	order.Last = true
+	require.NoError(t, saver.run(t.Context(), order, nil, nil))
+	saved, err := os.Stat(keep + "/checkpoint")
+	require.NoError(t, err)
+	assert.EqualValues(t, len(pages), saved.Size())
+}
+
+// The process is another step of the job, or one that has outlived it.
+func TestARenameDuringACopyLosesNothing(t *testing.T) {
+	for _, last := range []bool{false, true} {
+		order, upper, keep := emptyLayer(t)
+		shell(t, upper, "mkdir a z; touch busy; echo 1 >checkpoint-1; echo result >z/result")
+		require.NoError(t, saver.run(t.Context(), order, nil, nil))
+		shell(t, upper, "echo 2 >checkpoint.new")
+
+		// A lease holds up whoever opens the file.
+		gate, err := os.Open(upper + "/busy")
+		require.NoError(t, err)
+		_, err = unix.FcntlInt(gate.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		require.NoError(t, err)
+		var copying errgroup.Group
+		order.Last = last
+		copying.Go(func() error { return saver.run(t.Context(), order, nil, nil) })
+		require.Eventually(t, func() bool {
+			lease, _ := unix.FcntlInt(gate.Fd(), unix.F_GETLEASE, 0)
+			return lease != unix.F_WRLCK
+		}, soon, tick)
+		shell(t, upper, "mv checkpoint.new checkpoint-2; rm checkpoint-1; mv z/result a; mv a b")
+		gate.Close()
+		require.NoError(t, copying.Wait())
+		assert.Equal(t, "b/result:result\ncheckpoint-2:2", shell(t, keep, "grep -r . * || true; ls -d a 2>/dev/null || true"), "last: %v", last)
+	}
+}
+
+func TestACopyUndoesWhatAFailedOneLeft(t *testing.T) {
+	order, upper, keep := emptyLayer(t)
+	require.NoError(t, unix.Mount("small", keep, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(keep, unix.MNT_DETACH)) })
+	shell(t, upper, "mkdir out; echo good >out/result")
+	require.Eventually(t, func() bool {
+		var stat unix.Stat_t
+		return unix.Stat(upper+"/out/result", &stat) == nil && stat.Ctim.Nano() < fileTime()
+	}, soon, tick)
+	require.NoError(t, saver.run(t.Context(), order, nil, nil))
+	shell(t, upper, "mv out backup; mkdir out; echo bad >out/result; seq 300000 >out/trace")
+	require.ErrorContains(t, saver.run(t.Context(), order, nil, nil), "no space")
+	shell(t, upper, "rm -r out; mv backup out")
+	order.Last = true
+	require.NoError(t, saver.run(t.Context(), order, nil, nil))
+	assert.Equal(t, "out/result:good", shell(t, keep, "grep -r . *"))
+}
