@@ -15,6 +15,13 @@ import (
 	"farsnap/internal/worker/local"
 )
 
+type sample struct {
+	record   record
+	baseline baseline
+	manifest manifest
+	history  history
+}
+
 // Layers outlast an upgrade of the agent, and kept directories any number of them.
 func TestFrozen(t *testing.T) {
 	base := Base{Snapshot: uuid.UUID{1}, Number: 7, Subtree: []byte("projects/\xff")}
@@ -24,6 +31,17 @@ func TestFrozen(t *testing.T) {
 	}
 	noted := baseline{origin{Kept: uuid.UUID{2}}, map[string]stamp{"a": {Ino: 11, Ctime: 12, IsDir: true}, "a/\xff": {Ino: 13, Ctime: 14}}}
 	listed := manifest{ID: uuid.UUID{2}, Base: base, Removed: [][]byte{[]byte("a/\xfe")}}
+	first := sample{record{Spec: spec}, noted, listed, history{map[uint64]author{}, map[uint64]mark{}}}
+	second := first
+	second.record.Lower, second.record.Run = "/agent/views/view/top", "run"
+	second.record.state = state{Stage: unsaved, Ended: spec.Since.Add(time.Hour), Late: true, Failure: "full", Spent: true, Torn: true}
+	second.baseline = baseline{origin{uuid.UUID{2}, 3}, map[string]stamp{
+		"a": {Ino: 11, Ctime: 12, look: look{0o100640, 50, 5, 6, [2]int64{7, 8}}, Digest: []byte{9}, Mirror: true, Covers: true, Due: doubted, Own: true},
+		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
+	}}
+	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4
+	second.history = history{map[uint64]author{4: {"id", "run", spec.Since}}, map[uint64]mark{keyOf("b", cleared): {Save: 4}}}
+	second.history.notePut("a/b", mark{4, true, true})
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{
@@ -31,11 +49,12 @@ func TestFrozen(t *testing.T) {
 			defer t.Chdir(start)
 			require.NoError(t, os.MkdirAll(filepath.Join(dir, "kept", ownDir), 0o700))
 			t.Chdir(dir + "/kept")
-			require.NoError(t, kept{manifest: listed}.saveManifest())
+			require.NoError(t, kept{manifest: second.manifest}.saveManifest())
+			require.NoError(t, second.history.save())
 			require.NoError(t, os.MkdirAll(dir+"/layers/id", 0o700))
 			t.Chdir(dir + "/layers/id")
-			require.NoError(t, noted.write())
-			require.NoError(t, durable.Save(recordFile, format, spec))
+			require.NoError(t, second.baseline.write())
+			require.NoError(t, (&layer{Spec: second.record.Spec}).write(second.record.state))
 		},
 		Read: func(t *testing.T, dir string) error {
 			defer t.Chdir(start)
@@ -43,14 +62,22 @@ func TestFrozen(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			require.Equal(t, spec, s.layers["id"].Spec)
+			want, l := second, s.layers["id"]
+			if durable.Load(l.path(recordFile), 1, &Spec{}) == nil {
+				want = first
+				want.record.state = state{Stage: unsaved, Ended: l.Ended, Failure: l.Failure}
+			}
+			require.Equal(t, want.record, record{l.Spec, l.state})
 			t.Chdir(s.layers["id"].dir)
 			b, err := loadBaseline()
 			require.NoError(t, err)
-			require.Equal(t, noted, b)
+			require.Equal(t, want.baseline, b)
 			k, err := openKept(dir+"/kept", nil, Base{}, unix.LOCK_SH)
 			require.NoError(t, err)
-			require.Equal(t, listed, k.manifest)
+			require.Equal(t, want.manifest, k.manifest)
+			h, err := loadHistory()
+			require.NoError(t, err)
+			require.Equal(t, want.history, h)
 			return k.lock.Close()
 		},
 		Supersede: frozen.StateFile("layers/id/"+recordFile, format),

@@ -18,6 +18,7 @@ func TestFrozen(t *testing.T) {
 		"3": {Own: "slurm/1001/cluster/3.4"},
 		"4": {Pin: new(""), LookAhead: true, MaxAge: "30m", Submission: 1_800_000_000, Own: "slurm/1001/cluster/4"},
 		"5": {Pin: new(""), Writable: writable{Dir: []byte("/home/\xff"), Size: "1GiB", Rebase: true}, Own: "slurm/1001/cluster/5"},
+		"6": {Pin: new(""), Writable: writable{Dir: []byte("/home")}, Own: "slurm/1001/cluster/6", Run: "slurm/1001/cluster/6 6 0 1", Nodes: 2},
 	}
 	in := func(dir string) *config.Config { return &config.Config{Agent: &config.Agent{Dir: dir}} }
 	frozen.Format{
@@ -29,8 +30,9 @@ func TestFrozen(t *testing.T) {
 		Read: func(t *testing.T, dir string) error {
 			formatOne := durable.Load(recordPath(in(dir), "1", live), 1, &record{}) == nil
 			beforeThree := durable.LoadSince(recordPath(in(dir), "1", live), 1, 2, &record{}) == nil
+			beforeFour := durable.LoadSince(recordPath(in(dir), "1", live), 1, 3, &record{}) == nil
 			for job, want := range sample {
-				if formatOne && want.Submission != 0 || beforeThree && want.Writable.Rebase {
+				if formatOne && want.Submission != 0 || beforeThree && want.Writable.Rebase || beforeFour && want.Run != "" {
 					continue
 				}
 				got, err := (&step{job: job, alloc: true}).record(t.Context(), in(dir))

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	recordFormat = 3
+	recordFormat = 4
 	// Slurm can skip the prolog of a requeued job that comes back while the node still
 	// knows its credential, which is for minutes. So a record outlasts the epilog.
 	afterlife = time.Hour
