@@ -212,7 +212,7 @@ func TestKeptWrites(t *testing.T) {
 		assert.FileExists(t, r.home+"/planted/alice/new")
 		mkdir(t, r.home+"/planted/private", 0o777, alice)
 		refused(t, r.job("cat private/f", keep), "Permission denied")
-		write(t, r.home+"/planted/bob/f", 0o644, alice, nil)
+		write(t, mkdir(t, r.home+"/planted/bob", 0o755, alice)+"/f", 0o644, alice, nil)
 		refused(t, r.job("true", keep), "bob/f: permission denied")
 		refused(t, r.job("true", "--writable="+mkdir(t, r.home+"/bobs", 0o755, bob)), "give a directory that you can write")
 		refused(t, r.job("true", "--writable="+r.home), "give a new or empty directory")

@@ -28,6 +28,11 @@ func scratchWithin(all []config.Scratch, subtrees tree.Subtrees) (within []confi
 	return within
 }
 
+// scratchOf leaves out what the snapshot has no place for, even if a job has made that directory in its layer.
+func (a *agent) scratchOf(m *mounted, u *use) []config.Scratch {
+	return slices.DeleteFunc(scratchWithin(a.scratch, m.Pin.Subtrees()), func(s config.Scratch) bool { return slices.Contains(u.lacking, s.Path) })
+}
+
 // checkOutsideScratch refuses a subtree that a scratch directory would hide altogether.
 func checkOutsideScratch(all []config.Scratch, subtrees tree.Subtrees) error {
 	for _, s := range all {

@@ -164,7 +164,7 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, r *pb.ViewReq
 	if err != nil {
 		return err
 	}
-	tree, err := mounts.Copy(ctx, top, scratchWithin(a.scratch, m.Pin.Subtrees()), dir == nil && caller.UID != 0)
+	tree, err := mounts.Copy(ctx, top, a.scratchOf(m, u), dir == nil && caller.UID != 0)
 	if err != nil {
 		return err
 	}

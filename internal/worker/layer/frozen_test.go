@@ -50,7 +50,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, os.MkdirAll(filepath.Join(dir, "kept", ownDir), 0o700))
 			t.Chdir(dir + "/kept")
 			require.NoError(t, kept{manifest: second.manifest}.saveManifest())
-			require.NoError(t, second.history.save())
+			require.NoError(t, second.history.saveHistory())
 			require.NoError(t, os.MkdirAll(dir+"/layers/id", 0o700))
 			t.Chdir(dir + "/layers/id")
 			require.NoError(t, second.baseline.write())

@@ -56,7 +56,7 @@ func loadHistory() (history, error) {
 	return h, nil
 }
 
-func (h history) save() error {
+func (h history) saveHistory() error {
 	if len(h.Marks) > maxMarks {
 		maps.DeleteFunc(h.Marks, func(_ uint64, m mark) bool { return time.Since(h.Authors[m.Save].At) > remembered })
 	}

@@ -263,7 +263,7 @@ func (a *applier) finish(gotAll bool) error {
 		}
 		// syncfs reports the failed writes since its descriptor was opened.
 		err := cmp.Or(a.w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(a.w.top.Fd()))))
-		if err = cmp.Or(a.failed.err(), err, a.history.save(), a.saveManifest()); err != nil {
+		if err = cmp.Or(a.failed.err(), err, a.saveHistory(), a.saveManifest()); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"farsnap/internal/base/durable"
 )
 
-// RunSuffix, after the name of a JobFile, names a file with the last Run that got a layer. The scheduler removes it.
+// RunSuffix follows the name of a JobFile in that of a file with the last Run that got a layer. The scheduler removes it.
 const RunSuffix = ".layer"
 
 var errLayerEnded = errors.New("the job's writable layer on this node has ended, or lost its view; submit the job again")

@@ -62,6 +62,17 @@ func newWarmer(cfg *config.Config) *warmer {
 	return &warmer{cfg: cfg, jobs: map[uint64]context.CancelFunc{}, queues: map[uint32][]func(){}}
 }
 
+// withWaitingArrays adds the arrays in which only some tasks have started to the jobs that haven't.
+func withWaitingArrays(untied, queue map[string]queued) map[string]queued {
+	waiting := maps.Clone(untied)
+	for _, job := range queue {
+		if job.isTask && job.state == "PENDING" && job.restarts == 0 {
+			waiting[job.pin] = job
+		}
+	}
+	return waiting
+}
+
 // follow takes the jobs that have yet to start, and gives up the warms of all others.
 func (w *warmer) follow(ctx context.Context, stateDir string, waiting map[string]queued, pins []*pb.Pin) {
 	byID := map[uint64]queued{}

@@ -87,7 +87,7 @@ func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *w
 			delete(untied, own)
 		}
 	}
-	w.follow(life, stateDir, untied, listed)
+	w.follow(life, stateDir, withWaitingArrays(untied, queue), listed)
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
 	inherited := h.of(time.Now(), stateDir, listed, func(pin *pb.Pin) bool { return !over(pin.Name) || tied[pin.Id] || named[pin.Id] }, untied)
