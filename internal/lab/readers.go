@@ -58,6 +58,6 @@ func (c *Cluster) FoundReign() error {
 	if err := os.RemoveAll(string(place)); err != nil {
 		return err
 	}
-	_, err = place.Found(&pb.SourceMachine{Address: cfg.Source.Advertise, PeerAddress: cfg.Source.PeerAdvertise})
+	_, err = place.Found(0, &pb.SourceMachine{Address: cfg.Source.Advertise, PeerAddress: cfg.Source.PeerAdvertise})
 	return err
 }

@@ -81,7 +81,7 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 func (s *daemon) mayOfferLocked(c *contact) bool {
 	unproven := (s.loop.afresh > 0 || s.restore.restored) && s.ledger.Highest == 0
 	awaits := (unproven || s.restore.restored || s.unknownHolds) && s.awaitsWitnessesLocked(c)
-	return !s.loop.relisting && !s.reusedLocked() && !awaits && s.gapsLocked().first == 0
+	return !s.loop.relisting && !s.loop.unshared && !s.reusedLocked() && !awaits && s.gapsLocked().first == 0
 }
 
 // awaitsWitnessesLocked waits only briefly unless the holds show that there was an earlier

@@ -34,8 +34,23 @@ var (
 	problemCount  = gauge("problems", "Problems that farsnap status shows for the source.")
 )
 
-func gauge(name, help string) prometheus.Gauge {
-	return promauto.NewGauge(prometheus.GaugeOpts{Name: "farsnap_source_" + name, Help: help})
+// takerGauge is absent until it is set. A reader has no such figures, and its zeros would set off alerts.
+type takerGauge struct{ *prometheus.GaugeVec }
+
+var takerGauges []takerGauge
+
+func gauge(name, help string) takerGauge {
+	g := takerGauge{promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "farsnap_source_" + name, Help: help}, nil)}
+	takerGauges = append(takerGauges, g)
+	return g
+}
+
+func (g takerGauge) Set(value float64) { g.WithLabelValues().Set(value) }
+
+func hideGauges() {
+	for _, g := range takerGauges {
+		g.Reset()
+	}
 }
 
 func (s *daemon) exportLocked() {

@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -22,6 +24,8 @@ import (
 	"farsnap/internal/source/reign"
 	"farsnap/internal/source/team"
 )
+
+const checkPatience = 5 * time.Second
 
 // Opener opens the driver, which may keep state of its own in stateDir. Unless it takes snapshots, it must leave the shelter alone.
 type Opener func(cfg *config.Config, stateDir string, takes bool) (driver.Driver, error)
@@ -55,7 +59,8 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) (err error) {
 		return err
 	}
 	defer lock.Close()
-	if err := CheckCatalogCopy(cfg.Source); err != nil {
+	err = stuck.New("source.catalog_copy", checkPatience, 1).Do(ctx, func() error { return CheckCatalogCopy(cfg.Source) })
+	if errors.Is(err, driver.ErrNoShelter) { // One that hangs is checked once it answers.
 		return refuse(err)
 	}
 	if m.member, err = team.Join(cfg, m.id); err != nil {
@@ -66,7 +71,7 @@ func Run(ctx context.Context, cfg *config.Config, open Opener) (err error) {
 	group.Go(func() error {
 		if cfg.Source.Advertise != "" {
 			return m.alternate(ctx, listener.(*net.TCPListener))
-		} else if err := m.member.CheckAlone(ctx); err != nil {
+		} else if err := m.member.GoAlone(ctx); err != nil {
 			return err
 		}
 		return m.take(ctx, listener, nil)
@@ -90,6 +95,7 @@ func (m *machine) alternate(ctx context.Context, port *net.TCPListener) error {
 			r, err = m.read(ctx, listener)
 		} else if err = m.take(ctx, listener, r); errors.Is(err, team.ErrDeposed) {
 			slog.Warn("this machine no longer takes the snapshots")
+			hideGauges()
 			r, err = nil, nil
 		}
 		listener.Close()
@@ -150,6 +156,14 @@ func (s *daemon) Trees(ctx context.Context, newest tree.Snapshot) (trees team.Tr
 		trees.Needed = trees.Needed.With(s.treesLocked(s.ledger.Destinations[name])...)
 	}
 	return trees
+}
+
+// awaitReader keeps a head that several machines serve from being replaced by one that would stop with this machine.
+func (s *daemon) awaitReader(ctx context.Context) {
+	if s.loop.unshared { // Only this goroutine changes it.
+		s.team.AwaitReader(ctx, s.catalog.Newest().Number)
+		s.mu.Update(func() { s.loop.unshared = false })
+	}
 }
 
 // paceTree spares the source's other machines, which aren't across the link.

@@ -148,7 +148,13 @@ func (s *daemon) keepShelter(ctx context.Context) (refusal error) {
 		var pass uint64
 		var roll []string
 		s.mu.Update(func() { pass, roll, st.began = st.asked, s.roll, time.Now() })
-		err := s.backup.In(ctx, true, func(dir string) error { return s.shelterPass(ctx, dir) })
+		var err error
+		if !st.made { // Only this goroutine changes it.
+			err = CheckCatalogCopy(s.cfg)
+		}
+		if err == nil {
+			err = s.backup.In(ctx, true, func(dir string) error { return s.shelterPass(ctx, dir) })
+		}
 		s.mu.Update(func() {
 			if st.done, st.began = pass, (time.Time{}); !st.made && errors.Is(err, driver.ErrNoShelter) {
 				refusal = refuse(err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 
@@ -16,9 +15,9 @@ import (
 // so that neither speaks for the other. That includes a site that has lost its id with all
 // its disks, which can't be told from another.
 
-var suffix = regexp.MustCompile(`-[0-9a-f]{8}$`)
-
-func goesBy(name, own string) bool { return name == own || suffix.ReplaceAllString(name, "") == own }
+func goesBy(name, own string, site []byte) bool {
+	return name == own || name == pb.SecondName(own, site)
+}
 
 // siteLocked returns the id of the site that has that name, if it is known.
 func (s *daemon) siteLocked(name string) []byte {
@@ -31,7 +30,7 @@ func (s *daemon) siteLocked(name string) []byte {
 // findLocked returns the name of a site that calls itself own.
 func (s *daemon) findLocked(own string, site []byte) (string, bool) {
 	for _, name := range slices.Concat(slices.Collect(maps.Keys(s.ledger.Destinations)), slices.Collect(maps.Keys(s.contacts))) {
-		if len(site) > 0 && goesBy(name, own) && bytes.Equal(s.siteLocked(name), site) {
+		if len(site) > 0 && goesBy(name, own, site) && bytes.Equal(s.siteLocked(name), site) {
 			return name, true
 		}
 	}
@@ -45,7 +44,7 @@ func (s *daemon) nameLocked(req *pb.SyncRequest) string {
 	}
 	for _, text := range req.Roll { // After a loss of the roll, a second site may be the first to call.
 		e := ledger.ParseEntry(text)
-		if len(e.Site) > 0 && bytes.Equal(e.Site, req.Site) && goesBy(e.Name, req.Destination) && len(s.siteLocked(e.Name)) == 0 {
+		if len(e.Site) > 0 && bytes.Equal(e.Site, req.Site) && goesBy(e.Name, req.Destination, req.Site) && len(s.siteLocked(e.Name)) == 0 {
 			return e.Name
 		}
 	}
@@ -120,7 +119,7 @@ func (s *daemon) replacedLocked(name string) bool {
 		last = c.heard
 	}
 	for other, c := range s.contacts {
-		if other != name && goesBy(name, c.calls) && c.calling() && c.met.After(last) {
+		if other != name && goesBy(name, c.calls, s.siteLocked(name)) && c.calling() && c.met.After(last) {
 			return true
 		}
 	}

@@ -52,6 +52,7 @@ type loopState struct {
 	afresh        uint64 // the number with which this run began an empty catalog, if it did
 	young         bool   // the ledger said so at the start, and the catalog is still that one
 	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
+	unshared      bool   // the newest snapshot is no offer yet: see awaitReader
 
 	gap       uint64             // the first of the gaps, as last seen
 	restoring bool               // the backup is replacing a catalog, so no destination is answered
@@ -118,6 +119,7 @@ func (s *daemon) round(ctx context.Context) error {
 	})
 	go s.watchRound(ctx)
 	go s.watchDir(ctx)
+	last := s.catalog.Newest().Number
 	err := s.takeAndFold(ctx)
 	s.noteGiven(s.catalog.Newest().Number)
 	s.keepGiven(context.WithoutCancel(ctx), s.catalog.Newest().Number)
@@ -127,6 +129,7 @@ func (s *daemon) round(ctx context.Context) error {
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
 		s.loop.allowOlder, s.loop.relisting = false, false
+		s.loop.unshared = s.team != nil && last > 0 && s.history.Newest().Number > last
 		defer s.refreshLocked()
 		if ctx.Err() == nil {
 			s.loop.ended, s.loop.err, s.loop.outlived = s.loop.begun, err, s.loop.replaced
@@ -143,6 +146,7 @@ func (s *daemon) round(ctx context.Context) error {
 		}
 	})
 	s.savePublished()
+	s.awaitReader(ctx)
 	if err == nil {
 		s.failures.Note("reclaim old catalog versions", "make room in source.dir, or mend its disk", s.reclaim(ctx))
 	}

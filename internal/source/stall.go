@@ -2,9 +2,7 @@ package source
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"farsnap/internal/base/durable"
@@ -62,7 +60,7 @@ func (s *daemon) watchRound(ctx context.Context) {
 func (s *daemon) watchDir(ctx context.Context) {
 	for monitor.Sleep(ctx, stallLooks) {
 		done := s.failures.NoteIfSlow("write to source.dir", "check its disk; no snapshot is taken meanwhile", catalogcopy.Patience)
-		_ = errors.Join(os.Chtimes(s.cfg.Dir, time.Time{}, time.Now()), durable.SyncDir(s.cfg.Dir)) // The round reports a failure.
+		_ = durable.Probe(s.cfg.Dir) // The round reports a failure.
 		done()
 	}
 }

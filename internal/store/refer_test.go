@@ -31,10 +31,14 @@ func (f originFile) Audience() access.Audience {
 // copyFiles returns the blocks of new files with the same contents.
 func copyFiles(originals []block.ID, owner uint32, public bool) []block.ID {
 	ids, inos := slices.Clone(originals), map[tree.Ino]tree.Ino{}
+	attr := tree.Attr{UID: owner, Mode: 0o600}
+	if public {
+		attr.Mode = 0o644
+	}
 	for i, id := range originals {
 		if inos[id.Stub.Ino] == 0 {
 			inos[id.Stub.Ino] = files(1, 1)[0].Stub.Ino
-			copied.Store(inos[id.Stub.Ino], copyOf{id.Stub.Ino, access.Audience{Known: true, Owner: owner, Public: public}})
+			copied.Store(inos[id.Stub.Ino], copyOf{id.Stub.Ino, access.Reach{}.Audience(&attr)})
 		}
 		ids[i].Stub.Ino = inos[id.Stub.Ino]
 	}

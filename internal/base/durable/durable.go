@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
@@ -123,4 +124,9 @@ func SyncDirWith[F interface {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Probe makes a small write in dir, which hangs if its disk does.
+func Probe(dir string) error {
+	return errors.Join(os.Chtimes(dir, time.Time{}, time.Now()), SyncDir(dir))
 }

@@ -9,21 +9,18 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// Audience says which files may stand in for each other when they have the same bytes. A copy reads
-// faster than new data, so whoever can write and read one file could test guesses at any that it matches.
+// Audience says which files may stand in for each other when they have the same bytes. A copy reads faster than
+// new data, so whoever can read one file learns that any which it matches has those bytes too.
 // The zero value matches nothing.
 type Audience struct {
-	// Guards is zero if only the owner may write the file. Otherwise it is a hash of all that decides who can get at it.
-	Guards uint64
-	Owner  uint32
-	Known  bool
-	Public bool // whoever can enter the tree can find the file and read it
+	// Readers is a hash of all that decides who can read the file.
+	Readers uint64
+	Owner   uint32
+	Shared  bool // others than its owner may be able to write it
 }
 
-// Matches reports whether both are public, or have one owner and no other writer who is kept from either.
-func (a Audience) Matches(b Audience) bool {
-	return a.Known && b.Known && (a.Public && b.Public || a.Owner == b.Owner && a.Guards == b.Guards)
-}
+// Matches reports whether the same users can read both.
+func (a Audience) Matches(b Audience) bool { return a.Readers != 0 && a.Readers == b.Readers }
 
 // Reach sums up the directories from a tree's top down to one of them. It is zero if they keep
 // nobody out. Equal values admit the same users.
@@ -32,31 +29,40 @@ type Reach struct{ all, last uint64 }
 // Into returns the reach of a subdirectory. The top's is the zero value's Into.
 func (r Reach) Into(dir *tree.Attr) Reach {
 	// One that can be searched but not listed admits those who know a name in it.
-	mode := Mode(dir)
-	secret := mode&0o111&^(mode>>2) != 0 || hasACL(dir) && !allMay(dir, Read)
-	if !secret && (dir.Ino == tree.Root || allMay(dir, Search)) { // Everybody who reads anything has passed the top.
+	if mode := Mode(dir); mode&0o111&^(mode>>2) != 0 || hasACL(dir) && !allMay(dir, Read) {
+		r = r.past(hashOf(nil, uint64(dir.Ino)))
+	}
+	return r.needing(dir, Search)
+}
+
+// needing narrows the reach to those who have that permission.
+func (r Reach) needing(file *tree.Attr, permission Bit) Reach {
+	if allMay(file, permission) {
 		return r
 	}
-	var own uint64
-	if secret {
-		own = uint64(dir.Ino)
+	classes, group := Mode(file)/uint32(permission)&0o111, file.GID
+	if classes&0o011 == 0 && !hasACL(file) {
+		group = 0
+	} else if hasACL(file) {
+		classes |= uint32(permission) << 9
 	}
-	if own = guardHash(own, dir); own != r.last {
-		r = Reach{all: guardHash(r.all^own, dir), last: own}
+	return r.past(hashOf(file.Xattrs, uint64(file.UID), uint64(group), uint64(classes)))
+}
+
+func (r Reach) past(guard uint64) Reach {
+	if guard == r.last {
+		return r
 	}
-	return r
+	return Reach{all: hashOf(nil, r.all, guard), last: guard}
 }
 
 // Audience returns that of a file in the directory.
 func (r Reach) Audience(file *tree.Attr) Audience {
-	a := Audience{Known: true, Owner: file.UID, Public: r == Reach{} && allMay(file, Read)}
-	if file.Mode&0o022 != 0 || hasACL(file) {
-		if file.Nlink > 1 { // Its other names may be less guarded.
-			r.all ^= uint64(file.Ino)
-		}
-		a.Guards = guardHash(r.all, file)
+	readers := r.needing(file, Read)
+	if file.Nlink > 1 && readers != (Reach{}).needing(file, Read) { // Its other names may be less guarded.
+		readers = readers.past(hashOf(nil, uint64(file.Ino)))
 	}
-	return a
+	return Audience{Readers: readers.all | 1, Owner: file.UID, Shared: file.Mode&0o022 != 0 || hasACL(file)}
 }
 
 // allMay is OpenToAll, but looks into a POSIX ACL, and not above the file.
@@ -80,13 +86,13 @@ func isACL(x tree.Xattr) bool {
 
 func hasACL(file *tree.Attr) bool { return slices.ContainsFunc(file.Xattrs, isACL) }
 
-// guardHash is never zero. Users choose ACLs, so it must be hard to forge.
-func guardHash(before uint64, file *tree.Attr) uint64 {
+// hashOf takes the ACLs among the xattrs. Users choose those, so it must be hard to forge.
+func hashOf(xattrs []tree.Xattr, numbers ...uint64) uint64 {
 	text := make([]byte, 0, 64)
-	for _, n := range [...]uint64{before, uint64(file.UID), uint64(file.GID), uint64(file.Mode & 0o777)} {
+	for _, n := range numbers {
 		text = binary.BigEndian.AppendUint64(text, n)
 	}
-	for _, x := range file.Xattrs {
+	for _, x := range xattrs {
 		if isACL(x) {
 			text = append(binary.BigEndian.AppendUint64(append(text, x.Name...), uint64(len(x.Value))), x.Value...)
 		}

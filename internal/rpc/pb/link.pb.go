@@ -21,6 +21,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LinkSounding is sent back as it came.
+type LinkSounding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Padding       []byte                 `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkSounding) Reset() {
+	*x = LinkSounding{}
+	mi := &file_farsnap_v3_link_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkSounding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkSounding) ProtoMessage() {}
+
+func (x *LinkSounding) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v3_link_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkSounding.ProtoReflect.Descriptor instead.
+func (*LinkSounding) Descriptor() ([]byte, []int) {
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LinkSounding) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // LinkNews has the results of sent.Memory.News. A request has only `next`.
 type LinkNews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -32,7 +77,7 @@ type LinkNews struct {
 
 func (x *LinkNews) Reset() {
 	*x = LinkNews{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[0]
+	mi := &file_farsnap_v3_link_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +89,7 @@ func (x *LinkNews) String() string {
 func (*LinkNews) ProtoMessage() {}
 
 func (x *LinkNews) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[0]
+	mi := &file_farsnap_v3_link_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +102,7 @@ func (x *LinkNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkNews.ProtoReflect.Descriptor instead.
 func (*LinkNews) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LinkNews) GetNotes() []byte {
@@ -91,7 +136,7 @@ type LinkAsks struct {
 
 func (x *LinkAsks) Reset() {
 	*x = LinkAsks{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[1]
+	mi := &file_farsnap_v3_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +148,7 @@ func (x *LinkAsks) String() string {
 func (*LinkAsks) ProtoMessage() {}
 
 func (x *LinkAsks) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[1]
+	mi := &file_farsnap_v3_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +161,7 @@ func (x *LinkAsks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsks.ProtoReflect.Descriptor instead.
 func (*LinkAsks) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkAsks) GetSession() uint64 {
@@ -178,7 +223,7 @@ type LinkStalls struct {
 
 func (x *LinkStalls) Reset() {
 	*x = LinkStalls{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[2]
+	mi := &file_farsnap_v3_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +235,7 @@ func (x *LinkStalls) String() string {
 func (*LinkStalls) ProtoMessage() {}
 
 func (x *LinkStalls) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[2]
+	mi := &file_farsnap_v3_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +248,7 @@ func (x *LinkStalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStalls.ProtoReflect.Descriptor instead.
 func (*LinkStalls) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkStalls) GetTickets() []uint64 {
@@ -231,7 +276,7 @@ type LinkAsk struct {
 
 func (x *LinkAsk) Reset() {
 	*x = LinkAsk{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[3]
+	mi := &file_farsnap_v3_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +288,7 @@ func (x *LinkAsk) String() string {
 func (*LinkAsk) ProtoMessage() {}
 
 func (x *LinkAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[3]
+	mi := &file_farsnap_v3_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +301,7 @@ func (x *LinkAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsk.ProtoReflect.Descriptor instead.
 func (*LinkAsk) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkAsk) GetClass() Class {
@@ -327,7 +372,7 @@ type LinkReceipt struct {
 
 func (x *LinkReceipt) Reset() {
 	*x = LinkReceipt{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[4]
+	mi := &file_farsnap_v3_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +384,7 @@ func (x *LinkReceipt) String() string {
 func (*LinkReceipt) ProtoMessage() {}
 
 func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[4]
+	mi := &file_farsnap_v3_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +397,7 @@ func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReceipt.ProtoReflect.Descriptor instead.
 func (*LinkReceipt) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkReceipt) GetSession() uint64 {
@@ -387,7 +432,7 @@ type LinkReplies struct {
 
 func (x *LinkReplies) Reset() {
 	*x = LinkReplies{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[5]
+	mi := &file_farsnap_v3_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +444,7 @@ func (x *LinkReplies) String() string {
 func (*LinkReplies) ProtoMessage() {}
 
 func (x *LinkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[5]
+	mi := &file_farsnap_v3_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +457,7 @@ func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
 func (*LinkReplies) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkReplies) GetTickets() []uint64 {
@@ -490,7 +535,7 @@ type LinkLimits struct {
 
 func (x *LinkLimits) Reset() {
 	*x = LinkLimits{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[6]
+	mi := &file_farsnap_v3_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +547,7 @@ func (x *LinkLimits) String() string {
 func (*LinkLimits) ProtoMessage() {}
 
 func (x *LinkLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[6]
+	mi := &file_farsnap_v3_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +560,7 @@ func (x *LinkLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLimits.ProtoReflect.Descriptor instead.
 func (*LinkLimits) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkLimits) GetLinkBytesPerSecond() int64 {
@@ -559,7 +604,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[7]
+	mi := &file_farsnap_v3_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +616,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[7]
+	mi := &file_farsnap_v3_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +629,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkReport) GetLimits() *LinkLimits {
@@ -681,7 +726,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[8]
+	mi := &file_farsnap_v3_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +738,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[8]
+	mi := &file_farsnap_v3_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +751,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkUse) GetName() string {
@@ -770,7 +815,9 @@ var File_farsnap_v3_link_proto protoreflect.FileDescriptor
 const file_farsnap_v3_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v3/link.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"4\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"(\n" +
+	"\fLinkSounding\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"4\n" +
 	"\bLinkNews\x12\x14\n" +
 	"\x05notes\x18\x01 \x01(\fR\x05notes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x06R\x04next\"\xd5\x01\n" +
@@ -840,10 +887,11 @@ const file_farsnap_v3_link_proto_rawDesc = "" +
 	"\x0fqueued_requests\x18\x05 \x01(\x03R\x0equeuedRequests\x12!\n" +
 	"\fqueued_bytes\x18\x06 \x01(\x03R\vqueuedBytes\x12%\n" +
 	"\x0ereferred_bytes\x18\x1e \x01(\x03R\rreferredBytes\x12\x10\n" +
-	"\x03uid\x18\x14 \x01(\tR\x03uid2\xeb\x01\n" +
+	"\x03uid\x18\x14 \x01(\tR\x03uid2\xa8\x02\n" +
 	"\x04Link\x127\n" +
 	"\x03Ask\x12\x14.farsnap.v3.LinkAsks\x1a\x16.farsnap.v3.LinkStalls(\x010\x01\x12=\n" +
-	"\x05Carry\x12\x17.farsnap.v3.LinkReceipt\x1a\x17.farsnap.v3.LinkReplies(\x010\x01\x127\n" +
+	"\x05Carry\x12\x17.farsnap.v3.LinkReceipt\x1a\x17.farsnap.v3.LinkReplies(\x010\x01\x12;\n" +
+	"\x05Sound\x12\x18.farsnap.v3.LinkSounding\x1a\x18.farsnap.v3.LinkSounding\x127\n" +
 	"\x05Limit\x12\x16.farsnap.v3.LinkLimits\x1a\x16.farsnap.v3.LinkLimits\x122\n" +
 	"\x04Sent\x12\x14.farsnap.v3.LinkNews\x1a\x14.farsnap.v3.LinkNewsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
@@ -859,37 +907,40 @@ func file_farsnap_v3_link_proto_rawDescGZIP() []byte {
 	return file_farsnap_v3_link_proto_rawDescData
 }
 
-var file_farsnap_v3_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v3_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_farsnap_v3_link_proto_goTypes = []any{
-	(*LinkNews)(nil),    // 0: farsnap.v3.LinkNews
-	(*LinkAsks)(nil),    // 1: farsnap.v3.LinkAsks
-	(*LinkStalls)(nil),  // 2: farsnap.v3.LinkStalls
-	(*LinkAsk)(nil),     // 3: farsnap.v3.LinkAsk
-	(*LinkReceipt)(nil), // 4: farsnap.v3.LinkReceipt
-	(*LinkReplies)(nil), // 5: farsnap.v3.LinkReplies
-	(*LinkLimits)(nil),  // 6: farsnap.v3.LinkLimits
-	(*LinkReport)(nil),  // 7: farsnap.v3.LinkReport
-	(*LinkUse)(nil),     // 8: farsnap.v3.LinkUse
-	nil,                 // 9: farsnap.v3.LinkLimits.WeightsEntry
-	(Class)(0),          // 10: farsnap.v3.Class
+	(*LinkSounding)(nil), // 0: farsnap.v3.LinkSounding
+	(*LinkNews)(nil),     // 1: farsnap.v3.LinkNews
+	(*LinkAsks)(nil),     // 2: farsnap.v3.LinkAsks
+	(*LinkStalls)(nil),   // 3: farsnap.v3.LinkStalls
+	(*LinkAsk)(nil),      // 4: farsnap.v3.LinkAsk
+	(*LinkReceipt)(nil),  // 5: farsnap.v3.LinkReceipt
+	(*LinkReplies)(nil),  // 6: farsnap.v3.LinkReplies
+	(*LinkLimits)(nil),   // 7: farsnap.v3.LinkLimits
+	(*LinkReport)(nil),   // 8: farsnap.v3.LinkReport
+	(*LinkUse)(nil),      // 9: farsnap.v3.LinkUse
+	nil,                  // 10: farsnap.v3.LinkLimits.WeightsEntry
+	(Class)(0),           // 11: farsnap.v3.Class
 }
 var file_farsnap_v3_link_proto_depIdxs = []int32{
-	3,  // 0: farsnap.v3.LinkAsks.asks:type_name -> farsnap.v3.LinkAsk
-	10, // 1: farsnap.v3.LinkAsk.class:type_name -> farsnap.v3.Class
-	9,  // 2: farsnap.v3.LinkLimits.weights:type_name -> farsnap.v3.LinkLimits.WeightsEntry
-	6,  // 3: farsnap.v3.LinkReport.limits:type_name -> farsnap.v3.LinkLimits
-	8,  // 4: farsnap.v3.LinkReport.classes:type_name -> farsnap.v3.LinkUse
-	8,  // 5: farsnap.v3.LinkReport.jobs:type_name -> farsnap.v3.LinkUse
-	1,  // 6: farsnap.v3.Link.Ask:input_type -> farsnap.v3.LinkAsks
-	4,  // 7: farsnap.v3.Link.Carry:input_type -> farsnap.v3.LinkReceipt
-	6,  // 8: farsnap.v3.Link.Limit:input_type -> farsnap.v3.LinkLimits
-	0,  // 9: farsnap.v3.Link.Sent:input_type -> farsnap.v3.LinkNews
-	2,  // 10: farsnap.v3.Link.Ask:output_type -> farsnap.v3.LinkStalls
-	5,  // 11: farsnap.v3.Link.Carry:output_type -> farsnap.v3.LinkReplies
-	6,  // 12: farsnap.v3.Link.Limit:output_type -> farsnap.v3.LinkLimits
-	0,  // 13: farsnap.v3.Link.Sent:output_type -> farsnap.v3.LinkNews
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
+	4,  // 0: farsnap.v3.LinkAsks.asks:type_name -> farsnap.v3.LinkAsk
+	11, // 1: farsnap.v3.LinkAsk.class:type_name -> farsnap.v3.Class
+	10, // 2: farsnap.v3.LinkLimits.weights:type_name -> farsnap.v3.LinkLimits.WeightsEntry
+	7,  // 3: farsnap.v3.LinkReport.limits:type_name -> farsnap.v3.LinkLimits
+	9,  // 4: farsnap.v3.LinkReport.classes:type_name -> farsnap.v3.LinkUse
+	9,  // 5: farsnap.v3.LinkReport.jobs:type_name -> farsnap.v3.LinkUse
+	2,  // 6: farsnap.v3.Link.Ask:input_type -> farsnap.v3.LinkAsks
+	5,  // 7: farsnap.v3.Link.Carry:input_type -> farsnap.v3.LinkReceipt
+	0,  // 8: farsnap.v3.Link.Sound:input_type -> farsnap.v3.LinkSounding
+	7,  // 9: farsnap.v3.Link.Limit:input_type -> farsnap.v3.LinkLimits
+	1,  // 10: farsnap.v3.Link.Sent:input_type -> farsnap.v3.LinkNews
+	3,  // 11: farsnap.v3.Link.Ask:output_type -> farsnap.v3.LinkStalls
+	6,  // 12: farsnap.v3.Link.Carry:output_type -> farsnap.v3.LinkReplies
+	0,  // 13: farsnap.v3.Link.Sound:output_type -> farsnap.v3.LinkSounding
+	7,  // 14: farsnap.v3.Link.Limit:output_type -> farsnap.v3.LinkLimits
+	1,  // 15: farsnap.v3.Link.Sent:output_type -> farsnap.v3.LinkNews
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -901,14 +952,14 @@ func file_farsnap_v3_link_proto_init() {
 		return
 	}
 	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_link_proto_msgTypes[6].OneofWrappers = []any{}
+	file_farsnap_v3_link_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_link_proto_rawDesc), len(file_farsnap_v3_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

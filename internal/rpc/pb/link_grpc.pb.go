@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Link_Ask_FullMethodName   = "/farsnap.v3.Link/Ask"
 	Link_Carry_FullMethodName = "/farsnap.v3.Link/Carry"
+	Link_Sound_FullMethodName = "/farsnap.v3.Link/Sound"
 	Link_Limit_FullMethodName = "/farsnap.v3.Link/Limit"
 	Link_Sent_FullMethodName  = "/farsnap.v3.Link/Sent"
 )
@@ -35,6 +36,8 @@ const (
 type LinkClient interface {
 	Ask(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkAsks, LinkStalls], error)
 	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LinkReceipt, LinkReplies], error)
+	// Sound shows whether full packets get through, as blocks need. Pings don't show that.
+	Sound(ctx context.Context, in *LinkSounding, opts ...grpc.CallOption) (*LinkSounding, error)
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(ctx context.Context, in *LinkLimits, opts ...grpc.CallOption) (*LinkLimits, error)
 	// Sent is for the source's other machines. It waits until this one has sent new contents.
@@ -75,6 +78,16 @@ func (c *linkClient) Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.B
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Link_CarryClient = grpc.BidiStreamingClient[LinkReceipt, LinkReplies]
 
+func (c *linkClient) Sound(ctx context.Context, in *LinkSounding, opts ...grpc.CallOption) (*LinkSounding, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LinkSounding)
+	err := c.cc.Invoke(ctx, Link_Sound_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *linkClient) Limit(ctx context.Context, in *LinkLimits, opts ...grpc.CallOption) (*LinkLimits, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LinkLimits)
@@ -105,6 +118,8 @@ func (c *linkClient) Sent(ctx context.Context, in *LinkNews, opts ...grpc.CallOp
 type LinkServer interface {
 	Ask(grpc.BidiStreamingServer[LinkAsks, LinkStalls]) error
 	Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error
+	// Sound shows whether full packets get through, as blocks need. Pings don't show that.
+	Sound(context.Context, *LinkSounding) (*LinkSounding, error)
 	// Limit changes the settings that it is given, and returns them all.
 	Limit(context.Context, *LinkLimits) (*LinkLimits, error)
 	// Sent is for the source's other machines. It waits until this one has sent new contents.
@@ -124,6 +139,9 @@ func (UnimplementedLinkServer) Ask(grpc.BidiStreamingServer[LinkAsks, LinkStalls
 }
 func (UnimplementedLinkServer) Carry(grpc.BidiStreamingServer[LinkReceipt, LinkReplies]) error {
 	return status.Error(codes.Unimplemented, "method Carry not implemented")
+}
+func (UnimplementedLinkServer) Sound(context.Context, *LinkSounding) (*LinkSounding, error) {
+	return nil, status.Error(codes.Unimplemented, "method Sound not implemented")
 }
 func (UnimplementedLinkServer) Limit(context.Context, *LinkLimits) (*LinkLimits, error) {
 	return nil, status.Error(codes.Unimplemented, "method Limit not implemented")
@@ -165,6 +183,24 @@ func _Link_Carry_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Link_CarryServer = grpc.BidiStreamingServer[LinkReceipt, LinkReplies]
+
+func _Link_Sound_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LinkSounding)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LinkServer).Sound(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Link_Sound_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LinkServer).Sound(ctx, req.(*LinkSounding))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Link_Limit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LinkLimits)
@@ -209,6 +245,10 @@ var Link_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "farsnap.v3.Link",
 	HandlerType: (*LinkServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Sound",
+			Handler:    _Link_Sound_Handler,
+		},
 		{
 			MethodName: "Limit",
 			Handler:    _Link_Limit_Handler,

@@ -80,6 +80,7 @@ type SourceMachines struct {
 	Reign         uint64                 `protobuf:"varint,2,opt,name=reign,proto3" json:"reign,omitempty"` // rises with each handover, and each start of the taker
 	Taker         string                 `protobuf:"bytes,3,opt,name=taker,proto3" json:"taker,omitempty"`
 	Machines      []*SourceMachine       `protobuf:"bytes,4,rep,name=machines,proto3" json:"machines,omitempty"`
+	Place         string                 `protobuf:"bytes,5,opt,name=place,proto3" json:"place,omitempty"` // the name of the reigns' directory in source.catalog_copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +141,13 @@ func (x *SourceMachines) GetMachines() []*SourceMachine {
 		return x.Machines
 	}
 	return nil
+}
+
+func (x *SourceMachines) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
 }
 
 // MachineLoad is what the others need to share the caps with a machine.
@@ -220,8 +228,11 @@ type MachineReport struct {
 	BytesPerSecond int64                  `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	Stores         int32                  `protobuf:"varint,6,opt,name=stores,proto3" json:"stores,omitempty"` // that are connected to it
 	// In a SourceReport, these are part of the totals instead.
-	Link          *LinkReport `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
-	Problems      []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	Link     *LinkReport `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	Problems []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	// These two are only for the other machines.
+	Reign         uint64 `protobuf:"varint,9,opt,name=reign,proto3" json:"reign,omitempty"`      // if it believes itself the taker
+	Follows       bool   `protobuf:"varint,10,opt,name=follows,proto3" json:"follows,omitempty"` // it is copying the taker's state, and knows of nothing in the way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +321,20 @@ func (x *MachineReport) GetProblems() []*Problem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *MachineReport) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
+func (x *MachineReport) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
 }
 
 type TakerStateRequest struct {
@@ -596,18 +621,19 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x15farsnap/v3/link.proto\"L\n" +
 	"\rSourceMachine\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x89\x01\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x9f\x01\n" +
 	"\x0eSourceMachines\x12\x14\n" +
 	"\x05takes\x18\x01 \x01(\bR\x05takes\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x14\n" +
 	"\x05taker\x18\x03 \x01(\tR\x05taker\x125\n" +
-	"\bmachines\x18\x04 \x03(\v2\x19.farsnap.v3.SourceMachineR\bmachines\"\x91\x01\n" +
+	"\bmachines\x18\x04 \x03(\v2\x19.farsnap.v3.SourceMachineR\bmachines\x12\x14\n" +
+	"\x05place\x18\x05 \x01(\tR\x05place\"\x91\x01\n" +
 	"\vMachineLoad\x12.\n" +
 	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06limits\x12\x16\n" +
 	"\x06hungry\x18\x02 \x01(\bR\x06hungry\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12\x1b\n" +
-	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\"\x86\x02\n" +
+	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\"\xb6\x02\n" +
 	"\rMachineReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05takes\x18\x02 \x01(\bR\x05takes\x12\x0e\n" +
@@ -616,7 +642,10 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\x05 \x01(\x03R\x0ebytesPerSecond\x12\x16\n" +
 	"\x06stores\x18\x06 \x01(\x05R\x06stores\x12*\n" +
 	"\x04link\x18\a \x01(\v2\x16.farsnap.v3.LinkReportR\x04link\x12/\n" +
-	"\bproblems\x18\b \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\"b\n" +
+	"\bproblems\x18\b \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12\x14\n" +
+	"\x05reign\x18\t \x01(\x04R\x05reign\x12\x18\n" +
+	"\afollows\x18\n" +
+	" \x01(\bR\afollows\"b\n" +
 	"\x11TakerStateRequest\x123\n" +
 	"\amachine\x18\x01 \x01(\v2\x19.farsnap.v3.SourceMachineR\amachine\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\"\xf1\x02\n" +

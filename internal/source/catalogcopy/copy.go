@@ -21,8 +21,8 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// scratchDir has a checkpoint of the catalog while that is being copied.
-const scratchDir = "backup"
+// scratchDir has a checkpoint of the catalog while that is being copied. It is deleted whole, so it has a name that no operator would choose.
+const scratchDir = ".farsnap-checkpoint"
 
 const (
 	// Patience is how long a round waits for the backup, whose disk may hang.

@@ -2,15 +2,18 @@ package driver
 
 import (
 	"context"
+	"errors"
 
 	"github.com/google/uuid"
 )
 
 // Sharer is a Driver whose snapshots several machines can see. One of them, the taker, uses it as usual.
-// The others copy the taker's record of the holds, and call only Mirror, Held, Open and Close.
+// The others copy the taker's record of the holds, and call only Mirror, Recheck, Held, Open and Close.
 type Sharer interface {
 	// UseFence comes before the taker's first Take.
 	UseFence(Fence)
+	// HoldAgain renews the site's hold on whichever held snapshot has that name, since a late release may have ended it.
+	HoldAgain(ctx context.Context, name uint64) error
 	// Share returns the taker's list of its holds. It is small, and doesn't wait for the file system.
 	Share() ([]byte, error)
 	// Export sends, in parts of a few megabytes at most, whatever else it takes to read one hold.
@@ -18,21 +21,25 @@ type Sharer interface {
 	// Mirror makes the driver's state a copy of the taker's, from which it can go on if it becomes the taker.
 	// It holds and releases nothing. export calls the taker's Export. Calls don't overlap.
 	Mirror(ctx context.Context, shared []byte, export func(id uuid.UUID, take func([]byte) error) error) error
+	// Recheck looks into the holds that are in doubt, as after a restart. It may take a walk of each.
+	Recheck(ctx context.Context)
 }
 
-// Fence keeps a machine that is no longer the taker from changing the holds.
+var (
+	// ErrFenced reports a command that the fence didn't let run.
+	ErrFenced = errors.New("the command wasn't run")
+	// ErrOccupied reports a name that can't be held yet.
+	ErrOccupied = errors.New("a release of that name may still be running")
+)
+
+// Fence keeps a machine that is no longer the taker from changing the holds. A name is a hash of what the site's commands get.
 type Fence interface {
-	// Confirm comes before a hold is taken. It fails unless this machine is the taker.
+	// Confirm fails unless this machine is the taker.
 	Confirm(ctx context.Context) error
-	// Release calls release if this machine is the taker. The key names the site's snapshot, alike on
-	// all machines. Calls don't overlap.
-	Release(ctx context.Context, key uint64, release func() error) error
-	// Barred reports whether an earlier taker may yet finish that release, which would end any new hold.
-	Barred(key uint64) bool
-	// Occupy comes before a Release that goes by a name which a later snapshot may get, and vacate after it.
-	Occupy(ctx context.Context, name uint64) (vacate func(), err error)
-	// Occupant returns the address of another machine that may yet release whatever has that name, or "".
-	Occupant(name uint64) (string, error)
+	// CheckName comes before a hold is taken. It is Confirm, but may also answer ErrOccupied.
+	CheckName(ctx context.Context, name uint64) error
+	// Release calls release if this machine is the taker, and otherwise answers ErrFenced. If ctx ends, release goes on alone.
+	Release(ctx context.Context, name uint64, release func() error) error
 	// Folder returns a directory whose subdirectories the next taker inherits. Their files are few and small, and are replaced whole.
 	Folder() string
 }

@@ -1,8 +1,11 @@
 package link
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
+
+	"farsnap/internal/base/stuck"
 )
 
 // Server.mu is held to choose reads and to account for them, a batch at a time. Waking a goroutine takes
@@ -28,7 +31,7 @@ func (s *Server) wake(work *run) {
 
 // readFrom works on one run after another. A new goroutine for each would grow its stack each time, to look files up.
 func (s *Server) readFrom(work *run) {
-	for ; work != nil; work = <-s.idleReaders {
+	for ; work != nil; work = s.nextRun() {
 		for first := true; ; first = false {
 			next := int(work.taken.Add(1))
 			if next > len(work.requests) {
@@ -46,18 +49,23 @@ func (s *Server) readFrom(work *run) {
 	}
 }
 
+// endPatience is how long the server's end waits for its reads. One that hangs mustn't keep the machine from its next role.
+const endPatience = time.Second
+
 // endReaders follows the last dispatch.
 func (s *Server) endReaders() {
-	ended := make(chan struct{})
-	go func() {
+	_ = stuck.New("a read", endPatience, 1).Do(context.Background(), func() error {
 		s.readers.Wait()
-		close(ended)
-	}()
-	for {
-		select {
-		case s.idleReaders <- nil:
-		case <-ended:
-			return
-		}
+		return nil
+	})
+}
+
+// nextRun returns nil once the server has ended.
+func (s *Server) nextRun() *run {
+	select {
+	case work := <-s.idleReaders:
+		return work
+	case <-s.ctx.Done():
+		return nil
 	}
 }

@@ -116,12 +116,17 @@ func NewServer(open func(context.Context, tree.Stub) (driver.Reader, error), lin
 // Register adds the Link service.
 func (s *Server) Register(server *wire.Server) {
 	server.Register(&pb.Link_ServiceDesc, service{Server: s}, wire.Access{
-		"Ask": {pki.Store}, "Carry": {pki.Store}, "Limit": {pki.Source}, "Sent": {pki.Source},
+		"Ask": {pki.Store}, "Carry": {pki.Store}, "Sound": {pki.Store}, "Limit": {pki.Source}, "Sent": {pki.Source},
 	})
 }
 
+// Sound implements pb.LinkServer.
+func (service) Sound(_ context.Context, sounding *pb.LinkSounding) (*pb.LinkSounding, error) {
+	return sounding, nil
+}
+
 // Run does the server's housekeeping until ctx ends. It then ends all sessions,
-// waits for the running reads and closes all files.
+// waits briefly for the running reads and closes all files.
 func (s *Server) Run(ctx context.Context) {
 	ticks, seconds, prunes := time.Tick(tick), time.Tick(time.Second), time.Tick(10*time.Second)
 	for last := time.Now(); ; {

@@ -6,62 +6,140 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
+	"sync"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/base/stuck"
+	"farsnap/internal/source/driver"
 )
 
-// A site's release command goes by name, so a late one would hit a later snapshot of that name. The token can't bar
-// a name, since a deposed taker has no way to tell it that the command has ended. A mark beside the reigns' folders does.
-
-const markPrefix = "releasing1-" // 1 is the format
+// A site's release command goes by name, and nothing can stop one that has begun. A late one hits whichever snapshot
+// has that name by then. So each has a mark beside the reigns' folders. No taker holds a name while a release of it
+// may be running, and once one has ended outside its reign, the taker holds that name again.
 
 // spareFile is renamed to each mark and back. A full disk has no room for a new file, and only releases may be able to make some.
 const spareFile = "spare"
 
-func markOf(name uint64) string { return fmt.Sprintf("%s%016x-", markPrefix, name) }
+const markName = "release1-%t-%x-%x-at%s" // 1 is the format
 
-// Occupy implements driver.Fence.
-func (r *Reign) Occupy(ctx context.Context, name uint64) (vacate func(), err error) {
-	if err := r.Confirm(ctx); err != nil { // Unlike a write, it gives up on a disk that hangs.
-		return nil, err
-	}
-	place := filepath.Dir(r.dir)
-	mark := filepath.Join(place, markOf(name)+url.QueryEscape(r.Machine.GetAddress()))
-	spare := filepath.Join(r.dir, spareFile)
-	if os.Rename(spare, mark) != nil {
-		err = os.WriteFile(mark, nil, 0o600)
-	}
-	return func() {
-		if os.Rename(mark, spare) != nil {
-			_ = os.Remove(mark) // After a failure, Place.Vacate does it.
-		}
-	}, cmp.Or(err, durable.SyncDir(place))
+// running has the ids of this process's releases. They outlast their reign, and die with the process.
+var running sync.Map
+
+type mark struct {
+	ended    bool
+	name, id uint64
+	machine  string // its address
 }
 
-// Occupant implements driver.Fence.
-func (r *Reign) Occupant(name uint64) (string, error) {
-	entries, err := os.ReadDir(filepath.Dir(r.dir))
-	for _, e := range entries {
-		if who, ok := strings.CutPrefix(e.Name(), markOf(name)); ok && who != url.QueryEscape(r.Machine.GetAddress()) {
-			return url.QueryUnescape(who)
-		}
-	}
-	return "", err
+func (m mark) in(p Place) string {
+	return filepath.Join(string(p), fmt.Sprintf(markName, m.ended, m.name, m.id, "-"+url.QueryEscape(m.machine)))
 }
 
-// Vacate frees the names that a machine occupied. It must be running no release.
-func (p Place) Vacate(address string) error {
+func (p Place) marks() (marks []mark, err error) {
 	entries, err := os.ReadDir(string(p))
 	for _, e := range entries {
-		if name, n := e.Name(), len(markOf(0)); strings.HasPrefix(name, markPrefix) && len(name) > n && name[n:] == url.QueryEscape(address) {
-			if failed := os.Remove(filepath.Join(string(p), name)); !errors.Is(failed, fs.ErrNotExist) {
-				err = errors.Join(err, failed)
-			}
+		var m mark
+		if _, bad := fmt.Sscanf(e.Name(), markName, &m.ended, &m.name, &m.id, &m.machine); bad == nil {
+			m.machine, _ = url.QueryUnescape(m.machine[1:])
+			marks = append(marks, m)
 		}
+	}
+	return marks, err
+}
+
+func (p Place) end(m mark) error {
+	ended := m
+	ended.ended = true
+	if err := os.Rename(m.in(p), ended.in(p)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Vacate ends the releases that a machine's dead processes left. Only this process may be running there.
+func (p Place) Vacate(address string) error {
+	marks, err := p.marks()
+	for _, m := range marks {
+		if _, live := running.Load(m.id); m.machine == address && !m.ended && !live {
+			err = errors.Join(err, p.end(m))
+		}
+	}
+	return err
+}
+
+// Release implements driver.Fence.
+func (r *Reign) Release(ctx context.Context, name uint64, release func() error) error {
+	done := make(chan error, 1)
+	go func() {
+		done <- r.release(ctx, mark{name: name, id: rand.Uint64(), machine: r.Machine.GetAddress()}, release)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Reign) release(ctx context.Context, m mark, release func() error) error {
+	running.Store(m.id, nil)
+	defer running.Delete(m.id)
+	path, spare := m.in(r.place), filepath.Join(r.dir, spareFile)
+	err := r.calls.Do(ctx, func() (err error) {
+		if os.Rename(spare, path) != nil {
+			err = r.place.withRoom(func() error { return os.WriteFile(path, nil, 0o600) })
+		}
+		return cmp.Or(err, durable.SyncDir(string(r.place)))
+	})
+	if err == nil {
+		err = r.Confirm(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", driver.ErrFenced, err)
+	}
+	err = release()
+	if ctx.Err() == nil && r.Confirm(ctx) == nil { // Otherwise Vacate ends the mark.
+		_ = r.calls.Do(ctx, func() error { return os.Rename(path, spare) })
+	}
+	return err
+}
+
+func (r *Reign) marks(ctx context.Context) ([]mark, error) {
+	return stuck.Get(ctx, r.calls, func() ([]mark, error) {
+		if err := r.place.Vacate(r.Machine.GetAddress()); err != nil {
+			return nil, err
+		}
+		return r.place.marks()
+	})
+}
+
+// CheckName implements driver.Fence.
+func (r *Reign) CheckName(ctx context.Context, name uint64) error {
+	marks, err := r.marks(ctx)
+	for _, m := range marks {
+		if m.name == name && !m.ended {
+			return fmt.Errorf("%w at %s", driver.ErrOccupied, m.machine)
+		}
+	}
+	return cmp.Or(err, r.Confirm(ctx))
+}
+
+// MendLateReleases calls holdAgain with the name of each release that has ended outside its reign, until that has succeeded.
+func (r *Reign) MendLateReleases(ctx context.Context, holdAgain func(context.Context, uint64) error) error {
+	marks, err := r.marks(ctx)
+	for _, m := range marks {
+		if !m.ended {
+			continue
+		}
+		failed := holdAgain(ctx, m.name)
+		if failed == nil {
+			failed = r.calls.Do(ctx, func() error { return r.Gate().Remove(m.in(r.place)) })
+		}
+		err = cmp.Or(err, failed)
 	}
 	return err
 }

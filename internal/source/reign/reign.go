@@ -38,15 +38,11 @@ const (
 var (
 	// ErrNone reports a place without any reign.
 	ErrNone = errors.New("source.catalog_copy names no machine that takes snapshots")
+	// ErrUnnamed reports a reign whose record of its machine is lost. It can still be succeeded.
+	ErrUnnamed = errors.New("source.catalog_copy has lost the name of the machine that takes snapshots")
 	// ErrLost reports that the token isn't in a reign's folder.
 	ErrLost = errors.New("this machine can't show that it is still the one that takes snapshots")
 )
-
-// Place is the directory that has the reigns' folders.
-type Place string
-
-// PlaceBeside returns the place of a source that has that shelter.
-func PlaceBeside(shelter driver.Folder) Place { return Place(shelter + "-machines") }
 
 // Holder says whose a reign is.
 type Holder struct {
@@ -97,48 +93,82 @@ func (p Place) Look() (Holder, error) {
 		return Holder{}, err
 	}
 	h := Holder{number, &pb.SourceMachine{}}
-	return h, durable.Load(filepath.Join(p.folder(number), takerFile), takerFormat, h.Machine)
+	err = durable.Load(filepath.Join(p.folder(number), takerFile), takerFormat, h.Machine)
+	if errors.Is(err, durable.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return Holder{Number: number}, ErrUnnamed
+	}
+	return h, err
 }
 
-// Found begins the first reign. It fails if the place has any folder.
-func (p Place) Found(machine *pb.SourceMachine) (*Reign, error) {
-	staging, err := os.MkdirTemp(filepath.Dir(string(p)), filepath.Base(string(p))+"-")
+// Found begins a reign in a place that has none, with a number above that one.
+func (p Place) Found(above uint64, machine *pb.SourceMachine) (*Reign, error) {
+	staging, err := os.MkdirTemp(filepath.Dir(string(p)), p.Name()+"-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(staging)
 	// A paused taker of a place that was lost mustn't find a folder with its own number.
-	number := uint64(time.Now().UnixMicro())
+	number, t := max(uint64(time.Now().UnixMicro()), above+1), newToken(0, 0)
 	dir := Place(staging).folder(number)
-	if err := prepare(dir, machine); err != nil {
+	if err := cmp.Or(prepare(dir, machine), touch(dir, wholeFile), touch(dir, t.name)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(touch(dir, wholeFile), touch(dir, token{}.name())); err != nil {
+	if err := p.clear(Place(staging+"-old"), dir); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(staging, string(p)); err != nil {
 		return nil, err
 	}
-	return newReign(p, Holder{number, machine}, token{}), durable.SyncDir(filepath.Dir(string(p)))
+	return newReign(p, Holder{number, machine}, t), durable.SyncDir(filepath.Dir(string(p)))
 }
 
-// Succeed ends that reign, and begins the next. It answers ErrLost if another machine has done so first.
-func (p Place) Succeed(last uint64, machine *pb.SourceMachine) (*Reign, error) {
+// clear removes a place that has lost its token, and gives heir what it had.
+func (p Place) clear(aside Place, heir string) error {
+	numbers, err := p.numbers()
+	if _, _, unseen := p.find(); err != nil || !errors.Is(unseen, ErrNone) {
+		return cmp.Or(err, unseen, ErrLost)
+	}
+	if err := p.inherit(numbers, heir); err != nil {
+		return err
+	}
+	if err := os.Rename(string(p), string(aside)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, _, unseen := aside.find(); !errors.Is(unseen, ErrNone) { // Another machine has just founded it.
+		return cmp.Or(os.Rename(string(aside), string(p)), ErrLost)
+	}
+	return os.RemoveAll(string(aside))
+}
+
+// Succeed ends the reign with the number last, and begins one above both numbers. It answers ErrLost if another machine has done so first.
+func (p Place) Succeed(last, above uint64, machine *pb.SourceMachine) (*Reign, error) {
 	numbers, err := p.numbers()
 	if err != nil {
 		return nil, err
 	}
-	number := slices.Max(append(numbers, last)) + 1
+	number := slices.Max(append(numbers, last, above)) + 1
 	dir := p.folder(number)
-	if err := prepare(dir, machine); err != nil {
+	if err := p.withRoom(func() error { return prepare(dir, machine) }); err != nil {
 		return nil, err
 	}
+	// A machine that can't inherit must leave the taker in place.
+	if err := p.inherit(numbers, dir); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
 	t, err := seize(p.folder(last), dir)
+	if errors.Is(err, ErrLost) {
+		_ = os.RemoveAll(dir) // The next reign tries again.
+	}
 	if err != nil {
 		return nil, err
 	}
 	// From here on a failure leaves the token in a folder that isn't whole. The next reign passes over that one.
 	if err := errors.Join(durable.SyncDir(dir), p.removeGates(numbers), p.inherit(numbers, dir)); err != nil {
+		return nil, err
+	}
+	if err := p.withRoom(func() error { return touch(dir, wholeFile) }); err != nil {
 		return nil, err
 	}
 	for _, old := range numbers {
@@ -163,10 +193,10 @@ func prepare(dir string, machine *pb.SourceMachine) error {
 func seize(from, to string) (t token, err error) {
 	for range maxTries {
 		if t, err = tokenIn(from); err == nil {
-			err = os.Rename(filepath.Join(from, t.name()), filepath.Join(to, t.inherited().name()))
+			err = os.Rename(filepath.Join(from, t.name), filepath.Join(to, t.name))
 		}
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrLost) {
-			return t.inherited(), err
+			return t, err
 		}
 	}
 	return tokenIn(to) // NFS may repeat a rename, and report the failure of the second.
@@ -184,49 +214,6 @@ func (p Place) removeGates(numbers []uint64) (err error) {
 		}
 	}
 	return err
-}
-
-// inherit gives dir the subdirectories of the newest whole folder.
-func (p Place) inherit(numbers []uint64, dir string) error {
-	for _, number := range numbers {
-		entries, err := os.ReadDir(p.folder(number))
-		if err != nil {
-			return err
-		} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == wholeFile }) {
-			continue
-		}
-		for _, e := range entries {
-			if e.IsDir() && e.Name() != gateDir {
-				err = errors.Join(err, copyFiles(filepath.Join(p.folder(number), e.Name()), dir))
-			}
-		}
-		if err != nil {
-			return err
-		}
-		break
-	}
-	return touch(dir, wholeFile)
-}
-
-// copyFiles makes in parent a directory with the name and the files of another. Those are few and small, and are replaced whole.
-func copyFiles(from, parent string) error {
-	to := filepath.Join(parent, filepath.Base(from))
-	entries, err := os.ReadDir(from)
-	if err := errors.Join(err, os.Mkdir(to, 0o700)); err != nil {
-		return err
-	}
-	for _, e := range entries {
-		text, err := os.ReadFile(filepath.Join(from, e.Name()))
-		if err == nil {
-			err = durable.WriteFile(filepath.Join(to, e.Name()), text, 0o600)
-		} else if errors.Is(err, fs.ErrNotExist) { // It was the last taker's temporary file.
-			continue
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func touch(dir, name string) error { return durable.WriteFile(filepath.Join(dir, name), nil, 0o600) }

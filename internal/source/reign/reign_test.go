@@ -1,10 +1,12 @@
 package reign
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,7 +27,7 @@ func machine(name string) *pb.SourceMachine {
 
 func found(t *testing.T, dir string) (Place, *Reign) {
 	place := PlaceBeside(driver.Folder(filepath.Join(dir, "shelter")))
-	r, err := place.Found(machine("a"))
+	r, err := place.Found(0, machine("a"))
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.Mkdir(r.Folder()+"/shelter", 0o700), touch(r.Folder()+"/shelter", "roll")))
 	return place, r
@@ -34,7 +36,7 @@ func found(t *testing.T, dir string) (Place, *Reign) {
 func TestADeposedTakerMakesNoStep(t *testing.T) {
 	place, a := found(t, t.TempDir())
 	require.NoError(t, a.Give(t.Context(), 7))
-	b, err := place.Succeed(a.Number, machine("b"))
+	b, err := place.Succeed(a.Number, 0, machine("b"))
 	require.NoError(t, err)
 	assert.EqualValues(t, 7, b.GivenBefore())
 	assert.FileExists(t, filepath.Join(b.Folder(), "shelter", "roll"))
@@ -42,9 +44,9 @@ func TestADeposedTakerMakesNoStep(t *testing.T) {
 	assert.ErrorIs(t, a.Confirm(t.Context()), ErrLost)
 	assert.ErrorIs(t, a.Give(t.Context(), 8), ErrLost)
 	assert.ErrorIs(t, a.Release(t.Context(), 1, func() error { t.Error("it released"); return nil }), ErrLost)
-	_, err = place.Succeed(a.Number, machine("a"))
+	_, err = place.Succeed(a.Number, 0, machine("a"))
 	assert.ErrorIs(t, err, ErrLost, "as after a look that is out of date")
-	_, err = place.Found(machine("a"))
+	_, err = place.Found(0, machine("a"))
 	assert.Error(t, err)
 
 	holder, err := place.Look()
@@ -65,7 +67,7 @@ func TestOneOfManySuccessorsWinsAndKnowsEveryNumberGiven(t *testing.T) {
 	for range cap(winners) {
 		all.Go(func() {
 			for a.Confirm(t.Context()) == nil {
-				if r, err := place.Succeed(a.Number, machine("b")); err == nil {
+				if r, err := place.Succeed(a.Number, 0, machine("b")); err == nil {
 					winners <- r
 				}
 			}
@@ -78,18 +80,69 @@ func TestOneOfManySuccessorsWinsAndKnowsEveryNumberGiven(t *testing.T) {
 	assert.NoError(t, winner.Confirm(t.Context()))
 }
 
+// late returns the names that a taker is told to hold again.
+func late(t *testing.T, r *Reign) (names []uint64) {
+	require.NoError(t, r.MendLateReleases(t.Context(), func(_ context.Context, name uint64) error {
+		names = append(names, name)
+		return nil
+	}))
+	return names
+}
+
 func TestAReleaseThatIsUnderWayBarsItsSnapshot(t *testing.T) {
 	place, a := found(t, t.TempDir())
 	require.NoError(t, a.Release(t.Context(), 10, func() error { return nil }))
 	var c *Reign
 	require.NoError(t, a.Release(t.Context(), 20, func() error {
-		b, err := place.Succeed(a.Number, machine("b"))
+		b, err := place.Succeed(a.Number, 0, machine("b"))
 		require.NoError(t, err)
-		c, err = place.Succeed(b.Number, machine("c"))
-		return err
+		c, err = place.Succeed(b.Number, 0, machine("a"))
+		require.NoError(t, err)
+		assert.ErrorIs(t, c.CheckName(t.Context(), 20), driver.ErrOccupied)
+		assert.Empty(t, late(t, c))
+		return c.CheckName(t.Context(), 10)
 	}))
-	assert.True(t, c.Barred(20))
-	assert.False(t, c.Barred(10))
+	require.NoError(t, c.CheckName(t.Context(), 20))
+	require.ErrorIs(t, c.MendLateReleases(t.Context(), func(context.Context, uint64) error { return os.ErrClosed }), os.ErrClosed)
+	assert.Equal(t, []uint64{20}, late(t, c))
+	assert.Empty(t, late(t, c))
+}
+
+func TestAMachineThatCantInheritLeavesTheTakerInPlace(t *testing.T) {
+	place, a := found(t, t.TempDir())
+	require.NoError(t, os.Symlink("loop", a.Folder()+"/shelter/loop"))
+	_, err := place.Succeed(a.Number, 0, machine("b"))
+	require.ErrorIs(t, err, syscall.ELOOP)
+	require.NoError(t, a.Confirm(t.Context()))
+	numbers, err := place.numbers()
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{a.Number}, numbers)
+}
+
+func TestADamagedReignHasASuccessor(t *testing.T) {
+	place, a := found(t, t.TempDir())
+	require.NoError(t, os.Truncate(filepath.Join(a.Folder(), takerFile), 10))
+	holder, err := place.Look()
+	require.ErrorIs(t, err, ErrUnnamed)
+	b, err := place.Succeed(holder.Number, 0, machine("b"))
+	require.NoError(t, err)
+
+	require.NoError(t, os.Remove(filepath.Join(b.Folder(), b.token.name)))
+	c, err := place.Found(0, machine("c"))
+	require.NoError(t, err)
+	require.NoError(t, c.Confirm(t.Context()))
+	assert.FileExists(t, filepath.Join(c.Folder(), "shelter", "roll"))
+	assert.ErrorIs(t, b.Confirm(t.Context()), ErrLost)
+}
+
+func TestAPlaceOutlastsItsSheltersName(t *testing.T) {
+	dir := t.TempDir()
+	place, _ := found(t, dir)
+	renamed := driver.Folder(dir + "/renamed")
+	assert.Equal(t, place, Locate(renamed, place.Name()))
+	assert.NotEqual(t, place, Locate(renamed, ""), "another source")
+	require.NoError(t, place.Serve(renamed))
+	assert.Equal(t, place, Locate(renamed, ""))
 }
 
 func TestAHandoverThatWasCutShortLosesNothing(t *testing.T) {
@@ -97,7 +150,7 @@ func TestAHandoverThatWasCutShortLosesNothing(t *testing.T) {
 	require.NoError(t, errors.Join(a.Give(t.Context(), 3), prepare(place.folder(a.Number+1), machine("b"))))
 	_, err := seize(a.Folder(), place.folder(a.Number+1))
 	require.NoError(t, err)
-	c, err := place.Succeed(a.Number+1, machine("c"))
+	c, err := place.Succeed(a.Number+1, 0, machine("c"))
 	require.NoError(t, err)
 	assert.EqualValues(t, 3, c.GivenBefore())
 	assert.FileExists(t, filepath.Join(c.Folder(), "shelter", "roll"))
@@ -115,7 +168,7 @@ func TestFrozen(t *testing.T) {
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			place, a := found(t, dir)
-			require.NoError(t, a.step(t.Context(), func(t *token) { t.given, t.releasing, t.barred[0] = 7, 21, 31 }))
+			require.NoError(t, errors.Join(a.Give(t.Context(), 7), os.WriteFile(mark{name: 21, id: 1, machine: "x-a:1"}.in(place), nil, 0o600)))
 			require.NoError(t, os.Rename(a.Folder(), place.folder(5)))
 		},
 		Read: func(t *testing.T, dir string) error {
@@ -126,9 +179,13 @@ func TestFrozen(t *testing.T) {
 				return err
 			}
 			require.Equal(t, []string{"a", "a-lan"}, []string{holder.Machine.Address, holder.Machine.PeerAddress})
-			b, err := place.Succeed(holder.Number, machine("b"))
+			b, err := place.Succeed(holder.Number, 0, machine("b"))
 			require.NoError(t, err)
-			require.True(t, b.GivenBefore() == 7 && b.Barred(21) && b.Barred(31))
+			require.EqualValues(t, 7, b.GivenBefore())
+			if !strings.HasPrefix(b.token.name, "token1-") {
+				require.ErrorContains(t, b.CheckName(t.Context(), 21), "running at x-a:1")
+			}
+			require.NoError(t, b.Confirm(t.Context()))
 			require.FileExists(t, filepath.Join(b.Folder(), "shelter", "roll"))
 			return nil
 		},
@@ -137,30 +194,13 @@ func TestFrozen(t *testing.T) {
 }
 
 func TestANameStaysOccupiedUntilItsMachineIsKnownToHaveFinished(t *testing.T) {
-	place := Place(t.TempDir() + "/machines")
-	a, err := place.Found(&pb.SourceMachine{Address: "x-a:1"})
-	require.NoError(t, err)
-	vacate, err := a.Occupy(t.Context(), 1)
-	require.NoError(t, err)
-	_, err = a.Occupy(t.Context(), 2)
-	require.NoError(t, err)
-	b, err := place.Succeed(a.Number, &pb.SourceMachine{Address: "b:1"})
-	require.NoError(t, err)
-	_, err = a.Occupy(t.Context(), 3)
-	require.ErrorIs(t, err, ErrLost)
-	occupants := func() (all [3]string) {
-		for i := range all {
-			all[i], err = b.Occupant(uint64(i + 1))
-			require.NoError(t, err)
-		}
-		return all
-	}
+	place, b := found(t, t.TempDir())
+	require.NoError(t, os.WriteFile(mark{name: 1, id: 1, machine: "x-a:1"}.in(place), nil, 0o600))
 	require.NoError(t, place.Vacate("a:1"))
-	assert.Equal(t, [3]string{"x-a:1", "x-a:1", ""}, occupants())
-	vacate()
-	assert.Equal(t, [3]string{"", "x-a:1", ""}, occupants())
+	require.ErrorIs(t, b.CheckName(t.Context(), 1), driver.ErrOccupied)
 	require.NoError(t, place.Vacate("x-a:1"))
-	assert.Zero(t, occupants())
+	require.NoError(t, b.CheckName(t.Context(), 1))
+	assert.Equal(t, []uint64{1}, late(t, b))
 }
 
 func TestANameIsOccupiedOnAFullDiskToo(t *testing.T) {
@@ -173,15 +213,12 @@ func TestANameIsOccupiedOnAFullDiskToo(t *testing.T) {
 	for i := range 32 {
 		_ = touch(dir+"/filler", strconv.Itoa(i))
 	}
-	vacate, err := a.Occupy(t.Context(), 1)
-	require.NoError(t, err)
-	vacate()
+	require.NoError(t, a.Release(t.Context(), 1, func() error { return nil }))
 	require.ErrorIs(t, touch(dir+"/filler", "more"), syscall.ENOSPC)
-	_, err = a.Occupy(t.Context(), 2)
-	require.NoError(t, errors.Join(err, os.RemoveAll(dir+"/filler")))
-	b, err := place.Succeed(a.Number, machine("b"))
-	require.NoError(t, err)
-	occupant, err := b.Occupant(2)
-	require.NoError(t, err)
-	assert.Equal(t, "a", occupant)
+	require.ErrorIs(t, a.Release(t.Context(), 2, func() error {
+		require.NoError(t, os.RemoveAll(dir+"/filler"))
+		b, err := place.Succeed(a.Number, 0, machine("b"))
+		require.NoError(t, err)
+		return b.CheckName(t.Context(), 2)
+	}), driver.ErrOccupied)
 }

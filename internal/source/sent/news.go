@@ -40,8 +40,8 @@ func (n *news) add(table int, k key, f file) {
 	var note [noteSize]byte
 	order := binary.BigEndian
 	rest := note[len(block.ID{Stub: f.stub}.Append(note[:0])):]
-	order.AppendUint32(order.AppendUint64(order.AppendUint32(order.AppendUint32(rest[:0], k[0]), k[1]), f.audience.Guards), f.audience.Owner)
-	if rest[21] = byte(table); f.audience.Public {
+	order.AppendUint32(order.AppendUint64(order.AppendUint32(order.AppendUint32(rest[:0], k[0]), k[1]), f.audience.Readers), f.audience.Owner)
+	if rest[21] = byte(table); f.audience.Shared {
 		rest[20] = 1
 	}
 	n.mu.Update(func() {
@@ -81,7 +81,7 @@ func (m *Memory) Learn(notes []byte) {
 		if err != nil || int(rest[21]) >= len(m.tables) {
 			return
 		}
-		audience := access.Audience{Known: true, Guards: order.Uint64(rest[8:]), Owner: order.Uint32(rest[16:]), Public: rest[20] == 1}
+		audience := access.Audience{Readers: order.Uint64(rest[8:]), Owner: order.Uint32(rest[16:]), Shared: rest[20] == 1}
 		t, k := &m.tables[rest[21]], key{order.Uint32(rest), order.Uint32(rest[4:])}
 		t.mu.Lock()
 		t.replaceLocked(k, file{id.Stub, audience})

@@ -54,14 +54,11 @@ func NewMemory() *Memory {
 // is usable. If there is none, b is taken to be on its way, so of copies that are read at once only one is sent.
 // usable is called under a lock. The answer has only an ID and an audience.
 func (m *Memory) First(b Block, now time.Time, usable func(block.ID) bool) (first Block, found bool) {
-	if !b.Audience.Known || len(b.Data) < MinLength || b.ID.IsMap() {
+	if b.Audience.Readers == 0 || len(b.Data) < MinLength || b.ID.IsMap() {
 		return first, false
 	}
 	contents := xxh3.Hash(b.Data)
-	own, other := b.key(contents, uint64(b.Audience.Owner), b.Audience.Guards), b.key(contents, everybody, 0)
-	if b.Audience.Public {
-		own, other = other, own
-	}
+	own := b.key(contents)
 	table := largeTable
 	if size := b.ID.Stub.Size; size <= block.Size {
 		table = int(contents % smallTables)
@@ -69,23 +66,20 @@ func (m *Memory) First(b Block, now time.Time, usable func(block.ID) bool) (firs
 		table = mediumTable
 	}
 	first.ID.Index = b.ID.Index
-	found, entered := m.tables[table].match(own, other, file{b.ID.Stub, b.Audience}, now, func(f file) bool {
+	found = m.tables[table].match(own, file{b.ID.Stub, b.Audience}, now, func(f file) bool {
 		first.ID.Stub, first.Audience = f.stub, f.audience
 		return f.audience.Matches(b.Audience) && usable(first.ID)
 	})
-	if entered {
+	if !found {
 		m.news.add(table, own, file{b.ID.Stub, b.Audience})
 	}
 	return first, found
 }
 
-// everybody is no user's id.
-const everybody = 1 << 32
-
 // key hides the fingerprint, which can be forged, behind a hash that can't. So nobody can aim at another audience's key.
-func (b *Block) key(contents, owner, guards uint64) key {
+func (b *Block) key(contents uint64) key {
 	text := make([]byte, 0, 128)
-	for _, n := range [...]uint64{contents, uint64(b.ID.Index), owner, guards} {
+	for _, n := range [...]uint64{contents, uint64(b.ID.Index), b.Audience.Readers} {
 		text = binary.BigEndian.AppendUint64(text, n)
 	}
 	sum := sha256.Sum256(append(text, b.Destination...))

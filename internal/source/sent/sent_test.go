@@ -17,7 +17,7 @@ import (
 
 func blockOf(ino tree.Ino, size, index int64, contents uint64) Block {
 	data := binary.BigEndian.AppendUint64(make([]byte, MinLength, MinLength+8), contents)
-	return Block{ID: block.ID{Stub: tree.Stub{Ino: ino, Size: size}, Index: index}, Data: data, Audience: access.Audience{Known: true}}
+	return Block{ID: block.ID{Stub: tree.Stub{Ino: ino, Size: size}, Index: index}, Data: data, Audience: access.Audience{Readers: 1}}
 }
 
 // firstIno returns 0 if the block has to be sent.
@@ -79,15 +79,17 @@ func TestMachinesLearnWhatTheOthersHaveSent(t *testing.T) {
 	assert.Empty(t, notes)
 	for _, size := range []int64{100, 1 << 20, 1 << 30} {
 		original := blockOf(1, size, size/block.Size/2, 7)
-		original.Audience = access.Audience{Known: true, Owner: 5, Guards: 9, Public: size == 100}
+		original.Audience = access.Audience{Owner: 5, Readers: 9, Shared: size == 100}
 		a.firstIno(original, now, 0)
 		notes, next = a.News(t.Context(), next)
 		assert.Len(t, notes, noteSize)
 		b.Learn(notes)
 		original.ID.Stub.Ino = 2
-		assert.EqualValues(t, 1, b.firstIno(original, now, 0))
-		original.Audience.Owner++
-		assert.Equal(t, original.Audience.Public, b.firstIno(original, now, 0) == 1)
+		first, _ := b.First(original, now, func(block.ID) bool { return true })
+		assert.EqualValues(t, 1, first.ID.Stub.Ino)
+		assert.Equal(t, original.Audience, first.Audience)
+		original.Audience.Readers++
+		assert.Zero(t, b.firstIno(original, now, 0))
 	}
 	notes, _ = a.News(t.Context(), next+1000)
 	assert.Len(t, notes, 3*noteSize, "a number from before a restart")
@@ -108,8 +110,8 @@ func (c chain) Stat(ino tree.Ino) (tree.Entry, error) {
 func TestAnAudienceFollowsTheDirectoriesOfItsSnapshot(t *testing.T) {
 	var a Audiences
 	file := &tree.Entry{Link: tree.Link{Parent: 3}, Attr: tree.Attr{Mode: 0o644}}
-	assert.True(t, a.Of(chain{0o755, 0o755, 0o755}, file).Public)
-	assert.Equal(t, access.Audience{Known: true}, a.Of(chain{0o755, 0o700, 0o755}, file))
+	assert.Equal(t, access.Reach{}.Audience(&file.Attr), a.Of(chain{0o755, 0o755, 0o755}, file))
+	assert.Equal(t, access.Reach{}.Audience(&tree.Attr{Mode: 0o600}), a.Of(chain{0o755, 0o700, 0o755}, file))
 	assert.Zero(t, a.Of(chain{0o755, 0o775}, file))
 }
 

@@ -53,8 +53,8 @@ type successor struct {
 	due  time.Time
 }
 
-// match reports whether either key has another file that suits. Unless own has, f is entered as its file.
-func (t *table) match(own, other key, f file, now time.Time, suits func(file) bool) (found, entered bool) {
+// match reports whether the key has another file that suits. Otherwise f is entered as its file.
+func (t *table) match(own key, f file, now time.Time, suits func(file) bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for ; len(t.successors) > 0 && now.After(t.successors[0].due); t.successors = t.successors[1:] {
@@ -65,13 +65,10 @@ func (t *table) match(own, other key, f file, now time.Time, suits func(file) bo
 		if len(t.successors) < t.limit/bytesPerSuccessor {
 			t.successors = append(t.successors, successor{own, f, now.Add(settled)})
 		}
-		return true, false
+		return true
 	}
-	if t.setLocked(g, own, f); g != nil {
-		return false, true
-	}
-	first, g = t.getLocked(other)
-	return g != nil && first.stub != f.stub && suits(first), true
+	t.setLocked(g, own, f)
+	return false
 }
 
 func (t *table) replaceLocked(k key, f file) {

@@ -70,7 +70,7 @@ func (r *reader) mirror(ctx context.Context, conn *grpc.ClientConn, state *pb.Ta
 	}
 	err := r.sharer.Mirror(ctx, state.Driver, func(id uuid.UUID, take func([]byte) error) error { return export(ctx, conn, id, take) })
 	r.setHeld(pb.History(state.Held))
-	return cmp.Or(err, writeSmallFiles(r.cfg.Dir, state.Files), r.reclaim(ctx, pb.History(state.Needed)))
+	return cmp.Or(err, writeSmallFiles(r.cfg.Dir, state.Files), r.reclaim(ctx, pb.History(state.History)))
 }
 
 // pullTrees first drops what the taker doesn't know, such as a snapshot that this machine took as it was deposed.
@@ -102,12 +102,13 @@ func (r *reader) pullTrees(ctx context.Context, conn *grpc.ClientConn, history, 
 	return nil
 }
 
-func (r *reader) reclaim(ctx context.Context, needed tree.History) error {
-	dropped := slices.DeleteFunc(slices.Clone(r.catalog.Snapshots()), needed.Has)
+// reclaim keeps what the taker keeps, so that after a handover an old destination is still sent only the changes.
+func (r *reader) reclaim(ctx context.Context, history tree.History) error {
+	dropped := slices.DeleteFunc(slices.Clone(r.catalog.Snapshots()), history.Has)
 	if len(dropped) == 0 {
 		return nil
 	}
-	return cmp.Or(recovery.NoteAncestors(r.cfg.Dir, dropped), r.catalog.Reclaim(ctx, needed.Has))
+	return cmp.Or(recovery.NoteAncestors(r.cfg.Dir, dropped), r.catalog.Reclaim(ctx, history.Has))
 }
 
 func export(ctx context.Context, conn *grpc.ClientConn, id uuid.UUID, take func([]byte) error) error {

@@ -1,6 +1,7 @@
 package team
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,25 +33,51 @@ const (
 // Handover implements pb.MachinesServer. It ends the reader's server, so its answer may be lost.
 func (r *reader) Handover(ctx context.Context, request *pb.HandoverRequest) (*pb.Empty, error) {
 	r.mu.AwaitFor(ctx, mirrorWait, func() bool { return !r.mirroring })
-	holder, err := r.Look(ctx)
+	r.mu.AwaitFor(ctx, downAfter, r.hasAskedAllLocked)
+	later, heard := r.laterTaker(0)
+	seen, err := r.look(ctx)
 	switch {
+	case heard && later.Number > seen.Number:
+		return nil, status.Errorf(codes.FailedPrecondition, "%s takes the snapshots, but here %v; give both machines the same source.catalog_copy, "+
+			"pattern and CA, or stop that one", later.Machine.Address, cmp.Or(err, errEarlierReign))
 	case err == nil && request.First:
-		return nil, status.Errorf(codes.FailedPrecondition, "%s takes the snapshots already; to replace it, leave out --first", holder.Machine.Address)
-	case err == nil:
+		return nil, status.Errorf(codes.FailedPrecondition, "%s takes the snapshots already; to replace it, leave out --first", seen.Machine.Address)
+	case err == nil || errors.Is(err, reign.ErrUnnamed):
 		if err := r.checkSight(ctx); err != nil {
 			return nil, status.Errorf(codes.FailedPrecondition, "%v; mount the snapshots here, at the same path as on the other machines", err)
 		}
-		err = r.claim(func() (*reign.Reign, error) { return r.place.Succeed(holder.Number, r.self) })
-	case errors.Is(err, reign.ErrNone) && request.First:
-		err = r.claim(func() (*reign.Reign, error) { return r.place.Found(r.self) })
-	default:
+	case !errors.Is(err, reign.ErrNone) || !request.First:
 		return nil, status.Errorf(codes.FailedPrecondition, "%v; %s", err, PlaceRemedy)
 	}
+	r.adoptLimits(ctx)
+	err = r.claim(func() (*reign.Reign, error) { return r.begin(ctx, seen) })
 	if err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "%v; if no other handover came first, check source.catalog_copy and try again", err)
 	}
 	slog.Info("the operator has made this machine the one that takes snapshots", "by", wire.Asker(ctx))
 	return &pb.Empty{}, nil
+}
+
+func (r *reader) hasAskedAllLocked() bool {
+	return !slices.ContainsFunc(r.roster.Machines, func(m *pb.SourceMachine) bool {
+		other := r.others[m.Address]
+		return m.Address != r.self.Address && (other == nil || other.err == nil && other.heard.IsZero())
+	})
+}
+
+// adoptLimits asks the taker once more, since the operator may only just have set them.
+func (r *reader) adoptLimits(ctx context.Context) {
+	r.mu.Lock()
+	conn := r.taker
+	r.mu.Unlock()
+	if conn == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	if load, _ := pb.NewMachinesClient(conn).Load(ctx, &pb.Empty{}); load.GetLimits() != nil {
+		r.link.Adopt(load.Limits)
+	}
 }
 
 // checkSight keeps a working taker's holds from a machine that sees none of them.
@@ -68,7 +95,11 @@ func (r *reader) checkSight(ctx context.Context) error {
 
 // Describe implements pb.MachinesServer.
 func (r *reader) Describe(context.Context, *pb.Empty) (*pb.MachineReport, error) {
-	return &pb.MachineReport{Newest: r.files.Holds().Snapshots.Newest().Number, Link: r.link.Report(), Problems: r.problems()}, nil
+	report := &pb.MachineReport{Address: r.self.Address, Newest: r.files.Holds().Snapshots.Newest().Number, Link: r.link.Report(), Problems: r.problems()}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	report.Follows = r.answered && len(r.failures.List()) == 0
+	return report, nil
 }
 
 func (r *reader) problems() (problems []*pb.Problem) {

@@ -14,6 +14,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/source/link"
+	"farsnap/internal/source/reign"
 )
 
 const (
@@ -49,6 +50,11 @@ type peer struct {
 }
 
 func newPeers(m *Member, server *link.Server, takes bool) *peers {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.limits != nil {
+		server.Adopt(m.limits)
+	}
 	return &peers{Member: m, link: server, takes: takes, others: map[string]*peer{}}
 }
 
@@ -73,6 +79,10 @@ func (p *peers) Load(context.Context, *pb.Empty) (*pb.MachineLoad, error) {
 
 // share keeps this machine's part of the caps up to date, until ctx ends.
 func (p *peers) share(ctx context.Context) {
+	defer func() {
+		limits := p.link.Load().Limits
+		p.mu.Update(func() { p.limits = limits })
+	}()
 	for ctx.Err() == nil {
 		roster := p.machines()
 		var watchers sync.WaitGroup
@@ -139,24 +149,49 @@ func (p *peers) watch(ctx context.Context, machine *pb.SourceMachine, other *pee
 	defer learning.Wait()
 	learning.Go(func() { p.learnFrom(ctx, pb.NewLinkClient(conn), other) })
 	client := pb.NewMachinesClient(conn)
+	var report *pb.MachineReport
 	for turn := 0; ctx.Err() == nil; turn++ {
 		call, cancel := context.WithTimeout(ctx, downAfter)
 		load, err := client.Load(call, &pb.Empty{})
 		if load.GetLimits() != nil && !p.takes && machine.Address == p.machines().Taker {
 			p.link.Adopt(load.Limits)
 		}
-		p.mu.Update(func() { other.hear(load, err, time.Now()) })
-		if err == nil && turn%loadsPerReport == 0 {
-			if report, err := client.Describe(call, &pb.Empty{}); err == nil {
-				p.mu.Update(func() { other.report = report })
-			}
+		if err == nil && (report == nil || turn%loadsPerReport == 0) {
+			report, err = describe(call, client, machine.Address)
 		}
+		if err != nil {
+			report = nil
+		}
+		p.mu.Update(func() { other.hear(load, report, err, time.Now()) })
 		cancel()
 		monitor.Sleep(ctx, loadInterval)
 	}
 }
 
-func (o *peer) hear(load *pb.MachineLoad, err error, now time.Time) {
+// describe fails if the address leads to another machine, as an old name of one does.
+func describe(ctx context.Context, client pb.MachinesClient, address string) (*pb.MachineReport, error) {
+	report, err := client.Describe(ctx, &pb.Empty{})
+	if err == nil && report.Address != address {
+		return nil, fmt.Errorf("%s answers in its place", report.Address)
+	}
+	return report, err
+}
+
+// laterTaker returns the latest reign above that one, of those that other machines say they have just now.
+func (p *peers) laterTaker(above uint64) (latest reign.Holder, found bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, machine := range p.roster.Machines {
+		if other := p.others[machine.Address]; other.answers() && other.report.Reign > max(above, latest.Number) {
+			latest, found = reign.Holder{Number: other.report.Reign, Machine: machine}, true
+		}
+	}
+	return latest, found
+}
+
+func (o *peer) answers() bool { return o != nil && o.err == nil && time.Since(o.heard) < downAfter }
+
+func (o *peer) hear(load *pb.MachineLoad, report *pb.MachineReport, err error, now time.Time) {
 	if o.err = err; err != nil {
 		return
 	}
@@ -164,7 +199,7 @@ func (o *peer) hear(load *pb.MachineLoad, err error, now time.Time) {
 		elapsed := now.Sub(o.heard).Seconds()
 		o.wireRate, o.rawRate = float64(max(load.WireBytes-o.load.WireBytes, 0))/elapsed, float64(max(load.RawBytes-o.load.RawBytes, 0))/elapsed
 	}
-	o.load, o.heard = load, now
+	o.load, o.report, o.heard = load, report, now
 }
 
 // addTo gives this machine's report a line for each machine, and the others' traffic and problems.

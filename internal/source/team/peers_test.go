@@ -16,9 +16,9 @@ func TestTheHungryShareWhatTheOthersLeave(t *testing.T) {
 	after := func(d time.Duration, bHungry, cUp bool) (part float64) {
 		for end := now.Add(d); now.Before(end); {
 			now, sent = now.Add(loadInterval), sent+10
-			p.others["b"].hear(&pb.MachineLoad{Hungry: bHungry}, nil, now)
+			p.others["b"].hear(&pb.MachineLoad{Hungry: bHungry}, nil, nil, now)
 			if cUp {
-				p.others["c"].hear(&pb.MachineLoad{WireBytes: sent}, nil, now)
+				p.others["c"].hear(&pb.MachineLoad{WireBytes: sent}, nil, nil, now)
 			}
 			part = p.part(&pb.MachineLoad{Hungry: true, Limits: &pb.LinkLimits{LinkBytesPerSecond: new(int64(1000))}}, now).Link
 		}

@@ -16,7 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
@@ -33,6 +35,7 @@ const (
 	retryDelay    = 500 * time.Millisecond
 	// sightInterval is the time between a reader's looks for the held snapshots.
 	sightInterval = 2 * time.Second
+	dirPatience   = 20 * time.Second
 )
 
 // reader is a machine's role while it isn't the taker.
@@ -50,6 +53,7 @@ type reader struct {
 	holder    reign.Holder
 	taker     *grpc.ClientConn
 	mirroring bool
+	answered  bool         // by the taker, at the last call
 	held      tree.History // by the taker's word since the start
 	doubts    map[uuid.UUID]error
 	won       *reign.Reign
@@ -79,7 +83,7 @@ func (m *Member) Read(ctx context.Context, listener net.Listener, d driver.Drive
 
 	var tasks sync.WaitGroup
 	ctx, r.stop = context.WithCancel(ctx)
-	for _, task := range []func(context.Context){r.link.Run, r.share, r.watchReign, r.follow, r.watchHolds} {
+	for _, task := range []func(context.Context){r.link.Run, r.share, r.watchReign, r.follow, r.watchHolds, r.watchDir} {
 		tasks.Go(func() { task(ctx) })
 	}
 	slog.Info("this machine serves reads", "listen", m.cfg.Listen, "newest", r.catalog.Newest().Number)
@@ -103,15 +107,35 @@ func (r *reader) claim(begin func() (*reign.Reign, error)) (err error) {
 
 func (r *reader) watchReign(ctx context.Context) {
 	for ok := true; ok; ok = monitor.Sleep(ctx, lookInterval) {
-		holder, unseen := r.Look(ctx)
-		if unseen == nil {
-			r.mu.Update(func() { r.holder = holder })
-			r.amendRoster(func(roster *pb.SourceMachines) {
-				roster.Reign, roster.Taker = holder.Number, holder.Machine.Address
-				enrol(roster, holder.Machine)
-			})
+		later, heard := r.laterTaker(0) // This comes first, so that a handover in between looks like no fault.
+		seen, unseen := r.look(ctx)
+		if heard && later.Number > seen.Number {
+			seen = sighting{Holder: later}
+			unseen = fmt.Errorf("%s says that it does, but here %s", later.Machine.Address, cmp.Or(unseen, errEarlierReign).Error())
 		}
-		r.failures.Note("tell which machine takes snapshots", PlaceRemedy, r.claim(func() (*reign.Reign, error) { return r.resume(holder, unseen) }))
+		if seen.Machine.GetAddress() != "" {
+			r.mu.Update(func() { r.holder = seen.Holder })
+		}
+		err := r.claim(func() (*reign.Reign, error) {
+			if address := seen.Machine.GetAddress(); address != "" && address != r.self.Address {
+				r.noteTaker(seen)
+			}
+			return r.resume(ctx, seen, unseen)
+		})
+		if ctx.Err() == nil {
+			r.failures.Note("tell which machine takes snapshots", PlaceRemedy, err)
+		}
+	}
+}
+
+var errEarlierReign = errors.New("source.catalog_copy names an earlier one")
+
+// watchDir shows a source.dir that hangs, which gives no error.
+func (r *reader) watchDir(ctx context.Context) {
+	writes := stuck.New("its disk", dirPatience, 1)
+	for monitor.Sleep(ctx, sightInterval) {
+		_ = writes.Do(ctx, func() error { return durable.Probe(r.cfg.Dir) }) // Copying reports a failure.
+		r.failures.Note("write to source.dir", "check that disk; till then it serves only the snapshots that it has", writes.Hung())
 	}
 }
 
@@ -142,6 +166,7 @@ func (r *reader) followTaker(ctx context.Context, conn *grpc.ClientConn) {
 		call, cancel := context.WithTimeout(ctx, followTimeout)
 		state, err := pb.NewMachinesClient(conn).Follow(call, &pb.TakerStateRequest{Machine: r.self, Version: version})
 		cancel()
+		r.mu.Update(func() { r.answered = err == nil })
 		if err == nil {
 			r.amendRoster(func(roster *pb.SourceMachines) { roster.Machines = state.Machines.GetMachines() })
 		}
@@ -199,6 +224,7 @@ func (r *reader) watchHolds(ctx context.Context) {
 		r.mu.Lock()
 		held, before := r.held, r.doubts
 		r.mu.Unlock()
+		r.sharer.Recheck(ctx)
 		seen, err := r.driver.Held(ctx)
 		doubts := map[uuid.UUID]error{}
 		var lasting error

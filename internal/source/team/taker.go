@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -32,7 +33,7 @@ const followWait = time.Second
 
 // PlaceRemedy is for a machine that can't tell who reigns.
 const PlaceRemedy = "mount or mend source.catalog_copy, which must be the same directory on all of the source's machines; " +
-	"if the source is new or that directory was lost, run `farsnap handover --first` on one of them"
+	"if it is, run `farsnap handover` on one of them, or `farsnap handover --first` if the source is new or that directory was lost"
 
 // ErrDeposed ends the taker's role, and not its process.
 var ErrDeposed = errors.New("another machine takes snapshots now")
@@ -68,10 +69,6 @@ func (m *Member) Take(r *reign.Reign, daemon Daemon, d driver.Driver, server *li
 	sharer.UseFence(r)
 	t := &Taker{peers: newPeers(m, server, true), reign: r, daemon: daemon, driver: sharer}
 	server.Vouches = func(ctx context.Context) bool { return r.Confirm(ctx) == nil }
-	m.amendRoster(func(roster *pb.SourceMachines) {
-		roster.Reign, roster.Taker = r.Number, m.self.Address
-		enrol(roster, m.self)
-	})
 	slog.Info("this machine takes the snapshots", "reign", r.Number)
 	return t, nil
 }
@@ -99,7 +96,13 @@ func (t *Taker) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	sharing.Go(func() { t.share(ctx) })
+	sharing.Go(func() { t.mendLateReleases(ctx) })
 	for monitor.Sleep(ctx, lookInterval) {
+		// Its own source.catalog_copy may hang, or not be the others'.
+		if later, deposed := t.laterTaker(t.reign.Number); deposed {
+			t.noteTaker(sighting{Holder: later})
+			return ErrDeposed
+		}
 		err := t.reign.Confirm(ctx)
 		if ctx.Err() != nil {
 			break
@@ -114,6 +117,29 @@ func (t *Taker) Run(ctx context.Context) error {
 		return ErrDeposed // If the place is only unmounted, it takes a new reign once that is back.
 	}
 	return nil
+}
+
+func (t *Taker) mendLateReleases(ctx context.Context) {
+	for monitor.Sleep(ctx, lookInterval) {
+		err := t.reign.MendLateReleases(ctx, t.driver.HoldAgain)
+		if ctx.Err() == nil && !errors.Is(err, stuck.ErrHung) { // Run reports that.
+			t.failures.Note("hold again what an earlier taker's release may have hit", "mend that; the source keeps trying", err)
+		}
+	}
+}
+
+// AwaitReader returns once another machine can serve that snapshot, or none is on its way to it.
+func (t *Taker) AwaitReader(ctx context.Context, number uint64) {
+	t.mu.Await(ctx, func() bool {
+		coming := false
+		for _, other := range t.others {
+			if other.answers() && other.report.Follows && other.report.Newest >= number {
+				return true
+			}
+			coming = coming || other.answers() && other.report.Follows || other.err == nil && time.Since(other.listed) < downAfter
+		}
+		return !coming
+	})
 }
 
 // Admit comes before the daemon acts on a destination's word. One that means another machine may yet publish that one's offer.
@@ -146,7 +172,7 @@ func (t *Taker) AddTo(report *pb.SourceReport) {
 
 // Describe implements pb.MachinesServer.
 func (t *Taker) Describe(context.Context, *pb.Empty) (*pb.MachineReport, error) {
-	return &pb.MachineReport{}, nil // A reader that gets this gets the daemon's whole report too.
+	return &pb.MachineReport{Address: t.self.Address, Reign: t.reign.Number}, nil // A reader that gets this gets the daemon's whole report too.
 }
 
 // Follow implements pb.MachinesServer.
@@ -223,7 +249,7 @@ func (t *Taker) Remove(ctx context.Context, machine *pb.SourceMachine) (_ *pb.Em
 		}
 	})
 	if err == nil || status.Code(err) == codes.NotFound { // An earlier call may have failed here.
-		err = cmp.Or(t.place.Vacate(machine.Address), err)
+		err = cmp.Or(t.vacate(ctx, machine.Address), err)
 	}
 	return &pb.Empty{}, err
 }

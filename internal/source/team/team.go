@@ -8,9 +8,7 @@ package team
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -18,16 +16,15 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/driver"
-	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/reign"
 )
 
@@ -38,18 +35,21 @@ const (
 
 	// lookInterval is the time between looks at who reigns, and lookTimeout how long one is waited for.
 	lookInterval, lookTimeout = 500 * time.Millisecond, 5 * time.Second
+	// claimTimeout is how long the beginning of a reign is waited for. It takes up to 10 s on an idle CephFS.
+	claimTimeout = 2 * time.Minute
 )
 
 // Member is this machine, in either role.
 type Member struct {
-	cfg   *config.Source
-	id    *wire.Identity
-	self  *pb.SourceMachine
-	place reign.Place
-	looks singleflight.Group
+	cfg           *config.Source
+	id            *wire.Identity
+	self          *pb.SourceMachine
+	shelter       driver.Folder
+	looks, claims *stuck.Calls
 
 	mu     monitor.Monitor
 	roster *pb.SourceMachines // replaced, never changed
+	limits *pb.LinkLimits     // as the last role left them
 }
 
 // Join returns the member that cfg describes. It changes nothing.
@@ -60,7 +60,8 @@ func Join(cfg *config.Config, id *wire.Identity) (*Member, error) {
 	}
 	s := cfg.Source
 	m := &Member{
-		cfg: s, id: id, place: reign.PlaceBeside(driver.ChosenFolder(s, deployment)), roster: &pb.SourceMachines{},
+		cfg: s, id: id, shelter: driver.ChosenFolder(s, deployment), roster: &pb.SourceMachines{},
+		looks: stuck.New("source.catalog_copy", lookTimeout, 2), claims: stuck.New("source.catalog_copy", claimTimeout, 1),
 		self: &pb.SourceMachine{Address: s.Advertise, PeerAddress: cmp.Or(s.PeerAdvertise, s.Advertise)},
 	}
 	err = durable.Load(filepath.Join(s.Dir, rosterFile), rosterFormat, m.roster)
@@ -69,53 +70,6 @@ func Join(cfg *config.Config, id *wire.Identity) (*Member, error) {
 	}
 	return m, err
 }
-
-// Look returns who reigns. If the shared file system hangs, only one thread does.
-func (m *Member) Look(ctx context.Context) (reign.Holder, error) {
-	select {
-	case found := <-m.looks.DoChan("", func() (any, error) { return m.place.Look() }):
-		return found.Val.(reign.Holder), found.Err
-	case <-time.After(lookTimeout):
-		return reign.Holder{}, errors.New("source.catalog_copy doesn't answer")
-	case <-ctx.Done():
-		return reign.Holder{}, ctx.Err()
-	}
-}
-
-// CheckAlone refuses a config without source.advertise if its source has several machines. Nothing would keep it from being a second taker.
-func (m *Member) CheckAlone(ctx context.Context) error {
-	if m.cfg.CatalogCopy == "" {
-		return nil
-	}
-	if holder, err := m.Look(ctx); err == nil {
-		return fmt.Errorf("this source has several machines, and %s takes its snapshots; set source.advertise, "+
-			"or to go back to one machine, stop them all and delete %q", holder.Machine.Address, m.place)
-	}
-	return nil
-}
-
-// Resume begins a reign if the last was this machine's, or if it has been a single source until now. Otherwise it returns nil.
-func (m *Member) Resume(ctx context.Context) *reign.Reign {
-	r, _ := m.resume(m.Look(ctx)) // A reader tries again, and reports the failure.
-	return r
-}
-
-// resume takes a new reign, and not the old, in case that one's process still runs somewhere.
-func (m *Member) resume(holder reign.Holder, unseen error) (*reign.Reign, error) {
-	if unseen == nil && holder.Machine.Address == m.self.Address {
-		return m.place.Succeed(holder.Number, m.self)
-	}
-	if errors.Is(unseen, reign.ErrNone) && m.WasAlone() {
-		return m.place.Found(m.self)
-	}
-	if unseen == nil {
-		return nil, m.place.Vacate(m.self.Address) // It may have died in a release.
-	}
-	return nil, unseen
-}
-
-// WasAlone reports whether source.dir is that of a single source.
-func (m *Member) WasAlone() bool { return m.has(ledger.File) && !m.has(rosterFile) }
 
 // Others returns where this machine calls that holder, if any, and the others that it knows of.
 func (m *Member) Others(holder reign.Holder) (addresses []string) {

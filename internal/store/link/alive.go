@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"time"
-
-	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -29,9 +27,7 @@ func (c *Client) Answers(ctx context.Context) bool {
 	} else if failed := c.unheard.Load(); failed != nil && time.Since(*failed) < silentFor {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	if wire.Ping(ctx, c.likeliest().conn) != nil {
+	if m := c.likeliest(); m.choked.Load() || !m.pings(ctx) {
 		c.unheard.Store(new(time.Now()))
 		return false
 	}

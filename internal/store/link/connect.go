@@ -205,6 +205,11 @@ func (m *machine) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
 			m.doubts = append(m.doubts, f)
 		}
 	}
+	for _, ticket := range batch.Failed { // Only this machine's way to the file may be at fault.
+		if f := m.asked[ticket]; f != nil && !f.Doubted() {
+			m.passOnLocked(f)
+		}
+	}
 	tickets := slices.Concat(batch.Tickets, batch.Same, batch.Gone, batch.Failed, batch.Referred)
 	fetches := make([]*Fetch, len(tickets))
 	for i, ticket := range tickets {

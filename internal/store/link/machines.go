@@ -49,6 +49,7 @@ type machine struct {
 	wake    chan struct{}
 	resized chan struct{}
 	batches atomic.Int64 // received
+	choked  atomic.Bool  // see watchWay
 
 	// Client.mu guards the rest.
 	down    bool
@@ -97,6 +98,7 @@ func (c *Client) SetMachines(addresses []string) error {
 		m.conn, m.direct, m.stop = conn, c.id.Direct(address, pki.Source), stop
 		c.machines = append(c.machines, m)
 		c.running.Go(func() { m.watch(ctx) })
+		c.running.Go(func() { m.watchWay(ctx) })
 		c.running.Go(func() {
 			defer conn.Close()
 			m.run(ctx)
@@ -217,7 +219,7 @@ func (m *machine) ping(ctx context.Context, patience time.Duration) {
 	for quiet, batches := 0, m.batches.Load(); ; {
 		select {
 		case err := <-answer:
-			m.setDown(err != nil)
+			m.setDown(err != nil || m.choked.Load())
 			return
 		case <-ticks:
 		}

@@ -69,3 +69,22 @@ func TestADoubtedBlockGoesRoundUntilOneMachineIsSure(t *testing.T) {
 	assert.NotSame(t, last, answer(&pb.LinkReplies{Gone: []uint64{f.ticket}}))
 	assert.ErrorIs(t, outcome, ErrGone)
 }
+
+func TestOneMachinesErrorCountsOnlyOnceTheOthersHaveTried(t *testing.T) {
+	c := threeMachines()
+	var outcome error
+	f := c.Fetch(block.ID{Stub: tree.Stub{Size: 100}}, pb.Class_CLASS_WAITED, "job", func(_ block.Frame, err error) { outcome = err })
+	taker, tried := f.machine, map[*machine]bool{}
+	for turn := 0; outcome == nil; turn++ {
+		require.Less(t, turn, 10)
+		m := f.machine
+		replies := &pb.LinkReplies{Doubted: m.nextBatch().Asks[0].Tickets}
+		if tried[m] = true; m == taker {
+			replies = &pb.LinkReplies{Failed: replies.Doubted}
+		}
+		require.NoError(t, m.deliver(replies))
+		m.circulateLocked()
+	}
+	assert.Len(t, tried, 3)
+	assert.ErrorIs(t, outcome, ErrSourceRead)
+}

@@ -33,35 +33,63 @@ func (d *Driver) use(id uuid.UUID) (h *hold, t *top, done func(), err error) {
 
 // Open implements driver.Driver.
 func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.Reader, error) {
-	h, t, done, err := d.use(id)
+	h, err := d.find(id)
 	if err != nil {
 		return nil, err
+	}
+	t, err := d.reach(h)
+	if err != nil {
+		return nil, err
+	}
+	defer t.Close()
+	path, r, err := d.recordOf(h, ref)
+	if err != nil {
+		return nil, err
+	}
+	_, reader, err := d.openRecorded(h, t, path, r)
+	return reader, err
+}
+
+// recordOf leaves the manifest before the file is opened. That may hang, and mustn't keep the driver from closing.
+func (d *Driver) recordOf(h *hold, ref driver.Ref) (path string, r *record, err error) {
+	done, err := d.manifests.use(h)
+	if err != nil {
+		return "", nil, err
 	}
 	defer done()
-	r, err := d.manifests.of(h).lookup(byIno, uint64(ref.ID.Ino), "")
-	if err != nil {
-		return nil, err
+	if r, err = d.manifests.of(h).lookup(byIno, uint64(ref.ID.Ino), ""); err != nil {
+		return "", nil, err
+	} else if r == nil || r.FileID != ref.ID || !r.IsRegular() {
+		return "", nil, fmt.Errorf("%w: %q has no such file", driver.ErrGone, h.Path)
 	}
-	if r == nil || r.FileID != ref.ID || !r.IsRegular() {
-		return nil, fmt.Errorf("%w: %q has no such file", driver.ErrGone, h.Path)
+	if path, err = ref.Path(); err != nil {
+		return "", nil, err
 	}
-	path, err := ref.Path()
-	if err != nil {
-		return nil, err
-	}
-	_, reader, err := d.open(h, t, path, r)
-	return reader, err
+	return path, r, d.checkSummed(h, path, r)
 }
 
 // open returns a file, and the reader that checks and closes it.
 func (d *Driver) open(h *hold, t *top, path string, r *record) (*os.File, driver.Reader, error) {
-	if h.Summed && r.Size > 0 {
-		if sum, err := d.manifests.of(h).fileSum(r.Ino); sum == nil {
-			return nil, nil, cmp.Or(err, errAltered(path))
-		} else if string(sum) == unopened {
-			return nil, nil, fmt.Errorf("%w: %q could not be opened when its snapshot was adopted", driver.ErrUnreadable, path)
-		}
+	if err := d.checkSummed(h, path, r); err != nil {
+		return nil, nil, err
 	}
+	return d.openRecorded(h, t, path, r)
+}
+
+func (d *Driver) checkSummed(h *hold, path string, r *record) error {
+	if !h.Summed || r.Size == 0 {
+		return nil
+	}
+	sum, err := d.manifests.of(h).fileSum(r.Ino)
+	if sum == nil {
+		return cmp.Or(err, errAltered(path))
+	} else if string(sum) == unopened {
+		return fmt.Errorf("%w: %q could not be opened when its snapshot was adopted", driver.ErrUnreadable, path)
+	}
+	return nil
+}
+
+func (d *Driver) openRecorded(h *hold, t *top, path string, r *record) (*os.File, driver.Reader, error) {
 	f, err := t.openFile(path, r)
 	if err != nil {
 		return nil, nil, err

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"farsnap/internal/source/driver"
 )
 
 // unfit says why a match can't be adopted, as far as that shows without a walk, or is nil.
@@ -44,8 +46,8 @@ func remedyFor(m match, err error) string {
 		return "once it is whole, mount it read-only, or " + publish
 	case errors.Is(err, errUnsealed) || errors.Is(err, errEdited) || errors.Is(err, errChanging):
 		return "once it is whole, and if it is the newest, " + publish + "; if its copying has failed, delete it"
-	case errors.Is(err, errBarred):
-		return "take another snapshot"
+	case errors.Is(err, driver.ErrOccupied):
+		return "wait for that command, or wake or restart that machine; if it is gone for good, run `farsnap machines remove` with its address"
 	case errors.Is(err, errMoved):
 		return "run `farsnap snapshot` again"
 	}

@@ -17,33 +17,17 @@ import (
 // exportBytes is the size at which a part of a manifest is sent.
 const exportBytes = 1 << 20
 
-var (
-	errFenced   = errors.New("the command wasn't run")
-	errBarred   = errors.New("a machine that took snapshots before had begun to release it, and may yet finish")
-	errOccupied = errors.New("a release of that name may still be running")
-)
+var errFenced = driver.ErrFenced
 
 var _ driver.Sharer = (*Driver)(nil)
 
 // UseFence implements driver.Sharer.
 func (d *Driver) UseFence(fence driver.Fence) { d.fence = fence }
 
-// fenceKey tells a snapshot from a later one of the same name.
-func fenceKey(path string) uint64 {
-	st, _ := lstat(path + "/.") // One that can't be seen goes by its name.
-	return hash(path, birthOf(&st), timeOf(st.Mtime))
-}
-
 func (d *Driver) holdCommand(ctx context.Context, path string) error {
 	if d.fence != nil && len(d.config.Hold) > 0 {
-		if d.fence.Barred(fenceKey(path)) {
-			return errBarred
-		} else if err := d.fence.Confirm(ctx); err != nil {
-			return err
-		} else if machine, err := d.fence.Occupant(hash(path)); err != nil {
-			return err
-		} else if machine != "" {
-			return fmt.Errorf("%w at %s", errOccupied, machine)
+		if err := d.fence.CheckName(ctx, hash(path)); err != nil {
+			return fmt.Errorf("%w: %w", errFenced, err)
 		}
 	}
 	return run(ctx, d.config.Hold, path)
@@ -53,20 +37,37 @@ func (d *Driver) releaseCommand(ctx context.Context, path string) error {
 	if d.fence == nil || len(d.config.Release) == 0 {
 		return run(ctx, d.config.Release, path)
 	}
-	vacate, err := d.fence.Occupy(ctx, hash(path))
-	if err != nil {
-		return fmt.Errorf("%w: %w", errFenced, err)
+	// Killing the command wouldn't stop what it has begun behind ssh or sudo, so only its own end frees the name.
+	return d.fence.Release(ctx, hash(path), func() error { return run(context.WithoutCancel(ctx), d.config.Release, path) })
+}
+
+// HoldAgain implements driver.Sharer.
+func (d *Driver) HoldAgain(ctx context.Context, name uint64) error {
+	d.releasing.Lock()
+	defer d.releasing.Unlock()
+	for _, h := range d.holds() { // This finds their present names.
+		if hash(string(h.Path)) != name || h.isGone() {
+			continue
+		} else if h.err != nil {
+			return h.err
+		}
+		// The command may fail if the snapshot is still held.
+		if err := d.holdCommand(ctx, string(h.Path)); errors.Is(err, errFenced) {
+			return err
+		}
 	}
-	defer vacate()
-	ran := false
-	err = d.fence.Release(ctx, fenceKey(path), func() error {
-		ran = true
-		return run(ctx, d.config.Release, path)
-	})
-	if !ran {
-		return fmt.Errorf("%w: %w", errFenced, err)
+	return ctx.Err()
+}
+
+// Recheck implements driver.Sharer.
+func (d *Driver) Recheck(ctx context.Context) {
+	d.releasing.Lock() // A reader releases nothing.
+	defer d.releasing.Unlock()
+	for _, h := range slices.Backward(d.state.get().Holds) {
+		if h.isDevice() {
+			_ = d.recheck(ctx, &h, d.check(&h)) // Held reports the doubt.
+		}
 	}
-	return err
 }
 
 // Share implements driver.Sharer. It leaves out the holds that aren't ready, which the next taker
@@ -138,10 +139,8 @@ func (d *Driver) Mirror(ctx context.Context, shared []byte, export func(uuid.UUI
 		if d.manifests.check(&h) != nil {
 			failed = cmp.Or(failed, d.manifests.fetch(ctx, &h, export))
 		}
-		if h.isDevice() {
-			_ = d.recheck(ctx, &h, d.check(&h)) // Held reports the doubt.
-		}
 	}
+	d.Recheck(ctx)
 	return failed
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 	"farsnap/internal/source/reign"
 )
 
@@ -23,20 +24,23 @@ func TestADeposedTakerRunsNoCommand(t *testing.T) {
 	require.NoError(t, err)
 	defer d.Close()
 	place := reign.Place(filepath.Join(dir, "machines"))
-	first, err := place.Found(&pb.SourceMachine{})
+	first, err := place.Found(0, &pb.SourceMachine{})
 	require.NoError(t, err)
 	d.UseFence(first)
 	taken, err := d.Take(t.Context())
 	require.NoError(t, err)
 
 	var second *reign.Reign
-	require.NoError(t, first.Release(t.Context(), fenceKey(top), func() (err error) {
-		second, err = place.Succeed(first.Number, &pb.SourceMachine{})
+	require.NoError(t, first.Release(t.Context(), hash(top), func() (err error) {
+		second, err = place.Succeed(first.Number, 0, &pb.SourceMachine{})
+		assert.ErrorIs(t, second.CheckName(t.Context(), hash(top)), driver.ErrOccupied)
 		return err
 	}))
 	assert.ErrorIs(t, d.Release(t.Context(), taken.UUID), reign.ErrLost)
 	assert.FileExists(t, marker)
 	assert.ErrorIs(t, d.holdCommand(t.Context(), top), reign.ErrLost)
 	d.UseFence(second)
-	assert.ErrorIs(t, d.holdCommand(t.Context(), top), errBarred)
+	require.NoError(t, os.Remove(marker)) // The late release has hit a held snapshot.
+	require.NoError(t, second.MendLateReleases(t.Context(), d.HoldAgain))
+	assert.FileExists(t, marker)
 }
