@@ -25,7 +25,7 @@ import (
 // This file decides when the catalog is recovered, and from whom. Package recovery does the work.
 
 // spareDir has a clone of the catalog while that is rebuilt.
-const spareDir = "spare"
+const spareDir = ".farsnap-spare"
 
 // beginRecoveryLocked has the destinations that are in step lend too, or the catalog would
 // lose their trees. Those that don't fit are left out, which takes a takeover.

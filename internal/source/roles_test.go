@@ -255,3 +255,42 @@ func TestAHandoverKeepsTheLastPauseOrResume(t *testing.T) {
 	assert.Contains(t, repeat("pause", lab.Source, "reader-0"), "was already paused")
 	assert.Contains(t, repeat("resume", "reader-0", lab.Source), "wasn't paused")
 }
+
+func (c team) reconfigure(who string, change func(*config.Source)) {
+	cfg, err := config.Load(c.Config(who))
+	require.NoError(c.t, err)
+	change(cfg.Source)
+	require.NoError(c.t, errors.Join(c.Terminate(who), cfg.Save(cfg.Path)))
+}
+
+func TestNoConfigMakesASecondTaker(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	var shared string
+	c.reconfigure("reader-0", func(s *config.Source) { shared, s.CatalogCopy = s.CatalogCopy, t.TempDir() })
+	require.NoError(t, c.Start(t.Context(), "reader-0"))
+	assert.Contains(t, c.said("reader-0", "handover", "--first"), "give both machines the same source.catalog_copy")
+
+	c.reconfigure(lab.Source, func(s *config.Source) { s.Advertise, s.PeerAdvertise, s.CatalogCopy = "", "", "" })
+	assert.Contains(t, c.said(lab.Source, "doctor"), "this source has had several machines")
+	require.Error(t, c.Start(t.Context(), lab.Source))
+
+	c.reconfigure("reader-0", func(s *config.Source) { s.CatalogCopy, s.Directory.Follow = shared, c.dir+"/copies/?" })
+	require.NoError(t, c.Start(t.Context(), "reader-0"))
+	assert.Contains(t, c.said("reader-0", "handover", "--first"), "takes the snapshots already")
+}
+
+func TestTheHeadAndTheLimitsOutlastTheTaker(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	c.awaitKnown(2)
+	c.Run(lab.Source, "limit", "--weight", "train=4")
+	c.Run("reader-0", "handover")
+	assert.Contains(t, c.Run("reader-0", "limit"), "train")
+
+	c.awaitMachines("reader-0", 2, 1)
+	c.publish("2")
+	c.Run("reader-0", "snapshot", "--wait")
+	require.NoError(t, c.Kill("reader-0"))
+	c.read(c.view("job"), "2")
+}

@@ -54,7 +54,7 @@ func TestARetirementDoesNotTravelToTheNextSource(t *testing.T) {
 
 func TestASecondSiteKeepsItsNameWhenTheRollIsLost(t *testing.T) {
 	s := &daemon{ledger: &pb.SourceLedger{}}
-	second := ledger.Entry{Name: "kestrel-0a1b2c3d", Site: []byte("the second"), Retired: true}
+	second := ledger.Entry{Name: pb.SecondName("kestrel", []byte("the second")), Site: []byte("the second"), Retired: true}
 	roll := []string{ledger.Entry{Name: "kestrel", Site: []byte("the first")}.String(), second.String()}
 	assert.Equal(t, second.Name, s.nameLocked(&pb.SyncRequest{Destination: "kestrel", Site: second.Site, Roll: roll}))
 }

@@ -13,7 +13,7 @@ must on reader-0 handover >/dev/null
 must lab kill reader-0
 if ! control; then
 	sed -i -E '/^ *(peer_)?advertise =/d' "$LAB/reader-0.toml"
-	must rm -r "$(find "$W" -type d -name '*-machines')"
+	must rm -r "$(find "$W" -type d -name '*-machines')" "$LAB/data/reader-0/machines.json"
 fi
 must lab start reader-0
 said=$(on reader-0 pause 2>&1) || broken "pause: $said"

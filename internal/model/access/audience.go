@@ -24,19 +24,24 @@ func (a Audience) Matches(b Audience) bool { return a.Readers != 0 && a.Readers 
 
 // Reach sums up the directories from a tree's top down to one of them. It is zero if they keep
 // nobody out. Equal values admit the same users.
-type Reach struct{ all, last uint64 }
+type Reach struct {
+	all, last uint64
+	secret    bool // the directory can be searched but not listed, so each name in it admits those who know it
+}
 
 // Into returns the reach of a subdirectory. The top's is the zero value's Into.
 func (r Reach) Into(dir *tree.Attr) Reach {
-	// One that can be searched but not listed admits those who know a name in it.
-	if mode := Mode(dir); mode&0o111&^(mode>>2) != 0 || hasACL(dir) && !allMay(dir, Read) {
-		r = r.past(hashOf(nil, uint64(dir.Ino)))
-	}
-	return r.needing(dir, Search)
+	mode := Mode(dir)
+	r = r.needing(dir, Search)
+	r.secret = mode&0o111&^(mode>>2) != 0 || hasACL(dir) && !allMay(dir, Read)
+	return r
 }
 
 // needing narrows the reach to those who have that permission.
 func (r Reach) needing(file *tree.Attr, permission Bit) Reach {
+	if r.secret {
+		r = r.past(hashOf(nil, uint64(file.Ino)))
+	}
 	if allMay(file, permission) {
 		return r
 	}

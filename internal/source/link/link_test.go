@@ -310,3 +310,16 @@ func TestDamagedRepliesAreFetchedAgain(t *testing.T) {
 	fetchAll(t, r.dial(address, 64), waited, "job", smallFiles(noise, 1)).wait()
 	assert.EqualValues(t, 6, r.read.Load())
 }
+
+func TestAServerEndsThoughAReadHangs(t *testing.T) {
+	s, ended := NewServer(nil, 0, 0), make(chan struct{})
+	s.readers.Go(func() { <-t.Context().Done() })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	go func() { s.Run(ctx); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(waitLimit):
+		t.Fatal("it waits for the read")
+	}
+}

@@ -48,13 +48,13 @@ func TestWhichCopyIsFirst(t *testing.T) {
 	}
 }
 
-func TestOnlyTheOwnersPrivateAndPublicFilesMatch(t *testing.T) {
-	for _, public := range []bool{false, true} {
-		for owner, want := range []tree.Ino{1, 0} {
+func TestPrivateAndPublicFilesNeverMatch(t *testing.T) {
+	for _, modes := range [][2]uint32{{0o600, 0o644}, {0o644, 0o600}} {
+		for owner := range uint32(2) {
 			m, a, b := NewMemory(), blockOf(1, 100, 0, 7), blockOf(2, 100, 0, 7)
-			a.Audience.Public, b.Audience.Public, b.Audience.Owner = public, !public, uint32(owner)
+			a.Audience, b.Audience = access.Reach{}.Audience(&tree.Attr{Mode: modes[0]}), access.Reach{}.Audience(&tree.Attr{Mode: modes[1], UID: owner})
 			m.firstIno(a, time.Now(), 0)
-			assert.Equal(t, want, m.firstIno(b, time.Now(), 0))
+			assert.Zero(t, m.firstIno(b, time.Now(), 0))
 		}
 	}
 }
