@@ -69,26 +69,26 @@ func (p Place) numbers() (numbers []uint64, err error) {
 	return numbers, cmp.Or(err, driver.Folder(p).Check())
 }
 
-// find returns the token, and the reign that has it.
-func (p Place) find() (uint64, token, error) {
+// find returns the reign that has the token.
+func (p Place) find() (uint64, error) {
 	// A listing may miss a name that is being renamed.
 	for range 3 {
 		numbers, err := p.numbers()
 		if err != nil {
-			return 0, token{}, err
+			return 0, err
 		}
 		for _, number := range numbers {
-			if t, err := tokenIn(p.folder(number)); !errors.Is(err, ErrLost) {
-				return number, t, err
+			if _, err := tokenIn(p.folder(number)); !errors.Is(err, ErrLost) {
+				return number, err
 			}
 		}
 	}
-	return 0, token{}, ErrNone
+	return 0, ErrNone
 }
 
 // Look returns the present reign's holder. The answer may be old, so it can only say whom to call.
 func (p Place) Look() (Holder, error) {
-	number, _, err := p.find()
+	number, err := p.find()
 	if err != nil {
 		return Holder{}, err
 	}
@@ -125,7 +125,7 @@ func (p Place) Found(above uint64, machine *pb.SourceMachine) (*Reign, error) {
 // clear removes a place that has lost its token, and gives heir what it had.
 func (p Place) clear(aside Place, heir string) error {
 	numbers, err := p.numbers()
-	if _, _, unseen := p.find(); err != nil || !errors.Is(unseen, ErrNone) {
+	if _, unseen := p.find(); err != nil || !errors.Is(unseen, ErrNone) {
 		return cmp.Or(err, unseen, ErrLost)
 	}
 	if err := p.inherit(numbers, heir); err != nil {
@@ -136,7 +136,7 @@ func (p Place) clear(aside Place, heir string) error {
 	} else if err != nil {
 		return err
 	}
-	if _, _, unseen := aside.find(); !errors.Is(unseen, ErrNone) { // Another machine has just founded it.
+	if _, unseen := aside.find(); !errors.Is(unseen, ErrNone) { // Another machine has just founded it.
 		return cmp.Or(os.Rename(string(aside), string(p)), ErrLost)
 	}
 	return os.RemoveAll(string(aside))
