@@ -23,7 +23,8 @@ when a store has restarted, been damaged, joined or been silent for 10 s, and da
 
 Running `warm`'s matcher again for each touched rule would cost all of `data/**/*.tar` for one new file, and a second matcher would drift from the first.
 So `model/glob` has one hook, which turns each listing and each link into a step. A step watches the names that it has read. A changed entry is given to its listing
-twice, as it was and as it is. A test compares the result with the plain matcher on random histories. Memory follows directories, so a file that is matched twice counts twice.
+twice, as it was and as it is. A test compares the result with the plain matcher on random histories. Memory follows directories, so a file that is matched twice counts twice, unless it has hard links.
+A rule remembers up to 65,536 names of files that have several and are 64 KiB or longer. Remembering all long files would also mend paths that overlap, but 40 large data sets would then fill the index.
 
 `bench/keep.sh`, once, with the whole lab on three busy cores: two million files of 8 bytes on btrfs, 60 ms away.
 
@@ -44,7 +45,7 @@ The last two are the time of `keep --list --wait` after `snapshot --wait` has re
 The worst case had been 40% evacuated and half of the rest shared, so the budget is that 70%. Evacuated blocks come first, then marked ones, then what jobs hold. The light jobs that
 [fair eviction](fair-eviction.md) spares now count too. A loop's fixed part doesn't, since it yields to any other job. Rules are promised 40% and marks may take 50%, because hashing is uneven.
 
-Room is dealt out oldest rule first, so any leader gets the same result from no state. A rule that outgrows its room keeps nothing: keeping a part would need a record of which.
+Room was at first dealt out oldest rule first, from no state. [It is now promised](bugs/replaced-rule-takes-anothers-room.md).
 
 ## The burst
 

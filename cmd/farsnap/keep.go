@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 
@@ -88,10 +89,13 @@ func (o *keepOptions) check(cmd *cobra.Command, args []string) error {
 	return o.pathFlags.check(cmd, args)
 }
 
+// descriptor matches the paths that mean another file in each process.
+var descriptor = regexp.MustCompile(`^/(dev/(stdin$|fd/)|proc/)`)
+
 // listName is that of the rule for a list in a file, so that a new version of it replaces the old.
 func (o *keepOptions) listName() string {
 	path, err := filepath.Abs(o.from)
-	if info, _ := os.Stat(path); o.from == "" || o.from == "-" || err != nil || path == "/dev/stdin" || info != nil && !info.Mode().IsRegular() {
+	if info, _ := os.Stat(path); o.from == "" || o.from == "-" || err != nil || descriptor.MatchString(path) || info != nil && !info.Mode().IsRegular() {
 		return ""
 	}
 	return "list:" + path

@@ -1,11 +1,13 @@
-# A second `keep --from /dev/fd/N` of another file silently replaces the first list's rule
+# A second list by descriptor replaced the first
 
-**Found by** the tester of the clients. Both rules were named `list:/dev/fd/3`, and the first list's file was then evicted. With `/dev/stdin` both stay.
+Found by the tester of the clients. Script: `e2e/bugs/keep/second-list-by-descriptor-drops-the-first.sh`.
 
-**Promise.** A list's rule is named after its file, and kept files stay until their rule goes.
+`keep --from /dev/fd/3` of another file replaced the first one's rule.
 
-**Cause.** `listName` in `cmd/farsnap/keep.go` excepts only `/dev/stdin`, and not `/dev/fd` or `/proc/self/fd`.
+**The cause.** A list's rule is named after its path, and only `/dev/stdin` was known to mean another file each time.
 
-**Script.** `e2e/bugs/keep/second-list-by-descriptor-drops-the-first.sh`.
+**The fix.** So are the paths under `/dev/fd` and `/proc`. Such a rule is named after its contents.
 
-Open.
+**The test.** `TestAListByDescriptorGivesItsRuleNoName`.
+
+**The cost.** None.

@@ -1,6 +1,6 @@
 #!/bin/bash
-# A user keeps a list that names the file d/*. Once that file is deleted, the rule takes its name for a glob, and
-# files that nobody asked for cross the link. In the control the file has a plain name.
+# A user keeps a list that names the file d/*. Once that file is deleted, the rule mustn't take its name for a glob, or
+# files that nobody asked for would cross the link. In the control the file has a plain name.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source
 name=$(control && echo plain || echo '*')

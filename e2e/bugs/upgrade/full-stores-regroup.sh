@@ -1,5 +1,5 @@
 #!/bin/bash
-# Five full stores of c593eaaa, with one copy of each hydrated block and some evacuated files, are upgraded one by one under a mount that
+# Five full stores of c593eaaa, with one copy of each hydrated block and some evacuated files, are upgraded, one of them late, under a mount that
 # stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
@@ -36,10 +36,11 @@ cold() { at w1 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes;
 FARSNAP=$TESTED
 upgrade source source
 upgrade node cat
-for m in {1..4}; do upgrade node "m$m-d1" && reads job "cold$m"; done
-must at w1 warm --pin job hydrated >/dev/null 2>&1
+for m in {1..4}; do upgrade node "m$m-d1"; done
 upgrade agent w1
 must within 60 mount_at new w1 --pin job
+for m in {1..4}; do reads new "cold$m"; done
+must at w1 warm --pin job hydrated >/dev/null 2>&1
 sleep 3 # Eviction ends.
 before=$(sent) evicted=$(cold)
 [ "$evicted" -gt 0 ] || broken "the stores aren't full"
@@ -48,4 +49,5 @@ settle 5 at cat || bug "the stores don't settle: $(at cat status)"
 for mount in new job; do reads $mount hydrated && reads $mount evacuated; done
 [ "$(cold)" = "$evicted" ] || bug "$(($(cold) - evicted)) hydrated bytes were lost"
 [ $(($(sent) - before)) -lt $((1 << 16)) ] || bug "$(($(sent) - before)) bytes crossed again"
+reads job cold5
 held "nothing was lost, and $(find "$W/var" -name grouped | wc -l) of 5 full stores have moved all their blocks"

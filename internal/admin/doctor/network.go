@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
@@ -108,6 +109,11 @@ func siteOf(ctx context.Context, id *wire.Identity, catalogs []string) *pb.Site 
 	defer s.Close()
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	if _, err := s.Control().Workers(ctx, &pb.Empty{}); status.Code(err) == codes.Unimplemented { // `doctor` runs before an upgrade too.
+		if earlier := (&pb.Site{}); s.Invoke(ctx, pb.EarlierName(pb.Control_ReadSite_FullMethodName), &pb.Empty{}, earlier) == nil {
+			return earlier
+		}
+	}
 	current, _ := s.Current(ctx)
 	return current
 }

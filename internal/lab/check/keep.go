@@ -12,19 +12,10 @@ import (
 // keepRounds is how many rounds of other faults a rule goes through.
 const keepRounds = 3
 
-// keptTree returns a subtree that changes in every snapshot, and always fits the room for rules.
-// On a live tree, smallTree may grow to any size.
-func (r *rig) keptTree() string {
-	if r.options.Source == syntheticSource {
-		return smallTree
-	}
-	return bulkTree
-}
-
 // keepThrough makes a rule, and checks it after each of some rounds of the faults that overlap.
 // The rule lasts only that long, since other faults need their files cold.
 func (r *rig) keepThrough(ctx context.Context, _ string) (func() error, error) {
-	err := r.await(ctx, healTimeout, func(ctx context.Context) error { return r.asOperator(ctx, nil, "keep", r.keptTree()) })
+	err := r.await(ctx, healTimeout, func(ctx context.Context) error { return r.asOperator(ctx, nil, "keep", smallTree) })
 	for round := 0; round < keepRounds && err == nil; round++ {
 		var some []fault
 		for _, i := range r.rand.Perm(len(r.overlapping)) {
@@ -63,7 +54,7 @@ func (r *rig) isKept(ctx context.Context) error {
 		return err
 	} else if len(rules.Rules) != 1 {
 		return fmt.Errorf("the rules are %v", rules.Rules)
-	} else if err := r.asOperator(ctx, &files, "evict", r.keptTree()); err != nil {
+	} else if err := r.asOperator(ctx, &files, "evict", smallTree); err != nil {
 		return err
 	} else if files.KeptBytes != files.Bytes || files.Bytes == 0 {
 		return fmt.Errorf("%d of its %d bytes are kept", files.KeptBytes, files.Bytes)
@@ -74,12 +65,12 @@ func (r *rig) isKept(ctx context.Context) error {
 
 // removeRule returns once most of its files can be evicted. Clients may read the others again.
 func (r *rig) removeRule(ctx context.Context) error {
-	if err := r.await(ctx, healTimeout, func(ctx context.Context) error { return r.asOperator(ctx, nil, "keep", "--remove", r.keptTree()) }); err != nil {
+	if err := r.await(ctx, healTimeout, func(ctx context.Context) error { return r.asOperator(ctx, nil, "keep", "--remove", smallTree) }); err != nil {
 		return err
 	}
 	return r.await(ctx, healTimeout, func(ctx context.Context) error {
 		var files warm.Report
-		if err := r.asOperator(ctx, &files, "evict", r.keptTree()); err != nil || files.KeptBytes < files.Bytes/2 {
+		if err := r.asOperator(ctx, &files, "evict", smallTree); err != nil || files.KeptBytes < files.Bytes/2 {
 			return err
 		}
 		return fmt.Errorf("it is removed, and %d of its %d bytes can't be evicted", files.KeptBytes, files.Bytes)

@@ -17,7 +17,6 @@ import (
 
 const (
 	btrfsSize = 8 << 30 // sparse
-	bulkTree  = "bulk"
 	// These files overfill a tiny store. One more is long enough to be popular.
 	bulkFiles, bulkSize = 16, 1 << 20
 	// These are long enough for a store to reuse the blocks that a patch leaves alone.
@@ -58,7 +57,7 @@ func (r *rig) paced(pause time.Duration) time.Duration {
 // populate fills the live tree, and keeps changing it. Its truth is what surveys find.
 func (r *rig) populate(live string) error {
 	r.live, r.truth = live, surveyedTruth(r.surveys())
-	bulk := filepath.Join(live, bulkTree)
+	bulk := filepath.Join(live, "bulk")
 	if err := errors.Join(os.Mkdir(r.surveys(), 0o755), os.MkdirAll(bulk, 0o755)); err != nil {
 		return err
 	}

@@ -8,9 +8,11 @@ import (
 )
 
 // A copy has so many pages that each has a pin or a name or two, even in the largest state. The
-// live pins and the jobs' ties are spread over the first half, and the ended and spent names over the rest.
+// live pins and the jobs' ties are spread over the first third, and the ended and spent names over the next.
+// Each rule of `keep` has a page of the last third to itself, since it may have megabytes.
 const (
 	kindPages    = 1 << 16
+	allPages     = 3 * kindPages
 	chapterPages = 256
 )
 
@@ -22,12 +24,12 @@ type page struct {
 type chapter [chapterPages]page
 
 // book is the pages of a copy. It is immutable, and shares its unchanged chapters with the book that it was made from.
-type book [2 * kindPages / chapterPages]*chapter
+type book [allPages / chapterPages]*chapter
 
 var blank = &chapter{}
 
 func (b *book) page(number uint32) page {
-	if number >= 2*kindPages {
+	if number >= allPages {
 		return page{}
 	}
 	return cmp.Or(b[number/chapterPages], blank)[number%chapterPages]

@@ -75,6 +75,7 @@ func (n *Node) takeIn(ctx context.Context, from *testimony) error {
 		func() error { return inBatches(ctx, n, from.ended(state.Pins.List()), from.drop) },
 		func() error { return n.putBackAll(ctx, from) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Names)), from.endName) },
+		func() error { return n.takeInRules(ctx, from) },
 		func() error { return n.takeInSpent(ctx, from.all.Spent) },
 		func() error { return inBatches(ctx, n, slices.Collect(maps.Keys(from.all.Jobs)), from.tieAgain) },
 	} {

@@ -141,7 +141,7 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		span = thisSpan(tx)
 		next, custody := getNext(tx).Number, getCustody(tx)
 		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody, Writers: getCatalogSet(tx)}
-		header.Amnesia = getAmnesia(tx)
+		header.Amnesia, header.RulesChanged = getAmnesia(tx), getInt(tx, rulesKey)
 		if seen, marks = k.pager.read(tx), map[string]uint64{}; next != 0 {
 			marks[nextKey] = next
 		}
@@ -184,10 +184,10 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 	return nil
 }
 
-// sameHeader ignores what changes with every record.
+// sameHeader ignores what changes with every record, or with its pages.
 func sameHeader(a, b *pb.WitnessHeader) bool {
 	a = proto.CloneOf(a)
-	a.Revision, a.Custody.Lineage = b.Revision, b.Custody.Lineage
+	a.Revision, a.Custody.Lineage, a.RulesChanged = b.Revision, b.Custody.Lineage, b.RulesChanged
 	return proto.Equal(a, b)
 }
 

@@ -19,6 +19,7 @@ type pager struct {
 	at    quorum.Cursor
 	pages *book
 	marks map[string]uint64 // by the key that has changed
+	rules rulePages
 }
 
 // reading is what one transaction saw. An empty value stands for one that is gone.
@@ -29,6 +30,7 @@ type reading struct {
 	jobs  map[string]string
 	names map[string]*pb.NamedPin // nil for one that is live, too
 	spent map[string]*pb.SpentNames
+	rules map[string]*pb.Rule
 	marks map[string]*wrapperspb.UInt64Value
 }
 
@@ -36,7 +38,7 @@ type reading struct {
 func (p *pager) read(tx *quorum.Tx) reading {
 	r := reading{
 		at: tx.Cursor(), jobs: map[string]string{}, names: map[string]*pb.NamedPin{}, spent: map[string]*pb.SpentNames{},
-		marks: map[string]*wrapperspb.UInt64Value{},
+		rules: map[string]*pb.Rule{}, marks: map[string]*wrapperspb.UInt64Value{},
 	}
 	keys, known := tx.ChangedSince(p.at)
 	if !known {
@@ -56,6 +58,8 @@ func (p *pager) read(tx *quorum.Tx) reading {
 			r.pins[id] = getPin(tx, id)
 		} else if job, isTie := strings.CutPrefix(key, jobPrefix); isTie {
 			r.jobs[job] = idOfJob(tx, job)
+		} else if rule, isRule := strings.CutPrefix(key, rulePrefix); isRule {
+			r.noteRule(tx, rule, getIfAny[pb.Rule](tx, key))
 		} else if strings.HasPrefix(key, spentPrefix) {
 			r.spent[key] = getIfAny[pb.SpentNames](tx, key)
 		} else if isNameKey(key) {
@@ -80,6 +84,34 @@ func (r *reading) readAll(tx *quorum.Tx) {
 	for shard, spent := range quorum.List[pb.SpentNames](tx, spentPrefix) {
 		r.spent[spentPrefix+shard] = spent
 	}
+	for key, rule := range quorum.List[pb.Rule](tx, rulePrefix) {
+		r.noteRule(tx, key, rule)
+	}
+}
+
+func (r *reading) noteRule(tx *quorum.Tx, key string, rule *pb.Rule) {
+	if r.rules[key] = rule; rule != nil {
+		rule.Paths = pathsOf(tx, key)
+	}
+}
+
+// rulePages has the page of each rule. It is the first free one from the hash of its key, so a new leader moves few.
+type rulePages struct {
+	byKey map[string]uint32
+	taken map[uint32]bool
+}
+
+// of returns the page of a rule, and frees that if the rule has gone.
+func (p rulePages) of(key string, gone bool) uint32 {
+	number, has := p.byKey[key]
+	for next := xxh3.HashString(key); !has; next++ {
+		number = uint32(2*kindPages + next%kindPages)
+		has = !p.taken[number]
+	}
+	if p.byKey[key], p.taken[number] = number, !gone; gone {
+		delete(p.byKey, key)
+	}
+	return number
 }
 
 func (r *reading) noteName(key string, named *pb.NamedPin, live *pb.Pin) {
@@ -95,7 +127,7 @@ func isNameKey(key string) bool {
 // apply brings the pages up to a reading. After an error the pager is of no use.
 func (p *pager) apply(r reading) (err error) {
 	if p.at = r.at; r.all {
-		p.pages, p.marks = &book{}, map[string]uint64{}
+		p.pages, p.marks, p.rules = &book{}, map[string]uint64{}, rulePages{map[string]uint32{}, map[uint32]bool{}}
 	}
 	for key, mark := range r.marks {
 		if p.marks[key] = mark.GetValue(); mark == nil {
@@ -122,6 +154,13 @@ func (p *pager) apply(r reading) (err error) {
 	}
 	for key, spent := range r.spent {
 		setOrDelete(&pageOf(key, kindPages).Spent, key, spent)
+	}
+	for _, key := range slices.Sorted(maps.Keys(r.rules)) {
+		page := &pb.WitnessPage{}
+		if rule := r.rules[key]; rule != nil {
+			page.Rules = []*pb.Rule{rule}
+		}
+		opened[p.rules.of(key, page.Rules == nil)] = page
 	}
 	encoded := map[uint32][]byte{}
 	for number, contents := range opened {

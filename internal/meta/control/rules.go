@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -14,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
-	"farsnap/internal/model/share"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -23,9 +23,6 @@ const (
 	rulePrefix      = quorum.Quiet + "rule/"
 	rulePathsPrefix = quorum.Quiet + "rulepaths/"
 	rulesOfPrefix   = quorum.Quiet + "rulesof/"
-
-	// The rules may take ruleStateBytes of the state, and each counts as leastRuleBytes or more.
-	ruleStateBytes, leastRuleBytes = 64 << 20, 4 << 10
 )
 
 // Rules is those of `farsnap keep`, without their paths. It is immutable.
@@ -44,9 +41,16 @@ func (n *Node) Rules(ctx context.Context, last Rules) (now Rules, err error) {
 		if now.Changed != last.Changed {
 			now.ByKey = maps.Collect(quorum.List[pb.Rule](tx, rulePrefix))
 		}
-		return checkReplaced(tx)
+		return checkRulesKnown(tx)
 	})
 	return now, err
+}
+
+func checkRulesKnown(tx *quorum.Tx) error {
+	if namesInDoubt(tx) {
+		return status.Error(codes.Unavailable, "the catalog nodes have just started, and may lack rules until the stores have answered")
+	}
+	return checkReplaced(tx)
 }
 
 // AwaitRules waits until they have changed, but at most for limit.
@@ -59,19 +63,43 @@ func (n *Node) RulePaths(ctx context.Context, keys []string) (paths map[string][
 	paths = map[string][]byte{}
 	return paths, n.member.Do(ctx, func(tx *quorum.Tx) error {
 		for _, key := range keys {
-			packed := &wrapperspb.BytesValue{}
-			tx.Get(rulePathsPrefix+key, packed)
-			paths[key] = packed.Value
+			paths[key] = pathsOf(tx, key)
 		}
 		return nil
 	})
 }
 
-// ChangeRules makes all of a change, or none.
+// pathsOf makes no condition of what it reads, which would put that in the log. Any change to it also changes rulesKey.
+func pathsOf(tx *quorum.Tx, key string) []byte {
+	for found, packed := range quorum.ListFrom[wrapperspb.BytesValue](tx, rulePathsPrefix+key, "", 1) {
+		if found == "" {
+			return packed.Value
+		}
+	}
+	return nil
+}
+
+// putRule takes the paths out of the rule.
+func putRule(tx *quorum.Tx, rule *pb.Rule) {
+	key := rule.Key()
+	if !bytes.Equal(pathsOf(tx, key), rule.Paths) {
+		tx.Put(rulePathsPrefix+key, wrapperspb.Bytes(rule.Paths))
+	}
+	rule.Paths, rule.PathsSize = nil, int64(len(rule.Paths))
+	tx.Put(rulePrefix+key, rule)
+}
+
+func deleteRule(tx *quorum.Tx, key string) {
+	tx.Delete(rulePrefix + key)
+	tx.Delete(rulePathsPrefix + key)
+}
+
+// ChangeRules makes all of a change, or none, and returns once most witnesses have it.
 func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
-	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		now := max(revision(tx), getInt(tx, rulesKey)) + 1
 		putInt(tx, rulesKey, now)
+		markUnwitnessed(tx, rulesKey)
 		for _, rule := range slices.Concat(change.Put, change.Remove) {
 			key := rulesOfPrefix + strconv.Itoa(int(rule.Owner.GetUid()))
 			if putInt(tx, key, now); getInt(tx, key) > change.Seen {
@@ -80,32 +108,67 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 		}
 		all := maps.Collect(quorum.List[pb.Rule](tx, rulePrefix))
 		for _, rule := range change.Remove {
-			tx.Delete(rulePrefix + rule.Key())
-			tx.Delete(rulePathsPrefix + rule.Key())
+			deleteRule(tx, rule.Key())
 		}
+		var owners []uint32
 		for _, given := range change.Put {
 			rule, key := proto.CloneOf(given), given.Key()
-			rule.Paths, rule.PathsSize, rule.Made, rule.Changed = nil, int64(len(given.Paths)), cmp.Or(all[key].GetMade(), now), now
-			tx.Put(rulePrefix+key, rule)
-			tx.Put(rulePathsPrefix+key, wrapperspb.Bytes(given.Paths))
-			all[key] = rule
+			rule.Made, rule.Changed, rule.PromisedBytes = cmp.Or(all[key].GetMade(), now), now, all[key].GetPromisedBytes()
+			putRule(tx, rule)
+			all[key], owners = rule, append(owners, rule.Owner.GetUid())
 		}
-		return cmp.Or(admitRules(all, change.Put), checkReplaced(tx))
+		return cmp.Or(checkRulesKnown(tx), pb.AdmitRules(all, owners...))
+	})
+	if err != nil {
+		return err
+	}
+	return n.awaitWitnessed(ctx, rulesKey)
+}
+
+// PromiseRoom sets the pb.Rule.PromisedBytes of those rules that still exist. It wakes nobody, since only a new leader reads them.
+func (n *Node) PromiseRoom(ctx context.Context, bytesByKey map[string]int64) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		for key, bytes := range bytesByKey {
+			if rule := (&pb.Rule{}); tx.Get(rulePrefix+key, rule) {
+				rule.PromisedBytes = bytes
+				tx.Put(rulePrefix+key, rule)
+			}
+		}
+		return checkReplaced(tx)
 	})
 }
 
-func admitRules(all map[string]*pb.Rule, put []*pb.Rule) error {
-	left, byUser := int64(ruleStateBytes), map[uint32]int64{}
-	for key, rule := range all {
-		// Names count several times, so that a list of all rules fits in one message.
-		size := max(rule.PathsSize+int64(2*len(key)+8*proto.Size(rule)), leastRuleBytes)
-		left -= size
-		byUser[rule.Owner.GetUid()] += size
+// takeInRules makes the rules those of a store's copy, if that has later ones. Their revision comes last, so that this is done again if it stops half way.
+func (n *Node) takeInRules(ctx context.Context, from *testimony) error {
+	ifLater := func(change func(*quorum.Tx)) error {
+		return n.member.Do(ctx, func(tx *quorum.Tx) error {
+			if from.prevails(tx) && from.header.RulesChanged > getInt(tx, rulesKey) {
+				change(tx)
+			}
+			return nil
+		})
 	}
-	for _, rule := range put {
-		if own := byUser[rule.Owner.GetUid()]; own > share.Of(own+left) {
-			return status.Error(codes.ResourceExhausted, "you would have too many rules, or too long lists; remove some, or put several paths under one --name")
+	theirs := map[string]bool{}
+	for rest := from.all.Rules; len(rest) > 0; {
+		count := 0
+		for size := 0; count < len(rest) && size < pb.MaxPackedBytes; count++ {
+			size, theirs[rest[count].Key()] = size+max(proto.Size(rest[count]), pb.MaxPackedBytes/batch), true
 		}
+		if err := ifLater(func(tx *quorum.Tx) {
+			for _, rule := range rest[:count] {
+				putRule(tx, proto.CloneOf(rule))
+			}
+		}); err != nil {
+			return err
+		}
+		rest = rest[count:]
 	}
-	return nil
+	return ifLater(func(tx *quorum.Tx) {
+		for key := range quorum.List[pb.Rule](tx, rulePrefix) {
+			if !theirs[key] {
+				deleteRule(tx, key)
+			}
+		}
+		putInt(tx, rulesKey, from.header.RulesChanged)
+	})
 }

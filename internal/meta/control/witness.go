@@ -209,7 +209,7 @@ func readPages(ctx context.Context, client pb.WitnessClient, revision int64) (*p
 	defer silent.Stop()
 	stream, err := client.Read(ctx, &pb.WitnessRevision{Revision: revision})
 	all := &pb.WitnessPage{}
-	for err == nil && len(all.Pins)+len(all.Jobs)+len(all.Names)+len(all.Spent) <= 2*(maxPins+maxJobs+maxNames+maxRemembered+maxSpent) {
+	for err == nil && len(all.Pins)+len(all.Jobs)+len(all.Names)+len(all.Spent)+len(all.Rules) <= 2*(maxPins+maxJobs+maxNames+maxRemembered+maxSpent) {
 		var part *pb.WitnessPart
 		if part, err = stream.Recv(); errors.Is(err, io.EOF) {
 			return all, nil

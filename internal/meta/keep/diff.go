@@ -60,10 +60,10 @@ func (x *index) change(before *catalog.Reader, link tree.Link, deadline time.Tim
 			continue
 		}
 		if x.watchers.drop(s, link.Name); old.IsRegular() {
-			err = cmp.Or(err, x.visit(s, &old, func(a *tree.Attr) { s.count(tallyOf(a).negated()) }))
+			err = cmp.Or(err, x.visit(s, &old, s.removeFile))
 		}
 		if now.Mode != 0 {
-			err = cmp.Or(err, x.visit(s, &now, func(a *tree.Attr) { s.count(tallyOf(a)); s.rule.want(s, link.Name) }))
+			err = cmp.Or(err, x.visit(s, &now, func(a *tree.Attr) { s.addFile(a); s.rule.want(s, link.Name) }))
 		}
 	}
 	return err
@@ -87,8 +87,8 @@ func entryOf(r *catalog.Reader, link tree.Link) (tree.Entry, error) {
 
 // essence leaves out what no match depends on. A directory's times change with each of its entries.
 func essence(a tree.Attr) tree.Attr {
-	if a.Mtime, a.Ctime, a.Nlink, a.Blocks = (tree.Time{}), (tree.Time{}), 0, 0; a.IsDir() {
-		a.Size = 0
+	if a.Mtime, a.Ctime, a.Nlink, a.Blocks = (tree.Time{}), (tree.Time{}), min(a.Nlink, 2), 0; a.IsDir() {
+		a.Size, a.Nlink = 0, 0
 	}
 	return a
 }

@@ -26,22 +26,39 @@ func (c claim) plus(o claim, times int64) claim {
 
 func (c claim) within(limit claim) bool { return c.room <= limit.room && c.memory <= limit.memory }
 
-// fitLocked deals out the room, oldest rule first, so that any leader comes to the same result.
-// A rule that outgrows what is left is forgotten at once, and so costs no more than one that fits.
+// fitLocked deals out the room: first what is promised, and then the rest, oldest rule first.
 func (t *term) fitLocked(ctx context.Context) {
-	left, byUser := claim{t.stores.room, indexBytes}, map[uint32]claim{}
+	unpromised := t.stores.room
 	for _, r := range t.ordered {
-		uid := r.Owner.GetUid()
+		if r.promised > unpromised && t.stores.room > 0 { // The stores have shrunk.
+			r.promised = 0
+		}
+		unpromised -= r.promised
+	}
+	left, byUser := claim{t.stores.room, indexBytes}, map[uint32]claim{}
+	t.taken = 0
+	for _, versions := range t.versionsLocked() {
+		first, uid := versions[0], versions[0].Owner.GetUid()
 		own, limit := byUser[uid], left
 		if both := own.plus(left, 1); uid != 0 {
 			limit = claim{share.Of(both.room), share.Of(both.memory)}.plus(own, -1)
 		}
-		t.fitOne(ctx, r, limit)
-		left, byUser[uid] = left.plus(r.granted, -1), own.plus(r.granted, 1)
+		unpromised += first.promised
+		limit.room = max(min(limit.room, unpromised), first.promised)
+		var most claim
+		for _, r := range versions {
+			t.fitOne(ctx, r, limit)
+			most = claim{max(most.room, r.promised), max(most.memory, r.indexed)}
+		}
+		if !first.onTrial() {
+			t.taken += first.promised
+		}
+		unpromised, left, byUser[uid] = unpromised-most.room, left.plus(most, -1), own.plus(most, 1)
 	}
-	t.taken = t.stores.room - left.room
 }
 
+// fitOne forgets a rule that has never had room as soon as it passes its limit, so that it costs no more than
+// one that fits. One that outgrows its room fetches no more, but stays in the index to cover what it had.
 func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	changed := r.tried != t.index.snapshot.Number && time.Now().After(r.retry)
 	if r.top == nil && (r.unfit == nil || changed || r.lacked.within(limit)) {
@@ -49,31 +66,51 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 		r.worked = 0
 		t.index.begin(r, paths)
 	}
-	need := claim{r.total.cost(), r.memory}
+	need := claim{r.distinct().cost(), r.memory}
 	if r.overflowed {
 		need.room = hugeFile
 	}
 	switch {
 	case r.top == nil:
-	case !need.within(limit):
+	case need.memory > limit.memory || need.room > limit.room && (r.promised == 0 || r.onTrial() || r.overflowed):
 		t.forget(r)
-		r.granted, r.lacked, r.tried, r.retry = claim{}, need, t.index.snapshot.Number, time.Now().Add(max(leastRecount, recountRest*r.worked))
-		r.unfit = r.problem("it goes through too many directories and paths", "keep less, or remove other rules")
-		if need.room > limit.room {
-			why := fmt.Sprintf("it needs %v or more, and %v of the stores is left for it", config.Size(need.room), config.Size(max(limit.room, 0)))
-			r.unfit = r.problem(why, "keep less, remove other rules, or start or add stores")
-		}
+		r.indexed, r.promised, r.outgrown = 0, 0, nil
+		r.lacked, r.tried, r.retry = need, t.index.snapshot.Number, time.Now().Add(max(leastRecount, recountRest*r.worked))
+		r.unfit = r.lack(need, limit)
+	case need.room > limit.room:
+		r.stopFetching()
+		r.indexed, r.outgrown = need.memory, r.lack(need, limit)
 	case r.counted():
-		if r.granted, r.unfit = need, nil; r.ctx == nil {
+		if r.outgrown != nil {
+			r.wantAll()
+		}
+		r.indexed, r.promised, r.unfit, r.outgrown = need.memory, need.room, nil, nil
+		if r.ctx == nil && !r.onTrial() {
 			r.ctx, r.stop = context.WithCancel(ctx)
 		}
 	}
 }
 
+func (r *rule) lack(need, limit claim) *pb.Problem {
+	if need.room <= limit.room {
+		return r.problem("it goes through too many directories and paths", "keep less, or remove other rules")
+	}
+	why := fmt.Sprintf("it needs %v or more, and %v of the stores is left for it", config.Size(need.room), config.Size(limit.room))
+	return r.problem(why, "keep less, remove other rules, or start or add stores")
+}
+
 // forget takes a rule out of the index, and ends its fetches.
 func (t *term) forget(r *rule) {
-	if t.index.end(r); r.ctx != nil {
+	t.index.end(r)
+	r.stopFetching()
+}
+
+func (r *rule) stopFetching() {
+	if r.ctx != nil {
 		r.stop()
 	}
-	r.ctx, r.failure, r.stalled = nil, nil, nil
+	for _, p := range r.unfetched {
+		p.step.unfetched = false
+	}
+	r.ctx, r.failure, r.stalled, r.unfetched = nil, nil, nil, nil
 }

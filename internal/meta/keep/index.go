@@ -74,8 +74,12 @@ func (x *index) begin(r *rule, paths []string) {
 		return nil
 	}
 	r.top, r.unsettled = &step{rule: r, done: true}, map[*sweep]bool{}
+	match := m.Run
+	if r.Fixed {
+		match = m.RunFixed
+	}
 	for _, path := range slices.Backward(paths) {
-		r.top.add("", &step{run: func() error { return m.Run(ctx, path) }})
+		r.top.add("", &step{run: func() error { return match(ctx, path) }})
 	}
 }
 
@@ -95,7 +99,7 @@ func (x *index) grow(r *rule) (err error) {
 	case s.dropped || s.done:
 	case s.each == nil:
 		x.at, x.name, s.done = s, "", true
-		x.found = func(a *tree.Attr) { s.found = append(s.found, file{a.Stub(), a.Holes}); s.count(tallyOf(a)) }
+		x.found = func(a *tree.Attr) { s.found = append(s.found, file{a.Stub(), a.Holes}); s.addFile(a) }
 		// A path that leads nowhere today is watched all the same.
 		if err = s.run(); errors.As(err, new(*glob.DeadEnd)) || errors.As(err, new(glob.BadPattern)) {
 			err = nil
@@ -105,7 +109,7 @@ func (x *index) grow(r *rule) (err error) {
 		if len(s.watches) == 0 {
 			x.watchers.add(s, tree.Link{Parent: s.dir})
 		}
-		if s.after, s.done, err = x.list(s, s.after, true, func(a *tree.Attr) { s.count(tallyOf(a)) }); s.done {
+		if s.after, s.done, err = x.list(s, s.after, true, s.addFile); s.done {
 			r.want(s, "")
 		} else {
 			r.todo = append(r.todo, s)

@@ -101,7 +101,7 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 		state := m.Fold(t, c, catalog.Full)
 		x, fetched := &index{catalog: c, snapshot: state.Snapshot, watchers: watchers{}}, map[*rule]map[tree.Stub]bool{}
 		for _, path := range paths[seed:] {
-			r := &rule{Rule: &pb.Rule{Name: []byte(path), Owner: &pb.Owner{Uid: random.Uint32N(3)}}}
+			r := &rule{Rule: &pb.Rule{Name: []byte(path), Fixed: seed%2 == 0, Owner: &pb.Owner{Uid: random.Uint32N(3)}}}
 			x.begin(r, []string{path})
 			fetched[r] = map[tree.Stub]bool{}
 		}
@@ -144,6 +144,14 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 						}
 					}
 					maps.DeleteFunc(fetched[r], func(stub tree.Stub, _ bool) bool { return !slices.Contains(want, stub) })
+					linked, once := map[tree.Stub]bool{}, bytes
+					for _, stub := range want {
+						if linked[stub] {
+							once -= stub.Size
+						}
+						linked[stub] = stub.Size >= leastLinked && state.Files[stub.Ino].Attr.Nlink > 1
+					}
+					require.Equal(t, once, r.report().Bytes, what)
 					require.Equal(t, []int64{int64(len(want)), bytes}, []int64{r.total.files, r.total.bytes}, what)
 					matched += len(want)
 				}
@@ -161,6 +169,7 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 			x.watchers.undo(r.top)
 			require.Zero(t, r.memory)
 			require.Zero(t, r.total)
+			require.Zero(t, r.report().Bytes)
 		}
 		require.Empty(t, x.watchers)
 	}

@@ -1,6 +1,6 @@
 // Package keep has the stores keep the files of users' rules hydrated, in each new snapshot.
 //
-// Only the rules are stored, in the control state. The leading catalog node matches them against
+// Only the rules and their room are stored, in the control state. The leading catalog node matches them against
 // the head once, and then follows each diff. It has the stores fetch and mark what is new. A
 // store asks it about marked blocks before evicting them, so nothing needs releasing: a block
 // is protected exactly while some rule that has room covers it in the head.
@@ -42,6 +42,7 @@ type Control interface {
 	AwaitRules(ctx context.Context, last control.Rules, limit time.Duration)
 	RulePaths(ctx context.Context, keys []string) (map[string][]byte, error)
 	ChangeRules(ctx context.Context, change *pb.RuleChange) error
+	PromiseRoom(ctx context.Context, bytesByKey map[string]int64) error
 }
 
 // Stores is what store.Keeper does.
@@ -72,11 +73,12 @@ type term struct {
 	stored  control.Rules
 	rules   map[string]*rule // nil until they have been read
 	ordered []*rule          // oldest first
+	trials  []*rule          // likewise
 	index   index
 	resting time.Time // until when, after the catalog has failed
 	stores  fleet
 	taken   int64
-	asked   time.Time                      // when somebody last listed the rules
+	asked   time.Time                      // when somebody last listed or tried rules
 	turns   map[uint32]*semaphore.Weighted // by user
 }
 
@@ -87,7 +89,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 	defer t.running.Wait()
 	k.current.Store(t)
 	context.AfterFunc(ctx, func() { k.current.CompareAndSwap(t, nil) }) // A disk that hangs may keep the rest from ending.
-	for _, task := range []func(context.Context){t.watchRules, t.watchHead, t.watchStores} {
+	for _, task := range []func(context.Context){t.watchRules, t.watchHead, t.watchStores, t.recordPromises} {
 		t.running.Go(func() { task(ctx) })
 	}
 	for {
@@ -106,11 +108,12 @@ func (t *term) readyLocked() bool {
 
 // workLocked takes one slice.
 func (t *term) workLocked(ctx context.Context) {
+	t.endTrialsLocked()
 	if t.readyLocked() && t.stores.known {
 		t.growLocked()
 		t.fitLocked(ctx)
 		t.fetchLocked()
-		if slices.ContainsFunc(t.ordered, func(r *rule) bool { return len(r.todo) > 0 }) {
+		if slices.ContainsFunc(t.allLocked(), func(r *rule) bool { return len(r.todo) > 0 }) {
 			monitor.Signal(t.wake)
 		}
 	}
@@ -119,7 +122,7 @@ func (t *term) workLocked(ctx context.Context) {
 
 func (t *term) growLocked() {
 	byUser := map[uint32][]*rule{}
-	for _, r := range t.ordered {
+	for _, r := range t.allLocked() {
 		if len(r.todo) > 0 {
 			byUser[r.Owner.GetUid()] = append(byUser[r.Owner.GetUid()], r)
 		}
@@ -158,7 +161,7 @@ func (t *term) recoverLocked(err error) {
 		return
 	}
 	slog.Debug("matching all rules of `keep` again", "error", err)
-	for _, r := range t.ordered {
+	for _, r := range t.allLocked() {
 		t.forget(r)
 	}
 	t.resting = time.Now().Add(retryDelay)
@@ -173,7 +176,7 @@ func (t *term) watchHead(ctx context.Context) {
 				t.recoverLocked(errMoved)
 			}
 			t.index.sourcePath = path
-			for _, r := range t.ordered {
+			for _, r := range t.allLocked() {
 				if len(r.unsettled) > 0 {
 					t.index.settle(r)
 				}
@@ -208,16 +211,18 @@ func (t *term) watchRules(ctx context.Context) {
 
 // adoptLocked takes the paths of the rules that have changed.
 func (t *term) adoptLocked(stored control.Rules, paths map[string][]byte) {
-	rules := map[string]*rule{}
+	rules, trials := map[string]*rule{}, t.trialsLocked()
 	for key, now := range stored.ByKey {
 		packed, changed := paths[key]
-		switch r := t.rules[key]; {
+		switch r, tried := t.rules[key], trials.of(key, now, packed); {
 		case r != nil && !changed:
 			rules[key] = r
-		case r != nil && r.unfit == nil && bytes.Equal(packed, r.packed) && slices.Equal(now.Gids, r.Gids) && bytes.Equal(now.SourcePath, r.SourcePath):
+		case tried != nil && tried.counted():
+			tried.Rule, tried.asked, tried.recorded, rules[key] = now, time.Time{}, now.PromisedBytes, tried
+		case r != nil && r.unfit == nil && r.matchesAs(now, packed):
 			r.Rule, rules[key] = now, r // So a script may repeat its `keep` for nothing.
 		case packed != nil:
-			rules[key] = &rule{Rule: now, packed: packed}
+			rules[key] = &rule{Rule: now, key: key, packed: packed, promised: now.PromisedBytes, recorded: now.PromisedBytes}
 		}
 	}
 	for key, r := range t.rules {

@@ -52,6 +52,7 @@ type step struct {
 	below         map[string][]*step // by the entry that led to them
 	found         []file             // by the lookups
 	own           tally
+	linked        map[tree.Stub]int // its part of rule.links
 	watches       []watch
 }
 
@@ -137,6 +138,7 @@ func (w watchers) undo(top *step) {
 			}
 		}
 		s.count(s.own.negated())
+		s.forgetNames()
 		if s.rule.memory -= watchBytes * int64(len(s.watches)); s != top {
 			s.dropped, s.rule.memory = true, s.rule.memory-stepBytes
 		}

@@ -13,15 +13,22 @@ import (
 // rule is the leader's knowledge of one rule. term.mu guards it.
 type rule struct {
 	*pb.Rule
+	key    string
 	packed []byte
 	matches
 
-	granted claim       // what it took of the site when it was last counted
-	unfit   *pb.Problem // why it has no room
-	lacked  claim       // what it had come to then
-	tried   uint64      // in that snapshot
-	retry   time.Time   // when a newer one may be tried
-	worked  time.Duration
+	asked   time.Time // when a caller last waited for its trial; zero once it is in the state
+	removed bool      // during its trial
+
+	promised, recorded int64 // see promise.go; the state has the latter
+
+	indexed  int64       // its memory when it was last counted
+	outgrown *pb.Problem // why it has no room for more than it had
+	unfit    *pb.Problem // why it has no room
+	lacked   claim       // what it had come to then
+	tried    uint64      // in that snapshot
+	retry    time.Time   // when a newer one may be tried
+	worked   time.Duration
 
 	ctx      context.Context // of its fetches; nil while it has no room
 	stop     context.CancelFunc
@@ -40,6 +47,7 @@ type matches struct {
 	todo       []*step
 	unsettled  map[*sweep]bool
 	total      tally
+	links      links
 	overflowed bool
 	memory     int64
 	unfetched  []piece
@@ -102,10 +110,12 @@ func (x *index) take(r *rule) (files []file, err error) {
 }
 
 func (r *rule) report() *pb.RuleReport {
-	report := &pb.RuleReport{Rule: r.Rule, State: pb.RuleState_RULE_STATE_KEPT, Files: r.total.files, Bytes: r.total.bytes, FetchedBytes: r.fetched}
+	report := &pb.RuleReport{Rule: r.Rule, State: pb.RuleState_RULE_STATE_KEPT, Files: r.total.files, Bytes: r.distinct().bytes, FetchedBytes: r.fetched}
 	switch failure := cmp.Or(r.failure, r.stalled); {
 	case r.unfit != nil:
 		report.State, report.Problem, report.Files, report.Bytes = pb.RuleState_RULE_STATE_UNFIT, r.unfit, 0, 0
+	case r.outgrown != nil:
+		report.State, report.Problem = pb.RuleState_RULE_STATE_UNFIT, r.outgrown
 	case failure != nil:
 		report.State, report.Problem = pb.RuleState_RULE_STATE_FAILING, r.problem(failure.Error(), "it tries again by itself; mend the stores or the source")
 	case !r.counted() || r.ctx == nil:
@@ -118,7 +128,7 @@ func (r *rule) report() *pb.RuleReport {
 
 func (r *rule) problem(why, remedy string) *pb.Problem {
 	return &pb.Problem{
-		What:   fmt.Sprintf("uid %d's rule %.300q isn't kept: %s", r.Owner.GetUid(), r.Name, why),
+		What:   fmt.Sprintf("uid %d's rule %.300q isn't kept: %.500s", r.Owner.GetUid(), r.Name, why),
 		Public: fmt.Sprintf("a rule of uid %d isn't kept; their `farsnap keep --list` says why", r.Owner.GetUid()), Remedy: remedy,
 	}
 }

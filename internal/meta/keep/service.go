@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/meta/control"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -35,23 +37,29 @@ func (k *Keeper) Register(server *wire.Server) {
 	server.Register(&pb.Rules_ServiceDesc, service{k: k}, wire.Access{"List": site, "Change": {pki.Worker, pki.Catalog}, "Cover": {pki.Store}})
 }
 
+// catchUp reads the rules, and waits a moment for the leader to have those and the head.
+func (t *term) catchUp(ctx context.Context) (stored control.Rules, current bool, err error) {
+	t.mu.Update(func() { stored, t.asked = t.stored, time.Now() })
+	if stored, err = t.Control.Rules(ctx, stored); err != nil {
+		return stored, false, err
+	}
+	t.mu.AwaitFor(ctx, listPatience, func() bool {
+		current = t.stored.Changed >= stored.Changed && t.index.snapshot.Number >= stored.Head
+		return current && t.stores.known
+	})
+	return stored, current, nil
+}
+
 // List calls no rule kept that hasn't been matched against the head as of the call.
 func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesReply, error) {
 	t := s.k.current.Load()
 	if t == nil {
 		return nil, errNotLeading
 	}
-	t.mu.Lock()
-	known := t.stored
-	t.asked = time.Now()
-	t.mu.NotifyLocked()
-	t.mu.Unlock()
-	stored, err := t.Control.Rules(ctx, known)
+	stored, current, err := t.catchUp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	current := func() bool { return t.stored.Changed >= stored.Changed && t.index.snapshot.Number >= stored.Head }
-	t.mu.AwaitFor(ctx, listPatience, func() bool { return current() && t.stores.known })
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	reply := &pb.RulesReply{Revision: stored.Revision, Snapshot: t.index.snapshot.Number, RoomBytes: t.stores.room, TakenBytes: t.taken}
@@ -61,7 +69,7 @@ func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesR
 			continue
 		}
 		report := &pb.RuleReport{Rule: rule}
-		if r := t.rules[key]; r != nil && current() {
+		if r := t.rules[key]; r != nil && current {
 			report = r.report()
 		}
 		if report.State == pb.RuleState_RULE_STATE_KEPT && len(shed) > 0 {
@@ -69,6 +77,7 @@ func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesR
 		}
 		reply.Rules = append(reply.Rules, report)
 	}
+	t.listTrialsLocked(reply, request.Uid, stored.ByKey)
 	slices.SortFunc(reply.Rules, func(a, b *pb.RuleReport) int { return byAge(a.Rule, b.Rule) })
 	return reply, nil
 }
@@ -77,6 +86,18 @@ func (s service) Change(ctx context.Context, change *pb.RuleChange) (*pb.Empty, 
 	for _, rule := range change.Put {
 		if _, err := pb.UnpackPaths(rule.Paths); err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "the paths of rule %.300q: %v", rule.Name, err)
+		}
+	}
+	t := s.k.current.Load()
+	if t == nil {
+		return nil, errNotLeading
+	}
+	t.removeTrials(change.Remove)
+	if len(change.Put) > 0 {
+		if _, current, err := t.catchUp(ctx); err != nil || !current {
+			return nil, cmp.Or(err, errCounting)
+		} else if err := t.try(ctx, change.Put); err != nil {
+			return nil, err
 		}
 	}
 	return &pb.Empty{}, s.k.Control.ChangeRules(ctx, change)
@@ -105,7 +126,7 @@ func (k *Keeper) Problems() []*pb.Problem {
 func (t *term) noteProblemsLocked() {
 	var problems []*pb.Problem
 	for _, r := range t.ordered {
-		if r.unfit != nil || r.failure != nil || r.stalled != nil {
+		if r.unfit != nil || r.outgrown != nil || r.failure != nil || r.stalled != nil {
 			problems = append(problems, r.report().Problem)
 		}
 	}

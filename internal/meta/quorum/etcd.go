@@ -34,7 +34,7 @@ const (
 	keptLogEntries  = 5_000
 	keptFiles       = 3
 	logFileBytes    = 8 << 20
-	maxRequestBytes = 4 << 20
+	maxRequestBytes = 32 << 20 // all rules that one user may have
 	maxLearners     = 8
 	handOverTimeout = 500 * time.Millisecond
 )

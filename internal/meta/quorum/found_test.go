@@ -245,3 +245,13 @@ func TestLargeValuesOutlastARestartOfAllNodes(t *testing.T) {
 	startNodes(b, c)
 	b.do(func(tx *Tx) { assert.Equal(t, count, tx.Count("large/")) })
 }
+
+func TestALargeChangeCountsAsManyEntries(t *testing.T) {
+	t.Parallel()
+	n := planNodes(t, 1)[0]
+	startNodes(n)
+	e, _ := n.current()
+	before := e.KV().Rev()
+	n.do(func(tx *Tx) { tx.Put("large", wrapperspb.Bytes(make([]byte, 1<<20))) })
+	require.Eventually(t, func() bool { return e.KV().Rev() > before+30 }, hang, retryDelay)
+}

@@ -220,5 +220,5 @@ func TestAChangeThatIsTooLargeIsNotALostMajority(t *testing.T) {
 	require.ErrorContains(t, e.do(ctx, func(tx *Tx) error {
 		tx.Put("large", wrapperspb.Bytes(make([]byte, maxRequestBytes)))
 		return nil
-	}), "can't be over 4 MiB")
+	}), "can't be over 32 MiB")
 }

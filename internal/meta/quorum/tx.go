@@ -261,6 +261,7 @@ func (tx *Tx) commit(ctx context.Context) error {
 	case err != nil || !reply.Succeeded:
 		return errAgain
 	}
+	tx.e.pad(proto.Size(request) / entryBytes)
 	return nil
 }
 

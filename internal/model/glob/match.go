@@ -102,6 +102,9 @@ type Matcher struct {
 	Later func(step func() error)
 
 	Globbed bool // some name has been taken for a pattern
+	Plain   int  // how many names were found before that
+
+	fixed bool // see RunFixed
 }
 
 // Run calls Found for each match.
@@ -126,14 +129,30 @@ func (m *Matcher) match(ctx context.Context, at *Chain, names []string) error {
 	name, rest := names[0], names[1:]
 	next, err := m.step(ctx, at, name, new(int))
 	switch {
+	case m.fixed && isPattern(name) && !errors.Is(err, fs.ErrNotExist):
+		if own, _ := parsePattern(name); err == nil && !own.matches(ctx, name) {
+			err = m.match(ctx, next, rest)
+		}
+		if err := m.passOver(err); err != nil {
+			return err
+		}
 	case err == nil:
+		if !m.Globbed {
+			m.Plain++
+		}
 		return m.match(ctx, next, rest)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
-	case !isPattern(name):
-		return m.matchChoices(ctx, at, names)
 	}
-	if name == "**" {
+	return m.matchPattern(ctx, at, names)
+}
+
+// matchPattern is match, in a directory, for names whose first isn't to be looked up.
+func (m *Matcher) matchPattern(ctx context.Context, at *Chain, names []string) error {
+	name, rest := names[0], names[1:]
+	if !isPattern(name) {
+		return m.matchChoices(ctx, at, names)
+	} else if name == "**" {
 		return m.matchBelow(ctx, at, rest)
 	}
 	pattern, err := parsePattern(name)

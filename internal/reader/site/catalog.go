@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,7 +36,7 @@ type Affinity struct {
 
 // Invoke makes a unary call on a catalog node, and repeats it on others until one
 // gives an answer that isn't UNAVAILABLE. A node that doesn't serve the method is passed
-// over too, unless all are such. The call must be safe to repeat. The
+// over too, unless all are such and it reads no tree. The call must be safe to repeat. The
 // time allowed for an attempt doubles each time that it runs out, so a slow call
 // finishes too.
 func (s *Site) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
@@ -143,9 +144,10 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 			case err != nil && ctx.Err() != nil:
 				return s.gaveUp(ctx)
 			case code == codes.Unimplemented: // It has another role or release.
-				if strangers++; strangers == len(nodes) {
+				if strangers++; strangers == len(nodes) && !readsTree(method) {
 					return err
 				}
+				s.noteTrouble(p, err)
 			case code != codes.Unavailable && code != codes.DeadlineExceeded && (code != codes.Canceled || s.ctx.Err() != nil):
 				s.trouble.Store(nil)
 				s.unanswered.Store(0)
@@ -165,6 +167,11 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 		crowded = crowded || timeouts > 0
 		monitor.Sleep(ctx, s.pauseSince(began))
 	}
+}
+
+// readsTree reports a call for which a running job waits, however the nodes fail.
+func readsTree(method string) bool {
+	return strings.HasPrefix(method, "/"+pb.Catalog_ServiceDesc.ServiceName+"/")
 }
 
 // NewStream opens a stream on one catalog node. A stream doesn't fail over.

@@ -103,3 +103,13 @@ func TestANodeWithoutTheCatalogRoleIsPassedOver(t *testing.T) {
 		require.ErrorContains(t, err, "doesn't serve", "no node serves that")
 	})
 }
+
+func TestAListingWaitsWhileEveryNodeRunsAnotherRelease(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T, n *network) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := n.connect(n.serve(n.ca.Identity(pki.Catalog).NewServer()).address).Catalog().List(ctx, &pb.ListRequest{})
+		require.Error(t, ctx.Err(), "it failed at once: %v", err)
+	})
+}

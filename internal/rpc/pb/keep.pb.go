@@ -134,8 +134,10 @@ type Rule struct {
 	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"` // as in WarmOrder
 	Paths         []byte                 `protobuf:"bytes,5,opt,name=paths,proto3" json:"paths,omitempty"`                             // PackPaths; left out of a list of rules
 	PathsSize     int64                  `protobuf:"varint,6,opt,name=paths_size,json=pathsSize,proto3" json:"paths_size,omitempty"`
-	Made          int64                  `protobuf:"varint,7,opt,name=made,proto3" json:"made,omitempty"`       // a revision; rules get their room in this order
-	Changed       int64                  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"` // a revision
+	Made          int64                  `protobuf:"varint,7,opt,name=made,proto3" json:"made,omitempty"`                                        // a revision; rules get their room in this order
+	Changed       int64                  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                                  // a revision
+	PromisedBytes int64                  `protobuf:"varint,9,opt,name=promised_bytes,json=promisedBytes,proto3" json:"promised_bytes,omitempty"` // of the stores, which no other rule may take; the leader sets it
+	Fixed         bool                   `protobuf:"varint,10,opt,name=fixed,proto3" json:"fixed,omitempty"`                                     // the paths are from glob.Fix; otherwise each snapshot decides which are globs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,20 @@ func (x *Rule) GetChanged() int64 {
 		return x.Changed
 	}
 	return 0
+}
+
+func (x *Rule) GetPromisedBytes() int64 {
+	if x != nil {
+		return x.PromisedBytes
+	}
+	return 0
+}
+
+func (x *Rule) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
+	}
+	return false
 }
 
 type RuleChange struct {
@@ -331,12 +347,15 @@ func (x *RulesRequest) GetUid() uint32 {
 }
 
 type RulesReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Rules         []*RuleReport          `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
-	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	RoomBytes     int64                  `protobuf:"varint,4,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"` // for all users' rules
-	TakenBytes    int64                  `protobuf:"varint,5,opt,name=taken_bytes,json=takenBytes,proto3" json:"taken_bytes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Revision   int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Rules      []*RuleReport          `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	Snapshot   uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	RoomBytes  int64                  `protobuf:"varint,4,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"` // for all users' rules
+	TakenBytes int64                  `protobuf:"varint,5,opt,name=taken_bytes,json=takenBytes,proto3" json:"taken_bytes,omitempty"`
+	// What has been counted so far for that user's changes that are under way.
+	TriedFiles    int64 `protobuf:"varint,6,opt,name=tried_files,json=triedFiles,proto3" json:"tried_files,omitempty"`
+	TriedBytes    int64 `protobuf:"varint,7,opt,name=tried_bytes,json=triedBytes,proto3" json:"tried_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +421,20 @@ func (x *RulesReply) GetRoomBytes() int64 {
 func (x *RulesReply) GetTakenBytes() int64 {
 	if x != nil {
 		return x.TakenBytes
+	}
+	return 0
+}
+
+func (x *RulesReply) GetTriedFiles() int64 {
+	if x != nil {
+		return x.TriedFiles
+	}
+	return 0
+}
+
+func (x *RulesReply) GetTriedBytes() int64 {
+	if x != nil {
+		return x.TriedBytes
 	}
 	return 0
 }
@@ -736,7 +769,7 @@ var File_farsnap_v3_keep_proto protoreflect.FileDescriptor
 const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v3/keep.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\xdb\x01\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\x98\x02\n" +
 	"\x04Rule\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -747,14 +780,17 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\n" +
 	"paths_size\x18\x06 \x01(\x03R\tpathsSize\x12\x12\n" +
 	"\x04made\x18\a \x01(\x03R\x04made\x12\x18\n" +
-	"\achanged\x18\b \x01(\x03R\achanged\"n\n" +
+	"\achanged\x18\b \x01(\x03R\achanged\x12%\n" +
+	"\x0epromised_bytes\x18\t \x01(\x03R\rpromisedBytes\x12\x14\n" +
+	"\x05fixed\x18\n" +
+	" \x01(\bR\x05fixed\"n\n" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x03R\x04seen\x12\"\n" +
 	"\x03put\x18\x02 \x03(\v2\x10.farsnap.v3.RuleR\x03put\x12(\n" +
 	"\x06remove\x18\x03 \x03(\v2\x10.farsnap.v3.RuleR\x06remove\" \n" +
 	"\fRulesRequest\x12\x10\n" +
-	"\x03uid\x18\x01 \x01(\rR\x03uid\"\xb2\x01\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\"\xf4\x01\n" +
 	"\n" +
 	"RulesReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
@@ -763,7 +799,11 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x04 \x01(\x03R\troomBytes\x12\x1f\n" +
 	"\vtaken_bytes\x18\x05 \x01(\x03R\n" +
-	"takenBytes\"\xdf\x01\n" +
+	"takenBytes\x12\x1f\n" +
+	"\vtried_files\x18\x06 \x01(\x03R\n" +
+	"triedFiles\x12\x1f\n" +
+	"\vtried_bytes\x18\a \x01(\x03R\n" +
+	"triedBytes\"\xdf\x01\n" +
 	"\n" +
 	"RuleReport\x12$\n" +
 	"\x04rule\x18\x01 \x01(\v2\x10.farsnap.v3.RuleR\x04rule\x12+\n" +

@@ -32,7 +32,8 @@ const (
 // catalog node answers; the others say UNAVAILABLE.
 type RulesClient interface {
 	List(ctx context.Context, in *RulesRequest, opts ...grpc.CallOption) (*RulesReply, error)
-	// Change is ABORTED if a user's rules have changed since `seen`.
+	// Change is ABORTED if a user's rules have changed since `seen`, or if its rules are still being counted. It
+	// must then be repeated within seconds. If any doesn't fit, nothing changes.
 	Change(ctx context.Context, in *RuleChange, opts ...grpc.CallOption) (*Empty, error)
 	// Cover takes any one block of each of some files, and returns those that a rule has, or may have.
 	Cover(ctx context.Context, in *RuledFiles, opts ...grpc.CallOption) (*RuledFiles, error)
@@ -84,7 +85,8 @@ func (c *rulesClient) Cover(ctx context.Context, in *RuledFiles, opts ...grpc.Ca
 // catalog node answers; the others say UNAVAILABLE.
 type RulesServer interface {
 	List(context.Context, *RulesRequest) (*RulesReply, error)
-	// Change is ABORTED if a user's rules have changed since `seen`.
+	// Change is ABORTED if a user's rules have changed since `seen`, or if its rules are still being counted. It
+	// must then be repeated within seconds. If any doesn't fit, nothing changes.
 	Change(context.Context, *RuleChange) (*Empty, error)
 	// Cover takes any one block of each of some files, and returns those that a rule has, or may have.
 	Cover(context.Context, *RuledFiles) (*RuledFiles, error)

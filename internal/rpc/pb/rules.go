@@ -7,6 +7,10 @@ import (
 	"io"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/model/share"
+
 	"github.com/klauspost/compress/flate"
 )
 
@@ -16,6 +20,26 @@ const (
 	MaxRuleBytes   = 32 << 20
 	MaxPackedBytes = 3 << 20
 )
+
+// RuleStateBytes is what all rules may take of the site's state. It also bounds a list of them, since each counts as leastRuleBytes or more.
+const RuleStateBytes, leastRuleBytes = 64 << 20, 4 << 10
+
+// AdmitRules fails if one of those users has more than their share of all rules, which are by key.
+func AdmitRules(all map[string]*Rule, uids ...uint32) error {
+	left, byUser := int64(RuleStateBytes), map[uint32]int64{}
+	for key, rule := range all {
+		// A name is in two keys, and a list of the rules quotes it.
+		size := max(max(rule.PathsSize, int64(len(rule.Paths)))+int64(2*len(key)+8*(proto.Size(rule)-len(rule.Paths))), leastRuleBytes)
+		left -= size
+		byUser[rule.Owner.GetUid()] += size
+	}
+	for _, uid := range uids {
+		if own := byUser[uid]; own > share.Of(own+left) {
+			return errors.New("you would have too many rules, or too long lists; remove some, or put several paths under one --name")
+		}
+	}
+	return nil
+}
 
 // ErrLongRule reports paths past those limits.
 var ErrLongRule = errors.New("one call can keep 100,000 paths, of 32 MiB in all, or 3 MiB compressed; name their directories, or use a glob")

@@ -28,6 +28,7 @@ type WitnessHeader struct {
 	Custody       *Custody               `protobuf:"bytes,3,opt,name=custody,proto3" json:"custody,omitempty"`    // absent in a copy of format 1
 	Writers       *CatalogSet            `protobuf:"bytes,4,opt,name=writers,proto3" json:"writers,omitempty"`
 	Amnesia       *Amnesia               `protobuf:"bytes,5,opt,name=amnesia,proto3" json:"amnesia,omitempty"`
+	RulesChanged  int64                  `protobuf:"varint,6,opt,name=rules_changed,json=rulesChanged,proto3" json:"rules_changed,omitempty"` // the revision of the last change to the rules that the pages have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +96,13 @@ func (x *WitnessHeader) GetAmnesia() *Amnesia {
 		return x.Amnesia
 	}
 	return nil
+}
+
+func (x *WitnessHeader) GetRulesChanged() int64 {
+	if x != nil {
+		return x.RulesChanged
+	}
+	return 0
 }
 
 type WitnessSummary struct {
@@ -294,6 +302,7 @@ type WitnessPage struct {
 	Jobs          map[string]string      `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // pin ids, by job
 	Names         map[string]*NamedPin   `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those whose pins have ended, by their keys in the state
 	Spent         map[string]*SpentNames `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // likewise
+	Rules         []*Rule                `protobuf:"bytes,5,rep,name=rules,proto3" json:"rules,omitempty"`                                                                           // with their paths
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +361,13 @@ func (x *WitnessPage) GetNames() map[string]*NamedPin {
 func (x *WitnessPage) GetSpent() map[string]*SpentNames {
 	if x != nil {
 		return x.Spent
+	}
+	return nil
+}
+
+func (x *WitnessPage) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
 	}
 	return nil
 }
@@ -486,13 +502,14 @@ var File_farsnap_v3_witness_proto protoreflect.FileDescriptor
 const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/witness.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\"\xcf\x01\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\xf4\x01\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
 	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v3.CustodyR\acustody\x120\n" +
 	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v3.CatalogSetR\awriters\x12-\n" +
-	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\"\x80\x02\n" +
+	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\x12#\n" +
+	"\rrules_changed\x18\x06 \x01(\x03R\frulesChanged\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v3.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
@@ -508,12 +525,13 @@ const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x121\n" +
 	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xb8\x03\n" +
+	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xe0\x03\n" +
 	"\vWitnessPage\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v3.PinR\x04pins\x125\n" +
 	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v3.WitnessPage.JobsEntryR\x04jobs\x128\n" +
 	"\x05names\x18\x03 \x03(\v2\".farsnap.v3.WitnessPage.NamesEntryR\x05names\x128\n" +
-	"\x05spent\x18\x04 \x03(\v2\".farsnap.v3.WitnessPage.SpentEntryR\x05spent\x1a7\n" +
+	"\x05spent\x18\x04 \x03(\v2\".farsnap.v3.WitnessPage.SpentEntryR\x05spent\x12&\n" +
+	"\x05rules\x18\x05 \x03(\v2\x10.farsnap.v3.RuleR\x05rules\x1a7\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
@@ -567,9 +585,10 @@ var file_farsnap_v3_witness_proto_goTypes = []any{
 	(*CatalogSet)(nil),      // 11: farsnap.v3.CatalogSet
 	(*Amnesia)(nil),         // 12: farsnap.v3.Amnesia
 	(*Pin)(nil),             // 13: farsnap.v3.Pin
-	(*NamedPin)(nil),        // 14: farsnap.v3.NamedPin
-	(*SpentNames)(nil),      // 15: farsnap.v3.SpentNames
-	(*Empty)(nil),           // 16: farsnap.v3.Empty
+	(*Rule)(nil),            // 14: farsnap.v3.Rule
+	(*NamedPin)(nil),        // 15: farsnap.v3.NamedPin
+	(*SpentNames)(nil),      // 16: farsnap.v3.SpentNames
+	(*Empty)(nil),           // 17: farsnap.v3.Empty
 }
 var file_farsnap_v3_witness_proto_depIdxs = []int32{
 	5,  // 0: farsnap.v3.WitnessHeader.custody:type_name -> farsnap.v3.Custody
@@ -582,20 +601,21 @@ var file_farsnap_v3_witness_proto_depIdxs = []int32{
 	8,  // 7: farsnap.v3.WitnessPage.jobs:type_name -> farsnap.v3.WitnessPage.JobsEntry
 	9,  // 8: farsnap.v3.WitnessPage.names:type_name -> farsnap.v3.WitnessPage.NamesEntry
 	10, // 9: farsnap.v3.WitnessPage.spent:type_name -> farsnap.v3.WitnessPage.SpentEntry
-	6,  // 10: farsnap.v3.Custody.lineage:type_name -> farsnap.v3.Span
-	14, // 11: farsnap.v3.WitnessPage.NamesEntry.value:type_name -> farsnap.v3.NamedPin
-	15, // 12: farsnap.v3.WitnessPage.SpentEntry.value:type_name -> farsnap.v3.SpentNames
-	16, // 13: farsnap.v3.Witness.Describe:input_type -> farsnap.v3.Empty
-	2,  // 14: farsnap.v3.Witness.Read:input_type -> farsnap.v3.WitnessRevision
-	3,  // 15: farsnap.v3.Witness.Write:input_type -> farsnap.v3.WitnessPart
-	1,  // 16: farsnap.v3.Witness.Describe:output_type -> farsnap.v3.WitnessSummary
-	3,  // 17: farsnap.v3.Witness.Read:output_type -> farsnap.v3.WitnessPart
-	16, // 18: farsnap.v3.Witness.Write:output_type -> farsnap.v3.Empty
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 10: farsnap.v3.WitnessPage.rules:type_name -> farsnap.v3.Rule
+	6,  // 11: farsnap.v3.Custody.lineage:type_name -> farsnap.v3.Span
+	15, // 12: farsnap.v3.WitnessPage.NamesEntry.value:type_name -> farsnap.v3.NamedPin
+	16, // 13: farsnap.v3.WitnessPage.SpentEntry.value:type_name -> farsnap.v3.SpentNames
+	17, // 14: farsnap.v3.Witness.Describe:input_type -> farsnap.v3.Empty
+	2,  // 15: farsnap.v3.Witness.Read:input_type -> farsnap.v3.WitnessRevision
+	3,  // 16: farsnap.v3.Witness.Write:input_type -> farsnap.v3.WitnessPart
+	1,  // 17: farsnap.v3.Witness.Describe:output_type -> farsnap.v3.WitnessSummary
+	3,  // 18: farsnap.v3.Witness.Read:output_type -> farsnap.v3.WitnessPart
+	17, // 19: farsnap.v3.Witness.Write:output_type -> farsnap.v3.Empty
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_witness_proto_init() }
@@ -605,6 +625,7 @@ func file_farsnap_v3_witness_proto_init() {
 	}
 	file_farsnap_v3_common_proto_init()
 	file_farsnap_v3_control_proto_init()
+	file_farsnap_v3_keep_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

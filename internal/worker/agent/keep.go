@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 
+	"google.golang.org/grpc"
+
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/rpc/pb"
@@ -75,7 +77,7 @@ func KeepRules(ctx context.Context, cfg *config.Config, order *pb.KeepOrder, nex
 	defer c.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream, err := pb.NewKeepingClient(c.conn).Keep(ctx)
+	stream, err := pb.NewKeepingClient(c.conn).Keep(ctx, grpc.MaxCallRecvMsgSize(4*pb.RuleStateBytes))
 	if err != nil {
 		return r, Plain(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -59,9 +60,12 @@ func (t *Task) add(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
-	var before *pb.RulesReply
+	repeated := false
 	if err := t.change(ctx, func(listed *pb.RulesReply) (*pb.RuleChange, error) {
-		before = cmp.Or(before, listed)
+		if repeated {
+			t.Progress(Report{Rules: []Rule{{State: "counting", Files: listed.TriedFiles, Bytes: listed.TriedBytes}}})
+		}
+		repeated = true
 		return &pb.RuleChange{Put: slices.Collect(maps.Values(rules))}, nil
 	}); err != nil {
 		return Report{}, err
@@ -72,7 +76,7 @@ func (t *Task) add(ctx context.Context) (report Report, err error) {
 		return Report{}, err
 	}
 	if i := slices.IndexFunc(listed.Rules, is(pb.RuleState_RULE_STATE_UNFIT)); i >= 0 {
-		return Report{}, t.withdraw(ctx, rules, before, listed.Rules[i].Problem)
+		return Report{}, errorOf(listed.Rules[i].Problem)
 	}
 	if report = reportOf(listed); t.Order.Wait {
 		report, err = t.awaitKept(ctx, chosen)
@@ -83,30 +87,19 @@ func (t *Task) add(ctx context.Context) (report Report, err error) {
 	return report, err
 }
 
-// withdraw removes those of the rules that are new, and returns why.
-func (t *Task) withdraw(ctx context.Context, rules map[string]*pb.Rule, before *pb.RulesReply, why *pb.Problem) error {
-	for _, r := range before.Rules {
-		delete(rules, r.Rule.Key())
-	}
-	change := &pb.RuleChange{}
-	for _, r := range rules {
-		change.Remove = append(change.Remove, &pb.Rule{Owner: r.Owner, Name: r.Name})
-	}
-	err := t.change(ctx, func(*pb.RulesReply) (*pb.RuleChange, error) { return change, nil })
-	return cmp.Or(err, fmt.Errorf("made no new rule, since %s; %s", why.What, why.Remedy))
-}
+func errorOf(p *pb.Problem) error { return fmt.Errorf("%s; %s", p.What, p.Remedy) }
 
 // newRules returns the rules for the targets, by key.
 func (t *Task) newRules(ctx context.Context) (map[string]*pb.Rule, warm.Report, error) {
 	const unnamed = ""
 	byName, count, bytes := map[string][]string{}, 0, 0
-	checked, err := t.Targets.Paths(ctx, func(path string, listed bool) error {
+	checked, err := t.Targets.Paths(ctx, func(path, fixed string, listed bool) error {
 		name := path
 		if listed {
 			name = string(t.Order.ListName)
 		}
 		name = cmp.Or(string(t.Order.Name), name)
-		if byName[name], count, bytes = append(byName[name], path), count+1, bytes+len(path)+1; count > pb.MaxRulePaths || bytes > pb.MaxRuleBytes {
+		if byName[name], count, bytes = append(byName[name], fixed), count+1, bytes+len(fixed)+1; count > pb.MaxRulePaths || bytes > pb.MaxRuleBytes {
 			return pb.ErrLongRule
 		}
 		return nil
@@ -117,7 +110,7 @@ func (t *Task) newRules(ctx context.Context) (map[string]*pb.Rule, warm.Report, 
 	rules, packed := map[string]*pb.Rule{}, 0
 	for name, paths := range byName {
 		slices.Sort(paths)
-		r := &pb.Rule{Owner: t.Owner, Name: []byte(name), Gids: t.GIDs, SourcePath: t.Order.SourcePath, Paths: pb.PackPaths(slices.Compact(paths))}
+		r := &pb.Rule{Owner: t.Owner, Name: []byte(name), Gids: t.GIDs, Fixed: true, SourcePath: t.Order.SourcePath, Paths: pb.PackPaths(slices.Compact(paths))}
 		if name == unnamed {
 			r.Name = fmt.Appendf(nil, "list-%016x", xxh3.Hash(r.Paths))
 		}
@@ -125,7 +118,7 @@ func (t *Task) newRules(ctx context.Context) (map[string]*pb.Rule, warm.Report, 
 			return nil, checked, pb.ErrLongRule
 		}
 	}
-	return rules, checked, nil
+	return rules, checked, pb.AdmitRules(rules, t.Owner.Uid) // Such a change fits in a message.
 }
 
 func (t *Task) remove(ctx context.Context) (Report, error) {
@@ -193,7 +186,7 @@ func (t *Task) find(listed *pb.RulesReply, wanted [][]string) (*pb.RulesReply, e
 // change ties a change to a list of the rules, so that an attempt which arrives late does nothing.
 func (t *Task) change(ctx context.Context, plan func(*pb.RulesReply) (*pb.RuleChange, error)) error {
 	for {
-		listed, err := t.Rules.List(ctx, &pb.RulesRequest{Uid: t.Owner.Uid})
+		listed, err := t.list(ctx)
 		if err != nil {
 			return err
 		}
@@ -208,6 +201,10 @@ func (t *Task) change(ctx context.Context, plan func(*pb.RulesReply) (*pb.RuleCh
 	}
 }
 
+func (t *Task) list(ctx context.Context) (*pb.RulesReply, error) {
+	return t.Rules.List(ctx, &pb.RulesRequest{Uid: t.Owner.Uid}, grpc.MaxCallRecvMsgSize(pb.RuleStateBytes))
+}
+
 func is(states ...pb.RuleState) func(*pb.RuleReport) bool {
 	return func(r *pb.RuleReport) bool { return slices.Contains(states, r.State) }
 }
@@ -215,7 +212,7 @@ func is(states ...pb.RuleState) func(*pb.RuleReport) bool {
 // await returns the chosen rules once none is in any of those states.
 func (t *Task) await(ctx context.Context, chosen func(*pb.Rule) bool, busy ...pb.RuleState) (*pb.RulesReply, error) {
 	for rest := firstPoll; ; rest = min(rest+rest/4, longestPoll) {
-		listed, err := t.Rules.List(ctx, &pb.RulesRequest{Uid: t.Owner.Uid})
+		listed, err := t.list(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -232,7 +229,7 @@ func (t *Task) awaitKept(ctx context.Context, chosen func(*pb.Rule) bool) (Repor
 	listed, err := t.await(ctx, chosen, pb.RuleState_RULE_STATE_COUNTING, pb.RuleState_RULE_STATE_FETCHING)
 	for _, r := range listed.GetRules() {
 		if r.Problem != nil {
-			return reportOf(listed), fmt.Errorf("%s; %s", r.Problem.What, r.Problem.Remedy)
+			return reportOf(listed), errorOf(r.Problem)
 		}
 	}
 	return reportOf(listed), err

@@ -12,9 +12,9 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// Paths only checks the targets, and gives each the good ones as paths from the top of the tree.
+// Paths only checks the targets, and gives each the good ones as paths from the top of the tree, also as glob.Fix has them.
 // The report has the lines of the list that were left out.
-func (t *Task) Paths(ctx context.Context, each func(path string, listed bool) error) (Report, error) {
+func (t *Task) Paths(ctx context.Context, each func(path, fixed string, listed bool) error) (Report, error) {
 	totals := &tally{}
 	t.sourcePath, t.views = askSourcePath(ctx, t.Site, t.SourcePath), map[string]*view.View{}
 	for last := false; !last; {
@@ -27,7 +27,7 @@ func (t *Task) Paths(ctx context.Context, each func(path string, listed bool) er
 			path := FromTop(subtrees.Top(), s.path)
 			if !subtrees.Contain(strings.Trim(path, "/")) {
 				return Report{}, fmt.Errorf("%.300q is more than its view shows; name each of that view's subtrees", path)
-			} else if err := each(path, s.listed); err != nil {
+			} else if err := each(path, glob.Fix(path, len(glob.Split(subtrees.Top()))+s.plain), s.listed); err != nil {
 				return Report{}, err
 			}
 		}

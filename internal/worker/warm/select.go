@@ -25,6 +25,7 @@ const selectors = 16
 type selection struct {
 	view   *view.View
 	path   string // from the view's top
+	plain  int    // how many of its first names are no patterns
 	file   *file
 	listed bool // it is no argument
 }
@@ -136,6 +137,7 @@ func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (sel
 	}
 	switch err := m.Run(ctx, s.path); {
 	case errors.Is(err, errFound):
+		s.plain = m.Plain
 		return s, nil
 	case err == nil:
 		return s, &glob.DeadEnd{Why: fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())}

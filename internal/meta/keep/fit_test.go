@@ -1,0 +1,123 @@
+package keep
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/catalogtest"
+	"farsnap/internal/meta/control"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// twoUsers is a site of 100 MiB, where uid 1 keeps the directory /1, and uid 2 has kept /2 since.
+type twoUsers struct {
+	*term
+	t     *testing.T
+	model *catalogtest.Model
+	files map[string]tree.Ino
+}
+
+func newTwoUsers(t *testing.T) *twoUsers {
+	s := &twoUsers{term: &term{index: index{catalog: openCatalog(t)}}, t: t, model: catalogtest.New(1), files: map[string]tree.Ino{"": tree.Root}}
+	for _, dir := range []string{"1", "2", "3"} {
+		s.files[dir] = s.model.Add(tree.Root, dir, syscall.S_IFDIR)
+		for _, name := range []string{"a", "b"} {
+			s.files[dir+name] = s.model.Add(s.files[dir], name, syscall.S_IFREG)
+		}
+	}
+	for name := range s.files {
+		s.resize(name, 0)
+	}
+	s.elect(0, 0)
+	return s
+}
+
+func (s *twoUsers) elect(promises ...int64) {
+	s.term = &term{index: index{catalog: s.index.catalog, snapshot: s.index.snapshot, watchers: watchers{}}, stores: fleet{room: 100 << 20}}
+	rules, paths := map[string]*pb.Rule{}, map[string][]byte{}
+	for i, path := range []string{"/1", "/2"} {
+		r := &pb.Rule{Owner: &pb.Owner{Uid: uint32(1 + i)}, Made: int64(i), PromisedBytes: promises[i]}
+		rules[r.Key()], paths[r.Key()] = r, pb.PackPaths([]string{path})
+	}
+	s.adoptLocked(control.Rules{ByKey: rules}, paths)
+}
+
+func (s *twoUsers) resize(name string, mebibytes int64) {
+	f := s.model.Files[s.files[name]]
+	f.Attr.Size, f.Attr.Mode, f.Attr.Holes = mebibytes<<20, f.Attr.Mode|0o555, ""
+	s.model.Files[s.files[name]] = f
+	s.model.Overwrite(s.files[name])
+}
+
+// fit takes a snapshot, and returns which rules fit in it.
+func (s *twoUsers) fit() (fit []bool) {
+	require.NoError(s.t, s.index.advance(s.t.Context(), s.model.Fold(s.t, s.index.catalog, catalog.Full).Snapshot, time.Hour))
+	for busy := true; busy; {
+		s.growLocked()
+		s.fitLocked(s.t.Context())
+		busy = slices.ContainsFunc(s.allLocked(), func(r *rule) bool { return len(r.todo) > 0 })
+	}
+	for _, r := range s.ordered {
+		fit = append(fit, r.report().State != pb.RuleState_RULE_STATE_UNFIT)
+	}
+	return fit
+}
+
+func (s *twoUsers) covers(name string) (covered bool) {
+	require.NoError(s.t, s.index.reading(func() error {
+		e, err := s.index.reader.Lookup(s.files[name[:1]], name[1:])
+		if err == nil {
+			covered, err = s.index.covers(e.Stub(), time.Now().Add(time.Hour))
+		}
+		return err
+	}))
+	return covered
+}
+
+func TestARuleThatOutgrowsItsRoomKeepsWhatItHadAndTakesNoOthers(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 30)
+	s.resize("2a", 50)
+	assert.Equal(t, []bool{true, true}, s.fit())
+	s.resize("1b", 15)
+	assert.Equal(t, []bool{true, true}, s.fit())
+	s.resize("1b", 40)
+	for _, when := range []string{"at first", "under the next leader"} {
+		assert.Equal(t, []bool{false, true}, s.fit(), when)
+		assert.True(t, s.covers("1a"), when)
+		assert.False(t, s.ordered[0].mayFetch(), when)
+		s.elect(s.ordered[0].promised, s.ordered[1].promised)
+	}
+	s.fit()
+	s.resize("2a", 1)
+	s.fit()
+	assert.Equal(t, []bool{true, true}, s.fit(), "a rule that shrinks gives room back")
+	assert.True(t, s.ordered[0].mayFetch())
+}
+
+func TestAReplacementThatDoesNotFitChangesNothing(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 30)
+	s.resize("2a", 50)
+	s.resize("3a", 45)
+	s.resize("3b", 15)
+	s.fit()
+	replace := func(path string) error {
+		put := []*pb.Rule{{Owner: &pb.Owner{Uid: 1}, Paths: pb.PackPaths([]string{path})}}
+		require.ErrorIs(t, s.try(t.Context(), put), errCounting)
+		s.fit()
+		return s.try(t.Context(), put)
+	}
+	require.ErrorContains(t, replace("/3"), "made no new rule")
+	assert.Equal(t, []bool{true, true}, s.fit())
+	assert.True(t, s.covers("1a"))
+	assert.Empty(t, s.trials)
+	require.NoError(t, replace("/3/a"), "it may have the room of the rule that it replaces")
+}
