@@ -457,3 +457,28 @@ func TestPinsKeepTheirTreesThoughTheStoreComesLate(t *testing.T) {
 		})
 	}
 }
+
+func TestPinsOnAHeadOutliveItsPruning(t *testing.T) {
+	t.Parallel()
+	testenv.NeedRoot(t) // Only root can tell a deletion from a move.
+	a := &copies{ashford: &ashford{t: t}, dir: t.TempDir()}
+	a.shell("mkdir data copies")
+	a.publish("2020-01-01")
+	a.Lab = labtest.Up(t, lab.Options{
+		Directory: &config.Directory{Follow: a.dir + "/copies/*", KeptFor: config.Duration(48 * time.Hour)},
+		Catalogs:  1, Stores: 1, Interval: config.Duration(time.Hour),
+	})
+	view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: "job", ReadTimeout: hang})
+	require.NoError(t, err)
+	defer view.Close()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		out, _ := a.Command("worker-0", "status", "--json").Output() // The head's end is a problem.
+		assert.Regexp(t, `"(kept|evacuated)_bytes": ?[1-9]`, string(out))
+	}, hang, 100*time.Millisecond)
+	a.publish("2020-01-02")
+	a.shell("rm -r copies/2020-01-01")
+	a.Run(lab.Source, "snapshot", "--wait")
+	got, err := view.ReadFile("changing")
+	require.NoError(t, err)
+	require.Equal(t, "2020-01-01\n", string(got))
+}

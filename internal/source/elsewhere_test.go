@@ -31,3 +31,7 @@ func TestWithoutARecordOfTheirHomeHoldsAreGoneOnlyBesideOthers(t *testing.T) {
 		require.Len(t, s.held, want)
 	}
 }
+
+func (holding) Space(context.Context) (driver.Space, error) {
+	return driver.Space{}, driver.ErrUnmeasured
+}

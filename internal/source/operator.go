@@ -120,6 +120,7 @@ func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsRepl
 	reply := &pb.HoldsReply{}
 	broken, err := s.release(ctx, func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
 		reply.Holds, err = retain.ChooseBreak(holds, req)
+		s.retentionLocked().NameStranded(reply.Holds)
 		if req.DryRun {
 			return nil, err
 		}

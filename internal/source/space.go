@@ -84,6 +84,7 @@ func (s *daemon) defendFloor(ctx context.Context) error {
 			return nil, nil
 		}
 		breakable, err := retain.ChooseBreak(holds, &pb.BreakRequest{All: true})
+		s.retentionLocked().NameStranded(breakable)
 		for _, h := range breakable {
 			if s.space.Measures(s.held[slices.IndexFunc(s.held, driver.Is(uuid.MustParse(h.Uuid)))]) {
 				s.space.Breaking()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,27 @@ func (k Keeper) Release(ctx context.Context) {
 		calls.Go(func() { _, _ = k.Site.Store(m.Address).Release(ctx, &pb.Empty{}) })
 	}
 	calls.Wait()
+}
+
+// Capacity returns that of all stores together. One that doesn't answer counts as much as the largest.
+func (k Keeper) Capacity(ctx context.Context) int64 {
+	ctx, cancel := context.WithTimeout(ctx, crowdedPatience)
+	defer cancel()
+	stores := k.Site.Latest().GetStores()
+	capacities := make([]int64, len(stores))
+	var calls sync.WaitGroup
+	for i, m := range stores {
+		calls.Go(func() {
+			reply, _ := k.Site.Store(m.Address).Status(ctx, &pb.Empty{})
+			capacities[i] = reply.GetCapacityBytes()
+		})
+	}
+	calls.Wait()
+	var sum int64
+	for _, capacity := range capacities {
+		sum += cmp.Or(capacity, slices.Max(capacities))
+	}
+	return sum
 }
 
 // placer makes one attempt to place kept blocks, each on its holders among the

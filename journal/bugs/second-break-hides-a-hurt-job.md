@@ -1,11 +1,11 @@
-# A second break of a hold does not name a job that it hurts
+# A second break hides a hurt job
 
-Found by the tester of the operator's tools.
+**Found by** the tester of the operator's tools. Script: `e2e/bugs/operator/second-break-hides-a-hurt-job.sh`.
 
-A job whose hold was broken reads its unchanged files from the next hold. `holds break --dry-run` of that one does not name the job, which then gets `EIO`. `e2e/bugs/operator/second-break-hides-a-hurt-job.sh` shows it.
+A job whose hold was broken read its unchanged files from the next. `holds break --dry-run` of that one didn't name it.
 
-**Promise.** `holds break --dry-run` names the jobs that it would hurt (`docs/retention.md`).
+**Cause.** Only a hold's own pins were named.
 
-**Cause.** `State.Holds` in `internal/source/retain/retain.go` gives a stand-in only the pins that are to be rescued, and `Break` in `internal/source/operator.go` reports only a hold's own pins.
+**Fix.** A break, by hand or for the floor, also names the pins that have lost their hold and rely on this one.
 
-Open.
+**Test.** `TestABreakNamesTheJobsThatAnEarlierOneLeftOnThatHold`.

@@ -187,6 +187,7 @@ func (d *Directory) CheckHolding() error {
 	var k checker
 	k.that(len(d.Hold) > 0 || d.KeptFor > 0, "nothing keeps the site from deleting a snapshot that a job uses; "+
 		"set source.directory.hold and release, or kept_for to how long it keeps each")
+	k.that(len(d.Hold) == 0 || len(d.Release) > 0, "source.directory has hold but no release, so the site would keep every snapshot for ever; set release too")
 	return k.err
 }
 

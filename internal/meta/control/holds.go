@@ -13,7 +13,16 @@ import (
 // are. The source keeps that snapshot from now on, so the move may take any time.
 // Pins that have ended, or whose hold is the head, are left out. A move keeps its number
 // until it arrives or is abandoned, so any leader's next try finds what the last has kept.
-func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin, err error) {
+func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	return n.beginMove(ctx, pins, func(hold, head uint64) (uint64, bool) { return head, hold < head })
+}
+
+// BeginWholeMove is BeginMove for pins on the head. They get no next hold, so the stores must keep all of their files.
+func (n *Node) BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	return n.beginMove(ctx, pins, func(hold, head uint64) (uint64, bool) { return 0, hold == head })
+}
+
+func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, route func(hold, head uint64) (next uint64, moves bool)) (moving []*pb.Pin, err error) {
 	// The source needs the room of a pin's own snapshot. An evacuated pin only follows the head.
 	if err := n.EndOverdue(ctx, slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return pin.Hold != pin.Snapshot.GetNumber() })); err != nil {
 		return nil, err
@@ -24,10 +33,14 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) (moving []*pb.Pin,
 			head := getHead(tx).Number
 			moving = moving[:before]
 			for _, asked := range some {
-				if pin := getPin(tx, asked.Id); pin != nil && superseded(tx, pin) {
+				pin := getPin(tx, asked.Id)
+				if pin == nil {
+					continue
+				}
+				if superseded(tx, pin) {
 					end(tx, pin, false)
-				} else if pin != nil && pin.Hold < head {
-					pin.NextHold, pin.Move = head, cmp.Or(pin.Move, revision(tx))
+				} else if next, moves := route(pin.Hold, head); moves {
+					pin.NextHold, pin.Move = next, cmp.Or(pin.Move, revision(tx))
 					tx.Put(pinPrefix+pin.Id, pin)
 					moving = append(moving, pin)
 				}
@@ -48,7 +61,7 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 		if arrived {
 			// A pin that leaves its own snapshot with all of its files has lost none after all.
 			pin.LostFiles = lostFiles || pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber()
-			pin.Hold, pin.Move, pin.Moved = pin.NextHold, 0, revision(tx)
+			pin.Hold, pin.Move, pin.Moved = cmp.Or(pin.NextHold, pin.Hold), 0, revision(tx)
 		}
 	})
 }

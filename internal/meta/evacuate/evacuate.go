@@ -42,11 +42,13 @@ type Stores interface {
 	Find(ctx context.Context, ids []block.ID) (store.Shortfall, error)
 	Map(ctx context.Context, id block.ID) (block.Bitmap, error)
 	Release(ctx context.Context)
+	Capacity(ctx context.Context) int64
 }
 
 // Control is what control.Node does.
 type Control interface {
 	BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
+	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
 	AbandonMove(ctx context.Context, moving []*pb.Pin) error
 }
@@ -55,7 +57,7 @@ type Control interface {
 type Leader interface {
 	// AskSource returns the source's answer to a call that began after this one.
 	AskSource(ctx context.Context) (*pb.SyncReply, error)
-	// Live reports whether any of the pins is.
+	// Live reports whether any of the pins still needs its move.
 	Live(pinIDs []string) bool
 	// Waiting says why some pins' move is held up, or with nil that it no longer is.
 	Waiting(pins []*pb.Pin, why error)
@@ -76,7 +78,7 @@ type Evacuator struct {
 type route struct {
 	snapshot tree.Version
 	subtrees tree.Subtrees
-	from, to uint64 // holds
+	from, to uint64 // holds; a whole move has no second
 	uid      uint32 // whose share of the stores it takes
 }
 
@@ -122,7 +124,11 @@ func (s *slice) explain(err error) error {
 // Move moves pins to the snapshot that is the head when it begins, and returns when all have
 // ended. The pins of each slice end by themselves, and keep their hold if they fail.
 func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) {
-	moving, err := e.Control.BeginMove(ctx, pins)
+	e.moveAll(ctx, pins, e.Control.BeginMove, e.divide)
+}
+
+func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin func(context.Context, []*pb.Pin) ([]*pb.Pin, error), divide func(context.Context, []*slice) []*part) {
+	moving, err := begin(ctx, pins)
 	all, begun := slicesOf(moving), map[string]bool{}
 	for _, pin := range moving {
 		begun[pin.Id] = true
@@ -132,7 +138,7 @@ func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) {
 	}
 	var moves sync.WaitGroup
 	turns := make(chan struct{}, partsAtOnce)
-	parts := e.divide(ctx, all)
+	parts := divide(ctx, all)
 	for _, s := range all {
 		s.shipped = make(chan *part, len(s.parts))
 	}
@@ -197,8 +203,8 @@ func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err e
 			})
 		}
 	}
-	if err != nil {
-		return false, err
+	if err != nil || s.to == 0 {
+		return len(lossy) > 0, err
 	}
 	intact, err := e.awaitVerdict(ctx, s.to)
 	if err == nil && !intact {

@@ -31,6 +31,7 @@ type world struct {
 	word    func() *pb.SyncReply                                                           // nil has every hold intact
 
 	oneStore bool
+	capacity int64
 
 	mu        sync.Mutex
 	kept      map[string]map[block.ID]bool

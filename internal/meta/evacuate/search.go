@@ -64,11 +64,20 @@ func (e *Evacuator) divide(ctx context.Context, all []*slice) (parts []*part) {
 		return nil
 	})
 	if err != nil {
-		parts = nil
-		for _, s := range all {
-			parts = append(parts, &part{members: []*slice{s}, among: []*slice{s}, tooMany: true})
-		}
+		return apart(ctx, all)
 	}
+	return enrolled(parts)
+}
+
+// apart gives each slice a part of its own, which searches as it ships.
+func apart(_ context.Context, all []*slice) (parts []*part) {
+	for _, s := range all {
+		parts = append(parts, &part{members: []*slice{s}, among: []*slice{s}, tooMany: true})
+	}
+	return enrolled(parts)
+}
+
+func enrolled(parts []*part) []*part {
 	for _, p := range parts {
 		for _, s := range p.members {
 			s.parts = append(s.parts, p)
@@ -86,7 +95,9 @@ func pick(all []*slice, indexes []int) (some []*slice) {
 
 // eachFile gives fn the part's files, until it fails.
 func (e *Evacuator) eachFile(ctx context.Context, p *part, fn func(file) error) error {
-	if p.tooMany {
+	if p.tooMany && p.members[0].to == 0 {
+		return e.eachFileIfAllFit(ctx, p.members[0].route, fn)
+	} else if p.tooMany {
 		return e.search(ctx, p.among, func(losers []int, f file) error {
 			if !slices.Equal(pick(p.among, losers), p.members) {
 				return nil

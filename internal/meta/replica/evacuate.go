@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,9 @@ type evacuation struct {
 	rests   map[uint64]rest            // by hold
 	failed  map[uint64]map[string]bool // the pins that a hold's problem is about
 	crowded map[uint64]bool            // the holds whose last failure was for lack of room
+	// whole has the pins that the stores are keeping all of, or have, since head may be deleted.
+	whole map[string]bool
+	head  uint64
 }
 
 // evacuate works in rounds. Each moves all pins that are due to one snapshot, so evacuated
@@ -52,7 +56,7 @@ type evacuation struct {
 func (r *Replica) evacuate(ctx context.Context) {
 	v := &evacuation{
 		Replica: r, ctx: ctx, began: map[string]time.Time{}, rests: map[uint64]rest{}, failed: map[uint64]map[string]bool{},
-		crowded: map[uint64]bool{},
+		crowded: map[uint64]bool{}, whole: map[string]bool{},
 	}
 	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Stores: r.stores, Leader: v}
 	var rounds sync.WaitGroup
@@ -64,15 +68,22 @@ func (r *Replica) evacuate(ctx context.Context) {
 	}()
 	for revision := int64(0); ctx.Err() == nil; {
 		var pins []*pb.Pin
+		var whole bool
 		if !r.mu.AwaitFor(ctx, heartbeat, func() bool {
 			if now := r.control.Site().GetRevision(); now != revision {
 				revision = now
 				clear(v.rests) // A new store may have room.
 			}
 			v.forgetSolvedLocked()
+			v.followHeadLocked()
 			pins = v.oneCrowdedLocked(r.toEvacuateLocked(v.rests, v.began))
+			if whole = len(pins) == 0; whole {
+				pins = v.onExpiringHeadLocked()
+			}
 			for _, pin := range pins {
-				v.began[pin.Id] = time.Now()
+				if v.began[pin.Id] = time.Now(); whole {
+					v.whole[pin.Id] = true
+				}
 			}
 			r.moving = append(r.moving, pins...)
 			return len(pins) > 0
@@ -83,10 +94,41 @@ func (r *Replica) evacuate(ctx context.Context) {
 		move, cancel := r.until(ctx, func() bool { return len(r.history) == 0 })
 		rounds.Go(func() {
 			defer cancel()
-			e.Move(move, pins)
+			if whole {
+				e.MoveWhole(move, pins)
+			} else {
+				e.Move(move, pins)
+			}
 		})
 		monitor.Sleep(move, roundPatience)
 	}
+}
+
+// followHeadLocked forgets the whole moves from an earlier head. That they didn't fit says nothing of a move to the next.
+func (v *evacuation) followHeadLocked() {
+	if v.state == nil || v.head == v.state.Head.Number {
+		return
+	}
+	delete(v.rests, v.head)
+	delete(v.crowded, v.head)
+	maps.DeleteFunc(v.whole, func(id string, _ bool) bool { return v.began[id].IsZero() })
+	v.head = v.state.Head.Number
+}
+
+// onExpiringHeadLocked returns the pins that need a whole move.
+func (v *evacuation) onExpiringHeadLocked() (pins []*pb.Pin) {
+	if !v.canEvacuateLocked() || !slices.Contains(v.lastSync.reply.Expiring, v.head) || v.lastSync.reply.Offer != nil || !v.rests[v.head].over() {
+		return nil
+	}
+	maps.DeleteFunc(v.whole, func(id string, _ bool) bool { return v.state.Pins.Get(id) == nil })
+	for _, group := range v.state.Pins.Groups() {
+		for pin := range group.Pins() {
+			if pin.Hold == v.head && !v.whole[pin.Id] && v.began[pin.Id].IsZero() {
+				pins = append(pins, pin)
+			}
+		}
+	}
+	return pins
 }
 
 // oneCrowdedLocked lets the holds that lacked room try again one at a time, the longest
@@ -170,7 +212,9 @@ func (v *evacuation) Ended(pins []*pb.Pin, err error) {
 			if err != nil && v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) {
 				v.failLocked(pin, err)
 			}
-			delete(v.began, pin.Id)
+			if delete(v.began, pin.Id); err != nil || pin.Hold != v.head {
+				delete(v.whole, pin.Id)
+			}
 		}
 		v.moving = slices.DeleteFunc(v.moving, func(pin *pb.Pin) bool { return ids[pin.Id] != 0 })
 	})
@@ -197,9 +241,11 @@ func (v *evacuation) failLocked(pin *pb.Pin, err error) {
 
 func (v *evacuation) Live(pinIDs []string) bool {
 	v.mu.Lock()
-	pins := v.state.Pins
-	v.mu.Unlock()
-	return slices.ContainsFunc(pinIDs, func(id string) bool { return pins.Get(id) != nil })
+	defer v.mu.Unlock()
+	return slices.ContainsFunc(pinIDs, func(id string) bool {
+		pin := v.state.Pins.Get(id)
+		return pin != nil && (!v.whole[id] || pin.Hold == v.state.Head.Number) // With a later head, what has changed must come first.
+	})
 }
 
 func (v *evacuation) AskSource(ctx context.Context) (reply *pb.SyncReply, err error) {
@@ -220,15 +266,16 @@ func (r *Replica) unusedLocked(hold uint64) bool {
 	return !slices.ContainsFunc(r.state.Pins.Groups(), func(pins pinset.Group) bool { return pins.Hold == hold })
 }
 
+// canEvacuateLocked is false if another source may answer, which would say that all is gone, or if there is nothing to move to.
+func (r *Replica) canEvacuateLocked() bool {
+	return r.lastSync != nil && r.lastSync.reply.Conflict == nil && r.history.Has(r.state.Head) && !slices.Contains(r.lastSync.reply.Broken, r.state.Head.Number)
+}
+
 // toEvacuateLocked returns the pins of the next round that aren't moving yet: those on the holds that
 // the source wants back or no longer has, and those whose evacuation has begun.
 func (r *Replica) toEvacuateLocked(failed map[uint64]rest, moving map[string]time.Time) (pins []*pb.Pin) {
-	// Another source would answer that all is gone, and the hold would move for nothing.
-	if r.lastSync == nil || r.lastSync.reply.Conflict != nil || !r.history.Has(r.state.Head) {
+	if !r.canEvacuateLocked() {
 		return nil
-	}
-	if slices.Contains(r.lastSync.reply.Broken, r.state.Head.Number) {
-		return nil // There is nothing to move to until the next head.
 	}
 	named := slices.DeleteFunc(slices.Clone(r.lastSync.reply.Evacuate), func(hold uint64) bool {
 		return !failed[hold].over() && failed[hold].length >= stubbornRest

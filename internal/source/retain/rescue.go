@@ -152,6 +152,19 @@ func (s State) Unheld(d *pb.DestinationLedger) (broken, toRescue []*pb.Need) {
 	return broken, toRescue
 }
 
+// NameStranded adds to some holds the pins which have lost their own, and so read their unchanged files from those.
+func (s State) NameStranded(holds []*pb.Hold) {
+	for _, name := range ledger.Destinations(s.Ledger) {
+		broken, _ := s.Unheld(s.Ledger.Destinations[name])
+		for _, need := range slices.DeleteFunc(broken, s.foreign) {
+			next := standIn(s.Listed, need).UUID.String()
+			if i := slices.IndexFunc(holds, func(h *pb.Hold) bool { return h.Uuid == next }); i >= 0 {
+				holds[i].Pins = append(holds[i].Pins, need.Pins...)
+			}
+		}
+	}
+}
+
 // knowsAllSince reports whether the catalog has a need's snapshot and every hold that may be later, and so its stand-in.
 func (s State) knowsAllSince(need *pb.Need) bool {
 	needed, listed := s.History.Numbered(need.Hold)

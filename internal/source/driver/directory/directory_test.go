@@ -252,7 +252,8 @@ func TestOpenRefuses(t *testing.T) {
 	for want, cfg := range map[string]config.Directory{
 		"not a pattern": {Follow: "/["},
 		"absolute":      {},
-		"no shell":      {Follow: "/*", Hold: []string{"zfs hold farsnap"}},
+		"no shell":      {Follow: "/*", Hold: []string{"zfs hold farsnap"}, Release: []string{"true"}},
+		"no release":    {Follow: "/*", Hold: []string{"true"}},
 		"kept_for":      {Follow: "/*"},
 		"format":        {Follow: "/*", KeptFor: keptFor},
 	} {

@@ -1,0 +1,41 @@
+package evacuate
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/catalogtest"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
+)
+
+func (w *world) BeginWholeMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	return pins, nil
+}
+
+func (w *world) Capacity(context.Context) int64 { return w.capacity }
+
+func TestAWholeMoveKeepsAllThatAPinReachesOrNothing(t *testing.T) {
+	e, stores := newEvacuator(t)
+	model := catalogtest.New(1)
+	empty := model.Fold(t, e.Catalog, catalog.Full)
+	model.Fill("data", pageFiles+1)
+	model.Fill("env", 10)
+	head := model.Fold(t, e.Catalog, catalog.Changes)
+	pin := &pb.Pin{Id: "job", Snapshot: pb.FromSnapshot(head.Snapshot), Hold: head.Snapshot.Number, Subtree: []byte("data")}
+	e.MoveWhole(t.Context(), []*pb.Pin{pin})
+	require.ErrorIs(t, stores.outcome(pin).err, store.ErrNoRoom)
+	require.Empty(t, stores.kept)
+
+	stores.capacity = math.MaxInt64
+	e.MoveWhole(t.Context(), []*pb.Pin{pin})
+	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
+	top := head.Entries()[slices.IndexFunc(head.Entries(), func(e tree.Entry) bool { return e.Name == "data" })]
+	require.Equal(t, lostByMove(top.Ino, head, head, empty), stores.kept["job"])
+}
