@@ -7,7 +7,7 @@ set -euo pipefail
 farsnap=$1 dirs=${DIRS:-1000} files=${FILES:-2000}
 scratch=$(mktemp -d)
 lab=$scratch/lab tree=$scratch/fs/tree
-trap '"$farsnap" lab down "$lab" >/dev/null; umount "$scratch/fs"; rm -rf "$scratch"' EXIT
+trap '"$farsnap" lab down "$lab" >/dev/null; umount "$scratch/fs"; rm -rf "${scratch:?}"' EXIT
 truncate -s 8G "$scratch/image"
 mkfs.btrfs -q -m single "$scratch/image" >/dev/null
 mkdir "$scratch/fs"

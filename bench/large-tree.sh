@@ -8,9 +8,10 @@
 # of its catalog, out of the space that is left, is not counted.
 set -euo pipefail
 farsnap=$1 files=$2
-source=$(mktemp -d -p "$3") scratch=$(mktemp -d -p "$4")
+source=$(mktemp -d -p "$3")
+scratch=$(mktemp -d -p "$4")
 lab=$scratch/lab
-trap '"$farsnap" lab down "$lab" >&2; rm -rf "$source" "$scratch"' EXIT
+trap '"$farsnap" lab down "$lab" >&2; rm -rf "${source:?}" "${scratch:?}"' EXIT
 
 # A small lab gives the configs, and starts again with the large tree.
 "$farsnap" lab up "$lab" --source synthetic:1000 --catalogs 1 --stores 1 --workers 0 --changes 3000000 --interval 1000h >/dev/null

@@ -10,7 +10,7 @@ set -euo pipefail
 lab=$1 variants=$2
 shift 2
 scratch=$(mktemp -d)
-trap 'if mountpoint -q "$scratch/btrfs"; then umount "$scratch/btrfs"; fi; rm -rf "$scratch"' EXIT
+trap 'if mountpoint -q "$scratch/btrfs"; then umount "$scratch/btrfs"; fi; rm -rf "${scratch:?}"' EXIT
 
 status=0
 for variant in $variants; do

@@ -20,7 +20,7 @@ import (
 // a pin if it has the pin's tree and one that is still held, no later than the pin's hold: the stores
 // have all that changed between the two. So that earlier hold stays until the backup has the next.
 // A pin whose hold is gone, and that awaits a rescue, counts as evacuated to the hold that stands in.
-// If the backup can't be written, the holds go without it, or the source might fill.
+// If the backup can't be written, that hold stays past the budget, until the source is about to fill.
 //
 // A driver.Reholder can list no snapshot again without the catalog, which has its file ids. Its
 // backup is therefore kept always, and brought up to date in each round.
@@ -40,6 +40,10 @@ func (s *daemon) backupDueLocked(evacuations []retain.Evacuation) bool {
 		// One from before a recovery may have numbers that have since been given again.
 		return !saved.Has(e.Shown) || !saved.Has(e.Hold) || !current.Has(saved.Newest())
 	})
+}
+
+func (s *daemon) awaitsBackupLocked() bool {
+	return s.backsUpEvacuations() && (!s.backup.Failing || !s.space.IsShort(int64(s.cfg.FreeFloor)))
 }
 
 func (s *daemon) backupUselessLocked() bool {
@@ -127,9 +131,6 @@ func (s *daemon) backupLoop(ctx context.Context) {
 // canSkipHungBackup waits until the backup's disk answers. After a reboot, source.dir can't be told from an old image of it,
 // so that disk would stop all snapshots. It reports true instead if the disk hangs while every destination is in step and sure of its pins.
 func (s *daemon) canSkipHungBackup(ctx context.Context) (skip bool) {
-	if _, forgetful := s.driver.(driver.Reholder); !forgetful {
-		return false
-	}
 	var hung bool
 	s.mu.Update(func() { hung, s.restore.probing = s.restore.probing, true })
 	answered := func() bool { return !s.restore.probing && s.backup.IdleLocked() }
@@ -158,7 +159,7 @@ func (s *daemon) restoreFirst(ctx context.Context) {
 }
 
 // restoreBackup fills a catalog that is empty, is older than the backup, or lacks a tree that is wanted. A hold that
-// the backup knows proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
+// the backup knows, or one that a pin names, proves it to be this source's. The destinations then lend whatever trees of theirs it lacks.
 func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	defer s.mu.Update(func() { s.restore.weighed = s.restore.weighed || err == nil })
 	s.mu.Lock()
@@ -173,6 +174,11 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 	saved, err := s.backup.Saved(ctx)
 	s.mu.Lock()
 	held := driver.SetOf(s.held)
+	for _, c := range s.contacts { // Every hold may have been deleted.
+		for _, need := range c.needs {
+			held[s.retentionLocked().HoldOf(need)] = true
+		}
+	}
 	s.mu.Unlock()
 	reholder, forgetful := s.driver.(driver.Reholder)
 	isOwn := func(snapshot tree.Snapshot) bool {

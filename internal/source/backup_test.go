@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/model/tree/treetest"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
@@ -21,4 +22,16 @@ func TestABackupSufficesOnlyIfItIsKnownToServeEveryPin(t *testing.T) {
 	require.True(t, s.catalogCopiedLocked())
 	s.loop.recovering = true
 	require.False(t, s.catalogCopiedLocked())
+}
+
+func TestAHoldAwaitsAFailingBackupUntilSpaceIsShort(t *testing.T) {
+	s := &daemon{cfg: &config.Source{FreeFloor: 100}}
+	s.space.Last, s.space.SecondsLeft, s.backup.Failing = driver.Space{Total: 1000, Free: 500}, -1, true
+	require.True(t, s.retentionLocked().AwaitsBackup)
+	s.space.SecondsLeft = 60
+	require.False(t, s.retentionLocked().AwaitsBackup)
+	s.space.SecondsLeft, s.space.Last.Free = -1, 120
+	require.False(t, s.retentionLocked().AwaitsBackup)
+	s.backup.Failing = false
+	require.True(t, s.retentionLocked().AwaitsBackup)
 }

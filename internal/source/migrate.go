@@ -22,7 +22,7 @@ func (s *daemon) recallUnsheltered() error {
 	}
 	for _, err := range []error{
 		durable.Load(s.configPath+rollBesideConfig, rollFormat, &roll),
-		durable.Load(filepath.Join(s.cfg.Dir, ledger.File), ledger.Format, &book),
+		durable.LoadSince(filepath.Join(s.cfg.Dir, ledger.File), 1, ledger.Format, &book),
 	} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
 			return err

@@ -117,9 +117,21 @@ func (s *daemon) replacedLocked(name string) bool {
 		return false
 	} else if c != nil {
 		last = c.heard
+	} else if s.ledger.Destinations[name].GetHasNamesake() {
+		return false
 	}
 	for other, c := range s.contacts {
 		if other != name && goesBy(name, c.calls, s.siteLocked(name)) && c.calling() && c.met.After(last) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasNamesakeLocked reports whether a site has called since another of its name first did.
+func (s *daemon) hasNamesakeLocked(c *contact) bool {
+	for _, other := range s.contacts {
+		if other != c && other.calls == c.calls && other.heard.After(c.met) && c.heard.After(other.met) {
 			return true
 		}
 	}

@@ -273,6 +273,7 @@ func (s *daemon) hearLocked(name string, c *contact, req *pb.SyncRequest, t reco
 		if d.Unserved = false; len(c.site) > 0 {
 			d.Site = c.site
 		}
+		d.HasNamesake = d.HasNamesake || s.hasNamesakeLocked(c)
 		if !req.Unvouched && !superseded(d, req.CatalogSet) {
 			followSet(d, req.CatalogSet)
 		}

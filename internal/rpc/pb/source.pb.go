@@ -1743,6 +1743,7 @@ type DestinationLedger struct {
 	Unserved         bool        `protobuf:"varint,20,opt,name=unserved,proto3" json:"unserved,omitempty"`                               // d25255d wrote the page, and no later release has offered it a snapshot
 	CatalogSet       *CatalogSet `protobuf:"bytes,21,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"`          // the latest to have called; no hold goes on the word of one that it replaced
 	LeftAddresses    []string    `protobuf:"bytes,22,rep,name=left_addresses,json=leftAddresses,proto3" json:"left_addresses,omitempty"` // of the set that it last replaced, whose nodes look newer if they return empty
+	HasNamesake      bool        `protobuf:"varint,23,opt,name=has_namesake,json=hasNamesake,proto3" json:"has_namesake,omitempty"`      // it has gone on calling beside a later site of its name, which therefore hasn't replaced it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1859,6 +1860,13 @@ func (x *DestinationLedger) GetLeftAddresses() []string {
 		return x.LeftAddresses
 	}
 	return nil
+}
+
+func (x *DestinationLedger) GetHasNamesake() bool {
+	if x != nil {
+		return x.HasNamesake
+	}
+	return false
 }
 
 var File_farsnap_v3_source_proto protoreflect.FileDescriptor
@@ -2026,7 +2034,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x05young\x18\a \x01(\bR\x05young\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v3.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xf7\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v3.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\x9a\x04\n" +
 	"\x11DestinationLedger\x128\n" +
 	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12&\n" +
@@ -2041,7 +2049,8 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v3.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
-	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses2\xd9\x04\n" +
+	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses\x12!\n" +
+	"\fhas_namesake\x18\x17 \x01(\bR\vhasNamesake2\xd9\x04\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v3.SyncRequest\x1a\x15.farsnap.v3.SyncReply\x123\n" +
 	"\bNameJobs\x12\x14.farsnap.v3.JobNames\x1a\x11.farsnap.v3.Empty\x12:\n" +

@@ -4,6 +4,7 @@ package catalogcopy
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/backup"
@@ -72,6 +74,16 @@ func (c *Copy) Saved(ctx context.Context) (saved tree.History, err error) {
 	return saved, driver.UnlessUnsheltered(err)
 }
 
+// watchSave sets Failing if the disk hangs before ctx ends. Time alone can't show that, since a large catalog takes long.
+func (c *Copy) watchSave(ctx context.Context) {
+	writes := stuck.New("the second place", Patience, 1)
+	for monitor.Sleep(ctx, looks) {
+		if errors.Is(writes.Do(ctx, func() error { return c.Shelter.Shelter(ctx, true, durable.Probe) }), stuck.ErrHung) {
+			c.Mu.Update(func() { c.Failing = c.Failing || ctx.Err() == nil })
+		}
+	}
+}
+
 // Load sets Snapshots at the start. It leaves any failure for Save to report.
 func (c *Copy) Load(ctx context.Context) {
 	_ = os.RemoveAll(filepath.Join(c.Config.Dir, scratchDir)) // A crash may have left it.
@@ -81,6 +93,8 @@ func (c *Copy) Load(ctx context.Context) {
 
 // Save brings the backup up to date.
 func (c *Copy) Save(ctx context.Context) error {
+	saving, saved := context.WithCancel(ctx)
+	go c.watchSave(saving)
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	var now tree.History
@@ -91,7 +105,7 @@ func (c *Copy) Save(ctx context.Context) error {
 		}
 		return err
 	})
-	if ctx.Err() != nil {
+	if saved(); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	c.Mu.Update(func() {

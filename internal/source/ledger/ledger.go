@@ -24,14 +24,14 @@ import (
 // The ledger's file in source.dir.
 const (
 	File   = "ledger.json"
-	Format = 1
+	Format = 2
 )
 
 // Load treats a damaged ledger as a lost one: the destinations can tell
 // all that it said.
 func Load(dir string) (*pb.SourceLedger, error) {
 	ledger, path := &pb.SourceLedger{}, filepath.Join(dir, File)
-	err := durable.Load(path, Format, ledger)
+	err := durable.LoadSince(path, 1, Format, ledger)
 	if errors.Is(err, durable.ErrDamaged) {
 		slog.Warn("the ledger is damaged; keeping every hold until the destination calls", "path", path)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {

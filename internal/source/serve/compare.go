@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -23,6 +24,12 @@ import (
 
 // compareReaders bounds the reads of all stores' comparisons together.
 const compareReaders = 16
+
+const (
+	// A read gives up its place among those after slowRead. After hungRead its file counts as unreadable.
+	slowRead, hungRead = time.Second, time.Minute
+	maxHungReads       = 256
+)
 
 // Outlook says, while the Holds are incomplete, whether that matters and whether it will pass.
 type Outlook interface {
@@ -39,12 +46,16 @@ type Comparer struct {
 	link    *link.Server
 	outlook Outlook
 	readers chan struct{}
+	calls   *stuck.Calls
 	reads   *rate.Limiter // follows the link's cap on reads
 }
 
 // NewComparer returns one that shares the server's link and caps.
 func NewComparer(files *Files, server *link.Server, outlook Outlook) *Comparer {
-	return &Comparer{files: files, link: server, outlook: outlook, readers: make(chan struct{}, compareReaders), reads: rate.NewLimiter(rate.Inf, block.Size)}
+	return &Comparer{
+		files: files, link: server, outlook: outlook, readers: make(chan struct{}, compareReaders),
+		calls: stuck.New("the source's disk", hungRead, maxHungReads), reads: rate.NewLimiter(rate.Inf, block.Size),
+	}
 }
 
 // Compare implements pb.ComparerServer.
@@ -53,19 +64,20 @@ func (c *Comparer) Compare(request *pb.CompareRequest, stream pb.Comparer_Compar
 	if err != nil || len(request.Sums) != len(ids)*block.SumSize {
 		return status.Error(codes.InvalidArgument, "a comparison needs one sum for each block")
 	}
-	limit := rate.Inf
-	if capped := c.link.Report().Limits.GetReadBytesPerSecond(); capped > 0 {
-		limit = rate.Limit(capped)
-	}
-	c.reads.SetLimit(limit)
-
 	var mu sync.Mutex // for the stream and the totals
 	totals := &pb.CompareReply{}
+	var hung sync.Map // of stubs
 	group, ctx := errgroup.WithContext(stream.Context())
 	group.SetLimit(compareReaders)
 	for i, id := range ids {
 		group.Go(func() error {
-			frame, err := c.compare(ctx, id, block.Sum(request.Sums[i*block.SumSize:]))
+			frame, err := block.Frame(nil), stuck.ErrHung
+			if _, known := hung.Load(id.Stub); !known {
+				frame, err = c.compare(ctx, id, block.Sum(request.Sums[i*block.SumSize:]))
+			}
+			if errors.Is(err, stuck.ErrHung) {
+				hung.Store(id.Stub, nil)
+			}
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
@@ -91,13 +103,7 @@ func (c *Comparer) Compare(request *pb.CompareRequest, stream pb.Comparer_Compar
 
 // compare returns the block's frame if its contents don't have that sum.
 func (c *Comparer) compare(ctx context.Context, id block.ID, sum block.Sum) (block.Frame, error) {
-	select {
-	case c.readers <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	data, err := c.read(ctx, id)
-	<-c.readers
+	data, err := c.readInTurn(ctx, id)
 	if err != nil || block.SumOf(data) == sum {
 		return nil, err
 	}
@@ -105,16 +111,35 @@ func (c *Comparer) compare(ctx context.Context, id block.ID, sum block.Sum) (blo
 	return frame, c.link.PaceTree(ctx, len(frame))
 }
 
-func (c *Comparer) read(ctx context.Context, id block.ID) ([]byte, error) {
+func (c *Comparer) readInTurn(ctx context.Context, id block.ID) ([]byte, error) {
+	select {
+	case c.readers <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	leave := sync.OnceFunc(func() { <-c.readers })
+	defer leave()
 	c.link.GiveWay()
+	c.reads.SetLimit(cmp.Or(rate.Limit(c.link.Load().Limits.GetReadBytesPerSecond()), rate.Inf))
+	if err := c.reads.WaitN(ctx, id.Len()); err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(slowRead, leave).Stop()
+	for {
+		try, cancel := context.WithCancel(ctx)
+		data, err := stuck.Get(try, c.calls, func() ([]byte, error) { return c.read(try, id) })
+		if cancel(); !errors.Is(err, stuck.ErrHung) || !c.files.Holds().Incomplete || !c.outlook.MayLearnHoldsSoon() {
+			return data, err
+		}
+	}
+}
+
+func (c *Comparer) read(ctx context.Context, id block.ID) ([]byte, error) {
 	file, err := c.Open(ctx, id.Stub)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if err := c.reads.WaitN(ctx, id.Len()); err != nil {
-		return nil, err
-	}
 	data := make([]byte, id.Len())
 	if n, err := file.ReadAt(data, id.Offset()); n < len(data) {
 		return nil, cmp.Or(err, io.ErrUnexpectedEOF)

@@ -16,6 +16,9 @@ const (
 	maxStreaks = 4096
 	// streakLife is well over what a failing disk takes to answer, and a read to get its next turn.
 	streakLife = 10 * time.Minute
+	// A disk that nobody has tried for a pause may have been sound meanwhile, so its time starts anew.
+	// Tries that wait that long for their turn must still come to an end, after maxPauses.
+	pause, maxPauses = 5 * time.Second, 4
 	// opening is the offset of a file's opening.
 	opening = -1
 )
@@ -34,10 +37,13 @@ type spot struct {
 	offset int64
 }
 
-type streak struct{ first, last time.Time }
+type streak struct {
+	first, last time.Time
+	pauses      int
+}
 
-// note returns since when each try at that spot has failed.
-func (d *damage) note(at spot, now time.Time) time.Time {
+// note is told of a try that began then. It returns since when that spot is known to have failed.
+func (d *damage) note(at spot, began, now time.Time) time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.streaks == nil {
@@ -54,8 +60,11 @@ func (d *damage) note(at spot, now time.Time) time.Time {
 	}
 	if !known {
 		s.first = now
+	} else if began.Sub(s.last) > pause && (s.pauses < maxPauses || at == spot{}) {
+		s.first, s.pauses = now, s.pauses+1
 	}
-	d.streaks[at] = streak{s.first, now}
+	s.last = now
+	d.streaks[at] = s
 	d.any.Store(true)
 	return s.first
 }

@@ -41,6 +41,7 @@ type readFailure struct {
 	snapshot tree.Snapshot
 	link     tree.Link
 	offset   int64
+	began    time.Time
 	err      error
 	path     string // set once it is recorded
 }
@@ -66,6 +67,7 @@ func (r *watchedReader) Audience() access.Audience { return r.audience }
 func (r *watchedReader) Data(offset int64) tree.Range { return driver.Data(r.Reader, offset) }
 
 func (r *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
+	began := time.Now()
 	n, err := r.Reader.ReadAt(p, offset)
 	if driver.IsGone(err) {
 		return n, err
@@ -76,7 +78,7 @@ func (r *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
 	if err == nil || errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
-	return n, r.files.judge(r.stub, &readFailure{snapshot: r.snapshot, link: r.link, offset: offset, err: err})
+	return n, r.files.judge(r.stub, &readFailure{snapshot: r.snapshot, link: r.link, offset: offset, began: began, err: err})
 }
 
 // judge records a readFailure for the status. It makes driver.ErrUnreadable of the errors
@@ -91,7 +93,7 @@ func (f *Files) judge(stub tree.Stub, err error) error {
 	if driver.IsDamage(err) || errors.Is(err, io.ErrUnexpectedEOF) {
 		f.damage.passOver(stub, failure.snapshot.Number)
 		// A file that is known to be damaged needn't wait again for each block.
-		lasted := known.Seen.Sub(f.damage.note(spot{stub, failure.offset}, now)) > driver.DamageLasts || b.unreadable[stub] != nil
+		lasted := known.Seen.Sub(f.damage.note(spot{stub, failure.offset}, failure.began, now)) > driver.DamageLasts || b.unreadable[stub] != nil
 		if lasted && known.Doubts[failure.snapshot.UUID] == nil {
 			err = fmt.Errorf("%w: %w", driver.ErrUnreadable, err)
 		}

@@ -38,12 +38,22 @@ func TestOnlyDamageThatLastsInASnapshotInSightIsAnError(t *testing.T) {
 func TestOnlyASuccessEndsARunOfErrors(t *testing.T) {
 	var d damage
 	bad, sound, began := spot{tree.Stub{Ino: 5}, 0}, spot{tree.Stub{Ino: 5}, 1 << 20}, time.Now()
-	d.note(bad, began)
+	d.note(bad, began, began)
 	d.mend(sound)
-	assert.Equal(t, began, d.note(bad, began.Add(3*time.Minute)), "a failing disk is slow to answer")
+	assert.Equal(t, began, d.note(bad, began, began.Add(3*time.Minute)), "a failing disk is slow to answer")
 	d.mend(bad)
 	again := began.Add(4 * time.Minute)
-	assert.Equal(t, again, d.note(bad, again))
+	assert.Equal(t, again, d.note(bad, again, again))
+}
+
+func TestTimeInWhichNobodyTriedIsNoTimeOfErrors(t *testing.T) {
+	var d damage
+	bad, now := spot{tree.Stub{Ino: 5}, 0}, time.Now()
+	for range 1 + maxPauses {
+		now = now.Add(time.Minute)
+		assert.Equal(t, now, d.note(bad, now, now))
+	}
+	assert.Equal(t, now, d.note(bad, now.Add(time.Minute), now.Add(time.Minute)), "a read whose turns are far apart still fails")
 }
 
 // everywhere is an Index in which each snapshot has each stub.

@@ -126,8 +126,9 @@ func (f *Files) openIn(ctx context.Context, index Index, snapshot tree.Snapshot,
 			return fmt.Errorf("snapshot %d can't be seen: %s", snapshot.Number, doubt.Error())
 		}
 		watched.link, watched.audience = link, ref.Audience
+		began := time.Now()
 		if watched.Reader, err = f.Driver.Open(ctx, snapshot.UUID, ref); err != nil {
-			return &readFailure{snapshot: snapshot, link: link, offset: opening, err: err}
+			return &readFailure{snapshot: snapshot, link: link, offset: opening, began: began, err: err}
 		}
 		return nil
 	})

@@ -116,7 +116,7 @@ func TestAReleaseThatTheFenceStoppedIsStillDue(t *testing.T) {
 	commands := s.logCommands()
 	h := drivertest.New(t, s.subject(publish))
 	h.Take()
-	r, err := reign.Place(s.dir + "/machines").Found(0, &pb.SourceMachine{})
+	r, err := reign.Place(s.dir+"/machines").Found(0, &pb.SourceMachine{})
 	require.NoError(t, err)
 	h.Driver.(*Driver).UseFence(r)
 	s.shell("rm -r snaps/1; mv machines away; touch data/f; " + nextHourly)
