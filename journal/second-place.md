@@ -133,4 +133,4 @@ So pins can still end if both catalogs go between the loss of every hold and the
 
 **Seed 180012 still fails with the fix.** The holds went, a full scan began 5 s later, and both catalogs went 1.5 s after that. The new snapshot had just been applied, so the gap can outlast the offer; why is untraced.
 `deleted-holds-and-lost-catalogs-end-pins.sh` shows the gap in 3 of 3 runs.
-No earlier saving can close the gap. An untried way is to believe a copy that has the UUID of a snapshot which a destination's pin names.
+No earlier saving can close the gap. So a copy is now also believed if it has the UUID of a snapshot which a destination's pin names, and that script holds.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -23,11 +24,11 @@ const (
 
 // HasOldTrees reports whether a node still has the trees that release c593eaaa had it keep for the source.
 func HasOldTrees(node *config.Node) bool {
-	_, err := os.Lstat(filepath.Join(node.Dir, oldTreesDir))
+	_, err := os.Lstat(filepath.Join(node.Dir, oldTreesDir, "catalog"))
 	return err == nil
 }
 
-// dropOldTrees deletes oldTreesDir once the source has its own copy of the pinned trees. Until then these may be the last.
+// dropOldTrees deletes those once the source has its own copy of the pinned trees. Until then these may be the last.
 func dropOldTrees(ctx context.Context, cfg *config.Config, id *wire.Identity) error {
 	if !HasOldTrees(cfg.Node) {
 		return nil
@@ -42,9 +43,10 @@ func dropOldTrees(ctx context.Context, cfg *config.Config, id *wire.Identity) er
 	for monitor.Sleep(ctx, time.Second) {
 		report, _ := pb.NewReplicaClient(s).Status(ctx, &pb.Empty{}) // With no answer, the trees stay.
 		if report.GetSource().GetCatalogCopied() && report.SourceAgeSeconds < freshReport.Seconds() {
-			if err := os.RemoveAll(dir); err != nil {
+			if err := errors.Join(os.RemoveAll(filepath.Join(dir, "incoming")), os.RemoveAll(filepath.Join(dir, "catalog"))); err != nil {
 				slog.Warn("can't delete the trees that an earlier release kept on this store; delete the directory by hand", "error", err)
 			}
+			_ = os.Remove(dir) // It stays if the site has files of its own there.
 			break
 		}
 	}

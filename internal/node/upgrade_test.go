@@ -43,9 +43,12 @@ func TestAnEarlierReleasesTreesGoOnlyOnceTheSourceHasItsOwnCopy(t *testing.T) {
 	address, _ := site.Serve(server)
 	cfg := &config.Config{Node: &config.Node{Dir: t.TempDir()}, Destination: &config.Destination{Catalogs: []string{address}}}
 	require.NoError(t, os.MkdirAll(filepath.Join(cfg.Node.Dir, "reserve", "catalog"), 0o700))
+	notes := filepath.Join(cfg.Node.Dir, "reserve", "notes")
+	require.NoError(t, os.WriteFile(notes, nil, 0o600))
 	require.True(t, HasOldTrees(cfg.Node))
 
 	require.NoError(t, dropOldTrees(t.Context(), cfg, site.Identity(pki.Store)))
 	assert.Empty(t, catalog.reports, "only the last allows it")
 	assert.False(t, HasOldTrees(cfg.Node))
+	assert.FileExists(t, notes)
 }

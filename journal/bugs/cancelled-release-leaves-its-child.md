@@ -4,4 +4,4 @@ A deposed taker killed its release command and removed [its mark](late-release-e
 
 **Fix.** The command has a process group of its own, which is killed whole.
 
-**Left.** That doesn't stop work that the command has handed to another machine or user, as by `ssh` or `sudo`. Names that are never used again are safe from that too.
+That doesn't stop work behind `ssh`, so a deposed taker now [lets the command end](remote-release-outlives-its-command.md).

@@ -10,5 +10,4 @@ The mark goes when the command ends, when its machine next runs as a reader, or 
 **Two gaps, closed later.** On a disk too full for an empty file, the release went on without a mark. Each reign now has a spare file, which it renames (`TestANameIsOccupiedOnAFullDiskToo`).
 A command that outlived a killed and restarted farsnap lost its mark. A shell now leads its process group, and kills that when farsnap dies (`TestACommandDiesWithItsSource`). A lock that the command inherits would have had to be checked in three places.
 
-**Left.** What a killed command has started behind `ssh` or `sudo` goes on, without a mark (`remote-release-outlives-its-command.sh`).
-Nothing tells when that ends, so keeping the mark would stop a fixed name until an operator spoke.
+The marks have since [replaced the bars](late-release-ends-a-rotated-hold.md).

@@ -1,11 +1,9 @@
 # Two short spells of errors at the source pass for a long one
 
-Found by the tester of the core. Script: `e2e/bugs/source-answers/two-short-spells-of-errors-give-eio.sh`.
+Found by the tester of the core. The disk failed a read for a few seconds, was sound for 15 s, and failed for 3 s again. A job got `EIO` at once.
 
-The source's disk fails a read for a few seconds, and the job that waits is cancelled. The disk is then sound for 15 s, and fails for 3 s again. Another job gets `EIO` for the file at once.
+**Cause.** Time in which nobody tried counted as time of errors.
 
-**Promise.** A read gives `EIO` only after the source's disk has failed that block for 10 s (`docs/failures.md`).
+**Fix.** The time starts anew after 5 s without a try, up to four times, so that reads whose turns are far apart still fail.
 
-**Cause.** `note` in `internal/source/serve/damage.go` ends a streak only at a success in that spot, or after ten minutes. Time in which nobody tried counts as time of errors.
-
-Open.
+**Test.** `TestTimeInWhichNobodyTriedIsNoTimeOfErrors`.

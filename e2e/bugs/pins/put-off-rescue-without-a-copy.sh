@@ -5,5 +5,5 @@
 . "$(dirname "$0")/../history/common.bash"
 . "$(dirname "$0")/common.bash"
 rescue_site
-control || block_the_copy
+control || { block_the_copy && nearly_fill 80; } # A source with room would keep the hold.
 lose_in_turn source
