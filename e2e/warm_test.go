@@ -289,7 +289,8 @@ func TestWarmNeverTakesOnePathForAnother(t *testing.T) {
 	assert.EqualValues(t, 1, warmed(t, run("warm", "--source-path", s.live(""), s.live("train"))).Bytes)
 	assert.EqualValues(t, 2, warmed(t, run("warm", s.live("train")[1:])).Bytes)
 
-	for _, glob := range []string{"split/**", "split/*", "**/*[eE]"} {
+	// The link that leads nowhere counts once, whether or not the last name matches it.
+	for _, glob := range []string{"split/**", "split/*", "**/[hR][eE][rA]*[eE]", "**/*{here,README}"} {
 		linked := warmed(t, run("warm", glob))
 		assert.Equal(t, []int64{1 + 4, 1}, []int64{linked.Bytes, linked.UnfollowedLinks}, glob)
 	}

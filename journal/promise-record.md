@@ -1,7 +1,7 @@
 # A record checked against the promises
 
 A tester of the promises, who wrote none of the code, recorded what clients sent and got back under faults, and judged each record. No run had a wrong byte, a mixed or older tree,
-an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) of that time left three things open. [The newest](#before-the-release) are at the end.
+an unexcused failure or a lost pin. Some missed deadlines, and two found bugs. [The last runs](#the-last-runs) of that time left three things open. [The newest](#with-readers-rules-and-layers) are at the end.
 
 ## Method
 
@@ -502,3 +502,115 @@ These runs didn't check:
 - Joints at their real crowd of 128, many pins, adding or removing a store's disk, and the upgrade from c593eaaa.
 - Any bound under 20 s, such as a pool's half second, or on what a worker sends.
 - ZFS, a second destination, Slurm and writable layers.
+
+## With readers, rules and layers
+
+A tester who wrote none of farsnap added what the record still lacked: `-readers` with handovers and pauses, and `-extras` with identical files, a rule of `keep`, writable jobs, copied pins and several subtrees.
+
+**Three first runs didn't pass, and their records are lost.** Seeds 190002 and 190003 broke `kept-stays`. That was the recorder's mistake: it never made its rule, and then found none.
+Seed 190003 also broke `enough-load`, which is untraced. Their options are lost too, so the runs below share only their seeds.
+
+The third was seed 180012, where the judge caught none of 30 forged stalls. Its `lose-both` makes all voters sick, which excuses any wait. In the run below they were sick for 109 of 157 s,
+and never well for over 20 s at a time, so few minutes have the 21 s that a stall needs. Such a run says little about stalls, and the judge is right not to pass it with none. Nothing was changed for it.
+
+**`no-stall` is narrower.** Three sick stores that may be most witnesses used to excuse every new view, and now excuse only those with names, unless most stores or voters were sick before.
+The first form of that change was looser in one case: with half of the stores sick in one rack, it looked back across a time when fewer were. It no longer does.
+
+| Seed | Program | Faults | Checked calls | Longest stall | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|---|
+| 190001 | ca881442 | 28 | 45,478 | 1 s | 12 | Passed |
+| 180010 | ca881442 | 23 | 26,644 | 4 s | 11 | Passed, with three restores and nine claims |
+| 180012 | ca881442 | 18 | 22,298 | 12 s | 4 | Passed |
+| 190002 | ca881442 | 24 | 40,243 | 1 s | 30 | Passed, with two handovers, two pauses, 36 layers and 55 MB from identical files |
+| 190003 | ca881442 | 36 | 35,673 | 2 s | 24 | Passed, with `no-leak` |
+| 190005 | ca881442 | 22 | 34,691 | 6 s | 24 | Passed, with five handovers and `no-leak` |
+| 190006 | ca881442 | 26 | 42,372 | 1 s | 21 | Passed, with six lost disks, and 59 runners and 129 porters killed or stopped |
+| 190007 | 2c6d5d4f | 13 | 21,871 | 0 s | 30 | Passed, with 8 damaged caches and 5 full |
+
+| Seed | Options, beside `-caches -sparse=false` |
+|---|---|
+| 190001 | `-leaks=false -for 150s -overlap 3 -stores 6 -racks 3 -dirs 2 -crowd 8 -faults usual,of-workers,of-racks` |
+| 180010, 180012 | As before |
+| 190002 | `-leaks=false -for 150s -driver directory -readers 2 -extras -stores 4 -crowd 4 -faults of-sources,of-sources,of-sources,pause-replication,kill-agent,lose-source,lose-node,link-cut,power` |
+| 190003 | `-for 150s -overlap 3 -extras -stores 6 -racks 3 -dirs 2 -crowd 4 -faults usual,of-racks,kill-agent,kill-porters` |
+| 190005 | `-for 150s -overlap 3 -driver directory -readers 2 -extras -stores 6 -racks 3 -dirs 2 -crowd 4 -faults of-sources,of-sources,of-racks,lose-disk,lose-source,lose-both,unmount,split,damaged-cache,damaged-cache` |
+| 190006 | `-leaks=false -for 120s -overlap 3 -extras -stores 4 -dirs 2 -crowd 8 -faults of-workers,damaged-cache,kill-agent,kill-porters,kill-porters,lose-disk,lose-disk` |
+| 190007 | `-leaks=false -for 45s -overlap 3 -crowd 8 -faults damaged-cache,damaged-cache,full-cache` |
+
+### These checks can fail too
+
+Each passing record was forged in 24 to 30 ways, and the judge caught all. Three programs were also spoilt on purpose, and run with seed 190004. The first had the first five bugs.
+
+| The bug | Broke |
+|---|---|
+| `keep` fetches nothing, and says that it has | `kept-stays`, 12 times |
+| A restart forgets a pause | `paused-stays`, 27 times |
+| A layer is saved as zeros | `writes-stay`, 6 times |
+| `--like` gives the head | `one-tree-a-job`, twice |
+| A view of two subtrees shows all | `one-snapshot`, twice |
+| `handover` does nothing | `hands-over` |
+| Blocks that begin alike count as identical | `right-bytes` 227 times, and `verifies` |
+
+These runs didn't check:
+
+- Writable jobs of users other than root, a saved removal, a directory that is used again, and a full layer.
+- Rules in full stores, their quotas, and a rule after most voters are lost, since the recorder then makes it again.
+- That a match of identical files tells no user of another's closed file.
+- The bound of 2 s for a dead reader, ZFS, a second destination, Slurm and upgrades.
+
+## After the manual was rewritten
+
+A tester who wrote none of farsnap repeated the last eight runs with their seeds and options, and compared the new manual with the checks. [Promises](../docs/promises.md#not-checked) now says what nothing checks.
+
+### On starved cores
+
+Three runs at once shared 11 cores with builds and other tests, at load averages of 120 to 145. The program was 89b92264. Five runs didn't pass, but none had a wrong byte or listing.
+
+| Seed | Faults | Checked calls | Calls without a truth | Longest stall | Result |
+|---|---|---|---|---|---|
+| 190001 | 26 | 15,278 | 6,842 | 8 s | Broke `enough-load` |
+| 180010 | 23 | 17,688 | 4,230 | 9 s | Broke `enough-load` |
+| 180012 | 16 | 7,811 | 24 | Over 20 s | **Broke `pinned-stays`**, `jobs-start`, `one-tree-a-job`, `no-stall`, `recovers` and `enough-load` |
+| 190002 | 19 | 18,592 | 0 | 15 s | Passed |
+| 190003 | 36 | 17,452 | 2,544 | 5 s | Broke `enough-load` |
+| 190005 | 19 | 15,880 | 0 | 6 s | Passed |
+| 190006 | 20 | 8,707 | 6,760 | Over 20 s | **Broke `no-stall`** and `enough-load` |
+| 190007 | 13 | 12,174 | 35 | 4 s | Passed |
+
+**The recorder had two bugs.** It read the snapshots' truths one after another, oldest first. Once a read took longer than the interval, it reached each snapshot just as that was deleted. It now begins each at once.
+And where a truth was missing, the judge compared a lookup of a file with the sum of its first chunk. So seeds 190001, 180010, 190003 and 190006 also reported `right-bytes`, 436 times in all.
+The table has the same records judged again. A wrong sum and a wrong lookup that were forged into one are still caught, no limit changed, and a second reader found the change as strict.
+
+**Seed 180012.** A takeover deleted every held snapshot and `source.dir`. Six seconds after the source had recovered, it and all catalog nodes were wiped. The source didn't restore its catalog's copy,
+most likely because that had no snapshot that was still held. Ten live pins were ended, and their jobs got `ESTALE`. Their listings took 2 s for each entry, which is `staleGrace`, and so broke `no-stall` and `recovers`.
+The second tree came from the recorder's `pin --share=false`, which starts an ended name afresh. The first guess, that the pins had lapsed, was wrong. `enough-load` broke because no pool served a byte.
+
+**Seed 190006.** Two listings of 1,290 links took 95 and 99 s, where the others took under 6 s. Their agent was killed twice meanwhile, for 36 s in all. A new agent doesn't know the entries that the kernel has,
+so it asks a catalog node about each in turn. In a lab that was 1,290 calls and 0.5 to 2.3 s, against no call and 0.02 to 0.35 s without a restart. ca881442 took 1.7 to 2.1 s.
+The run's calls must have taken about 45 ms each, which wasn't measured; `pins` then took 1 to 4 s.
+
+### Layers that are used again
+
+`-layers` has an ordinary user's jobs change a directory of theirs, and make the same changes in a plain copy. Each job starts from what the last has saved, on any worker, and a third are killed.
+It is an option of its own, so that the earlier seeds keep their workloads.
+
+Seed 200001 passed, with 11 faults, 4,436 calls and 16 comparisons (`-sparse=false -leaks=false -layers -for 60s -faults kill-agent,kill-porters,link-cut`).
+A program that was spoilt to save no removal broke `writes-stay` twice in six comparisons, with seed 200002.
+
+### On 2cacf2e2
+
+This has [a fix for seed 180012](second-place.md#a-copy-with-no-held-snapshot). The load averages were 116 to 144 again, but only 8 calls lacked a truth. Seeds 190001, 180010 and 190007 didn't run, for lack of time.
+
+| Seed | Faults | Checked calls | Longest stall | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|
+| 180012 | 20 | 12,783 | 9 s | | **Broke `pinned-stays`**, `hydrated-stays`, `browses-offline`, `jobs-start`, `one-tree-a-job` and `true-pins` |
+| 190002 | 21 | 29,486 | 6 s | 30 | Passed |
+| 190003 | 34 | 23,612 | 6 s | 19 | Passed |
+| 190005 | 23 | 21,326 | 6 s | 19 | Passed |
+| 190006 | 20 | 23,822 | 2 s | 24 | Passed, though the cause of its slow listings remains |
+| 200003 | 30 | 23,852 | 3 s | 15 | Passed, with 56 comparisons of layers, and 184 porters killed or stopped |
+
+Seed 200003 had 190003's options with `-layers`, and as faults `usual,of-workers`, then `kill-agent` and `kill-porters` three times each.
+
+**Seed 180012 lost pins again.** Both catalogs were wiped 1.4 s after a takeover's scan began, and seven pins ended, one of them on the head from before the takeover. No byte was wrong, and the second tree came from `pin --share=false` again.
+The scan's snapshot, 28, already had a pin when the catalogs went. So the loss can come after the next offer too, which the fix was meant to rule out. Why is untraced, and the judge doesn't excuse it.

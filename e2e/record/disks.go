@@ -60,7 +60,7 @@ func shutDown(at string) {
 
 // treePower cuts the power of the source and of its btrfs, which loses some last changes and replays others from its log.
 func (f *strike) treePower() {
-	if f.guest != nil {
+	if f.guest != nil || f.readers != nil {
 		return
 	}
 	t, shelf := f.tree, f.path("disks", "shelf")
@@ -153,7 +153,7 @@ func (f *strike) unmount() {
 	if f.driver != "directory" {
 		return
 	}
-	f.take(f.source)
+	f.take(f.sources()...)
 	sh("umount", "-l", f.path("disks", "shown"))
 	if f.rng.IntN(2) == 0 {
 		f.stopAll(kill)
@@ -206,7 +206,7 @@ func (f *strike) flipIn(files []string, bits int) {
 // flipCatalog spoils a few bits of a stopped catalog node or source.
 func (f *strike) flipCatalog() {
 	m := f.anyDisk()
-	if m.store || (m == f.source || f.voterCount == 1) && !f.lock(&f.history) || m != f.source && !f.lock(&f.catalogLoss) {
+	if m.store || (m.verb == "source" || f.voterCount == 1) && !f.lock(&f.history) || m.verb != "source" && !f.lock(&f.catalogLoss) {
 		return
 	}
 	f.take(m)

@@ -175,6 +175,41 @@ var rareForgeries = []struct {
 			e.Number = 0
 		}
 	}},
+	{"pauses", "paused-stays", func(e *event) {
+		if e.Kind == "paused" {
+			e.Generation = 0
+		}
+	}},
+	{"checked layers", "writes-stay", func(e *event) {
+		if e.Kind == "wrote" {
+			e.Err = "undone"
+		}
+	}},
+	{"saved layers", "writes-stay", func(e *event) {
+		if e.Kind == "saved" {
+			e.Sums = nil
+		}
+	}},
+	{"compared layers", "writes-stay", func(e *event) { // A job starts with no files.
+		if e.Kind == "home" && e.Name == "start" {
+			e.Dirs = map[string]map[string]string{"plain": e.Dirs["plain"]}
+		}
+	}},
+	{"views of several subtrees", "one-snapshot", func(e *event) { // A view shows more than was asked for.
+		if e.Subtrees != nil {
+			e.Subtrees = e.Subtrees[:1]
+		}
+	}},
+	{"copied pins", "one-tree-a-job", func(e *event) {
+		if e.Like != "" {
+			e.Like = "x-nameless"
+		}
+	}},
+	{"reads of kept files", "kept-stays", func(e *event) {
+		if e.Kind == "read" && e.Path == twin("c", 0) {
+			e.Err, e.End = "input/output error", e.End+time.Minute.Milliseconds()
+		}
+	}},
 	{"checked warms", "pinned-stays", func(e *event) {
 		if e.Kind == "warm" {
 			e.Err = "some are cold"

@@ -102,6 +102,9 @@ func judgeRecord(record []event) *judge {
 	j.checkLosses()
 	j.checkDeadDisks()
 	j.checkCounters()
+	j.checkPauses()
+	j.checkExtras()
+	j.checkHomes()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)

@@ -19,13 +19,27 @@ func (j *judge) findTruths() {
 		}
 	}
 	for _, e := range j.kinds["list"] {
-		if uuid := j.views[e.View].UUID; e.Path == "." && byUUID[uuid] == nil {
+		if uuid := j.views[e.View].UUID; e.Entries[generationLink] != "" && byUUID[uuid] == nil {
 			byUUID[uuid] = byGeneration[generationOf(e.Entries)]
 		}
 	}
 	for id, v := range j.views {
-		j.truths[id] = byUUID[v.UUID]
+		if j.truths[id] = byUUID[v.UUID]; j.truths[id] != nil && v.Subtrees != nil {
+			j.counts["views of several subtrees"]++
+			j.truths[id] = only(*j.truths[id], v.Subtrees)
+		}
 	}
+}
+
+// only hides all at the top of a snapshot but those directories.
+func only(truth event, subtrees []string) *event {
+	top := map[string]string{}
+	for _, name := range subtrees {
+		top[name] = truth.Dirs["."][name]
+	}
+	truth.Dirs = maps.Clone(truth.Dirs)
+	truth.Dirs["."] = top
+	return &truth
 }
 
 func (j *judge) checkCalls() {
@@ -79,12 +93,15 @@ func without(these, those map[string]string) map[string]string {
 // checkAgreement judges a call whose snapshot went before its truth was read: all answers about it must at least agree.
 func (j *judge) checkAgreement(e event, uuid, path string) {
 	agree := func(check string, at int, answer any) {
-		key, text := fmt.Sprint(uuid, path, " ", at), fmt.Sprint(answer)
+		key, text := fmt.Sprint(check, uuid, path, " ", at), fmt.Sprint(answer)
 		if j.first[key] = cmp.Or(j.first[key], text); j.first[key] != text {
 			j.fail(check, e, "%s has %s, and had %s", path, text, j.first[key])
 		}
 	}
 	if e.Kind == "list" && e.Err == "" {
+		if path == "." && e.Name == "" { // A view of several subtrees shows only those.
+			path += fmt.Sprint(slices.Sorted(slices.Values(j.views[e.View].Subtrees)))
+		}
 		path += "/" + e.Name
 		agree("one-snapshot", 0, e.Entries)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -51,6 +52,9 @@ func (f *strike) backUp(machines []*machine) string {
 // startLost starts machines that have lost their data, and records when each voter has caught up.
 func (f *strike) startLost(machines []*machine) {
 	shown := f.shown.Load()
+	if 2*len(f.those(func(m *machine) bool { return m.voter && slices.Contains(machines, m) })) > f.voterCount {
+		f.lostVoters.Store(true)
+	}
 	f.startAll()
 	f.healed()
 	// The callers' own steps can take a restored head for the present one, and so let the next loss come early.
@@ -148,7 +152,7 @@ func (f *strike) allCatchUp() {
 
 func (f *strike) loseSource() {
 	if f.lock(&f.history) {
-		f.lose(f.source)
+		f.lose(f.taker())
 		f.allCatchUp()
 	}
 }
@@ -179,7 +183,7 @@ func (f *strike) loseBoth() {
 	if f.combined || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
 		return
 	}
-	f.lose(append(f.those(func(m *machine) bool { return m.voter || m.mirror }), f.source)...)
+	f.lose(append(f.those(func(m *machine) bool { return m.voter || m.mirror }), f.taker())...)
 	f.allCatchUp()
 }
 

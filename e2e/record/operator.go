@@ -46,6 +46,9 @@ func (f *strike) retireDead() {
 	for _, m := range dead {
 		args = append(args, m.name)
 	}
+	if len(dead) > 1 {
+		f.lostVoters.Store(true)
+	}
 	f.take(dead...)
 	f.stopAll(kill)
 	for _, m := range dead {
@@ -62,7 +65,7 @@ func (f *strike) retireDead() {
 
 func (f *strike) breakHolds() {
 	f.take(f.source)
-	_ = f.source.ask(time.Minute, 0, nil, "holds", "break", "--all") // There may be none to break.
+	_ = f.taker().ask(time.Minute, 0, nil, "holds", "break", "--all") // There may be none to break.
 }
 
 // retireTwo takes two stores out at once, and adds them again with empty disks.
@@ -87,7 +90,7 @@ func (f *strike) retireTwo() {
 func (f *strike) snapshot() {
 	var applied pinned
 	e := event{Kind: "applied", Who: f.source.name, Start: now(), Generation: f.tree.generation.Load() - 1} // The last may lack its snapshot yet.
-	e = e.ended(f.source.ask(20*time.Second, 0, &applied.Snapshot, "snapshot", "--wait", "--json"))
+	e = e.ended(f.taker().ask(20*time.Second, 0, &applied.Snapshot, "snapshot", "--wait", "--json"))
 	e.Number, e.UUID = applied.Snapshot.Number, applied.Snapshot.UUID
 	for _, s := range f.sites {
 		e.Site = s.name

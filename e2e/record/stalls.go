@@ -19,7 +19,7 @@ type moment struct {
 type trouble struct {
 	machines                 map[string]bool
 	hosts                    map[string]bool // of stores, or their racks
-	voters, stores           int
+	sources, voters, stores  int
 	mostVoters               bool
 	halfOfStores, mostStores bool
 	mostWitnesses            bool // may be among those
@@ -51,6 +51,11 @@ func (j *judge) troubleAt(at moment) trouble {
 		}
 		return hit, all
 	}
+	for _, e := range append([]event{{Who: "source"}}, j.kinds["reader"]...) {
+		if t.machines[e.Who] {
+			t.sources++
+		}
+	}
 	var voters, stores int
 	t.voters, voters = count("voter")
 	t.stores, stores = count("store")
@@ -70,12 +75,9 @@ func (j *judge) regrouping(at moment) bool {
 	return false
 }
 
-// lacksStores reports whether most witnesses may have a fault, or half of the stores have had one since most voters or stores did.
+// lacksStores reports whether half of the stores, or perhaps most witnesses, have had a fault since most voters or stores did.
 func (j *judge) lacksStores(at moment) bool {
-	if j.troubleAt(at).mostWitnesses {
-		return true
-	}
-	for ; j.troubleAt(at).halfOfStores; at.second-- {
+	for still := j.troubleAt(at).mostWitnesses; j.troubleAt(at).halfOfStores || still && j.troubleAt(at).mostWitnesses; at.second-- {
 		if t := j.troubleAt(at); t.mostStores || t.mostVoters {
 			return true
 		}
@@ -89,7 +91,7 @@ func (j *judge) mayWait(kind string, caller event, at moment) bool {
 	if t.machines[caller.Who] || t.mostVoters { // A snapshot need only be on most voters.
 		return true
 	}
-	noSource := t.machines["source"] || t.machines["link"]
+	noSource := t.sources > min(len(j.kinds["reader"]), 1) || t.machines["link"]
 	noBlock := noSource || len(t.hosts) > 1 || t.mostStores ||
 		(t.stores > 0 || j.regrouping(at)) && j.mayHaveLost(at.site, j.heldSince(caller), at.second*1000) // All must say that it is gone.
 	switch kind {
@@ -102,9 +104,9 @@ func (j *judge) mayWait(kind string, caller event, at moment) bool {
 	case "warm":
 		return j.regrouping(at) || noBlock
 	case "verify":
-		return noSource || t.stores > 0 || t.voters > 0 || t.machines[at.site+"-mirror0"]
+		return noSource || t.sources > 0 || t.stores > 0 || t.voters > 0 || t.machines[at.site+"-mirror0"]
 	}
-	return j.regrouping(at) || j.lacksStores(at)
+	return j.regrouping(at) || j.lacksStores(at) || t.mostWitnesses && caller.Lease != "" // Only names need the witnesses.
 }
 
 func (j *judge) checkStall(e event) {

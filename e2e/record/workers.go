@@ -72,24 +72,24 @@ func (f *strike) cachePower() {
 	}
 }
 
-// killRunners kills or stops each runner soon after it appears, for as long as a burst takes to come. It excuses nothing.
-func (f *strike) killRunners() {
-	e, hit := event{Kind: "fault", Site: f.name, Name: f.kind, Who: "runners", Start: now()}, map[int]bool{}
+// killHelpers kills or stops each runner or porter soon after it appears, for as long as a burst takes to come. It excuses nothing.
+func (f *strike) killHelpers(kind string, signals ...syscall.Signal) {
+	e, hit := event{Kind: "fault", Site: f.name, Name: f.kind, Who: kind + "s", Start: now()}, map[int]bool{}
 	for end := time.Now().Add(burstGap); time.Now().Before(end); time.Sleep(upTo(f.rng, 0.2)) {
 		for _, w := range f.workers {
-			for _, pid := range w.runners() {
-				if !hit[pid] && syscall.Kill(pid, pick(f.rng, []syscall.Signal{kill, kill, syscall.SIGSTOP})) == nil {
+			for _, pid := range w.helpers(kind) {
+				if !hit[pid] && syscall.Kill(pid, pick(f.rng, signals)) == nil {
 					hit[pid] = true
 				}
 			}
 		}
 	}
 	f.rec.add(e.ended(nil))
-	f.rec.add(event{Kind: "counter", Name: "runners killed or stopped", Number: int64(len(hit))})
+	f.rec.add(event{Kind: "counter", Name: kind + "s killed or stopped", Number: int64(len(hit))})
 }
 
-// runners returns those among an agent's children. Any of them may end meanwhile.
-func (m *machine) runners() (pids []int) {
+// helpers returns those of one kind among an agent's children. Any of them may end meanwhile.
+func (m *machine) helpers(kind string) (pids []int) {
 	p := m.process.Load()
 	if p == nil {
 		return nil
@@ -99,7 +99,7 @@ func (m *machine) runners() (pids []int) {
 		children, _ := os.ReadFile(thread)
 		for child := range strings.FieldsSeq(string(children)) {
 			command, _ := os.ReadFile("/proc/" + child + "/cmdline")
-			if pid, err := strconv.Atoi(child); err == nil && strings.HasPrefix(string(command), "farsnap-runner") {
+			if pid, err := strconv.Atoi(child); err == nil && strings.HasPrefix(string(command), "farsnap-"+kind) {
 				pids = append(pids, pid)
 			}
 		}

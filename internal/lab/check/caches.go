@@ -57,7 +57,10 @@ func (r *rig) giveCaches() error {
 // damageCache spoils a cache under its running agent, until that has met the damage. Healing erases it, or restarts the agent.
 func (r *rig) damageCache(ctx context.Context, who string) (func() error, error) {
 	failed := func() int64 { return r.counters("farsnap_disk_cache_failed_reads_total", []string{who})[who] }
-	before, heal := failed(), func() error { return r.kill(who) }
+	before, heal := failed(), func() error {
+		r.underWay = append(r.underWay, event{Kind: faultDone, At: time.Now(), What: restartAgent, Who: who})
+		return r.kill(who)
+	}
 	if r.rand.IntN(2) == 0 {
 		heal = func() error { return r.eraseCache(who) }
 	}

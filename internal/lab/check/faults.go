@@ -21,6 +21,7 @@ const (
 	unmount      = "unmount"
 	wipeSite     = "wipe-catalogs"
 	damagedCache = "damaged-cache"
+	restartAgent = "restart-agent" // only as the healing of a damaged cache
 	badParents   = "bad-parents"
 )
 

@@ -235,6 +235,15 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		}},
 		{"a mount fails while its agent is dead", "", func(s *sample) { s.refuse("worker-0") }},
 		{"a mount fails while another agent is dead", "jobs-start", func(s *sample) { s.refuse("worker-1") }},
+		{"a mount fails while its agent is restarted", "", func(s *sample) {
+			s.refuse("worker-1")
+			s.note(event{Kind: faultDone, What: restartAgent, Who: "worker-0", At: second(49), Until: second(52)})
+		}},
+		{"a mount fails beside a damaged cache, before the restart", "jobs-start", func(s *sample) {
+			s.refuse("worker-1")
+			s.note(event{Kind: faultDone, What: damagedCache, Who: "worker-0", At: second(45), Until: second(60)})
+			s.note(event{Kind: faultDone, What: restartAgent, Who: "worker-0", At: second(58), Until: second(60)})
+		}},
 		{"a view times out as it opens", "jobs-start", func(s *sample) { s.refuse("worker-1"); s.views[4].Timeout = time.Second }},
 		{"the library fails to open, without a lab", "jobs-start", func(s *sample) { s.addView(0).Err = "refused" }},
 		{"a mount fails where no lab watches its agent", "", func(s *sample) { v := s.addView(0); v.Mount, v.Err = true, "refused" }},

@@ -226,7 +226,7 @@ func (t *trial) jobsStart() (f findings) {
 			continue
 		}
 		noAgent := v.Mount && slices.ContainsFunc(t.events[faultDone], func(e *event) bool {
-			return (e.What == kill || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
+			return (e.What == kill || e.What == restartAgent || e.What == wipeWorker) && e.Who == path.Dir(v.Client) && e.At.Before(v.Opened) && v.Began.Before(e.Until)
 		})
 		awaitsWord := v.Pin != "" && (strings.Contains(v.Err, pb.NamesUnknown) || strings.Contains(v.Err, pb.IsUnclaimed)) &&
 			slices.ContainsFunc(t.events[faultDone], func(e *event) bool {

@@ -91,6 +91,7 @@ type rig struct {
 
 	overlapping []fault // those that this machine can have beside any other
 
+	underWay   []event         // the faults of this round, which are recorded at its end
 	mayEnd     map[string]bool // processes whose death this round explains
 	unverified string          // a store with flipped bits
 	budgetEnds time.Time

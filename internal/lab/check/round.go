@@ -46,13 +46,15 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 	}
 	r.noteCrashes()
 	r.mayEnd = map[string]bool{}
-	var events []event
+	outer := r.underWay // A fault may have rounds of its own. Theirs mustn't be recorded again, with a later end.
+	r.underWay = nil
 	var heals []func() error
 	defer func() {
-		for _, e := range events {
+		for _, e := range r.underWay {
 			e.Until = time.Now()
 			r.record.note(e)
 		}
+		r.underWay = outer
 	}()
 	for i, f := range faults {
 		who := targets[i]
@@ -68,7 +70,7 @@ func (r *rig) round(ctx context.Context, faults []fault) (err error) {
 			return fmt.Errorf("%s %s: %w", f.name, who, err)
 		} else {
 			r.done[f.name] = true
-			events = append(events, event{Kind: faultDone, At: began, What: f.name, Who: who})
+			r.underWay = append(r.underWay, event{Kind: faultDone, At: began, What: f.name, Who: who})
 		}
 		if heal != nil {
 			heals = append(heals, heal)
