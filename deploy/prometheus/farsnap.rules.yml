@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "A certificate expires in {{ $value | humanizeDuration }}. Run `farsnap cert list`."
 
+      - alert: FarsnapWorkerProblems
+        expr: farsnap_worker_problems > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "`farsnap status` on {{ $labels.instance }} says what is wrong there, and how to mend it."
+
       - alert: FarsnapProblems
         expr: max by (site) (farsnap_site_problems) > 0 or max by (site) (farsnap_source_problems) > 0
         for: 30m

@@ -165,6 +165,18 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a has found damage on its disk. Run `farsnap verify`."}
 
+  - name: a worker's own problem names it
+    interval: 1m
+    input_series:
+      - {series: 'farsnap_worker_problems{instance="w1"}', values: '0x9 1x60'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: FarsnapWorkerProblems}
+      - eval_time: 45m
+        alertname: FarsnapWorkerProblems
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: w1}
+            exp_annotations: {summary: "`farsnap status` on w1 says what is wrong there, and how to mend it."}
+
   - name: a problem that both sites see is one alert
     interval: 1m
     input_series:

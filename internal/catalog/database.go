@@ -67,8 +67,22 @@ func (c *Catalog) upgrade() error {
 	return durable.SyncDirWith(c.fs.OpenDir, c.dir)
 }
 
+// closeToOthers hides the tree from the machine's users, since Pebble leaves its files' modes to the umask.
+func (c *Catalog) closeToOthers() error {
+	info, err := c.fs.Stat(c.dir)
+	if err != nil {
+		return c.fs.MkdirAll(c.dir, 0o700)
+	} else if vfs.Root(c.fs) != vfs.Default || info.Mode()&0o077 == 0 {
+		return nil
+	}
+	if err := os.Chmod(c.dir, 0o700); err != nil { // A full or read-only disk must still serve.
+		slog.Warn("other users of this machine may be able to read the catalog", "error", err)
+	}
+	return nil
+}
+
 func (c *Catalog) openDatabase() (*database, error) {
-	if err := c.upgrade(); err != nil {
+	if err := cmp.Or(c.closeToOthers(), c.upgrade()); err != nil {
 		return nil, err
 	}
 	if err := c.emptyScratch(); err != nil {

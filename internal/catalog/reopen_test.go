@@ -146,3 +146,17 @@ func TestACatalogOpensOnADiskThatItsScratchFilesFilled(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, c.Close())
 }
+
+func TestOnlyItsOwnerMayEnterACatalog(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "catalog")
+	for range 2 { // a new one, and one that an earlier release has left open
+		c, err := catalog.Open(dir, catalog.Options{CacheSize: 1 << 20})
+		require.NoError(t, err)
+		require.NoError(t, c.Close())
+		info, err := os.Stat(dir)
+		require.NoError(t, err)
+		require.EqualValues(t, 0o700, info.Mode().Perm())
+		require.NoError(t, os.Chmod(dir, 0o755))
+	}
+}

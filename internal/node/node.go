@@ -133,7 +133,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		})
 		var r *replica.Replica
 		if agreed == nil {
-			r = replica.NewMirror(cfg, id, server, c, stores)
+			r = replica.NewMirror(cfg, id, server, c, files, stores)
 		} else if r, err = replica.New(cfg, id, server, c, files, agreed, stores); err != nil {
 			return err
 		}

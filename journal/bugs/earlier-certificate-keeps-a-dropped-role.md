@@ -1,11 +1,13 @@
-# An earlier certificate keeps a dropped role
+# An earlier certificate kept a dropped role
 
-Found by the tester of the operator's tools.
+Found by the tester of the operator's tools. Script: `e2e/bugs/operator/earlier-certificate-keeps-a-dropped-role.sh`.
 
-When `init` takes a role from a node, its earlier certificate for the same key stays valid, and nothing says to revoke it. Put back from a backup, it passes `doctor` and lets a plain store retire another. `e2e/bugs/operator/earlier-certificate-keeps-a-dropped-role.sh` shows it.
+A node lost its catalog role. Its earlier certificate, put back from a backup, still retired another store.
 
-**Promise.** A store cannot act for another node (`docs/security.md`).
+**The cause.** `init` only issued a new certificate for the same key.
 
-**Cause.** `certify` in `internal/admin/deploy/write.go` only issues a new certificate. `certificate` in `internal/admin/doctor/doctor.go` looks only for missing roles.
+**The fix.** It also revokes each of that machine's certificates that has a role which it has lost, and reports every machine as changed, since all need the list.
 
-Open.
+**The test.** `TestADroppedRoleRevokesTheCertificatesThatHadIt`.
+
+**The cost.** That machine is cut off from those that have the list until it has its own new files.

@@ -1,11 +1,13 @@
-# A node with an agent counts as several workers
+# A node with an agent counted as many workers
 
-Found by the tester of the operator's tools.
+Found by the tester of the operator's tools. Script: `e2e/bugs/operator/node-with-an-agent-counts-as-many-workers.sh`.
 
-A node with `worker = true` counts as three or more workers in `status` and `workers`, and still as several once its agent has stopped. `e2e/bugs/operator/node-with-an-agent-counts-as-many-workers.sh` shows it.
+`status` and `workers` counted three or more, and some still once the agent had stopped.
 
-**Promise.** The fleet shows each worker's true state, and `workers` lists the connected agents and Go clients (`docs/monitoring.md`).
+**The cause.** Any follower with a worker's certificate counted, and a node's daemon and commands share the agent's.
 
-**Cause.** `workers.add` in `internal/meta/control/workers.go` lists any follower whose certificate has the worker role. The node's daemon and each verb that is run there have the same certificate as its agent.
+**The fix.** A follower with a node's certificate counts only once it has sent a pulse, as agents and Go clients do.
 
-Open.
+**The test.** `TestOnANodeOnlyAFollowerWithAPulseIsAWorker`.
+
+**The cost.** Such an agent shows about 2 s after its start.

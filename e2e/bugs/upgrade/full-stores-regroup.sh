@@ -31,7 +31,8 @@ upgrade() {
 }
 reads() { [ "$(good "$W/$1/$2" "$W/$2" 60)" = 20 ] || bug "the $2 files don't read in the mount $1"; }
 sent() { at source status --json | jq '[.link.classes[].raw_bytes] | add // 0'; }
-cold() { at w1 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
+OLD=$FARSNAP # Only the old agent reaches stores of both releases.
+cold() { FARSNAP=$OLD at w0 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
 
 FARSNAP=$TESTED
 upgrade source source

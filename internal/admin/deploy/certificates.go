@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pki"
@@ -60,6 +61,15 @@ type Certificate struct {
 
 func (c Certificate) path() string { return filepath.Join(c.Dir, machineTLS.Cert) }
 
+// describedRoles returns those of the machine's config. A revoked certificate may still have others.
+func (c Certificate) describedRoles() ([]pki.Role, error) {
+	var described config.Config
+	if err := config.Decode(filepath.Join(c.Dir, configFile), &described); err != nil {
+		return nil, fmt.Errorf("the roles of %q are unknown: %w; run `farsnap init` again", c.Name, err)
+	}
+	return RolesOf(&described), nil
+}
+
 func (d *Deployment) certificate(name string) (c Certificate, err error) {
 	c = Certificate{Name: name, Dir: machineDir(d.dir, name)}
 	if c.cert, err = pki.ReadCertificate(c.path()); err != nil {
@@ -106,7 +116,11 @@ func (d *Deployment) Renew(names ...string) ([]Certificate, error) {
 	}
 	certs = slices.DeleteFunc(certs, isRevoked)
 	for i, c := range certs {
-		if err := d.ca.Certify(c.path(), c.cert.PublicKey, c.Name, c.Roles...); err != nil {
+		roles, err := c.describedRoles()
+		if err != nil {
+			return nil, err
+		}
+		if err := d.ca.Certify(c.path(), c.cert.PublicKey, c.Name, roles...); err != nil {
 			return nil, err
 		}
 		if certs[i], err = d.certificate(c.Name); err != nil {
@@ -124,7 +138,11 @@ func (d *Deployment) Issue(names ...string) ([]Certificate, error) {
 		return nil, err
 	}
 	for _, c := range certs {
-		if err := d.newKey(c.Name, c.Roles); err != nil {
+		roles, err := c.describedRoles()
+		if err != nil {
+			return nil, err
+		}
+		if err := d.newKey(c.Name, roles); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 )
 
 var chosen = strings.Replace(Example, "# look_ahead = true", "look_ahead = true", 1)
+
+var withAStore = chosen + "\n[[node]]\nname = 'extra'\naddress = '10.9.9.9'\nstore = '1 TB'\n"
 
 func describe(t *testing.T, text string) (*Plan, error) {
 	path := filepath.Join(t.TempDir(), "sites.toml")
@@ -225,4 +228,33 @@ func TestFaultyDescriptionsAreExplained(t *testing.T) {
 		_, err := describe(t, strings.ReplaceAll(chosen, c.old, c.new))
 		assert.ErrorContains(t, err, c.want)
 	}
+}
+
+func TestANewKeyHasOnlyTheDescribedRoles(t *testing.T) {
+	dir := t.TempDir()
+	_, err := write(t, dir, withAStore+"catalog = true\n", false)
+	require.NoError(t, err)
+	d, err := Open(dir)
+	require.NoError(t, err)
+	_, err = d.Revoke("extra", false)
+	require.NoError(t, errors.Join(err, d.Close()))
+	_, err = write(t, dir, withAStore, true)
+	require.NoError(t, err)
+	d, err = Open(dir)
+	require.NoError(t, err)
+	defer d.Close()
+	issued, err := d.Issue("extra")
+	require.NoError(t, err)
+	require.Equal(t, []pki.Role{pki.Store}, issued[0].Roles)
+}
+
+func TestADroppedRoleRevokesTheCertificatesThatHadIt(t *testing.T) {
+	dir := t.TempDir()
+	_, err := write(t, dir, withAStore+"catalog = true\n", false)
+	require.NoError(t, err)
+	earlier := identity(t, dir, "extra").Certificate()
+	changes, err := write(t, dir, withAStore, true)
+	require.NoError(t, err)
+	assert.Equal(t, Changed, changes["source"], "every machine needs the list")
+	assert.True(t, identity(t, dir, "extra").Revocations().Has(earlier))
 }

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,6 +54,10 @@ func (p *Plan) Write(dir string, overwrite bool) ([]Written, error) {
 		return nil, err
 	}
 	defer d.Close()
+	before, err := d.ca.Revoked()
+	if err != nil {
+		return nil, err
+	}
 	var all []Written
 	for i, m := range p.machines {
 		w := Written{Name: m.name, Roles: RolesOf(m.config), Dir: machineDir(dir, m.name), Change: changes[i]}
@@ -69,6 +74,15 @@ func (p *Plan) Write(dir string, overwrite bool) ([]Written, error) {
 			w.Change = certified
 		}
 		all = append(all, w)
+	}
+	after, err := d.ca.Revoked()
+	if err != nil {
+		return nil, err
+	}
+	for i := range all {
+		if all[i].Change == Unchanged && !bytes.Equal(after.PEM(), before.PEM()) {
+			all[i].Change = Changed
+		}
 	}
 	certs, err := d.List()
 	for _, c := range certs {
@@ -128,9 +142,24 @@ func (d *Deployment) certify(name string, roles []pki.Role) (Change, error) {
 	case c.Revoked:
 		return Revoked, nil
 	case !slices.Equal(c.Roles, roles):
-		return Changed, d.ca.Certify(c.path(), c.cert.PublicKey, name, roles...)
+		if err := d.ca.Certify(c.path(), c.cert.PublicKey, name, roles...); err != nil {
+			return "", err
+		}
+		return Changed, d.revokeWider(name, roles)
 	}
 	return Unchanged, nil
+}
+
+// revokeWider revokes a machine's certificates that have any other role than those.
+func (d *Deployment) revokeWider(name string, roles []pki.Role) error {
+	issued, err := d.ca.Issued(name)
+	wider := slices.DeleteFunc(issued, func(cert *x509.Certificate) bool {
+		return !slices.ContainsFunc(pki.Roles(cert), func(role pki.Role) bool { return !slices.Contains(roles, role) })
+	})
+	if len(wider) == 0 {
+		return err
+	}
+	return d.ca.Revoke(wider...)
 }
 
 // RolesOf returns the roles that a config's certificate needs, in order of name.

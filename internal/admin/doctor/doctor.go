@@ -128,6 +128,9 @@ func (r *Report) certificate(cfg *config.Config) *wire.Identity {
 	if slices.ContainsFunc(needed, func(role pki.Role) bool { return !pki.HasRole(cert, role) }) {
 		r.add(check, Failure, "copy this machine's own directory from `farsnap init`",
 			"the config needs the roles %v, and the certificate of %q has %v", needed, cert.Subject.CommonName, pki.Roles(cert))
+	} else if slices.ContainsFunc(pki.Roles(cert), func(role pki.Role) bool { return role != pki.Worker && !slices.Contains(needed, role) }) {
+		r.add(check, Warning, "run `farsnap init` again, and copy this machine's directory",
+			"the config needs only the roles %v, and the certificate of %q has %v", needed, cert.Subject.CommonName, pki.Roles(cert))
 	} else if what, remedy := pki.ExpiryProblem(cert); what != "" {
 		r.add(check, Warning, remedy, "%s", what)
 	} else {

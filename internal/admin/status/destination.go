@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -127,12 +128,20 @@ func (r *Report) addMirrors(answers []*pb.CatalogAnswer) {
 		} else if a.Slow {
 			node.State = Slow
 			r.addSlow("mirror", node)
+		} else if runsAsAnother(a.Error, pki.Catalog) {
+			r.problem("upgrade it, or give it its [node.catalog] section back, and restart it; to drop the role, `farsnap retire` the node first",
+				"mirror %q at %s runs, but can't be used: %s", node.Name, node.Address, a.Error)
 		} else {
 			r.problem("start `farsnap node` there, or run `farsnap retire "+node.Name+"`; meanwhile the other catalog nodes serve its listings",
 				"mirror %q at %s doesn't answer: %s", node.Name, node.Address, a.Error)
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
+}
+
+// runsAsAnother reports that a call has failed at a daemon of another release, or at one whose config or certificate lacks the role.
+func runsAsAnother(failure string, role pki.Role) bool {
+	return wire.OtherRelease(failure) || strings.Contains(failure, ", not "+role.DNSName())
 }
 
 func (r *Report) addSlow(kind string, node Node) {
@@ -169,8 +178,8 @@ func (r *Report) addStores(answers []*pb.StoreAnswer, witnesses []string) {
 		} else if a.Slow {
 			node.State = Slow
 			r.addSlow("store", node)
-		} else if wire.OtherRelease(a.Error) {
-			r.problem("upgrade it, or give it its [node.store] section back, and restart it; meanwhile the other stores serve its share",
+		} else if runsAsAnother(a.Error, pki.Store) {
+			r.problem("upgrade it, or give it its [node.store] section back, and restart it; to drop the role, `farsnap retire` the node first; meanwhile the other stores serve its share",
 				"store %q at %s runs, but can't be used: %s", node.Name, node.Address, a.Error)
 		} else {
 			r.problem("start `farsnap node` there, or run `farsnap retire --dead "+node.Name+"`; meanwhile the other stores serve its share",

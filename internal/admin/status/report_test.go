@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
+	"farsnap/internal/rpc/wire/wiretest"
 )
 
 func snapshotAt(number uint64, taken time.Duration) *pb.Snapshot {
@@ -132,4 +135,14 @@ func TestASlowNodeIsNotOneToGiveUp(t *testing.T) {
 		assert.Equal(t, Slow, node.State)
 		assert.NotContains(t, r.Problems[i].Remedy, "retire")
 	}
+}
+
+func TestAStoreWhoseCertificateLacksTheRoleIsNotCalledDown(t *testing.T) {
+	site := wiretest.NewSite(t)
+	address, _ := site.Serve(site.Identity(pki.Catalog).NewServer())
+	err := wire.Ping(t.Context(), site.Dial(address, pki.Worker, pki.Store))
+	require.Error(t, err)
+	r := newReport()
+	r.addStores([]*pb.StoreAnswer{{Member: &pb.Member{}, Error: err.Error()}}, nil)
+	assert.Contains(t, r.Problems[0].Remedy, "section back")
 }

@@ -107,6 +107,34 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 		return err
 	}
 	defer conn.Close()
+	if err := r.addOwn(ctx, conn, report); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	survey, err := pb.NewSurveyorClient(conn).Survey(ctx, &pb.Empty{})
+	if err != nil {
+		return agent.Plain(err)
+	}
+	report.fromSurvey(pb.Redact(survey, r.Reader))
+	return nil
+}
+
+// WorkersProblems counts those of a report that are this worker's own. It asks no other machine.
+func (r *Reporter) WorkersProblems(ctx context.Context) int {
+	conn, err := agent.Destination(r.cfg)
+	if err != nil {
+		return 1
+	}
+	defer conn.Close()
+	report := newReport()
+	if r.addOwn(ctx, conn, report) != nil {
+		return 1
+	}
+	return len(report.Problems)
+}
+
+func (r *Reporter) addOwn(ctx context.Context, conn *agent.Conn, report *Report) error {
 	local, cancel := context.WithTimeout(ctx, localTimeout)
 	defer cancel()
 	own, err := pb.NewAgentClient(conn).Status(local, &pb.Empty{})
@@ -137,12 +165,5 @@ func (r *Reporter) askAgent(ctx context.Context, report *Report) error {
 			report.problem(failed.Remedy, "%s", failed.What)
 		}
 	}
-	ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	survey, err := pb.NewSurveyorClient(conn).Survey(ctx, &pb.Empty{})
-	if err != nil {
-		return agent.Plain(err)
-	}
-	report.fromSurvey(pb.Redact(survey, r.Reader))
 	return nil
 }

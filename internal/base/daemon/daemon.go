@@ -139,6 +139,8 @@ func serveHTTP(ctx context.Context, cfg *config.Config) (stop func(), err error)
 	// Were every store and worker to survey the site all day, that would be a load.
 	if roles := rolesOf(cfg); roles[source] || roles[catalog] {
 		go statusPage.Record(exportSite)
+	} else if roles[worker] {
+		go exportWorker(ctx, reporter)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", statusPage)

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -12,6 +14,7 @@ import (
 
 	"farsnap/internal/admin/status"
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 )
 
 // The roles. A node may have two.
@@ -39,6 +42,7 @@ var owners = []struct {
 	{"farsnap_listing_", []string{catalog}},
 	{"farsnap_site_", []string{catalog}},
 	{"farsnap_store_", []string{store}},
+	{"farsnap_worker_", []string{worker}},
 	{"farsnap_fuse_", []string{worker}},
 	{"farsnap_disk_cache_", []string{worker}},
 	{"farsnap_pool_", []string{worker}},
@@ -48,6 +52,8 @@ var owners = []struct {
 
 var (
 	roleInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "farsnap_role", Help: "1 for each role of this daemon."}, []string{"role"})
+
+	workerProblems = promauto.NewGauge(prometheus.GaugeOpts{Name: "farsnap_worker_problems", Help: "Problems of this worker's own that farsnap status shows there."})
 
 	// These are vectors without labels, so that they are absent until the first survey.
 	siteProblems = siteGauge("problems", "Problems that farsnap status shows at the destination.")
@@ -111,4 +117,10 @@ func exportSite(report *status.Report) {
 	}
 	siteLeader.WithLabelValues().Set(leader)
 	siteProblems.WithLabelValues().Set(float64(len(report.Problems)))
+}
+
+func exportWorker(ctx context.Context, reporter *status.Reporter) {
+	for monitor.Sleep(ctx, 10*time.Second) {
+		workerProblems.Set(float64(reporter.WorkersProblems(ctx)))
+	}
 }

@@ -32,6 +32,12 @@ func (fs *FS) StuckFor() time.Duration {
 	return 0
 }
 
+// Time counts work on the same disk that doesn't go through fs as one operation.
+func (fs *FS) Time(work func()) {
+	defer fs.end(fs.begin())
+	work()
+}
+
 func (fs *FS) begin() *list.Element {
 	now := time.Now()
 	fs.mu.Lock()

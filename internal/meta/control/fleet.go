@@ -31,6 +31,8 @@ type doing struct {
 	*pb.Pulse
 	host  string
 	since []time.Time
+	// A node's daemon and commands have the same certificate as its agent, so there only a pulse shows a worker.
+	unproven bool
 }
 
 func (f fleet) Beat(_ context.Context, pulse *pb.Pulse) (*pb.PulseReply, error) {
@@ -79,7 +81,7 @@ func (f fleet) addUp() *pb.FleetReport {
 	f.mu.Lock()
 	all := make([]doing, 0, len(f.all))
 	for w, d := range f.all {
-		if w.Follower == "" || f.newest[w.Follower] == w {
+		if !d.unproven && (w.Follower == "" || f.newest[w.Follower] == w) {
 			all = append(all, d)
 		}
 	}

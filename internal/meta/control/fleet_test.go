@@ -25,7 +25,7 @@ func crowd(t testing.TB, size int) (f fleet, beat func(worker int) *pb.PulseRepl
 		return reply
 	}
 	for i := range size {
-		leave = append(leave, f.list(&pb.Worker{Host: fmt.Sprint("w", i), Follower: fmt.Sprint(i)}))
+		leave = append(leave, f.list(&pb.Worker{Host: fmt.Sprint("w", i), Follower: fmt.Sprint(i)}, false))
 	}
 	return f, beat, leave
 }
@@ -81,4 +81,13 @@ func TestADeadWorkersPinIsAProblemUntilItEnds(t *testing.T) {
 	})
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Id: dead.Id, Caller: alice}))
 	assert.NotContains(t, problems(), "have left")
+}
+
+func TestOnANodeOnlyAFollowerWithAPulseIsAWorker(t *testing.T) {
+	f, beat, _ := crowd(t, 0)
+	for _, follower := range []string{"0", "the node's daemon"} {
+		f.list(&pb.Worker{Follower: follower}, true)
+	}
+	beat(0)
+	assert.Equal(t, []int64{0, 0, 1}, f.addUp().Workers[:3])
 }

@@ -1,8 +1,11 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
@@ -68,3 +71,15 @@ func (s service) Head(ctx context.Context, request *pb.HeadRequest) (*pb.HeadRep
 		return reply.Head.GetNumber() >= request.AtLeast, nil
 	})
 }
+
+// KeepWays takes the ways to a snapshot's top, if that is the head. See pb.PinReply.
+func (n *Node) KeepWays(ctx context.Context, head tree.Snapshot, ways tree.Ways) error {
+	return n.member.Do(ctx, func(tx *quorum.Tx) error {
+		if encoded := []byte(ways.Encode()); getHead(tx).Same(head) && !bytes.Equal(getWays(tx), encoded) {
+			tx.Put(waysKey, wrapperspb.Bytes(encoded))
+		}
+		return nil
+	})
+}
+
+func getWays(tx *quorum.Tx) []byte { return getIfAny[wrapperspb.BytesValue](tx, waysKey).GetValue() }

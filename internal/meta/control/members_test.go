@@ -314,3 +314,16 @@ func TestRoles(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, getMembers(pki.Store, true))
 	require.Zero(t, getMembers(pki.Catalog, false))
 }
+
+func TestARefusedRetirementOfSeveralNodesRetiresNone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	n.enrol("s1", "127.0.0.1:1")
+	n.enrol("s2", "127.0.0.1:2")
+	operator := c.connect(pki.Catalog)
+	c.eventually(func(t *assert.CollectT) { assert.Len(t, operator.Latest().GetStores(), 2) })
+	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s1", "s2"}, false, hang, nil), "no other store")
+	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s1", "a"}, false, hang, nil), "no majority")
+	require.Len(t, n.enrol("s1", "127.0.0.1:1").Staying(), 2)
+}

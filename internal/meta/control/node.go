@@ -40,6 +40,7 @@ const (
 	votersFromKey = quorum.Quiet + "votersfrom"
 	lossKey       = quorum.Quiet + "loss"
 	lostUntilKey  = quorum.Quiet + "lostuntil"
+	waysKey       = quorum.Quiet + "ways"
 	calledKey     = quorum.Quiet + "called"
 	allStoresKey  = quorum.Quiet + "allstores"
 	custodyKey    = quorum.Quiet + "custody"

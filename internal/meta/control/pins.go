@@ -42,6 +42,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	}
 	var pin *pb.Pin
 	var reshared bool
+	var ways []byte
 	err := s.n.awaitWithin(ctx, s.n.granting, func(tx *quorum.Tx) (_ bool, err error) {
 		if replaced(tx) {
 			return false, errReplaced
@@ -58,6 +59,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 		if pin != nil && err == nil && request.Job != "" {
 			err = tie(tx, request, pin)
 		}
+		ways = getWays(tx)
 		return pin != nil, err
 	})
 	if err != nil {
@@ -78,7 +80,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	} else if reshared {
 		logPin(ctx, "a pin's sharing was changed", pin, request.Owner)
 	}
-	return &pb.PinReply{Pin: pin, Created: created, Source: s.n.source.Load()}, nil
+	return &pb.PinReply{Pin: pin, Created: created, HeadsWays: ways, Source: s.n.source.Load()}, nil
 }
 
 // findPin returns the live pin that a request repeats or joins, or nil if it may

@@ -40,11 +40,17 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool, timeou
 			return err
 		}
 	}
+	if len(names) > 1 {
+		if err := checkTogether(ctx, s, names, dead); err != nil {
+			return err
+		}
+	}
+	retired := make([]string, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	if !dead { // the dead go together, since a majority may need all of them given up
 		group.SetLimit(1)
 	}
-	for _, name := range names {
+	for i, name := range names {
 		group.Go(func() error {
 			for said := ""; ; monitor.Sleep(ctx, time.Second) {
 				limited, cancel := context.WithTimeoutCause(ctx, timeout, errNoAgreement)
@@ -52,6 +58,7 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool, timeou
 				cancel()
 				switch reason := status.Convert(err).Message(); {
 				case err == nil:
+					retired[i] = name
 					return nil
 				case ctx.Err() != nil:
 					return ctx.Err()
@@ -64,7 +71,42 @@ func Retire(ctx context.Context, s *site.Site, names []string, dead bool, timeou
 			}
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if retired = without(retired, func(name string) bool { return name == "" }); err != nil && len(retired) > 0 {
+		return fmt.Errorf("%w; the retirement of %q had already been accepted, and goes on", err, retired)
+	}
+	return err
+}
+
+// checkTogether refuses at once what the catalog nodes, which take one name at a time, would refuse only after the first.
+func checkTogether(ctx context.Context, s *site.Site, names []string, dead bool) error {
+	if !pki.HasRole(s.Identity().Certificate(), pki.Catalog) {
+		return errors.New("only a catalog node's certificate can retire several nodes; run this on one")
+	}
+	if dead {
+		return nil
+	}
+	current := s.Latest()
+	leaves := func(m *pb.Member) bool { return slices.Contains(names, m.Name) }
+	if staying := current.Staying(); len(staying) > 0 && len(slices.DeleteFunc(slices.Clone(staying), leaves)) == 0 {
+		return fmt.Errorf("no other store could take over from %q; add one first", names)
+	}
+	rest := slices.DeleteFunc(slices.Clone(current.Catalogs), leaves)
+	if len(rest) == len(current.Catalogs) {
+		return nil
+	}
+	serving := 0
+	for _, m := range rest {
+		probe, cancel := context.WithTimeout(ctx, probeTimeout)
+		standing, _ := site.Inquire(probe, probeTimeout, pb.NewQuorumClient(s.CatalogNode(m.Address)).Survey)
+		if cancel(); standing.GetPhase() == pb.Standing_PHASE_SERVING && !standing.OutOfTouch {
+			serving++
+		}
+	}
+	if 2*serving <= len(rest) {
+		return fmt.Errorf("without %q only %d of %d catalog nodes would be serving, which is no majority; start or add another first", names, serving, len(rest))
+	}
+	return nil
 }
 
 // awaitKnown returns once the site lists a node, or a store remembers a dead one. Catalog nodes that were

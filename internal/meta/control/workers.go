@@ -41,16 +41,16 @@ func (ws *workers) add(ctx context.Context) (remove func()) {
 	if p, ok := peer.FromContext(ctx); ok {
 		w.Address, _, _ = net.SplitHostPort(p.Addr.String())
 	}
-	return ws.list(w)
+	return ws.list(w, pki.HasRole(wire.Caller(ctx), pki.Catalog, pki.Store))
 }
 
-func (ws *workers) list(w *pb.Worker) (remove func()) {
+func (ws *workers) list(w *pb.Worker, onNode bool) (remove func()) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.all == nil {
 		ws.all, ws.newest = map[*pb.Worker]doing{}, map[string]*pb.Worker{}
 	}
-	ws.all[w], ws.newest[w.Follower] = doing{}, w
+	ws.all[w], ws.newest[w.Follower] = doing{unproven: onNode}, w
 	return func() {
 		ws.mu.Lock()
 		defer ws.mu.Unlock()
@@ -64,7 +64,7 @@ func (s service) Workers(context.Context, *pb.Empty) (*pb.WorkersReply, error) {
 	ws := &s.n.workers
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	return &pb.WorkersReply{Workers: slices.Collect(maps.Keys(ws.all))}, nil
+	return &pb.WorkersReply{Workers: slices.DeleteFunc(slices.Collect(maps.Keys(ws.all)), func(w *pb.Worker) bool { return ws.all[w].unproven })}, nil
 }
 
 // newestOfEach drops connections that a worker has replaced, and that a node has yet to find broken.

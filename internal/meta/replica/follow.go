@@ -175,7 +175,7 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 	r.mu.NotifyLocked()
 	r.mu.Unlock()
 	if fresh {
-		saveTarget(r.cfg.Node.Dir, s.fetch)
+		r.files.Time(func() { saveTarget(r.cfg.Node.Dir, s.fetch) })
 	}
 
 	ctx, cancel := r.until(ctx, lost)
@@ -187,7 +187,7 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 	pulling, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	if s.sender != "" { // The source may be held to any rate.
-		go r.watchSender(pulling, s.sender, giveUp)
+		go r.watchSender(pulling, s, giveUp)
 	}
 	err := pull(pulling, from.bulk(), s.fetch)
 	if err != nil && errors.Is(context.Cause(pulling), errSilent) {
@@ -199,7 +199,7 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 		r.transfers.end(progress, err == nil)
 		switch {
 		case err == nil:
-			r.senderFailures, r.diskFailures = map[string]int{}, 0
+			r.senderFailures, r.diskFailures, r.starvedBy = map[string]int{}, 0, ""
 		case ctx.Err() != nil:
 		case errors.Is(err, errSilent):
 			r.senderFailures[s.sender] += triesInTurn
@@ -214,14 +214,17 @@ func (r *Replica) fetch(ctx context.Context, s step) error {
 
 // watchSender ends a transfer from a neighbour that is up but sends nothing, as when its disk
 // hangs. The time doubles at each of its turns, so that a transfer that is only slow ends too.
-func (r *Replica) watchSender(ctx context.Context, sender string, giveUp context.CancelCauseFunc) {
+func (r *Replica) watchSender(ctx context.Context, s step, giveUp context.CancelCauseFunc) {
 	r.mu.Lock()
-	limit := senderSilence << min(r.senderFailures[sender]/triesInTurn, 6)
+	limit := senderSilence << min(r.senderFailures[s.sender]/triesInTurn, 6)
 	r.mu.Unlock()
-	for monitor.Sleep(ctx, heartbeat) {
-		if r.receiver.Silence() > limit {
+	for got := int64(-1); monitor.Sleep(ctx, heartbeat); {
+		silence, bytes := r.receiver.Silence(), r.receiver.Progress().Bytes
+		if silence > limit {
 			giveUp(errSilent)
 		}
+		r.noteSupply(s, silence, got >= 0 && bytes > got)
+		got = bytes
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -28,16 +29,32 @@ const (
 // canLeadLocked reports whether the node has all that publishing a snapshot takes.
 func (r *Replica) canLeadLocked() bool {
 	live, known := r.liveLocked()
+	live = slices.DeleteFunc(live, func(n holdings) bool { return n.starvedBy == r.cfg.Node.Name })
 	reachesNodes := known && 2*(len(live)+1) > len(r.state.Catalogs) && time.Since(r.askedAt) < neighbourTimeout
 	getsTree := r.stalled == nil && (r.gotStalled || r.leadersStallLocked() == nil)
 	diskWorks := !r.hung && (r.diskFailures < triesInTurn || time.Since(r.diskFailed) > diskDoubt)
 	return r.reachesSource && getsTree && r.reachesStores && reachesNodes && diskWorks
 }
 
+// noteSupply names a sender that has a whole snapshot and answers small calls, but gets none of it through.
+func (r *Replica) noteSupply(s step, silence time.Duration, arriving bool) {
+	r.mu.Update(func() {
+		if n := r.neighbours[s.sender]; silence > hangLimit && n != nil && n.snapshots.Has(s.fetch) {
+			r.starvedBy = s.sender
+		} else if arriving {
+			r.starvedBy = ""
+		}
+	})
+}
+
 // watchDisk looks for a hang under the catalog, its transfers or the control state.
 func (r *Replica) watchDisk(ctx context.Context) {
 	for monitor.Sleep(ctx, heartbeat) {
-		r.noteDisk(max(r.files.StuckFor(), r.control.StuckFor()))
+		stuck := r.files.StuckFor()
+		if r.mirrored == nil {
+			stuck = max(stuck, r.control.StuckFor())
+		}
+		r.noteDisk(stuck)
 	}
 }
 

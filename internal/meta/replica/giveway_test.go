@@ -34,3 +34,20 @@ func TestANodeThatKeepsGivingWayWaitsLongerEachTime(t *testing.T) {
 	assert.Equal(t, longestPatience, p.at(now))
 	assert.Equal(t, giveWayAfter, p.at(now.Add(calm)))
 }
+
+func TestALeaderWhoseSnapshotsReachNobodyGivesWay(t *testing.T) {
+	follower := leader("1", "1", "1 2", "1")
+	fetching := step{fetch: follower.neighbours["b"].snapshots.Newest(), sender: "c"}
+	follower.noteSupply(fetching, time.Minute, false)
+	assert.Empty(t, follower.starvedBy, "the sender waits for the source")
+	fetching.sender = "b"
+	follower.noteSupply(fetching, time.Minute, false)
+	assert.Equal(t, "b", follower.starvedBy)
+
+	r := leader("1", "1", "1", "1")
+	r.leading, r.reachesSource, r.reachesStores, r.askedAt = true, true, true, time.Now().Add(time.Hour)
+	r.neighbours["c"].canLead, r.neighbours["c"].starvedBy = true, r.cfg.Node.Name
+	assert.Empty(t, r.successorsLocked(), "it still feeds a majority")
+	r.neighbours["b"].starvedBy = r.cfg.Node.Name
+	assert.Equal(t, []string{"c"}, r.successorsLocked())
+}

@@ -10,6 +10,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/timedfs"
 	"farsnap/internal/catalog"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/tree"
@@ -24,10 +25,10 @@ import (
 // behind or has dropped too much costs only time, since it then sends readers elsewhere.
 
 // NewMirror is New for a mirror of that site.
-func NewMirror(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, s *site.Site) *Replica {
+func NewMirror(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.Catalog, files *timedfs.FS, s *site.Site) *Replica {
 	r := newReplica(cfg, id, c)
 	r.register(server)
-	r.mirrored = s
+	r.files, r.mirrored = files, s
 	return r
 }
 

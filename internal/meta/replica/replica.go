@@ -48,7 +48,7 @@ type Replica struct {
 	control  *control.Node // nil on a mirror, as stores and source are
 	mirrored *site.Site    // on a mirror only
 	site     *site.Site    // on a voter only
-	files    *timedfs.FS   // the catalog's, on a voter only
+	files    *timedfs.FS   // the catalog's
 	stores   evacuate.Stores
 	auditing sync.Mutex
 	receiver *transfer.Receiver
@@ -85,6 +85,7 @@ type Replica struct {
 	askedSource    tree.Snapshot        // of the last transfer, if that was from the source
 	stalled        []*pb.SegmentRequest // see pb.NodeHoldings
 	gotStalled     bool                 // this node has got what the leader doesn't
+	starvedBy      string               // see pb.NodeHoldings
 	reachesStores  bool
 	askedAt        time.Time // when a neighbour last asked for this node's holdings
 	bareSince      time.Time // since when there is a head, and this node has no tree
@@ -169,12 +170,12 @@ func (r *Replica) register(server *wire.Server) {
 // Run replicates until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
 	if r.mirrored != nil {
-		together(ctx, r.watchSite, r.watchMembers, r.follow, r.reclaim)
+		together(ctx, r.watchSite, r.watchMembers, r.follow, r.reclaim, r.watchDisk)
 		return
 	}
 	defer r.source.close()
 	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
-		func(ctx context.Context) { r.control.Lead(ctx, r.lead) })
+		func(ctx context.Context) { r.control.Lead(ctx, r.lead) }, func(ctx context.Context) { r.control.Lead(ctx, r.tellWays) })
 }
 
 func together(ctx context.Context, tasks ...func(context.Context)) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -37,6 +38,13 @@ func (a *Attr) Ways() Ways {
 		return RootOnly
 	}
 	return DecodeWays([]byte(a.Xattrs[i].Value))
+}
+
+// AsDirectory returns one that a user may search only if they have one of the ways.
+func (ways Ways) AsDirectory() *Entry {
+	above := &Entry{Attr: Attr{Mode: syscall.S_IFDIR | 0o111}}
+	above.SetWays(ways)
+	return above
 }
 
 // DecodeWays is the reverse of Encode. What it can't read admits only root.

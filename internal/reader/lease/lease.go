@@ -181,6 +181,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	}
 	l := m.begin(reply.Pin, r.Name == "")
 	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
+	l.ways = tree.DecodeWays(reply.HeadsWays)
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && like == "" && number < floor {
 		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
@@ -312,6 +313,7 @@ type Lease struct {
 	made    bool // Acquire made the pin
 	ends    bool // the pin ends with the lease
 	behind  string
+	ways    tree.Ways
 	live    context.Context
 	end     context.CancelFunc
 	asked   atomic.Pointer[time.Time] // by Over
@@ -319,6 +321,9 @@ type Lease struct {
 
 // Pin returns the pin, which the caller must not change.
 func (l *Lease) Pin() *pb.Pin { return l.pin }
+
+// HeadsWays returns the ways to the head's top when the lease was acquired, or nil.
+func (l *Lease) HeadsWays() tree.Ways { return l.ways }
 
 // Made reports whether the pin is new, and wasn't joined.
 func (l *Lease) Made() bool { return l.made }

@@ -17,7 +17,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -164,10 +163,8 @@ func (h *Host) Enter(ctx context.Context, l Lease, options Options, pass func(pa
 func (v *View) descend(ctx context.Context, pass func(string, *tree.Entry) error) (tree.Entry, error) {
 	dir, err := v.lookupRemote(ctx, 0, "")
 	if ways := dir.Ways(); ways != nil {
-		above := tree.Entry{Attr: tree.Attr{Mode: syscall.S_IFDIR | 0o111}}
-		above.SetWays(ways)
 		dir.SetWays(nil)
-		err = pass("", &above)
+		err = pass("", ways.AsDirectory())
 	}
 	switch {
 	case err != nil || len(v.pin.Subtree) == 0:

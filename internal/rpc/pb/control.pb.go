@@ -795,6 +795,7 @@ type PinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pin           *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	Created       bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	HeadsWays     []byte                 `protobuf:"bytes,3,opt,name=heads_ways,json=headsWays,proto3" json:"heads_ways,omitempty"` // the tree.Ways to the head's top, which guard a new view of any pin
 	Source        *SourceNews            `protobuf:"bytes,50,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -842,6 +843,13 @@ func (x *PinReply) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *PinReply) GetHeadsWays() []byte {
+	if x != nil {
+		return x.HeadsWays
+	}
+	return nil
 }
 
 func (x *PinReply) GetSource() *SourceNews {
@@ -2789,10 +2797,12 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\tNameState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
-	"\achanged\x18\x03 \x01(\x03R\achanged\"w\n" +
+	"\achanged\x18\x03 \x01(\x03R\achanged\"\x96\x01\n" +
 	"\bPinReply\x12!\n" +
 	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v3.PinR\x03pin\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\x12.\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
+	"\n" +
+	"heads_ways\x18\x03 \x01(\fR\theadsWays\x12.\n" +
 	"\x06source\x182 \x01(\v2\x16.farsnap.v3.SourceNewsR\x06source\"\x97\x01\n" +
 	"\n" +
 	"SourceNews\x12,\n" +

@@ -77,7 +77,8 @@ type NodeHoldings struct {
 	Restoring bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
 	// The leader's only: what it has long asked the source for in vain. Meanwhile, only a node that gets these can lead.
 	Stalled       []*SegmentRequest `protobuf:"bytes,9,rep,name=stalled,proto3" json:"stalled,omitempty"`
-	Hung          bool              `protobuf:"varint,12,opt,name=hung,proto3" json:"hung,omitempty"` // its disk hangs, so only `problems` counts
+	Hung          bool              `protobuf:"varint,12,opt,name=hung,proto3" json:"hung,omitempty"`                           // its disk hangs, so only `problems` counts
+	StarvedBy     string            `protobuf:"bytes,13,opt,name=starved_by,json=starvedBy,proto3" json:"starved_by,omitempty"` // a node that has the snapshot which this one asks it for, and from which nothing arrives
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +181,13 @@ func (x *NodeHoldings) GetHung() bool {
 		return x.Hung
 	}
 	return false
+}
+
+func (x *NodeHoldings) GetStarvedBy() string {
+	if x != nil {
+		return x.StarvedBy
+	}
+	return ""
 }
 
 type ReplicaReport struct {
@@ -559,7 +567,7 @@ const file_farsnap_v3_replica_proto_rawDesc = "" +
 	"\x18farsnap/v3/replica.proto\x12\n" +
 	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x17farsnap/v3/source.proto\x1a\x19farsnap/v3/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
-	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xb0\x03\n" +
+	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xcf\x03\n" +
 	"\fNodeHoldings\x122\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v3.SnapshotR\tsnapshots\x12,\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x06wanted\x122\n" +
@@ -570,7 +578,9 @@ const file_farsnap_v3_replica_proto_rawDesc = "" +
 	"\bcan_lead\x18\a \x01(\bR\acanLead\x12\x1c\n" +
 	"\trestoring\x18\b \x01(\bR\trestoring\x124\n" +
 	"\astalled\x18\t \x03(\v2\x1a.farsnap.v3.SegmentRequestR\astalled\x12\x12\n" +
-	"\x04hung\x18\f \x01(\bR\x04hungJ\x04\b\n" +
+	"\x04hung\x18\f \x01(\bR\x04hung\x12\x1d\n" +
+	"\n" +
+	"starved_by\x18\r \x01(\tR\tstarvedByJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xf9\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +

@@ -31,6 +31,8 @@ func TestADirectoryAboveTheSourceGuardsViews(t *testing.T) {
 	cat := func(uid uint32, path string) *exec.Cmd { return as(uid, exec.Command("cat", path)) }
 	assert.Equal(t, "secret", ok(t, cat(alice, r.mount(t, root)+"/sub/notes")))
 
+	ok(t, r.farsnap(root, "pin", "before", "--share"))
+
 	// Nothing in the tree changes.
 	setACL(t, fs.Mount, 8, staff, 1, 0)
 	r.Run(lab.Source, "snapshot", "--wait")
@@ -47,6 +49,8 @@ func TestADirectoryAboveTheSourceGuardsViews(t *testing.T) {
 		refused(t, r.farsnap(alice, verb...), "above the tree's top")
 	}
 	assert.Equal(t, "secret", ok(t, r.farsnap(bob, "run", "--at", at, "--", "cat", at+"/sub/notes")))
+	refused(t, r.farsnap(alice, "run", "--at", at, "--pin", "@root/before", "--", "true"), "above the tree's top")
+	refused(t, cat(alice, r.mount(t, root, "--pin=before")+"/sub/notes"), "Permission denied")
 	r.Run(lab.Source, "verify", "--listing")
 
 	// The top's attributes are still the source's own.

@@ -22,7 +22,7 @@ func userOf(caller *local.Caller) access.User { return access.User{UID: caller.U
 // enter opens a view if the caller may pass the directories above its top, which the kernel never sees.
 func (p *pinner) enter(ctx context.Context, caller *local.Caller, l *lease.Lease, options view.Options) (o opened, err error) {
 	o.lease, options.User = l, caller.UID
-	o.view, err = p.host.Enter(ctx, l, options, func(path string, dir *tree.Entry) error {
+	pass := func(path string, dir *tree.Entry) error {
 		which := "a directory"
 		switch {
 		case userOf(caller).May(&dir.Attr, access.Search):
@@ -37,7 +37,13 @@ func (p *pinner) enter(ctx context.Context, caller *local.Caller, l *lease.Lease
 			which = strconv.Quote(path)
 		}
 		return lease.Closed{Err: fmt.Errorf("permission denied: you may not enter %s above the subtree; ask its owner at the source", which)}
-	})
+	}
+	if ways := l.HeadsWays(); ways != nil { // An old pin opens no tree that is closed now.
+		if err := pass("", ways.AsDirectory()); err != nil {
+			return o, err
+		}
+	}
+	o.view, err = p.host.Enter(ctx, l, options, pass)
 	return o, err
 }
 
