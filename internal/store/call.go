@@ -187,7 +187,7 @@ func (c *call) note(id block.ID, use disk.Use) (_ disk.Use, changed bool) {
 		c.out.Fields().Marked = true
 	}
 	if c.shared && !use.Shared {
-		return c.s.disk.Note(id, disk.Several), true
+		return c.s.noteUse(id, disk.Several), true
 	}
 	if use.Shared || use.Job == c.jobHash || c.jobHash == 0 {
 		return use, false

@@ -72,7 +72,7 @@ func (v service) Digests(_ context.Context, request *pb.DigestsRequest) (*pb.Dig
 
 // digests returns those of all the parts, end to end.
 func (p *peer) digests(ctx context.Context, cuts []cut) (digests []disk.Digest, _ error) {
-	ctx, done := p.whileUp(ctx)
+	ctx, done := p.whileAnswering(ctx)
 	defer done()
 	request, parts := &pb.DigestsRequest{Store: p.name}, 0
 	for _, c := range cuts {

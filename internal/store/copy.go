@@ -62,7 +62,7 @@ func (p *peer) lacks(ctx context.Context, ids []block.ID, checked bool) ([]block
 
 // look is lacks, but sets apart those that may be on a disk which the store can't read just now.
 func (p *peer) look(ctx context.Context, ids []block.ID, request *pb.BlockRequest) (missing, unsure []block.ID, err error) {
-	ctx, cancel := p.whileUp(ctx)
+	ctx, cancel := p.whileAnswering(ctx)
 	defer cancel()
 	request.Ids, request.HydratedOnly, request.Store = block.PackIDs(ids), true, p.name
 	stream, err := p.client.Hydrate(ctx, request)
@@ -78,22 +78,29 @@ func (p *peer) look(ctx context.Context, ids []block.ID, request *pb.BlockReques
 	return missing, unsure, err
 }
 
-func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) (err error) {
-	ctx, cancel := p.whileUp(ctx)
-	defer cancel()
+// give leaves out the blocks that have gone, or can't be read just now.
+func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) error {
+	_, err := s.giveReadable(ctx, p, lacking, r, terms)
+	return err
+}
+
+// giveReadable is give, and returns the blocks that it has left out though they may be here.
+func (s *Store) giveReadable(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) (unread []block.ID, err error) {
 	for len(lacking) > 0 && err == nil {
 		started := time.Now()
-		lacking, err = s.giveSome(ctx, p, lacking, terms())
+		lacking, err = s.giveSome(ctx, p, lacking, terms(), &unread)
 		if s.reading.Load() > 0 {
 			monitor.Sleep(ctx, r.after(time.Since(started)))
 		}
 	}
-	return err
+	return unread, err
 }
 
 // giveSome makes one put, and returns the blocks that are left. If this store begins to retire meanwhile,
 // that is all of them: the put may be waiting for a busy disk's spare time, and the next one won't.
-func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *pb.StoreFrames) (left []block.ID, err error) {
+func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *pb.StoreFrames, unread *[]block.ID) (left []block.ID, err error) {
+	ctx, done := p.whileAnswering(ctx)
+	defer done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if request.Retiring = s.staying.Err() != nil; !request.Retiring {
@@ -102,8 +109,13 @@ func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *
 	var frames mem.BufferSlice
 	left = ids
 	for size := 0; len(left) > 0 && size < putBytes; left = left[1:] {
+		// This comes first, or a wrong frame could be read just before the recheck replaces it.
+		request.Unchecked = request.Unchecked || !request.Fresh && s.recheck.doubts(left[:1])
 		frame, use := s.peek(left[0])
 		if frame == nil {
+			if !s.disk.Lacks(left[0]) {
+				*unread = append(*unread, left[0])
+			}
 			continue
 		}
 		request.Jobs, request.Shared = append(request.Jobs, use.Job), append(request.Shared, use.Shared)

@@ -193,6 +193,7 @@ func TestBothCopiesKnowTheirReaders(t *testing.T) {
 	}
 	r.read("a", ids)
 	awaitUse(false)
+	defer r.nodes[1].disk.PauseTidying()() // That would trade the flag for a place in the protected pool.
 	r.nodes[1].disk.Remove(r.ordered(slices.Clone(ids), r.nodes[0]))
 	r.read("b", ids)
 	awaitUse(true)

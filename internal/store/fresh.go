@@ -119,7 +119,7 @@ func (s *Store) copyFresh(ctx context.Context) {
 		var offers sync.WaitGroup
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			offers.Go(func() {
-				if err := s.give(ctx, p, share, noRest, s.freshTerms(ctx, r)); err != nil && status.Code(err) != codes.ResourceExhausted {
+				if err := s.give(ctx, p, share, noRest, s.copyTerms(ctx, r, true)); err != nil && status.Code(err) != codes.ResourceExhausted {
 					p.owed.Store(true)
 				}
 			})
@@ -131,7 +131,9 @@ func (s *Store) copyFresh(ctx context.Context) {
 	}
 }
 
-// freshTerms have a full store evict, but not in an outage, when what it evicts can't be fetched again.
-func (s *Store) freshTerms(ctx context.Context, r *roster) func() *pb.StoreFrames {
-	return func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring} }
+// copyTerms have a full store evict, but not in an outage, when what it evicts can't be fetched again.
+func (s *Store) copyTerms(ctx context.Context, r *roster, fresh bool) func() *pb.StoreFrames {
+	return func() *pb.StoreFrames {
+		return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring, Fresh: fresh}
+	}
 }

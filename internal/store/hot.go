@@ -56,6 +56,8 @@ func (h *hotCache) peek(id block.ID) *hotEntry {
 
 func (h *hotCache) forget(id block.ID) { h.entries.Delete(id) }
 
+func (h *hotCache) forgetAll() { h.entries.Clear() }
+
 func (h *hotCache) add(frame block.Frame, use disk.Use) *hotEntry {
 	e := &hotEntry{frame: frame, buffer: mem.SliceBuffer(frame)}
 	e.setUse(use)

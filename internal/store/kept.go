@@ -68,7 +68,11 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ho
 		if errors.Is(err, errUnheard) {
 			return send(&pb.Reply{Rest: &pb.BlockReply{Failed: block.PackIDs(ids)}})
 		} else if err == nil {
+			sought := len(ids)
 			ids, err = s.label(claim, slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(lacking, id) }), terms)
+			if err == nil && len(ids) == sought { // A disk that takes writes and fails reads would be given them for ever.
+				err = s.disk.Stats().ReadFailure
+			}
 		} else if !repair && s.disk.WriteFailure() != nil && s.disk.ShareSpent() {
 			return disk.ErrKeptShare // Or the move would wait for this store, and keep the room that it lacks.
 		}
@@ -90,7 +94,7 @@ func (s *Store) copyFrom(ctx context.Context, holder string, ids []block.ID, sen
 	return receive(stream, func(reply *pb.BlockReply) error {
 		silence.Stop()
 		defer silence.Reset(peerTimeout)
-		return cmp.Or(service{s: s}.put(&pb.StoreFrames{Frames: reply.Frames}, disk.Bulk), send(&pb.Reply{}))
+		return cmp.Or(service{s: s}.put(&pb.StoreFrames{Frames: reply.Frames, Unchecked: reply.Unchecked}, disk.Bulk), send(&pb.Reply{}))
 	})
 }
 
@@ -321,7 +325,8 @@ const (
 func (set pinSet) need(claim disk.Claim) need {
 	move, verdict := claim.Move(), unneeded
 	for _, id := range claim.Pins() {
-		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) || set.inherited[id] {
+		// An heir relies on no move that its model has abandoned, unless a restore has made that forget its earlier ones.
+		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) || set.inherited[id] && pin.GetAbandoned().GetAfter() == 0 {
 			return needed
 		} else if pin == nil && !set.complete {
 			verdict = unknown
@@ -366,11 +371,16 @@ func pinSetOf(reply *pb.PinsReply) pinSet {
 // after a start, when the disk may be another or an older one, after other damage, and daily.
 func (s *Store) scrubKept(ctx context.Context) {
 	for last := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
-		if s.scrubbed.Load() != s.disk.Stats().Doubts || time.Since(last) > s.timing.scrub {
-			s.disk.DropTwins(ctx)
-			_ = s.verify(ctx, s.disk.WalkKept, nil, func(*pb.StoreAudit) error { return nil })
-			s.scrubbed.Store(s.disk.Stats().Doubts)
+		if s.scrubbed.Load() == s.disk.Stats().Doubts && time.Since(last) <= s.timing.scrub {
+			continue
+		}
+		doubts := s.disk.Stats().Doubts // What comes up during the pass may be behind it.
+		s.disk.DropTwins(ctx)
+		if s.verify(ctx, s.disk.WalkKept, nil, func(*pb.StoreAudit) error { return nil }) == nil {
+			s.scrubbed.Store(doubts)
 			last = time.Now()
+		} else {
+			monitor.Sleep(ctx, s.timing.keptLost)
 		}
 	}
 }

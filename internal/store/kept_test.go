@@ -260,3 +260,11 @@ func TestBlocksOnAStoreThatIsDownAreNotReportedLost(t *testing.T) {
 	r.awaitTwoCopies(ids)
 	r.read("job", ids)
 }
+
+func TestAnHeirKeepsNoMoveThatItsModelHasAbandoned(t *testing.T) {
+	set := pinSetOf(&pb.PinsReply{Inherited: []string{"model"}, Pins: []*pb.Pin{{Id: "model", Abandoned: &pb.Moves{After: 5, Last: 9}}}})
+	assert.Equal(t, needed, set.need("model\nmove:4"))
+	assert.Equal(t, unneeded, set.need("model\nmove:7"))
+	set.byID["model"].Abandoned.After = 0
+	assert.Equal(t, needed, set.need("model\nmove:4"))
+}

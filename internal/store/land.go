@@ -22,7 +22,13 @@ func (f *flight) priorityLocked() disk.Priority {
 // land writes a flight's frame, has one from the source copied, and then answers the waiters. It keeps the frame.
 // One from another store is hydrated already, so a full disk only passes it on.
 func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
+	s.landThen(f, frame, fromSource, func() {})
+}
+
+// landThen calls settled once the frame is on the disk, or never will be.
+func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled func()) {
 	if !f.decided.CompareAndSwap(false, true) {
+		settled()
 		return
 	}
 	s.flights.mu.Lock()
@@ -35,6 +41,7 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 	}
 	backlog(len(frame))
 	written := func(err error) {
+		defer settled()
 		backlog(-len(frame))
 		if err != nil {
 			s.end(f, nil, false, err)
@@ -53,5 +60,6 @@ func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
 	} else if !s.disk.PutIfRoom(frame, f.first.jobHash, priority, written) {
 		backlog(-len(frame))
 		s.end(f, frame, false, nil)
+		settled()
 	}
 }

@@ -65,6 +65,11 @@ func (l *layout) copiesOf(g place.Group) (peers []*peer) {
 	return peers
 }
 
+// elsewhere reports whether all copies of a group's hydrated blocks belong on other stores.
+func (l *layout) elsewhere(g place.Group) bool {
+	return len(l.copiesOf(g)) >= int(max(l.site.GetCopies(), 1))
+}
+
 // placement changes whenever some block's holders do.
 func (l *layout) placement() string {
 	description := fmt.Append(nil, l.site.GetCopies(), l.retiring)

@@ -23,13 +23,14 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/store/disk"
 )
 
 // Earlier releases could store wrong bytes under a right checksum, for nodatacow files and for
 // images. So a store that has blocks, and no record of a recheck, compares each with the source, as
 // `verify --contents` does. Only hashes cross the link, and the blocks that differ.
 //
-// Meanwhile a wrong block may be copied to a store that has passed it already, or to a new one.
+// Release ca881442 may have copied a wrong block to a store that had passed it already, or to a new one.
 // So a store that replaces any has all the others recheck that stretch of ids.
 const (
 	recheckFile   = "recheck.json"
@@ -80,12 +81,18 @@ type recheck struct {
 	saving   sync.Mutex
 	state    atomic.Pointer[recheckState]
 	replaced atomic.Int64 // the Unix time at which it last found a wrong block
+
+	taken    taken
+	allSaved atomic.Bool // the file says that all blocks are due, for the sake of those taken
 }
+
+func (r *recheck) done() bool { return !r.taken.some.Load() && r.state.Load().done() }
 
 // loadRecheck changes nothing. A damaged file counts as absent.
 func loadRecheck(node *config.Node) (r *recheck, found bool, err error) {
 	r = &recheck{path: filepath.Join(node.Dir, recheckFile)}
 	r.state.Store(&recheckState{})
+	r.taken.settled = map[block.ID]*atomic.Bool{}
 	err = durable.Load(r.path, recheckFormat, r.state.Load())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
 		return r, false, nil
@@ -96,8 +103,13 @@ func loadRecheck(node *config.Node) (r *recheck, found bool, err error) {
 // RecheckIsDue reports whether a node's store has yet to end its recheck. It changes nothing.
 func RecheckIsDue(node *config.Node) bool {
 	r, found, _ := loadRecheck(node) // Opening the store reports an error.
-	_, err := os.Stat(diskDir(node))
-	return err == nil && (!found || !r.state.Load().done())
+	if found || node.Store == nil {
+		return node.Store != nil && !r.done()
+	}
+	return slices.ContainsFunc(append([]string{node.Dir}, node.Store.Dirs...), func(dir string) bool {
+		_, err := os.Stat(filepath.Join(dir, disk.Subdir))
+		return err == nil
+	})
 }
 
 // update takes effect even if it can't be saved. A restart then only repeats some work.
@@ -107,7 +119,13 @@ func (r *recheck) update(change func(*recheckState)) error {
 	state := *r.state.Load()
 	change(&state)
 	r.state.Store(&state)
-	return durable.Save(r.path, recheckFormat, state)
+	r.allSaved.Store(false) // First, so that a block which is taken from now on waits for the next save.
+	saved, some := state, r.taken.some.Load()
+	if some {
+		saved.Due = allBlocks
+	}
+	defer r.allSaved.Store(some)
+	return durable.Save(r.path, recheckFormat, saved)
 }
 
 // openRecheck comes before the store takes any block, so that those it has are an earlier release's.
@@ -129,7 +147,7 @@ func (s *Store) openRecheck(node *config.Node) (err error) {
 func (s *Store) recheckBlocks(ctx context.Context) {
 	const task, remedy = "recheck the blocks that an earlier release stored", "mend that; the store keeps trying, and goes on where it was"
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
-		if s.recheck.state.Load().done() {
+		if s.recheck.done() {
 			continue
 		}
 		began := time.Now()
@@ -146,7 +164,7 @@ func (s *Store) recheckBlocks(ctx context.Context) {
 	}
 }
 
-var errUnchecked = errors.New("the source can't read some of them just now")
+var errUnchecked = errors.New("the source or this store can't read some of them just now")
 
 func (s *Store) recheckPass(ctx context.Context) error {
 	r := s.recheck
@@ -156,7 +174,7 @@ func (s *Store) recheckPass(ctx context.Context) error {
 		}
 	})
 	left := r.state.Load().Left
-	if left.empty() {
+	if left.empty() && !r.taken.some.Load() {
 		return nil
 	}
 	conn, err := s.id.Dial(s.finder.Machines().Taker, pki.Source)
@@ -169,44 +187,66 @@ func (s *Store) recheckPass(ctx context.Context) error {
 	if err := s.recheckPage(ctx, source, nil, audit); err != nil {
 		return err
 	}
-	err = s.disk.Walk(func(ids []block.ID) error {
-		if ids = slices.DeleteFunc(ids, func(id block.ID) bool { return !left.has(id) }); len(ids) == 0 {
-			return ctx.Err()
-		}
-		return s.recheckPage(ctx, source, ids, audit)
-	})
+	if err = s.recheckTaken(ctx, source, audit); err == nil && !left.empty() {
+		err = s.recheckStretch(ctx, source, left, audit)
+	}
 	if err != nil {
 		return err
 	}
-	slog.Info("rechecked the blocks that an earlier release stored", "blocks", audit.Blocks, "replaced", audit.RepairedBlocks,
-		"no_longer_at_the_source", audit.NotHeldBlocks, "to_try_again", audit.UnreadableBlocks)
 	if audit.UnreadableBlocks > 0 {
 		err = errUnchecked
 	}
 	return errors.Join(err, r.update(func(state *recheckState) { state.Left = stretch{} }))
 }
 
+// recheckStretch waits while a disk is out of use, since its progress stands for all of them.
+func (s *Store) recheckStretch(ctx context.Context, source pb.ComparerClient, left stretch, audit *pb.StoreAudit) error {
+	changes := s.disk.Stats().Changes
+	if err := s.disk.Unseen(); err != nil {
+		return err
+	}
+	err := s.disk.Walk(func(ids []block.ID) error {
+		if ids = slices.DeleteFunc(ids, func(id block.ID) bool { return !left.has(id) }); len(ids) == 0 {
+			return ctx.Err()
+		} else if err := s.recheckPage(ctx, source, ids, audit); err != nil {
+			return err
+		} else if s.disk.Stats().Changes != changes {
+			return disk.ErrUnseen
+		}
+		_ = s.recheck.update(func(state *recheckState) { state.Left.First = ids[len(ids)-1].Append(nil) })
+		return s.recheckTaken(ctx, source, audit)
+	})
+	if err == nil {
+		slog.Info("rechecked the blocks that an earlier release stored", "blocks", audit.Blocks, "replaced", audit.RepairedBlocks,
+			"no_longer_at_the_source", audit.NotHeldBlocks, "to_try_again", audit.UnreadableBlocks)
+	}
+	return err
+}
+
 // recheckPage leaves damaged frames to the usual repairs, since the disk has dropped them.
+// Those that it can't read or replace are due again.
 func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids []block.ID, audit *pb.StoreAudit) error {
 	ctx, cancel := context.WithTimeout(ctx, recheckPatience)
 	defer cancel()
-	differing, unreadable := audit.DifferingBlocks, audit.UnreadableBlocks
-	_, sums := s.check(ids, audit, true)
+	differing, repaired, unreadable := audit.DifferingBlocks, audit.RepairedBlocks, audit.UnreadableBlocks
+	bad, sums := s.check(ids, audit, true)
 	err := s.compare(ctx, source, sums, audit)
-	if len(ids) == 0 {
+	differing, repaired = audit.DifferingBlocks-differing, audit.RepairedBlocks-repaired
+	audit.UnreadableBlocks += int64(len(slices.DeleteFunc(bad, s.disk.Lacks))) + differing - repaired
+	if differing == 0 && audit.UnreadableBlocks == unreadable {
 		return err
 	}
-	page := stretch{ids[0].Append(nil), ids[len(ids)-1].Append(nil)}
+	var page stretch
+	for _, id := range ids {
+		page.add(stretch{id.Append(nil), id.Append(nil)})
+	}
 	_ = s.recheck.update(func(state *recheckState) {
-		if audit.DifferingBlocks > differing {
+		if differing > 0 {
 			state.Tell.add(page)
 			s.recheck.replaced.Store(time.Now().Unix())
 		}
 		if audit.UnreadableBlocks > unreadable {
 			state.Due.add(page)
-		}
-		if err == nil {
-			state.Left.First = page.Last
 		}
 	})
 	return err
@@ -241,7 +281,7 @@ func (v service) Recheck(_ context.Context, request *pb.RecheckRequest) (*pb.Emp
 
 // report adds the recheck's state.
 func (r *recheck) report(to *pb.StoreReport) {
-	to.Rechecking = !r.state.Load().done()
+	to.Rechecking = !r.done()
 	if time.Since(time.Unix(r.replaced.Load(), 0)) < replacedShown {
 		to.Problems = append(to.Problems, &pb.Problem{
 			What:   fmt.Sprintf("store %q has replaced wrong blocks that an earlier release stored, and that jobs may have read", to.Name),

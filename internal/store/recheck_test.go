@@ -2,8 +2,11 @@ package store
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -68,4 +71,74 @@ func TestFrozenRecheck(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, found)
 	require.Equal(t, &recheckState{Left: allBlocks, Due: allBlocks, Tell: allBlocks}, r.state.Load())
+}
+
+func (r *rig) awaitRightBytes(ids []block.ID) {
+	r.Helper()
+	r.eventually("the rechecks to end", func() bool {
+		return !slices.ContainsFunc(r.live(), func(n *node) bool { return n.Report().Rechecking || RecheckIsDue(n.cfg.Node) })
+	})
+	r.wan.Cut()
+	r.read("job", ids)
+}
+
+// plantWrong leaves the store stopped, and as an earlier release would have.
+func (n *node) plantWrong(ids []block.ID) {
+	for _, id := range ids {
+		require.NoError(n.r, n.disk.Replace(block.Seal(nil, id, noise()[:id.Len()], block.Plain)))
+	}
+	n.kill()
+	require.NoError(n.r, os.Remove(n.recheck.path))
+}
+
+func TestNoBlockEscapesItsRecheckByMoving(t *testing.T) {
+	t.Parallel()
+	for name, move := range map[string]func(old, heir *node, ids []block.ID){
+		"to its group": func(old, _ *node, _ []block.ID) {
+			require.NoError(old.r, os.Remove(filepath.Join(diskDir(old.cfg.Node), "grouped")))
+			old.start()
+			old.r.eventually("the move", old.disk.Grouped)
+		},
+		"in a retirement":  func(old, _ *node, _ []block.ID) { old.start(); old.retire() },
+		"before a restart": func(old, heir *node, _ []block.ID) { old.start(); old.retire(); heir.kill(); heir.start() },
+		"in a read": func(old, heir *node, ids []block.ID) {
+			old.r.timing.tick = time.Hour // It offers nothing.
+			old.start()
+			old.r.eventually("the copies", func() bool {
+				_, _ = heir.readFrom(old.r.ctx, waited, "job", ids)
+				return hydratedOn(ids, heir)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 2, 1)
+			old, heir := r.nodes[0], r.nodes[1]
+			ids := r.ordered(files(40, 100), heir)
+			r.wan.Cut()
+			old.plantWrong(ids)
+			move(old, heir, ids)
+			old.wipe()
+			if !old.hasLeft() {
+				_, err := r.worker.Control().Retire(r.ctx, &pb.RetireRequest{Name: old.name, Gone: true})
+				require.NoError(t, err)
+			}
+			r.wan.Heal()
+			r.awaitRightBytes(ids)
+		})
+	}
+}
+
+func TestARecheckWaitsForALateDisk(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 1, 1), files(40, 100)
+	n := r.nodes[0]
+	n.giveDisks(2)
+	n.plantWrong(ids)
+	require.NoError(t, os.RemoveAll(diskDir(n.cfg.Node)))
+	assert.True(t, RecheckIsDue(n.cfg.Node))
+	mount := n.startWithout(0)
+	n.awaitProblem("recheck")
+	mount()
+	r.awaitRightBytes(ids)
 }

@@ -93,7 +93,9 @@ func (s *Store) reclaimOnce(ctx context.Context, last *sweep) error {
 		} else {
 			last.whole, err = time.Now(), s.disk.Walk(drop)
 		}
-		if err != nil {
+		if errors.Is(err, disk.ErrUnseen) { // The doubts rise when the rest is back.
+			err = nil
+		} else if err != nil {
 			last.mark = nil
 		}
 		if len(reply.InodeSteps) == 0 || last.mark == nil {

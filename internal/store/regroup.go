@@ -33,7 +33,6 @@ import (
 const regroupCalls = 4
 
 // regroup waits until all stores that are up place by groups, since the others would copy the blocks back.
-// It also waits for the recheck, which a wrong block would escape by moving.
 func (s *Store) regroup(ctx context.Context) {
 	var moved atomic.Int64
 	send := func(ids []block.ID, kept bool) ([]block.ID, error) {
@@ -57,6 +56,7 @@ func (s *Store) regroup(ctx context.Context) {
 		}
 		if s.regroupWaits.Store(rest > 4*s.timing.tick); s.disk.Grouped() {
 			slog.Info("the blocks that an earlier release stored here are now on their stores")
+			s.roster.Load().offerAgain() // Some were full while blocks had three copies.
 			for _, p := range s.roster.Load().others() {
 				p.told.Store(nil)
 			}
@@ -69,7 +69,7 @@ func (s *Store) regroup(ctx context.Context) {
 }
 
 func (s *Store) mayRegroup(r *roster) bool {
-	return !s.disk.Grouped() && s.recheck.state.Load().done() && r.known() && !r.retiring && s.listed() && len(r.unlisted) == 0 && r.allGroup()
+	return !s.disk.Grouped() && r.known() && !r.retiring && s.listed() && len(r.unlisted) == 0 && r.allGroup()
 }
 
 // allGroup reports whether every store that is up has said that it places by groups.

@@ -105,16 +105,20 @@ func TestAStoreThatRanksTheOldWayIsNotFetchedFor(t *testing.T) {
 	assert.Equal(t, codes.Unavailable, status.Code(err))
 }
 
-// A wrong block would otherwise go to a store that has had its recheck, and leave no copy to be found out by.
-func TestNoBlockMovesBeforeItsRecheck(t *testing.T) {
+func TestRepairLeavesTheBlocksThatHaveYetToMove(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, patient)
+	r := newRig(t, 4, 2, patient)
+	ids := files(200, 30_000)
 	r.wan.Cut()
 	for _, n := range r.nodes {
 		require.NoError(t, os.Remove(filepath.Join(n.cfg.Node.Dir, recheckFile)))
 	}
-	r.upgrade(files(20, 100), nil, 32<<20)
-	assert.False(t, r.nodes[0].disk.Grouped())
-	r.wan.Heal()
-	r.eventually("the move", r.nodes[0].disk.Grouped)
+	r.upgrade(ids, nil, 32<<20)
+	r.eventually("two copies of each block, before the recheck", func() bool {
+		copies := 0
+		for _, n := range r.nodes {
+			require.NoError(t, n.disk.Walk(func(page []block.ID) error { copies += len(page); return nil }))
+		}
+		return copies == 2*len(ids)
+	})
 }

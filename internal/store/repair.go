@@ -18,7 +18,7 @@ import (
 )
 
 // repairCopies gives the stores that should have this one's blocks those that they lack, once for
-// each change: a store that comes, goes, restarts or has missed a copy. Absence
+// each change: a store that comes, goes, restarts or has missed a copy, and blocks here that can be read again. Absence
 // alone starts nothing, so repair can't go on undoing eviction.
 func (s *Store) repairCopies(ctx context.Context) {
 	placed := new(roster).layout(0)
@@ -40,6 +40,10 @@ func (s *Store) repairCopies(ctx context.Context) {
 			placed = l
 			s.placed.Store(&now)
 		}
+		if doubts := s.disk.Stats().Doubts; doubts != s.offeredAt.Load() {
+			r.offerAgain()
+			s.offeredAt.Store(doubts)
+		}
 		started := time.Now()
 		err := s.offerAll(ctx, l)
 		if errors.Is(err, disk.ErrIndexing) {
@@ -50,6 +54,12 @@ func (s *Store) repairCopies(ctx context.Context) {
 			s.finishRetiring(ctx, r)
 		}
 		rested = time.Now().Add(s.timing.restAfter(time.Since(started)))
+	}
+}
+
+func (r *roster) offerAgain() {
+	for _, p := range r.others() {
+		p.owed.Store(true)
 	}
 }
 
@@ -75,7 +85,8 @@ func (s *Store) repairing(r *roster) bool {
 // from the fresh copies to this, and from each sign here to the next, so they are read in that order.
 func (s *Store) owesPass(r *roster) bool {
 	lostAfter := s.timing.copiesLost
-	return len(r.others()) > 0 && r.layout(lostAfter).placement() != *s.placed.Load() || len(r.behind(lostAfter)) > 0
+	return s.disk.Stats().Doubts != s.offeredAt.Load() ||
+		len(r.others()) > 0 && r.layout(lostAfter).placement() != *s.placed.Load() || len(r.behind(lostAfter)) > 0
 }
 
 // offerAll compares groups with the stores that are behind and up. One that
@@ -95,8 +106,11 @@ func (s *Store) offerAll(ctx context.Context, l *layout) (failures error) {
 	if s.disk.Stats().Indexing {
 		return disk.ErrIndexing
 	}
-	shares := map[*peer][]place.Group{}
+	shares, moving := map[*peer][]place.Group{}, !s.disk.Grouped() && !l.retiring
 	for g := range s.disk.Groups() {
+		if moving && l.elsewhere(g) {
+			continue // It is for regroup, which frees room here as fast as it takes it there.
+		}
 		for _, p := range l.copiesOf(g) {
 			shares[p] = append(shares[p], g)
 		}

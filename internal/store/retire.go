@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,9 +13,12 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/disk"
 )
 
 var errHeirsFull = errors.New("the other stores are full, and what they would evict can't be fetched again until the source answers")
+
+var errUnreadBlocks = errors.New("it can't read some blocks that no other store has, and the source hasn't replaced them")
 
 // finishRetiring tells the site that this store can go, once all has been handed over.
 func (s *Store) finishRetiring(ctx context.Context, r *roster) {
@@ -29,6 +33,8 @@ func (s *Store) noteRetiring(ctx context.Context, failure error) {
 	remedy := "start or add a store that can take this one's data"
 	if errors.Is(failure, ErrOneStore) {
 		remedy = "wait for the evacuated pins to end, " + OneStoreRemedy
+	} else if errors.Is(failure, errUnreadBlocks) || errors.Is(failure, disk.ErrUnseen) {
+		remedy = "mend its disk; to give those blocks up, stop the store and run `farsnap retire --dead`"
 	}
 	s.setTrouble(ctx, "retire", remedy, failure)
 }
@@ -45,16 +51,27 @@ func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 		s.noteRetiring(ctx, nil)
 	}
 	full := map[*peer]bool{}
-	if err := s.disk.Walk(func(ids []block.ID) error { return s.handOver(ctx, r, ids, full) }); err != nil {
+	var unread error
+	err := s.disk.Walk(func(ids []block.ID) error {
+		unsent, err := s.handOver(ctx, r, ids, full)
+		if err == nil && len(unsent) > 0 {
+			unread = cmp.Or(s.replaceUnread(ctx, r, unsent), unread)
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, disk.ErrUnseen) {
 		return err
 	}
 	if err := s.disk.LabelsUnread(); err != nil {
 		return fmt.Errorf("it may have evacuated data that it can't read: %w", err)
 	}
+	if err := cmp.Or(err, unread); err != nil {
+		return err
+	}
 	if s.disk.Stats().LabelsAdded != added {
 		return errors.New("it has found more evacuated data, which it hands over next")
 	}
-	_, err := s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
+	_, err = s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
 	return err
 }
 
@@ -76,33 +93,46 @@ func (s *Store) handOverKept(ctx context.Context, r *roster) error {
 
 // handOver gives each block that no other store has to the first that has room, or can make it
 // by dropping second copies. If none can they evict, as long as the source could replace that.
-func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full map[*peer]bool) (err error) {
+// It returns the blocks that it couldn't read.
+func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full map[*peer]bool) (unsent []block.ID, err error) {
 	for len(ids) > 0 {
 		if ids, err = r.onNone(ctx, ids); err != nil || len(ids) == 0 {
-			return err
+			return unsent, err
 		}
 		hasRoom := func(m member) bool { return m.active() && !full[m.peer] }
 		evicting := !slices.ContainsFunc(r.members, hasRoom)
 		if evicting && !s.link.Answers(ctx) {
-			return errHeirsFull
+			return nil, errHeirsFull
 		} else if evicting {
 			hasRoom = member.active
 		}
 		shares := r.byFirst(ids, hasRoom)
 		if len(shares[nil]) > 0 {
-			return errors.New("no other store is up")
+			return nil, errors.New("no other store is up")
 		}
 		ids = nil
 		for p, share := range shares {
-			err := s.give(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
-			if status.Code(err) == codes.ResourceExhausted && !evicting {
+			unread, err := s.giveReadable(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
+			if unsent = append(unsent, unread...); status.Code(err) == codes.ResourceExhausted && !evicting {
 				full[p], ids = true, append(ids, share...)
 			} else if err != nil {
-				return fmt.Errorf("store %q: %w", p.name, err)
+				return nil, fmt.Errorf("store %q: %w", p.name, err)
 			}
 		}
 	}
-	return nil
+	return unsent, nil
+}
+
+// replaceUnread has the heirs fetch what this store can't read, so that a bad sector needn't hold up its retirement.
+func (s *Store) replaceUnread(ctx context.Context, r *roster, ids []block.ID) error {
+	if s.link.Answers(ctx) {
+		_, _ = Keeper{s.site}.Find(ctx, ids)
+	}
+	lacking, err := r.onNone(ctx, ids)
+	if len(lacking) > 0 {
+		return errUnreadBlocks
+	}
+	return err
 }
 
 // byFirst groups blocks as first does.

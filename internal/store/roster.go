@@ -23,6 +23,9 @@ import (
 // change are asked, beside the regular holders.
 const earlierOwners = 2
 
+// diskPatience allows for a busy disk that has to read all the blocks of a call.
+const diskPatience = 3 * time.Minute
+
 // roster is one immutable state of the site's stores. The zero value is a site
 // that hasn't been heard from.
 type roster struct {
@@ -143,6 +146,13 @@ func (r *roster) takesCopies(lostAfter time.Duration) func(member int) bool {
 // whileUp returns a context that also ends when the store is found to be down.
 func (p *peer) whileUp(ctx context.Context) (_ context.Context, done func()) {
 	return p.health.WhileUp(ctx)
+}
+
+// whileAnswering is whileUp for a call that waits for nothing but the store's disk, which may hang.
+func (p *peer) whileAnswering(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithTimeout(ctx, diskPatience)
+	ctx, unwatch := p.whileUp(ctx)
+	return ctx, func() { unwatch(); cancel() }
 }
 
 // lost reports whether the store has been down for at least that long.

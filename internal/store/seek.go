@@ -172,7 +172,9 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 		s.counts.add(peerBytes, len(reply.Frames))
 		frames, err := parseFrames(reply.Frames)
 		for _, frame := range frames {
-			if f := byID[frame.ID()]; f != nil {
+			if f := byID[frame.ID()]; f != nil && reply.Unchecked {
+				s.landThen(f, slices.Clone(frame), false, s.recheck.take(frame))
+			} else if f != nil {
 				s.land(f, slices.Clone(frame), false)
 			}
 		}

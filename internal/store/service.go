@@ -76,7 +76,12 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 			}
 		}
 	}
+	forwarded := pki.HasRole(wire.Caller(stream.Context()), pki.Store)
+	doubted := forwarded && withFrames && v.s.recheck.doubts(ids)
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error {
+		if forwarded && r.Bytes > 0 && (doubted || v.s.recheck.doubts(ids)) { // Some may have come from another store meanwhile.
+			r.Fields().Unchecked = true
+		}
 		if request.Signed {
 			if err := r.Prove(v.s.id.Prove); err != nil {
 				return err
@@ -89,7 +94,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	if !request.Signed { // Workers pass on what is signed, so that must be whole.
 		c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
 	}
-	c.forwarded = pki.HasRole(wire.Caller(stream.Context()), pki.Store)
+	c.forwarded = forwarded
 	c.shared = c.forwarded && request.Shared
 	c.ungrouped = c.forwarded && request.Store != "" && !request.Groups
 	return c.run(stream.Context(), ids)
@@ -167,6 +172,9 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 	if err != nil || len(frames) > pb.MaxCallBlocks {
 		return status.Error(codes.InvalidArgument, "the copies are damaged or too many")
 	}
+	if request.Unchecked {
+		defer v.s.recheck.take(frames...)()
+	}
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
 	jobs := slices.Concat(request.Jobs, make([]uint32, len(frames))) // An earlier release names none.
@@ -192,7 +200,7 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 	}
 	for i, frame := range frames {
 		if v.s.suspects.note(frame.ID()); i < len(request.Shared) && request.Shared[i] {
-			v.s.disk.Note(frame.ID(), disk.Several)
+			v.s.noteUse(frame.ID(), disk.Several)
 		}
 	}
 	if err == nil {

@@ -16,9 +16,18 @@ import (
 
 const maxQueuedShares = 1 << 16
 
-// noteReader records that a job has asked for a block.
-func (s *Store) noteReader(id block.ID, job uint32) disk.Use {
+// noteUse is disk.Set.Note, and keeps the hot cache up with it.
+func (s *Store) noteUse(id block.ID, job uint32) disk.Use {
 	use := s.disk.Note(id, job)
+	if e := s.hot.peek(id); e != nil {
+		e.setUse(use)
+	}
+	return use
+}
+
+// noteReader records that a job has asked this store for a block.
+func (s *Store) noteReader(id block.ID, job uint32) disk.Use {
+	use := s.noteUse(id, job)
 	if use.Shared {
 		select {
 		case s.shared <- id:
@@ -60,5 +69,5 @@ func (s *Store) tellShared(ctx context.Context, r *roster, p *peer, ids []block.
 		}
 		lacking = append(lacking, missing...)
 	}
-	return s.give(ctx, p, lacking, noRest, s.freshTerms(ctx, r))
+	return s.give(ctx, p, lacking, noRest, s.copyTerms(ctx, r, false))
 }

@@ -103,6 +103,7 @@ type Store struct {
 	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
 	keptDue      atomic.Bool
 	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
+	offeredAt    atomic.Int64 // the disk's count of doubts that repairCopies has acted on
 	scrubbed     atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]
@@ -158,7 +159,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.knowsAll.Store(s.known.exists)
 	s.scrubbed.Store(-1)
-	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Covered: s.covered, Scrub: scrubAllEvery * t.scrub}
+	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Forgotten: s.hot.forgetAll, Covered: s.covered, Scrub: scrubAllEvery * t.scrub}
 	if len(node.Store.Dirs) == 0 {
 		s.disk, err = disk.OpenAlone(node.Dir, options)
 	} else {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/store/disk"
 )
 
 const (
@@ -32,7 +34,11 @@ func (s *Store) verifyAll(ctx context.Context, request *pb.StoreAuditRequest, re
 		defer conn.Close()
 		source = pb.NewComparerClient(conn)
 	}
-	return s.verify(ctx, s.disk.Walk, source, report)
+	err := s.verify(ctx, s.disk.Walk, source, report)
+	if errors.Is(err, disk.ErrUnseen) {
+		return status.Error(codes.Aborted, err.Error())
+	}
+	return err
 }
 
 // verify reads the blocks that walk gives from the disk, and replaces the damaged. Given

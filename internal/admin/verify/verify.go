@@ -217,7 +217,7 @@ func auditStore(ctx context.Context, name string, store pb.StoreClient, contents
 	progress.store(name, r.Bytes, r.Bytes)
 	r.Detail = fmt.Sprintf("%s blocks, %s", humanize.Comma(r.Blocks), config.Size(r.Bytes))
 	switch lost := r.DamagedBlocks - r.RepairedBlocks; {
-	case status.Code(err) == codes.Aborted: // The store answers, and the source doesn't.
+	case status.Code(err) == codes.Aborted: // The store answers, and the source or one of its disks doesn't.
 		r.State, r.Detail = Unchecked, status.Convert(err).Message()
 	case err != nil:
 		r.State, r.Detail = Unchecked, site.WhyNot(ctx, err)

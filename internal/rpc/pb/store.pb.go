@@ -358,7 +358,8 @@ type BlockReply struct {
 	Proofs [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"` // wire.Identity.Prove of each frame, if they were asked for
 	// Hydrate, for another store: block.PackIDs of those that aren't listed as missing only because a disk can't be read.
 	Unsure        []byte `protobuf:"bytes,45,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	Marked        bool   `protobuf:"varint,70,opt,name=marked,proto3" json:"marked,omitempty"` // Read: a rule of `farsnap keep` has covered some of the frames
+	Unchecked     bool   `protobuf:"varint,82,opt,name=unchecked,proto3" json:"unchecked,omitempty"` // Read, for another store: this one has yet to recheck some of the call's blocks
+	Marked        bool   `protobuf:"varint,70,opt,name=marked,proto3" json:"marked,omitempty"`       // Read: a rule of `farsnap keep` has covered some of the frames
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +476,13 @@ func (x *BlockReply) GetUnsure() []byte {
 		return x.Unsure
 	}
 	return nil
+}
+
+func (x *BlockReply) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
 }
 
 func (x *BlockReply) GetMarked() bool {
@@ -699,6 +707,8 @@ type StoreFrames struct {
 	// The disk.Use of each frame, so that eviction treats both copies alike.
 	Jobs          []uint32 `protobuf:"fixed32,80,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	Shared        []bool   `protobuf:"varint,81,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Unchecked     bool     `protobuf:"varint,82,opt,name=unchecked,proto3" json:"unchecked,omitempty"` // the caller has yet to recheck some of the frames, so the store must
+	Fresh         bool     `protobuf:"varint,83,opt,name=fresh,proto3" json:"fresh,omitempty"`         // they have just come from the source
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +790,20 @@ func (x *StoreFrames) GetShared() []bool {
 		return x.Shared
 	}
 	return nil
+}
+
+func (x *StoreFrames) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
+func (x *StoreFrames) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
 }
 
 type StoreHeartbeat struct {
@@ -1373,7 +1397,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
 	"\vpart_length\x18\x0f \x01(\x05R\n" +
-	"partLength\"\xf0\x02\n" +
+	"partLength\"\x8e\x03\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -1390,7 +1414,8 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x04done\x18\n" +
 	" \x01(\fR\x04done\x12\x16\n" +
 	"\x06proofs\x18\x14 \x03(\fR\x06proofs\x12\x16\n" +
-	"\x06unsure\x18- \x01(\fR\x06unsure\x12\x16\n" +
+	"\x06unsure\x18- \x01(\fR\x06unsure\x12\x1c\n" +
+	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x16\n" +
 	"\x06marked\x18F \x01(\bR\x06marked\"2\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
@@ -1408,7 +1433,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"oneMachine\x12\x16\n" +
 	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
-	"\tonly_look\x18- \x01(\bR\bonlyLook\"\xb2\x01\n" +
+	"\tonly_look\x18- \x01(\bR\bonlyLook\"\xe6\x01\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
 	"\aif_room\x18\x02 \x01(\bR\x06ifRoom\x12\x12\n" +
@@ -1416,7 +1441,9 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\bretiring\x18\x04 \x01(\bR\bretiring\x12\x16\n" +
 	"\x06moving\x18- \x01(\bR\x06moving\x12\x12\n" +
 	"\x04jobs\x18P \x03(\aR\x04jobs\x12\x16\n" +
-	"\x06shared\x18Q \x03(\bR\x06shared\"\xa4\x02\n" +
+	"\x06shared\x18Q \x03(\bR\x06shared\x12\x1c\n" +
+	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x14\n" +
+	"\x05fresh\x18S \x01(\bR\x05fresh\"\xa4\x02\n" +
 	"\x0eStoreHeartbeat\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

@@ -47,6 +47,8 @@ type bay struct {
 	mounts  *mounts
 	changes *atomic.Int64
 
+	recoveries atomic.Int64 // see Stats
+
 	mu     sync.Mutex // for changes of state
 	state  atomic.Pointer[standing]
 	files  atomic.Pointer[bayFS] // of the disk that is open, or being opened
@@ -110,7 +112,11 @@ func ask[T any](b *bay, need fitness, fn func(*Disk) (T, error)) (none T, _ erro
 			}
 		}
 	}
-	return none, fmt.Errorf("disk %s: %w", b.dir, cmp.Or(st.why, errReplaced))
+	return none, b.blame(cmp.Or(st.why, errReplaced))
+}
+
+func (b *bay) blame(why error) error {
+	return fmt.Errorf("disk %s: %w", cmp.Or(b.dir, "of node.dir"), why)
 }
 
 func (b *bay) change(edit func(*standing)) {
@@ -123,7 +129,9 @@ func (b *bay) change(edit func(*standing)) {
 	}
 	st.over = make(chan struct{})
 	b.state.Store(&st)
-	close(old.over)
+	if close(old.over); st.disk != old.disk {
+		b.opts.forgetAll()
+	}
 	if starting := errors.Is(old.why, errUnopened); (st.fit == unfit) == (old.fit == unfit && !starting) || errors.Is(st.why, ErrClosed) {
 		return
 	}
@@ -136,7 +144,7 @@ func (b *bay) change(edit func(*standing)) {
 
 // watch does no I/O, and so sees a disk hang. It takes two looks, since a pause of this process makes every operation seem old.
 func (b *bay) watch(ctx context.Context) {
-	for wasStuck := false; monitor.Sleep(ctx, watchTick); {
+	for wasStuck, wasFailing := false, false; monitor.Sleep(ctx, watchTick); {
 		stuck := b.files.Load().StuckFor() > stallLimit
 		b.change(func(st *standing) {
 			switch {
@@ -149,7 +157,12 @@ func (b *bay) watch(ctx context.Context) {
 				st.fit, st.why = forWrites, nil
 			}
 		})
-		wasStuck = stuck
+		st := b.state.Load()
+		failing := st.disk != nil && st.writeFailure() != nil
+		if wasFailing && !failing && b.dir != "" { // The others may have turned copies away as full meanwhile.
+			b.recoveries.Add(1)
+		}
+		wasStuck, wasFailing = stuck, failing
 	}
 }
 

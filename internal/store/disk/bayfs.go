@@ -84,9 +84,16 @@ func (d *Disk) check() error {
 	if err = cmp.Or(formatErr, lockErr, err); errors.Is(err, fs.ErrNotExist) || err == nil && fileID(there) != fileID(locked) {
 		return errReplaced
 	}
-	segments := d.space.all()
-	if err != nil || len(segments) == 0 {
+	if err != nil {
 		return err
+	}
+	return d.readAnySegment()
+}
+
+func (d *Disk) readAnySegment() error {
+	segments := d.space.all()
+	if len(segments) == 0 {
+		return nil
 	}
 	return readAnySegment(d.opts.FS, d.dir, []string{segments[rand.N(len(segments))].name()})
 }

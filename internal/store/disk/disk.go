@@ -58,6 +58,8 @@ type Options struct {
 	// Displaced is told of each block that was dropped, moved or marked, and so has lost
 	// its Use. It must not call the Disk.
 	Displaced func(block.ID)
+	// Forgotten, unless nil, is told when any block may have gone. It must not call the Disk.
+	Forgotten func()
 	// Covered returns those of some marked blocks that a rule still covers. Eviction waits for it.
 	Covered func([]block.ID) []block.ID
 	// Scrub is how often every frame is checked. Zero is never.
@@ -65,6 +67,12 @@ type Options struct {
 
 	promptRows int          // unless zero, in place of the constant
 	lent       func() int64 // unless nil, what the store's other disks leave of their parts
+}
+
+func (o Options) forgetAll() {
+	if o.Forgotten != nil {
+		o.Forgotten()
+	}
 }
 
 // Disk is a directory of frames, with a bounded size.
@@ -205,6 +213,7 @@ type Stats struct {
 	Doubts                int64 // rises whenever a kept frame may have been lost
 	LabelsAdded           int64 // rises whenever Claims gains one
 	Changes               int64 // rises whenever a disk of a Set goes out of use, or comes into it
+	Recoveries            int64 // rises whenever one of several disks takes writes again
 	Unverified            bool  // there has been damage since the last NoteVerified
 	Indexing              bool  // the index, and so the digests, are being brought up to date
 	Failure               error // why the disk can't be written, if it can't

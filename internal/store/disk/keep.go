@@ -166,7 +166,7 @@ func (d *Disk) roomFor(claim Claim, terms Terms) (int64, error) {
 type Terms struct {
 	// PastUserShare is for another copy of what is kept already.
 	PastUserShare bool
-	// Trusting reads no frame that has this claim's label already.
+	// Trusting reads no frame that has this claim's label already, unless some frame has just been unreadable.
 	Trusting bool
 	// HandOver says that another store is retiring. The room that a copy of what is kept already
 	// was last refused is then saved for it, or a run of smaller labels could take all that is freed.
@@ -178,7 +178,7 @@ type Terms struct {
 func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
 	// The frames are read before the lock is taken, since eviction needs it.
 	on := make([]labelling, len(ids))
-	if terms.Trusting {
+	if terms.Trusting && d.unreadable.Load() == nil {
 		_ = d.view(func(x *index) error { on = x.claimsOn(ids, claim.hash()); return nil })
 	}
 	var sound []block.ID

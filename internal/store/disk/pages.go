@@ -14,6 +14,9 @@ const pageSize = 4096
 // ErrIndexing reports that the blocks can't all be listed yet.
 var ErrIndexing = errors.New("a disk's index is being rebuilt; try again once `farsnap status` no longer shows the store copying")
 
+// ErrUnseen reports that there may be blocks which can't be listed just now.
+var ErrUnseen = errors.New("it can't read all of its disks")
+
 // pager returns the next page of a list of blocks, which is in order. An empty one is the end.
 type pager func() ([]block.ID, error)
 

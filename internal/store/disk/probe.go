@@ -49,3 +49,19 @@ func (w *writer) pad() error {
 	w.sealLocked(false)
 	return err
 }
+
+// probeReads has the kept frames of a store's only disk checked once that seems to have failed. An idle one wouldn't show it.
+func (d *Disk) probeReads() {
+	for failed := false; monitor.Sleep(d.ctx, checkInterval); {
+		if d.claims.bytes.Load() == 0 || d.unreadable.Load() != nil {
+			continue
+		}
+		slot := d.reads.begin()
+		_, err := d.opts.FS.Stat(d.path(formatFile))
+		fails := err != nil || d.readAnySegment() != nil
+		if d.reads.endProbe(slot); fails && !failed {
+			d.doubts.Add(1)
+		}
+		failed = fails
+	}
+}

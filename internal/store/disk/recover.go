@@ -80,6 +80,7 @@ func (d *Disk) rebuildIndex(cause error) *index {
 // freshIndex starts from nothing. If the disk won't take an index, the new
 // one is in memory, so that what the disk holds can still be read.
 func (d *Disk) freshIndex() *index {
+	defer d.opts.forgetAll()
 	defer d.doubts.Add(1)                        // It lacks the frames and labels whose files have been damaged meanwhile.
 	_, err := d.opts.FS.Stat(d.path(formatFile)) // After an unmount, Pebble would make the directory on the file system below.
 	if err == nil {

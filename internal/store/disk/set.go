@@ -21,6 +21,7 @@ const Subdir = "store"
 type Set struct {
 	bays     []*bay
 	changes  atomic.Int64 // see Stats.Changes
+	alone    bool         // see OpenAlone
 	thinning atomic.Int64 // the bay that Thin is going through
 
 	cancel  context.CancelFunc
@@ -36,13 +37,17 @@ func OpenAlone(nodeDir string, opts Options) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return alone(d), nil
+	s := alone(d)
+	d.running.Go(func() { s.bays[0].watch(d.ctx) })
+	d.running.Go(d.probeReads)
+	return s, nil
 }
 
 func alone(d *Disk) *Set {
-	b := &bay{}
-	b.state.Store(&standing{disk: d, fit: forWrites})
-	return &Set{bays: []*bay{b}}
+	s := &Set{alone: true}
+	s.bays = []*bay{newBay("", d.opts, nil, &s.changes)}
+	s.bays[0].change(func(st *standing) { st.disk, st.fit, st.why = d, forWrites, nil })
+	return s
 }
 
 // OpenSet divides the capacity equally among the dirs. It goes on without those that fail or
@@ -98,7 +103,7 @@ func (s *Set) unusedBeside(one int) (bytes int64) {
 
 // Close doesn't wait for a disk that hangs.
 func (s *Set) Close() (err error) {
-	if s.cancel == nil {
+	if s.alone {
 		return s.bays[0].state.Load().disk.Close()
 	}
 	s.cancel()
@@ -126,10 +131,11 @@ func (s *Set) Parts() []Part {
 		if st.disk != nil {
 			p.Stats, p.Capacity = st.disk.Stats(), st.disk.opts.Capacity
 		}
-		if p.Failure = cmp.Or(p.Failure, st.why); st.fit == unfit {
+		if p.Failure = cmp.Or(p.Failure, st.why); st.fit == unfit && !s.alone {
 			p.Stats, p.Out = p.counts(), st.why
 		}
 		p.add(st.earlier)
+		p.Recoveries = b.recoveries.Load()
 		parts[i] = p
 	}
 	return parts
@@ -145,8 +151,8 @@ func (s *Set) Stats() Stats {
 	return sum
 }
 
-// Losses rises whenever blocks may have gone that weren't meant to, or there is a new disk to fill.
-func (s Stats) Losses() int64 { return s.Damaged + s.Changes }
+// Losses rises whenever blocks may have gone that weren't meant to, or there is a disk to fill.
+func (s Stats) Losses() int64 { return s.Damaged + s.Changes + s.Recoveries }
 
 // counts returns the figures that only rise.
 func (s Stats) counts() Stats {
@@ -156,7 +162,7 @@ func (s Stats) counts() Stats {
 func (s *Stats) add(o Stats) {
 	s.Used, s.Kept, s.KeptLimit, s.Usable = s.Used+o.Used, s.Kept+o.Kept, s.KeptLimit+o.KeptLimit, s.Usable+o.Usable
 	s.Evicted, s.Damaged, s.Doubts, s.LabelsAdded = s.Evicted+o.Evicted, s.Damaged+o.Damaged, s.Doubts+o.Doubts, s.LabelsAdded+o.LabelsAdded
-	s.RuleRoom, s.Shed = s.RuleRoom+o.RuleRoom, s.Shed+o.Shed
+	s.RuleRoom, s.Shed, s.Recoveries = s.RuleRoom+o.RuleRoom, s.Shed+o.Shed, s.Recoveries+o.Recoveries
 	s.Failure, s.ReadFailure, s.Indexing = cmp.Or(s.Failure, o.Failure), cmp.Or(s.ReadFailure, o.ReadFailure), s.Indexing || o.Indexing
 }
 

@@ -284,6 +284,9 @@ func TestADiskKeepsMoreThanItsPartWhileTheOthersLeaveRoom(t *testing.T) {
 	}
 	assert.LessOrEqual(t, s.Stats().Used, s.opts.Capacity, "copies are worth no eviction")
 	assert.Empty(t, s.unreadable(ids))
+	enough, err := s.Thin(block.Size, func() bool { return false }, func([]block.ID) []block.ID { return nil })
+	require.NoError(t, err)
+	assert.False(t, enough, "room that no copy may take is none")
 
 	for range 60 {
 		s.fill(scattered(1, block.Size))

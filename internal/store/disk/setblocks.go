@@ -3,6 +3,7 @@ package disk
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -69,7 +70,7 @@ var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // GetInto is Disk.GetInto.
 func (s *Set) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
-	if s.cancel == nil {
+	if s.alone {
 		return s.getInto(buf, id)
 	}
 	// A read that was left behind may fill its buffer at any time, so it can't have the caller's.
@@ -84,13 +85,13 @@ func (s *Set) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
 	return append(buf[:0], f.frame...), f.use, true
 }
 
-// Check is Disk.Check.
+// Check is Disk.Check. A block that may be on a disk which is out of use counts as unreadable.
 func (s *Set) Check(id block.ID) (_ block.Frame, bad bool) {
 	f := s.find(id, func(d *Disk) finding {
 		frame, bad := d.Check(id)
 		return finding{frame: frame, ok: frame != nil, bad: bad}
 	})
-	return f.frame, f.bad
+	return f.frame, f.bad || !f.ok && s.firstDoubt(func(*Disk) error { return nil }) != nil
 }
 
 // Note is Disk.Note.
@@ -172,9 +173,12 @@ func (s *Set) PutMoved(frame block.Frame, job uint32, p Priority, done func(erro
 }
 
 func (s *Set) putIfRoom(frame block.Frame, job uint32, p Priority, over func(*Disk) int64, done func(error)) bool {
-	failing := s.WriteFailure() != nil // The caller then gets the write's error, and not word of a full disk.
+	if err := s.WriteFailure(); err != nil { // That passes, so it mustn't be taken for a full disk.
+		done(err)
+		return true
+	}
 	d := s.first(frame.ID(), func(d *Disk) bool {
-		return (failing || d.WriteFailure() == nil) && d.space.hasSpare(saltSize+int64(len(frame))-over(d))
+		return d.WriteFailure() == nil && d.space.hasSpare(saltSize+int64(len(frame))-over(d))
 	})
 	return d != nil && !slices.ContainsFunc(s.bays, (*bay).needsAllLent) && d.putIfRoom(frame, job, p, over(d), done)
 }
@@ -214,6 +218,9 @@ func (s *Set) Replace(frame block.Frame) (err error) {
 
 // Thin is Disk.Thin, for one disk after another.
 func (s *Set) Thin(bytes int64, busy func() bool, spare func([]block.ID) []block.ID) (enough bool, err error) {
+	if slices.ContainsFunc(s.bays, (*bay).needsAllLent) { // The others' room is spoken for.
+		return false, nil
+	}
 	for i, from := 0, int(s.thinning.Load()); i < len(s.bays) && !enough && err == nil; i++ {
 		at := (from + i) % len(s.bays)
 		if s.thinning.Store(int64(at)); s.bays[at].state.Load().writeFailure() == nil || s.WriteFailure() != nil {
@@ -243,9 +250,23 @@ func (s *Set) list(of func(*Disk) pager, groups ...place.Group) pager {
 }
 
 // Walk gives fn the IDs of all blocks in order, a page at a time, until it
-// fails. Blocks that come or go meanwhile may be left out.
+// fails. Blocks that come or go meanwhile may be left out. If it has
+// to leave out any others, it goes through the rest, and then fails with ErrUnseen.
 func (s *Set) Walk(fn func([]block.ID) error) error {
-	return s.list(func(d *Disk) pager { return d.pages(blockPrefix) }).each(fn)
+	unseen, listed := s.Unseen(), 0
+	all := s.list(func(d *Disk) pager { listed++; return d.pages(blockPrefix) })
+	if listed < len(s.bays) {
+		unseen = cmp.Or(unseen, ErrUnseen)
+	}
+	return cmp.Or(all.each(fn), unseen)
+}
+
+// Unseen returns an ErrUnseen while a disk is out of use, or has files that aren't in its index.
+func (s *Set) Unseen() error {
+	if err := s.firstDoubt((*Disk).unread); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnseen, err)
+	}
+	return nil
 }
 
 // WalkKept is Walk for the labelled blocks, present or not.

@@ -139,11 +139,14 @@ func (s *Set) ShareSpent() bool {
 }
 
 // LabelsUnread is Disk.LabelsUnread.
-func (s *Set) LabelsUnread() error {
+func (s *Set) LabelsUnread() error { return s.firstDoubt((*Disk).LabelsUnread) }
+
+// firstDoubt says why a disk is out of use, or what doubt finds in one that isn't.
+func (s *Set) firstDoubt(doubt func(*Disk) error) error {
 	for _, b := range s.bays {
 		if st := b.state.Load(); st.fit == unfit {
-			return fmt.Errorf("disk %s: %w; replace it, or take it out of node.store.dirs and restart the store", b.dir, st.why)
-		} else if err := st.disk.LabelsUnread(); err != nil {
+			return fmt.Errorf("%w; mend or replace it, or take it out of node.store.dirs and restart the store", b.blame(st.why))
+		} else if err := doubt(st.disk); err != nil {
 			return err
 		}
 	}

@@ -69,6 +69,7 @@ func (d *Disk) retryReads() {
 			_, _, sound := d.Get(u.id)
 			if _, listed := d.Has(u.id); sound || !listed {
 				d.unreadable.Store(nil)
+				d.doubts.Add(1) // Repair has passed over what it couldn't read.
 			}
 		}
 		if d.unread() == nil {
