@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/view"
 )
 
 // Attr is all that a snapshot records about a file: its inode number, owner,
@@ -19,12 +20,19 @@ type info struct {
 	attr Attr
 }
 
-func (i *info) Name() string               { return i.name }
-func (i *info) Size() int64                { return i.attr.Size }
-func (i *info) ModTime() time.Time         { return i.attr.Mtime.Time() }
-func (i *info) IsDir() bool                { return i.attr.IsDir() }
-func (i *info) Info() (fs.FileInfo, error) { return i, nil }
-func (i *info) String() string             { return fs.FormatDirEntry(i) }
+func (i *info) Name() string       { return i.name }
+func (i *info) Size() int64        { return i.attr.Size }
+func (i *info) ModTime() time.Time { return i.attr.Mtime.Time() }
+func (i *info) IsDir() bool        { return i.attr.IsDir() }
+func (i *info) String() string     { return fs.FormatDirEntry(i) }
+
+// Info fails as Stat does for a file that a mount covers, since the attributes are the hidden file's.
+func (i *info) Info() (fs.FileInfo, error) {
+	if i.attr.IsCovered() {
+		return nil, &fs.PathError{Op: "stat", Path: i.name, Err: view.ErrCovered}
+	}
+	return i, nil
+}
 
 // Sys returns a copy, since the cache shares the xattrs.
 func (i *info) Sys() any {

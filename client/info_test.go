@@ -13,3 +13,10 @@ func TestChangingAnAttrChangesNoOther(t *testing.T) {
 	(&info{attr: cached}).Sys().(*Attr).Xattrs[0].Value = "changed"
 	assert.Equal(t, "b", cached.Xattrs[0].Value)
 }
+
+func TestACoveredFilesEntryHasNoInfo(t *testing.T) {
+	covered := &info{attr: Attr{Mode: 0o100644}}
+	covered.attr.SetGap(true)
+	_, err := covered.Info()
+	assert.ErrorContains(t, err, "a mount covers")
+}

@@ -8,6 +8,4 @@ If `agent.dir` is a directory that the site also uses, such as the top of a loca
 
 **Cause.** `Uninstall` in `internal/worker/helper/privileged.go` removes all of `bin`. `Open` in `internal/worker/layer/layer.go` takes any entry of `layers` without a record for an ended layer. `diskProbe` in `internal/worker/agent/disk.go` removes `probe` likewise. Nothing checks that a directory which is not yet an agent's lacks those names.
 
-Open.
-
-The agent also removed all of `bin` and `probe`, and any hidden file in `views` and `pins`. It now removes only files with its own names (`TestTheSitesOwnFilesInTheAgentsDirectoryStay`).
+**Fix.** The agent removes only files with its own names, also among the hidden ones in `views` and `pins`. That costs nothing. `TestTheSitesOwnFilesInTheAgentsDirectoryStay` shows it.

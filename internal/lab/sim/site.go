@@ -62,6 +62,8 @@ func storeAddress(i int) string { return fmt.Sprint("store-", i) }
 
 func (n *node) Latest() *pb.Site { return nil }
 
+func (n *node) Answering() (catalog, store bool) { return true, true }
+
 func (n *node) Stores(id block.ID) []string {
 	if order, known := n.world.orders.Load(id); known {
 		return order.([]string)

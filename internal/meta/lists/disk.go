@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/durable"
@@ -28,8 +29,9 @@ const (
 type savedList struct {
 	User    uint32    `json:"user"`
 	Created time.Time `json:"created"`
-	Blocks  []byte    `json:"blocks"`          // block.PackIDs
-	Names   []byte    `json:"names,omitempty"` // list.PackSteps
+	Blocks  []byte    `json:"blocks"`            // block.PackIDs
+	Names   []byte    `json:"names,omitempty"`   // list.PackSteps
+	Authors []uint64  `json:"authors,omitempty"` // as in pb.FollowReply
 }
 
 // Run loads the lists in dir, and keeps it up to date until ctx ends. A list that can't be
@@ -82,7 +84,7 @@ func (s *Service) loadList(dir string, entry fs.DirEntry) error {
 	if s.lists.lists[id] == nil {
 		l := s.lists.add(id, saved.User, saved.Created)
 		s.lists.keep(l)
-		s.lists.extend(l, blocks)
+		s.lists.extend(l, sign(blocks, saved.Authors))
 		l.used, l.saved = info.ModTime(), len(blocks)
 		s.lists.trim()
 	}
@@ -109,6 +111,9 @@ func (s *Service) save(dir string, usedSince time.Time, last bool) (err error) {
 			saved := savedList{User: l.user, Created: l.created}
 			writes = append(writes, func() error {
 				saved.Blocks, saved.Names = block.PackIDs(contents.blocks), packNames(contents.reads())
+				if slices.Max(contents.authors) > 0 {
+					saved.Authors = contents.authors
+				}
 				return durable.Save(path(id), format, saved)
 			})
 		case l.saved > 0 && l.used.After(usedSince):

@@ -247,7 +247,7 @@ func (l *readingList) segments(r *pb.FollowRequest, now time.Time) *pb.FollowRep
 		reply.Blocks = block.PackIDs(l.blocks[start:at])
 	}
 	if r.Copy || r.Names {
-		reply.Names = l.names[first : first+len(reply.Lengths)]
+		reply.Names, reply.Authors = l.names[first:first+len(reply.Lengths)], l.authors[start:at]
 		return reply
 	}
 	reply.Marks = make([]uint32, at-start)

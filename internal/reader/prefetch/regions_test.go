@@ -175,3 +175,15 @@ func TestBudgets(t *testing.T) {
 	assert.EqualValues(t, 1600+7*240<<20, b.Spare(ReadAhead))
 	assert.EqualValues(t, 700+63*8<<20, b.Spare(Site))
 }
+
+func TestAFillLeavesOutForeignFilesThoughTheJobHasReadNoTwoAlike(t *testing.T) {
+	s := NewSelection(Fill{Dir: env})
+	for i := range tree.Ino(300) {
+		e := tree.Entry{Link: tree.Link{Parent: env, Name: "a.jpg"}, Attr: tree.Attr{FileID: tree.FileID{Ino: firstDir + i}, Mode: 0o100644, Size: 512 << 10}}
+		if i == 0 {
+			e.Name = "train.py"
+		}
+		s.Add(&e, i == 0)
+	}
+	assert.Empty(t, slices.Collect(s.Blocks()))
+}

@@ -33,7 +33,7 @@ type Selection struct {
 	fill    Fill
 	folders map[tree.Ino]*folder
 	kinds   map[kind]*int // how many files of each the job has read
-	// telling says that it has read two of one kind. Until then, each file may be a kind of its own.
+	// telling says that it has read any. Until then, no kind is foreign.
 	telling bool
 }
 
@@ -80,7 +80,7 @@ func (s *Selection) Add(e *tree.Entry, opened bool) {
 	}
 	if opened {
 		*alike++
-		s.telling = s.telling || *alike > 1
+		s.telling = true
 		for ; in != nil && !in.visited; in = in.parent {
 			in.visited = true
 		}

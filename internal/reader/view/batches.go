@@ -92,10 +92,9 @@ func (b *batcher) await(enough func() bool) bool {
 // wanted yields the blocks of a fill, without those that are where it would bring them.
 func (b *batcher) wanted(fill prefetch.Fill) iter.Seq[block.ID] {
 	v, selection := b.view, prefetch.NewSelection(fill)
-	// After an error, part of the subtree is still worth having.
-	_ = v.Walk(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) (bool, error) {
+	v.walkGuessable(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) bool {
 		selection.Add(e, v.hasOpened(e.Stub()))
-		return true, nil
+		return true
 	})
 	return func(yield func(block.ID) bool) {
 		for id := range selection.Blocks() {

@@ -95,6 +95,16 @@ func (v *View) Stat(ctx context.Context, ino tree.Ino) (tree.Entry, error) {
 	return v.entry(ctx, func(ctx context.Context) (*pb.EntryReply, error) { return v.askStat(ctx, ino) })
 }
 
+// dirEntry is Stat for a directory, from the cached listings if it can.
+func (v *View) dirEntry(ctx context.Context, dir tree.Ino) (tree.Entry, error) {
+	if dir == v.root.Ino {
+		return v.root, nil
+	} else if link, seen := v.walk.linkOf(dir); seen && link.Name != "" {
+		return v.lookup(ctx, link.Parent, link.Name)
+	}
+	return v.Stat(ctx, dir)
+}
+
 func (v *View) askStat(ctx context.Context, ino tree.Ino) (*pb.EntryReply, error) {
 	return v.host.site.Catalog().Stat(ctx, &pb.StatRequest{Snapshot: pb.FromVersion(v.version), Ino: uint64(ino)})
 }

@@ -72,7 +72,9 @@ func (v *View) nearest(file missedFile) []block.ID {
 		return nil
 	}
 	list := func(dir tree.Ino, visit func(*tree.Entry) bool) {
-		_ = v.readDir(v.ctx, dir, 0, tree.WithAttrs, visit) // After an error, other directories will do.
+		if v.mayGuessIn(dir) { // After an error, other directories will do.
+			_ = v.readDir(v.ctx, dir, 0, tree.WithAttrs, func(e *tree.Entry) bool { return !v.mayGuess(&e.Attr) || visit(e) })
+		}
 	}
 	return prefetch.Nearest(file.ino, around, list, func(other tree.Stub) bool {
 		f.Lock()

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxPart is the longest read that asks for a part of a block. A page fault's is longer.
-	maxPart = block.Size / 4
+	// maxPart is the longest read that asks for a part of a block. It has a page more, for one that begins within a page. A page fault's is longer.
+	maxPart = block.Size/4 + 4<<10
 	// A view asks for parts once it has a credit of minScattered. A small miss in a new block earns one,
 	// up to twice that, and any other miss in a large file spends one.
 	minScattered = 8
@@ -46,14 +46,24 @@ func (s *scattering) missed(id block.ID, small bool, remembered int) bool {
 	return s.credit >= minScattered && before < maxParts
 }
 
-// partToAsk returns what a read should ask for of the blocks that it lacks. A worker's disk wants them whole.
+// parted reports whether the file may be read in parts. A worker's disk wants whole blocks.
+func (r *demand) parted() bool { return r.file.Size >= minParted && r.view.host.disk == nil }
+
+func (r *demand) small() bool { return len(r.into) <= maxPart && !r.streaming() }
+
+// wantsTwoParts reports whether a read lies across two blocks, of which it should ask for a part each.
+func (r *demand) wantsTwoParts(ids []block.ID) bool {
+	return len(ids) == 2 && r.parted() && r.small()
+}
+
+// partToAsk returns what a read should ask for of the blocks that it lacks.
 func (r *demand) partToAsk(ids []block.ID) block.Part {
 	h := r.view.host
-	if r.file.Size < minParted || h.disk != nil {
+	if !r.parted() {
 		return block.Part{}
 	}
 	skip, into := r.partOf(ids[0])
-	small := len(ids) == 1 && len(r.into) <= maxPart && !r.streaming()
+	small := len(ids) == 1 && r.small()
 	if !r.view.scattering.missed(ids[0], small, int(h.memory.Capacity()/block.Size)) {
 		return block.Part{}
 	}

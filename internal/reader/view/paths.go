@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"farsnap/internal/model/tree"
 )
@@ -22,6 +23,7 @@ type namedDir struct {
 	ino   tree.Ino
 	path  string
 	files []tree.Ino
+	names []string // of others
 }
 
 // NewNamer returns one that gives no path through a directory which enter refuses.
@@ -43,26 +45,37 @@ func (n *Namer) Add(ctx context.Context, file, dir tree.Ino) (bool, error) {
 	return n.addTo(ctx, file, e.Parent)
 }
 
-func (n *Namer) addTo(ctx context.Context, file, dir tree.Ino) (bool, error) {
-	d, err := n.find(ctx, dir)
-	if d == nil || !n.view.pin.Subtrees().Contain(d.path) {
-		return false, err
+// AddLink takes a name that is known. It reports false if the user may not see that.
+func (n *Namer) AddLink(ctx context.Context, name tree.Link) (bool, error) {
+	d, err := n.findInView(ctx, name.Parent)
+	if d != nil {
+		d.names = append(d.names, name.Name)
 	}
-	d.files = append(d.files, file)
-	return true, nil
+	return d != nil, err
 }
 
-func (n *Namer) find(ctx context.Context, dir tree.Ino) (_ *namedDir, err error) {
+func (n *Namer) addTo(ctx context.Context, file, dir tree.Ino) (bool, error) {
+	d, err := n.findInView(ctx, dir)
+	if d != nil {
+		d.files = append(d.files, file)
+	}
+	return d != nil, err
+}
+
+func (n *Namer) findInView(ctx context.Context, dir tree.Ino) (*namedDir, error) {
+	d, err := n.find(ctx, dir)
+	if d == nil || !n.view.pin.Subtrees().Contain(d.path) {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (n *Namer) find(ctx context.Context, dir tree.Ino) (*namedDir, error) {
 	if d, known := n.dirs[dir]; known {
 		return d, nil
 	}
 	n.dirs[dir] = nil
-	var e tree.Entry
-	if link, seen := n.view.walk.linkOf(dir); seen && link.Name != "" {
-		e, err = n.view.lookup(ctx, link.Parent, link.Name)
-	} else {
-		e, err = n.view.Stat(ctx, dir)
-	}
+	e, err := n.view.dirEntry(ctx, dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -75,11 +88,11 @@ func (n *Namer) find(ctx context.Context, dir tree.Ino) (_ *namedDir, err error)
 	return n.dirs[dir], err
 }
 
-// Paths gives one for each file, from the top of the tree, directory by directory.
+// Paths gives one for each file and each name, from the top of the tree, directory by directory.
 func (n *Namer) Paths(ctx context.Context, yield func(string) error) error {
 	byPath := map[string]*namedDir{}
 	for _, d := range n.dirs {
-		if d != nil && len(d.files) > 0 {
+		if d != nil && len(d.files)+len(d.names) > 0 {
 			byPath[d.path] = d
 		}
 	}
@@ -88,16 +101,23 @@ func (n *Namer) Paths(ctx context.Context, yield func(string) error) error {
 		for _, file := range byPath[at].files {
 			sought[file] = true
 		}
-		var failure error
-		err := n.view.readDir(ctx, byPath[at].ino, 0, tree.NamesOnly, func(e *tree.Entry) bool {
-			if sought[e.Ino] {
-				delete(sought, e.Ino)
-				failure = yield(path.Join(at, e.Name))
+		names := byPath[at].names
+		if len(sought) > 0 {
+			if err := n.view.readDir(ctx, byPath[at].ino, 0, tree.NamesOnly, func(e *tree.Entry) bool {
+				if sought[e.Ino] {
+					delete(sought, e.Ino)
+					names = append(names, strings.Clone(e.Name))
+				}
+				return len(sought) > 0
+			}); err != nil {
+				return err
 			}
-			return failure == nil && len(sought) > 0
-		})
-		if err := errors.Join(err, failure); err != nil {
-			return err
+		}
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			if err := yield(path.Join(at, name)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

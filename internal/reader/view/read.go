@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
@@ -123,7 +125,9 @@ func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) erro
 		}
 		return err
 	}
+	end := r.view.stats.presumeCold(r.view.host.site.Answering)
 	err := r.view.wait(ctx, lease.ForContents, func(ctx context.Context) error { return r.recheckWhile(ctx, fetch) })
+	end(err == nil)
 	if errors.Is(err, ErrGone) {
 		return r.recheckGone(ctx, err)
 	}
@@ -175,6 +179,12 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	if len(ids) == 0 {
 		return nil
+	} else if r.wantsTwoParts(ids) {
+		var both errgroup.Group
+		for _, id := range ids {
+			both.Go(func() error { return r.fetch(ctx, []block.ID{id}) })
+		}
+		return both.Wait()
 	}
 	v, started := r.view, time.Now()
 	if r.first && r.part.Start == 0 {

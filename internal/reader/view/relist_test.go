@@ -44,6 +44,7 @@ func (hydrated) Stretch(d time.Duration) time.Duration { return d }
 
 func (s *listedAgain) HomeLists() pb.ListsClient { return noLists{} }
 func (s *listedAgain) Catalog() pb.CatalogClient { return s }
+func (s *listedAgain) Answering() (_, _ bool)    { return true, true }
 func (s *listedAgain) Latest() *pb.Site          { return nil }
 func (s *listedAgain) Pin() *pb.Pin              { return &pb.Pin{} }
 func (s *listedAgain) Ended() <-chan struct{}    { return nil }

@@ -108,7 +108,7 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 		call, cancel := context.WithTimeout(ctx, listTimeout)
 		reply, err := v.host.site.Lists().Follow(call, request)
 		cancel()
-		segments, whole := stepsOf(reply)
+		segments, whole := stepsOf(reply, v.options.User)
 		if err != nil || !whole {
 			return
 		}
@@ -139,17 +139,23 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 	}
 }
 
-// stepsOf returns those of each segment in a reply with names.
-func stepsOf(reply *pb.FollowReply) (segments [][]list.Step, whole bool) {
+// stepsOf returns those of each segment in a reply with names. Other users' steps are left empty, since inotify shows what a runner opens.
+func stepsOf(reply *pb.FollowReply, user uint32) (segments [][]list.Step, whole bool) {
 	if len(reply.GetNames()) != len(reply.GetLengths()) {
 		return nil, false
 	}
+	authors := reply.GetAuthors()
 	for i, length := range reply.GetLengths() {
 		steps, err := list.UnpackSteps(reply.Names[i], int(min(max(length, 0), list.SegmentBlocks)))
 		if err != nil {
 			return nil, false
 		}
-		segments = append(segments, steps)
+		for at := range steps {
+			if at >= len(authors) || authors[at] != uint64(user)+1 {
+				steps[at] = list.Step{}
+			}
+		}
+		segments, authors = append(segments, steps), authors[min(len(steps), len(authors)):]
 	}
 	return segments, true
 }

@@ -112,14 +112,13 @@ func (v *View) filesOf(ctx context.Context, dir tree.Ino) (files []stop) {
 	if !known {
 		return nil
 	}
-	// After an error, part of the region is still worth having.
-	_ = v.Walk(ctx, dir, func(name []byte, e *tree.Entry) (bool, error) {
+	v.walkGuessable(ctx, dir, func(name []byte, e *tree.Entry) bool {
 		if e.IsRegular() && e.Size > 0 && e.Holes == "" && len(files) < maxGiven && len(top)+len(name) < list.MaxPathBytes {
 			_, p := v.host.pages.around(dirKey{v.version, e.Parent}, "")
 			whole := path.Join(top, string(name))
 			files = append(files, stop{path: whole, name: tree.Link{Parent: e.Parent, Name: path.Base(whole)}, id: block.ID{Stub: e.Stub()}, shortDir: isShort(p)})
 		}
-		return len(files) < maxGiven, nil
+		return len(files) < maxGiven
 	})
 	return files
 }

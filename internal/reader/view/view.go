@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
@@ -56,6 +57,7 @@ type Site interface {
 	Catalog() pb.CatalogClient
 	Lists() pb.ListsClient
 	Latest() *pb.Site
+	Answering() (catalog, store bool)
 	Hydrate(context.Context, site.Ask, []block.ID) (site.Outcome, error)
 }
 
@@ -113,6 +115,7 @@ type View struct {
 	job     string
 	version tree.Version
 	options Options
+	rights  access.User // root's, unless it is restricted
 	root    tree.Entry
 	several bool                    // subtrees
 	outline atomic.Pointer[outline] // of those

@@ -60,3 +60,35 @@ func (c *waitClock) read(cold time.Duration) Waited {
 	source := time.Duration(float64(c.contents) * min(float64(cold)/float64(c.summed+1), 1))
 	return Waited{c.listings, source, c.contents - source}
 }
+
+// presumeCold counts a wait of over a second as one for the source, while stores are up and leave it unanswered.
+// An answer takes that back, since it tells where the contents came from.
+func (c *counters) presumeCold(answering func() (catalog, store bool)) (end func(answered bool)) {
+	ended, counted := make(chan bool, 1), time.Now()
+	slow := time.AfterFunc(time.Second, func() {
+		var presumed time.Duration
+		count := func() {
+			more := time.Since(counted)
+			if _, store := answering(); store {
+				presumed += more
+				c.coldNanos.Add(int64(more))
+			}
+			counted = counted.Add(more)
+		}
+		for {
+			count()
+			select {
+			case answered := <-ended:
+				if count(); answered {
+					c.coldNanos.Add(-int64(presumed))
+				}
+				return
+			case <-time.After(time.Second):
+			}
+		}
+	})
+	return func(answered bool) {
+		slow.Stop()
+		ended <- answered
+	}
+}

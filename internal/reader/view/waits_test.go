@@ -27,3 +27,17 @@ func TestWaitsThatOverlapCountOnce(t *testing.T) {
 		assert.InDelta(t, 3, got.Source.Seconds(), 0.001)
 	})
 }
+
+func TestAWaitThatNoStoreAnswersCountsForTheSource(t *testing.T) {
+	for answered, want := range map[bool]time.Duration{false: 2500 * time.Millisecond, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var c counters
+			end := c.presumeCold(func() (_, _ bool) { return true, true })
+			time.Sleep(2500 * time.Millisecond)
+			assert.EqualValues(t, 2*time.Second, c.coldNanos.Load())
+			end(answered)
+			synctest.Wait()
+			assert.EqualValues(t, want, c.coldNanos.Load())
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"container/heap"
 	"container/list"
+	"slices"
 )
 
 // Flow is a node of the queue. It has either children or items.
@@ -27,10 +28,14 @@ type Flow[T any] struct {
 	index   int // in parent.ready, or -1
 	paused  bool
 	used    bool // since the last Prune
+	// A flow has waited through so many calls of Age, at the first of which that was its parent's newest.
+	aged   int
+	agedAt uint64
 
 	children map[any]*Flow[T]
 	ready    byRank[T]
 	arrivals uint64
+	newest   uint64  // the arrival of the last child to be made
 	clock    float64 // the highest rank at which a child was served
 
 	// A flow with a longest wait also keeps its ready children in line, by when they were last served.
@@ -60,6 +65,7 @@ func (f *Flow[T]) Child(key any, weight float64) *Flow[T] {
 			f.children = map[any]*Flow[T]{}
 		}
 		f.arrivals++
+		f.newest = f.arrivals
 		tag := f.clock - f.lag(f.credits[0], weight)
 		child = &Flow[T]{parent: f, credits: f.credits[1:], index: -1, tag: tag, rank: tag, arrival: f.arrivals}
 		f.children[key] = child
@@ -93,6 +99,28 @@ func (f *Flow[T]) overdue() *Flow[T] {
 		}
 	}
 	return nil
+}
+
+// Age is for flows without a longest wait, at and below f. A child that has waited through so many calls, behind
+// newcomers or those whose credit puts them over slack ahead, gets in line with the first of them.
+func (f *Flow[T]) Age(calls int, slack int64) {
+	var starved []*Flow[T]
+	for _, child := range f.ready {
+		child.Age(calls, slack)
+		if child.aged++; child.aged == 1 {
+			child.agedAt = f.newest
+		}
+		behind := (child.rank - f.ready[0].rank) * child.weight
+		if child.aged > calls && f.parent != nil && f.longest == 0 && (behind > float64(slack) || behind > 0 && f.newest > child.agedAt) {
+			starved = append(starved, child)
+		}
+	}
+	slices.SortFunc(starved, func(a, b *Flow[T]) int { return cmp.Compare(a.rank, b.rank) })
+	for _, child := range starved {
+		f.arrivals++
+		child.tag, child.rank, child.arrival, child.aged = f.ready[0].rank, f.ready[0].rank, f.arrivals, 0
+		heap.Fix(&f.ready, child.index)
+	}
 }
 
 // lag returns how far a credit puts a child behind the clock. With turns that
@@ -169,7 +197,7 @@ func (f *Flow[T]) serve(child *Flow[T], cost int64) {
 	if !f.outOfTurn { // A light child's rank may be far ahead of the others'.
 		f.clock = max(f.clock, child.rank)
 	}
-	f.served += cost
+	f.served, child.aged = f.served+cost, 0
 	if child.inLine != nil {
 		child.since = f.served
 		f.line.MoveToBack(child.inLine)

@@ -56,6 +56,35 @@ func (s *Server) setAsideHungLocked(now time.Time) {
 	}
 }
 
+// giveUpIfStuckLocked doubts every request while reads hang and none ends, as on a mount that hangs.
+// The stores then turn to the source's other machines, though this one answers their pings.
+func (s *Server) giveUpIfStuckLocked(now time.Time) {
+	if s.allowances.machines < 2 || len(s.hung) == 0 || now.Sub(s.lastRead) < shortestHang {
+		return
+	}
+	doubt := func(r *request) {
+		if se := r.session; !r.doubted && se.ctx.Err() == nil && len(se.lanes) > 0 {
+			answer := reply{ticket: r.ticket, err: errDoubt}
+			r.doubted = true
+			s.addLoadLocked(se, load{inFlight: answer.size()})
+			se.chooseLane(r.express()).post(answer)
+		}
+	}
+	for _, f := range s.hung {
+		for _, r := range f.reads {
+			doubt(r)
+		}
+	}
+	for _, r := range s.started {
+		doubt(r)
+	}
+	for _, se := range s.sessions {
+		for _, r := range se.requests {
+			doubt(r)
+		}
+	}
+}
+
 func (s *Server) setAsideLocked(r *request) {
 	stub := r.id.Stub
 	f := s.hung[stub]

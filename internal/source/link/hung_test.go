@@ -107,3 +107,49 @@ func TestReadsThatHangStopNoOthersAndDoNotPileUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAMachineWhoseReadsAllHangDoubtsEachRequestOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mended := make(chan struct{})
+		s := NewServer(func(ctx context.Context, stub tree.Stub) (driver.Reader, error) {
+			select {
+			case <-mended:
+			case <-ctx.Done():
+			}
+			return new(disk).Open(ctx, stub)
+		}, 0, 0)
+		s.SetPart(Part{Link: 0.5, Read: 0.5, Machines: 2})
+		go s.Run(t.Context())
+		se, err := s.join(1)
+		require.NoError(t, err)
+		l := &lane{ctx: peer.NewContext(t.Context(), &peer.Peer{})}
+		require.NoError(t, s.addLane(se, l))
+		const files = maxAside + 3*maxReads // Some can never start.
+		for n := range files {
+			id := fileBlocks(noise, n+1, 32<<10)[0]
+			require.NoError(t, s.apply(se, &pb.LinkAsks{Asks: []*pb.LinkAsk{{Class: waited, Tickets: []uint64{uint64(n)}, Ids: id.Append(nil)}}}))
+		}
+		answers := func() map[error]int {
+			time.Sleep(shortestHang + 2*tick)
+			counts := map[error]int{}
+			for {
+				synctest.Wait()
+				batch := s.takeBatch(se, l)
+				if batch == nil {
+					return counts
+				}
+				for _, answer := range batch {
+					counts[answer.err]++
+				}
+				require.NoError(t, s.acknowledge(se, l))
+			}
+		}
+		assert.Equal(t, map[error]int{errDoubt: files}, answers())
+		assert.Empty(t, answers())
+		close(mended)
+		assert.Equal(t, map[error]int{nil: files}, answers())
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		assert.Zero(t, s.load)
+	})
+}

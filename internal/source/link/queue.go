@@ -59,6 +59,8 @@ const (
 	// streamWait is how much may pass a stream before it has a block. So among hundreds,
 	// each gets half of an equal share, whatever newcomers do with their credits.
 	streamWait = 32 << 20
+	// In the other shares, a user or job that newcomers have passed for starvedSeconds gets in line with them.
+	starvedSeconds = 4
 	// A stream's blocks go in the file's order once they queue for sortAfter. A shorter queue
 	// isn't worth the search. Blocks that are over runGap apart may be different readers'.
 	sortAfter, runGap = time.Second, 32
@@ -151,7 +153,7 @@ func (s *Server) busyLocked(sh share) bool { return s.waiting[sh] > 0 }
 func (s *Server) backloggedLocked() bool { return slices.Max(s.waiting[:]) > 0 }
 
 // ageStreamsLocked counts the time for which streams have queued behind other work, and
-// forgets it at the same rate. It takes the bytes a second that were sent meanwhile.
+// forgets it at the same rate. It takes the bytes a second that were sent meanwhile. It ages the other flows too.
 func (s *Server) ageStreamsLocked(elapsed time.Duration, rate int64) {
 	if s.busyLocked(shareStream) && slices.ContainsFunc([]share{shareWaited, shareExpress, shareLookAhead, shareStores}, s.busyLocked) {
 		s.squeezed = min(s.squeezed+elapsed, 2*longestStart)
@@ -167,6 +169,7 @@ func (s *Server) ageStreamsLocked(elapsed time.Duration, rate int64) {
 	s.queue.SetCredit(int64(shareCredit / max(s.slowness, 1)))
 	s.flow(shareStream) // These set the weights.
 	s.flow(shareBackground)
+	s.queue.Age(starvedSeconds, fileHead)
 }
 
 func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {

@@ -45,8 +45,6 @@ func (s *Server) read(r *request) reply {
 			slog.Error("can't read a block for a job; check the source's disk", "block", r.id, "error", err)
 		})
 		return reply{ticket: r.ticket, err: err}
-	case r.doubted:
-		return reply{ticket: r.ticket, err: errStillDoubt}
 	default:
 		return reply{ticket: r.ticket, err: errDoubt}
 	}

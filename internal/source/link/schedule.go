@@ -8,10 +8,6 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// These bound the reads that run at once. Express reads may use twice as
-// much, so that a slow disk's backlog doesn't hold them up.
-const maxReads, maxReadBytes = 512, 64 << 20
-
 // dispatchLocked starts all the work that may start now. Whatever frees room or
 // adds work calls it.
 func (s *Server) dispatchLocked() {
@@ -63,13 +59,6 @@ func (s *Server) cappedLocked(c *rateCap, now time.Time) bool {
 	return wait > 0
 }
 
-func (s *Server) mayReadLocked(r *request) bool {
-	if r.express() {
-		return len(s.started) < 2*maxReads && s.readBytes < 2*maxReadBytes
-	}
-	return len(s.started) < maxReads && s.readBytes < maxReadBytes
-}
-
 // grantLocked lets a tree segment go. It travels on connections that the server
 // doesn't see, so the window feels it only as delay.
 func (s *Server) grantLocked(r *request, now time.Time) {
@@ -96,7 +85,7 @@ func (s *Server) startLocked(r *request, now time.Time) {
 		s.rush.begin(now)
 	}
 	r.slot, s.started = len(s.started), append(s.started, r)
-	s.readBytes += r.cost
+	s.countReadLocked(r, 1)
 	r.since = now
 	if r.trial = hung != nil; r.trial {
 		s.setAsideLocked(r)
@@ -112,7 +101,7 @@ func (s *Server) vacateLocked(r *request) {
 	last := s.started[len(s.started)-1]
 	s.started[r.slot], last.slot = last, r.slot
 	s.started = s.started[:len(s.started)-1]
-	s.readBytes -= r.cost
+	s.countReadLocked(r, -1)
 	s.addLoadLocked(r.session, load{inFlight: -r.cost, reading: -r.cost})
 }
 
@@ -124,6 +113,10 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 		s.vacateLocked(r)
 	}
 	s.usualRead.add(r.took)
+	s.diskUse.ended[0]++
+	if r.doubted && errors.Is(answer.err, errDoubt) {
+		answer.err = errStillDoubt
+	}
 	size := answer.size()
 	refund := size - r.cost
 	r.item.Flow().Charge(refund)
@@ -132,6 +125,9 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 	// An error that the server's own end caused is no answer.
 	if r.session.ctx.Err() != nil || s.ctx.Err() != nil {
 		return
+	}
+	if answer.err == nil || errors.Is(answer.err, errReferred) || errors.Is(answer.err, errSame) {
+		s.lastRead = now
 	}
 	if answer.err == nil {
 		s.ledger.sent(r, int64(r.id.Len()), size)

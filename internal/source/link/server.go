@@ -77,7 +77,9 @@ type Server struct {
 	aside            int        // their reads
 	started          []*request // the other running reads, each of which has a slot
 	starting         []*request // those of the dispatch under way
+	lastRead         time.Time  // when one last succeeded
 	readBytes        int64
+	diskUse          diskUse
 	linkCap, readCap rateCap
 	capTimer         *time.Timer
 	ledger           ledger
@@ -136,6 +138,8 @@ func (s *Server) Run(ctx context.Context) {
 			s.checkLossLocked(now)
 			s.retryLocked(now)
 			s.setAsideHungLocked(now)
+			s.giveUpIfStuckLocked(now)
+			s.diskUse.tick()
 			s.roomy.Store(s.window.roomy && s.linkCap.rate == 0)
 			for _, session := range s.sessions {
 				s.checkStallLocked(session, now)

@@ -49,6 +49,9 @@ const gcPercent = 50
 // which empties the pools of decoders and buffers. The price is 32 MiB more garbage.
 const ballastBytes = 64 << 20
 
+// otherThreads is Go's usual limit, for those that no view has.
+const otherThreads = 10_000
+
 // One part in entriesShare of the cache is for the entries that the kernel knows.
 const entriesShare = 8
 
@@ -75,6 +78,7 @@ type agent struct {
 	keeper   *keeper.Keeper
 	layers   *layer.Set
 	entries  *fusefs.Entries
+	load     *fusefs.Load
 	disk     diskProbe
 	cache    *disk.Cache // nil without agent.disk.dirs
 	pool     *pool.Pool  // nil without those, or without agent.peer_listen
@@ -106,6 +110,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	debug.SetGCPercent(gcPercent)
+	debug.SetMaxThreads(maxViews + otherThreads)
 	goruntime.UseHugePages()
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
@@ -194,7 +199,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 		return nil, err
 	}
 	entriesBytes := min(int64(cfg.Agent.CacheSize)/entriesShare, fusefs.MaxEntriesBytes)
-	a.entries = fusefs.NewEntries(entriesBytes)
+	a.entries, a.load = fusefs.NewEntries(entriesBytes), fusefs.NewLoad(int64(cfg.Agent.CacheSize)/2)
 	if a.pinner, err = newPinner(cfg, filepath.Join(dir, "pins"), int64(cfg.Agent.CacheSize)-entriesBytes); err != nil {
 		return nil, err
 	}

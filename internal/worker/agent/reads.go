@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -29,6 +31,10 @@ const (
 	// the inode numbers of the file and of its directory. It is removed if it can't be kept whole.
 	readsSuffix = ".reads"
 	noteBytes   = 16
+	// linksSuffix is that of another. The kernel doesn't say by which of its names a file is read, so this
+	// has those that the job has looked up: each is a note as above, the name, and a NUL.
+	linksSuffix   = ".links"
+	maxLinksBytes = 1 << 30
 
 	maxNotedFiles = 1 << 23
 	// maxRecentFiles bounds those that aren't noted again.
@@ -43,6 +49,7 @@ type recorder struct {
 	mu     sync.Mutex
 	file   *os.File // nil once it has failed or ended
 	notes  int64
+	links  string              // the path of that file
 	recent map[tree.Ino]uint64 // a sparse bitmap
 }
 
@@ -60,7 +67,7 @@ func (m *mounted) openRecorder() *recorder {
 		dropReads(file, path, err)
 		return nil
 	}
-	return &recorder{file: file, notes: size / noteBytes, recent: map[tree.Ino]uint64{}}
+	return &recorder{file: file, links: m.master + linksSuffix, notes: size / noteBytes, recent: map[tree.Ino]uint64{}}
 }
 
 func (m *mounted) startRecorder() error {
@@ -77,6 +84,97 @@ func dropReads(file *os.File, path string, why error) {
 func (r *recorder) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	r.note(file)
 	return r.View.ReadAt(ctx, file, p, offset)
+}
+
+func (r *recorder) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	e, err := r.View.Lookup(ctx, dir, name)
+	if err != nil || !e.IsRegular() || e.Nlink < 2 {
+		return e, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file == nil {
+		return e, nil
+	}
+	if err := r.noteLinkLocked(&e); err != nil {
+		dropReads(r.file, r.file.Name(), err)
+		r.file = nil
+	}
+	return e, nil
+}
+
+func (r *recorder) noteLinkLocked(e *tree.Entry) error {
+	file, err := os.OpenFile(r.links, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if size, _ := file.Seek(0, io.SeekEnd); size > maxLinksBytes {
+		return errors.New("it has looked up too many hard links")
+	}
+	note, _ := binary.Append(nil, binary.LittleEndian, []uint64{uint64(e.Ino), uint64(e.Parent)}) // Numbers always encode.
+	_, err = file.Write(append(append(note, e.Name...), 0))
+	return err
+}
+
+// eachNote goes through a file of notes, which have names or not.
+func eachNote(path string, named bool, visit func(tree.Ino, tree.Link) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for notes, note := bufio.NewReader(file), make([]uint64, 2); err == nil; {
+		var name string
+		if err = binary.Read(notes, binary.LittleEndian, note); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil && named {
+			name, err = notes.ReadString(0)
+		}
+		if err == nil {
+			err = visit(tree.Ino(note[0]), tree.Link{Parent: tree.Ino(note[1]), Name: strings.TrimSuffix(name, "\x00")})
+		}
+	}
+	return err
+}
+
+// nameReads gives a namer the files that the view has read, and counts those that have no name for its user.
+func (m *mounted) nameReads(ctx context.Context, namer *view.Namer) (nameless int64, err error) {
+	var read []tree.Ino
+	err = eachNote(m.master+readsSuffix, false, func(file tree.Ino, _ tree.Link) error {
+		read = append(read, file)
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("the job read over %d files, or agent.dir had no room to note them; the agent's log says which", maxNotedFiles)
+	} else if err != nil {
+		return 0, err
+	}
+	slices.Sort(read)
+	named := make([]bool, len(read))
+	err = eachNote(m.master+linksSuffix, true, func(file tree.Ino, name tree.Link) error {
+		at, wasRead := slices.BinarySearch(read, file)
+		if !wasRead {
+			return nil
+		}
+		added, err := namer.AddLink(ctx, name)
+		named[at] = named[at] || added
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	err = eachNote(m.master+readsSuffix, false, func(file tree.Ino, in tree.Link) error {
+		if at, found := slices.BinarySearch(read, file); !found || named[at] {
+			return nil
+		}
+		added, err := namer.Add(ctx, file, in.Parent)
+		if !added {
+			nameless++
+		}
+		return err
+	})
+	return nameless, err
 }
 
 // note comes before the answer, so that an agent's crash loses nothing.
@@ -110,6 +208,7 @@ func (m *mounted) endRecorder() {
 		r.file = nil
 		_ = os.Remove(m.master + readsSuffix) // It may have been dropped.
 	}
+	_ = os.Remove(m.master + linksSuffix) // Few views have one.
 }
 
 func (s service) Reads(r *pb.ReturnRequest, stream grpc.ServerStreamingServer[pb.ReadsReply]) error {
@@ -119,27 +218,14 @@ func (s service) Reads(r *pb.ReturnRequest, stream grpc.ServerStreamingServer[pb
 	if u == nil {
 		return errUseEnded
 	}
-	file, err := os.Open(m.master + readsSuffix)
-	if err != nil {
-		return fmt.Errorf("the job read over %d files, or agent.dir had no room to note them; the agent's log says which", maxNotedFiles)
-	}
-	defer file.Close()
 	v := s.host.Reopen(m.lease, view.Options{User: caller.UID}, m.view.Root()) // The job's may be closed meanwhile.
 	defer v.Close()
 	namer := v.NewNamer(func(dir *tree.Attr) bool { return userOf(caller).May(dir, access.Search) })
-	reply, size := &pb.ReadsReply{}, 0
-	for notes, note := bufio.NewReader(file), make([]uint64, 2); ; {
-		if err := binary.Read(notes, binary.LittleEndian, note); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
-		}
-		if named, err := namer.Add(ctx, tree.Ino(note[0]), tree.Ino(note[1])); err != nil {
-			return err
-		} else if !named {
-			reply.Nameless++
-		}
+	nameless, err := m.nameReads(ctx, namer)
+	if err != nil {
+		return err
 	}
+	reply, size := &pb.ReadsReply{Nameless: nameless}, 0
 	if err := namer.Paths(ctx, func(path string) (err error) {
 		if reply.Paths, size = append(reply.Paths, []byte(path)), size+len(path); size >= pathsBytes {
 			err = stream.Send(reply)

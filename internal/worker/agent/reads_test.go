@@ -52,3 +52,17 @@ func TestARecordHasExactlyWhatItsJobRead(t *testing.T) {
 	refused(t, r.farsnap(alice, "run", "--at", at, "--record", at+"/list", "touch", home+"/ran"), "give a file that you can write")
 	assert.NoFileExists(t, home+"/ran")
 }
+
+func TestARecordHasTheNamesThatItsJobUsed(t *testing.T) {
+	r := newRig(t, func(top string) {
+		write(t, mkdir(t, top+"/today", 0o755, root)+"/a", 0o644, root, []byte("x"))
+		for _, name := range []string{top + "/today/b", top + "/today/c", mkdir(t, top+"/yesterday", 0o755, root) + "/b"} {
+			require.NoError(t, os.Link(top+"/today/a", name))
+		}
+	})
+	list := emptyDir(t, alice) + "/list"
+	ok(t, r.farsnap(alice, "run", "--at", emptyDir(t, root), "--record", list, "sh", "-c", "cd $FARSNAP_ROOT; ls today yesterday; cat today/b today/c"))
+	got, err := os.ReadFile(list)
+	require.NoError(t, err)
+	assert.Equal(t, "today/b\ntoday/c\n", string(got))
+}

@@ -24,6 +24,8 @@ import (
 const (
 	// maxUsesPerUser bounds the mounts and threads that an ordinary user can cost.
 	maxUsesPerUser = 256
+	// Each view takes a thread. Past half of maxViews, only users with under fewUses get more.
+	maxViews, fewUses = 8192, 16
 	// maxIdleCheckInterval is how soon a shell's view notices a new idle limit.
 	maxIdleCheckInterval = 10 * time.Second
 )
@@ -40,6 +42,7 @@ type use struct {
 	Mount   uint64        `json:"mount,omitzero"`
 	Process local.Process `json:"process,omitzero"`
 	Shell   bool          `json:"shell,omitzero"`
+	Groups  []uint32      `json:"groups,omitempty"`
 	ForJob  bool          `json:"for_job,omitzero"`
 
 	Copy    uint64 `json:"copy,omitzero"`    // the id of a job's copy of the mount
@@ -69,7 +72,7 @@ func (u *use) end() {
 // the caller attaches.
 func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, dir *os.File) (_ *pb.ViewGrant, err error) {
 	a.disk.start() // If this call then waits for the disk, the status knows since when.
-	u := &use{ID: cmp.Or(r.Use, uuid.NewString()), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell, records: r.Record && dir == nil, ForJob: caller.Job != ""}
+	u := &use{ID: cmp.Or(r.Use, uuid.NewString()), Owner: lease.OwnerOf(caller.UID), Path: r.Path, Since: time.Now(), Shell: r.Shell, records: r.Record && dir == nil, ForJob: caller.Job != "", Groups: caller.GIDs}
 	if dir == nil {
 		if u.Process, err = local.FindProcess(caller.PID); err != nil {
 			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
@@ -151,7 +154,10 @@ func (a *agent) admitLocked(added *use) error {
 			}
 		}
 	}
-	if uid != 0 && !added.ForJob && count >= maxUsesPerUser {
+	if len(a.views) >= maxViews {
+		return fmt.Errorf("this machine already has %d views; unmount some", len(a.views))
+	}
+	if uid != 0 && !added.ForJob && (count >= maxUsesPerUser || count >= fewUses && len(a.views) >= maxViews/2) {
 		return fmt.Errorf("you already have %d views on this machine; unmount some", count)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
@@ -108,11 +109,16 @@ func (a *agent) newMounted(id string, r record) *mounted {
 }
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
+	m.view.Restrict(access.User{UID: m.Uses[0].Owner.GetUid(), GIDs: m.Uses[0].Groups})
 	var served fusefs.View = m.view
 	if m.recorder != nil {
 		m.recorder.View, served = m.view, m.recorder
 	}
 	m.fs = fusefs.New(served, m.Pin.Snapshot.Tree(), a.entries)
+	m.fs.Share(a.load)
+	if m.recorder != nil {
+		m.fs.LookUpLinks()
+	}
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	m.fs.KeepCached(cachedPath(m.id))
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)

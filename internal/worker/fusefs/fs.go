@@ -84,23 +84,24 @@ type View interface {
 
 // FS serves one mount.
 type FS struct {
-	view     View
-	root     tree.Entry
-	snapshot tree.Snapshot
-	entries  entryCache
-	unlocker unlocker
-	browsing browsing
-	admit    func(access.User) bool // nil unless a guard needs it
-	topACL   string                 // of a guard
-	known    sync.Map               // of tree.Link to tree.Entry
-	inTheWay sync.Map               // of pageUser to *reader: see askToGiveWay
-	overlays func(thread int) []uint64
-	device   atomic.Pointer[os.File]
-	ledger   *Ledger // nil unless requests fail with the agent
-	waiting  waiting
-	cached   cached
-	dev      uint64
-	report   func(Failure)
+	view      View
+	root      tree.Entry
+	snapshot  tree.Snapshot
+	entries   entryCache
+	unlocker  unlocker
+	browsing  browsing
+	linksBare bool                   // see LookUpLinks
+	admit     func(access.User) bool // nil unless a guard needs it
+	topACL    string                 // of a guard
+	known     sync.Map               // of tree.Link to tree.Entry
+	inTheWay  sync.Map               // of pageUser to *reader: see askToGiveWay
+	overlays  func(thread int) []uint64
+	device    atomic.Pointer[os.File]
+	ledger    *Ledger // nil unless requests fail with the agent
+	waiting   waiting
+	cached    cached
+	dev       uint64
+	report    func(Failure)
 
 	requests, uses atomic.Int64
 	runner         atomic.Pointer[admitted]
@@ -113,6 +114,7 @@ type FS struct {
 // New returns the file system of a view of snapshot.
 func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
 	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount(), report: func(Failure) {}, overlays: func(int) []uint64 { return nil }}
+	f.Share(NewLoad(0))
 	f.live, f.end = context.WithCancel(context.Background())
 	return f
 }

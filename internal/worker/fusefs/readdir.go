@@ -32,6 +32,9 @@ type browsing struct {
 	bareDirs []uint64
 }
 
+// LookUpLinks has the kernel look up each name by which it comes to a file that has several. Call it before Serve.
+func (f *FS) LookUpLinks() { f.linksBare = true }
+
 // readDir answers READDIRPLUS. Offsets 0 and 1 are "." and "..".
 func (f *FS) readDir(c *call, room []byte) (int, error) {
 	readdirs.Inc()
@@ -68,7 +71,7 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 			return false
 		}
 		if e.IsRegular() {
-			if files++; bare || probe && files == 1 {
+			if files++; bare || probe && files == 1 || f.linksBare && e.Nlink > 1 {
 				return true
 			}
 		}

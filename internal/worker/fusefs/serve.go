@@ -88,7 +88,7 @@ func (s *server) work(device uintptr) {
 		defer line.release()
 		read, send = line.read, line.send
 	}
-	for {
+	for spare := false; ; {
 		if time.Since(asked) > turnInterval {
 			t.take(s.fs.view.Turn())
 			asked = time.Now()
@@ -96,6 +96,10 @@ func (s *server) work(device uintptr) {
 		l.linger(device)
 		h.beginRead()
 		size, errno := read(device, b.request[:])
+		if spare {
+			s.fs.waiting.load.spares.Release(1)
+			spare = false
+		}
 		if errno == unix.ENODEV || errno == unix.EPERM {
 			s.fs.end()
 			return
@@ -117,15 +121,24 @@ func (s *server) work(device uintptr) {
 			wantedIdle = max(wantedIdle, 2) // The next request may wait too, and then needs no new worker.
 		}
 		// This comes before the reply, or the job's next request would find no worker idle.
-		stay := s.idle.Load() < wantedIdle
-		if stay {
-			s.idle.Add(1)
-		}
+		var stay bool
+		stay, spare = s.becomeIdle(wantedIdle)
 		send(device, reply)
 		if !stay {
 			return
 		}
 	}
+}
+
+// becomeIdle reports whether a worker may wait for the next request, and whether it does so as a spare.
+func (s *server) becomeIdle(wanted int32) (stay, spare bool) {
+	if s.idle.CompareAndSwap(0, 1) {
+		return true, false
+	} else if s.idle.Load() >= wanted || !s.fs.waiting.load.spares.TryAcquire(1) {
+		return false, false
+	}
+	s.idle.Add(1)
+	return true, true
 }
 
 // parallel guesses whether more requests will come before this one is answered. The

@@ -19,7 +19,7 @@ import (
 //
 // Read-ahead that has stalled is therefore failed, oldest first, once it holds over half of
 // the slots. No program sees that error: the kernel drops it, and whoever needs the page asks
-// again with a request that takes no slot.
+// again with a request that takes no slot. It is also failed while all mounts together have too much.
 const (
 	maxStalledReads = maxBackground / 2
 	// stallTime is several round trips, so that a long run of POSIX_FADV_WILLNEED on a
@@ -40,6 +40,8 @@ var errShed = errors.New("stalled read-ahead is in the way")
 
 // waiting holds a mount's calls that wait.
 type waiting struct {
+	load *Load
+
 	mu       sync.Mutex
 	calls    map[uint64]waiter // by the request's id
 	shedding bool
@@ -70,7 +72,11 @@ func (w *waiting) add(c *call) (watch bool) {
 		w.calls = map[uint64]waiter{}
 	}
 	w.calls[c.in.Unique] = waiter{c, time.Now()}
-	if (len(w.calls) > maxStalledReads || c.joinsBlocks()) && !w.shedding {
+	w.load.waiting.Add(1)
+	if w.load.full() {
+		w.shedOneLocked(c.in.Pid)
+	}
+	if (len(w.calls) > maxStalledReads || c.joinsBlocks() || w.load.full()) && !w.shedding {
 		w.shedding = true
 		go w.shed()
 	}
@@ -78,6 +84,22 @@ func (w *waiting) add(c *call) (watch bool) {
 	w.watched = w.watched || watch
 	return watch
 }
+
+// shedOneLocked fails the latest of a thread's reads that is surely read-ahead, by the reasoning of shed.
+// So a thread that advises of many files adds no more than two requests, however fast it is.
+func (w *waiting) shedOneLocked(thread uint32) {
+	var own []waiter
+	for _, c := range w.calls {
+		if c.in.Pid == thread && thread != 0 && c.mayBeReadAhead() && c.wait.Err() == nil {
+			own = append(own, c)
+		}
+	}
+	if slices.SortFunc(own, inOrderMade); len(own) > 2 {
+		own[len(own)-3].cancel(errShed)
+	}
+}
+
+func inOrderMade(a, b waiter) int { return cmp.Compare(a.in.Unique&^resent, b.in.Unique&^resent) }
 
 // reads returns the waiting reads that may lock pages, or nil to end watchForDeaf.
 func (w *waiting) reads() (calls []waiter) {
@@ -96,6 +118,7 @@ func (w *waiting) remove(c *call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.calls, c.in.Unique)
+	w.load.waiting.Add(-1)
 }
 
 // since returns when a call began to wait.
@@ -169,7 +192,8 @@ func (w *waiting) shed() {
 			}
 			later[c.in.Pid]--
 			waited := time.Since(c.since)
-			due := excess > 0 && waited >= stallTime || c.joinsBlocks() && waited >= joinedTime
+			due := excess > 0 && waited >= stallTime || c.joinsBlocks() && waited >= joinedTime ||
+				w.load.full() && waited >= stallTime && thread(c.in.Pid).age() == 0 // Its thread has ended.
 			// The threads of other PID namespaces all have id 0.
 			if due && c.in.Pid != 0 && (later[c.in.Pid] >= 2 || thread(c.in.Pid).outsideFUSE() || hasRun(c)) {
 				c.cancel(errShed)
@@ -185,10 +209,10 @@ func (w *waiting) crowd() []waiter {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	calls := slices.Collect(maps.Values(w.calls))
-	if len(calls) <= maxStalledReads && !slices.ContainsFunc(calls, waiter.joinsBlocks) {
+	if len(calls) == 0 || len(calls) <= maxStalledReads && !w.load.full() && !slices.ContainsFunc(calls, waiter.joinsBlocks) {
 		w.shedding = false
 		return nil
 	}
-	slices.SortFunc(calls, func(a, b waiter) int { return cmp.Compare(a.in.Unique&^resent, b.in.Unique&^resent) })
+	slices.SortFunc(calls, inOrderMade)
 	return calls
 }

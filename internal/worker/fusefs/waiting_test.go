@@ -120,7 +120,7 @@ func TestStalledReadAheadLeavesSlotsFree(t *testing.T) {
 //	agent:                                                                 frees a slot
 //	kernel:                                                                numbers the read-ahead n+2
 func TestAReadThatOvertookItsThreadsReadAheadIsNotShed(t *testing.T) {
-	var w waiting
+	w := waiting{load: NewLoad(0)}
 	w.calls = map[uint64]waiter{}
 	add := func(pid uint32) *call {
 		c := &call{}

@@ -13,8 +13,11 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxLine is more than any path, even as Line writes it, so a NUL-separated list has a NUL in so many bytes.
-const maxLine = 20 << 10
+// maxPath is the longest that a list may have.
+const maxPath = 8 << 10
+
+// maxLine is more than any such path, even as Line writes it, so a NUL-separated list has a NUL in so many bytes.
+const maxLine = 5 * maxPath
 
 var errBareUTF16 = errors.New("it looks like UTF-16 without a byte-order mark; save it as UTF-8")
 

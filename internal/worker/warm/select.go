@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/glob"
@@ -82,8 +81,8 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 		}
 	}
 	path := string(target.Path)
-	if len(path) > unix.PathMax {
-		return selection{}, &glob.DeadEnd{Why: fmt.Errorf("it is longer than %d bytes; give one path to a line", unix.PathMax)}
+	if len(path) > maxPath {
+		return selection{}, &glob.DeadEnd{Why: fmt.Errorf("it is longer than %d bytes; give one path to a line", maxPath)}
 	}
 	if target.View != "" && !strings.HasPrefix(path, "/") {
 		return t.selectInView(ctx, v, path)

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"farsnap/internal/rpc/pb"
 )
 
@@ -67,7 +65,7 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 				"start the path with a slash and the top of the tree", path)
 		}
 		target := &pb.WarmTarget{Path: []byte(path), Line: line}
-		if len(path) <= unix.PathMax { // A longer one may have been cut short, and is refused as it is.
+		if len(path) <= maxPath { // A longer one may have been cut short, and is refused as it is.
 			view, within := t.mounts.locate(path)
 			target.View, target.Path = view, []byte(within)
 			if line > 0 && t.list.verbatim != path {

@@ -132,3 +132,9 @@ func TestWhatLiesAboveASubtreeIsNotTakenForItsTop(t *testing.T) {
 	_, err = run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "job", Path: []byte("/empty")})
 	assert.ErrorContains(t, err, "shows only")
 }
+
+func TestAPathMayHaveEightKiB(t *testing.T) {
+	report, err := runner(t, "")(pb.WarmVerb_WARM_VERB_ESTIMATE, argument(strings.Repeat("./", 4090)+"other"))
+	require.NoError(t, err)
+	assert.EqualValues(t, 1000, report.Bytes)
+}
