@@ -644,6 +644,7 @@ node loses confirmed data at a time, and its copies are restored before the next
 |---|---|
 | `kill`, `pause` | `SIGKILL` or `SIGSTOP` to the source, a node or an agent |
 | `partition`, `one-way` | Relays hold back what a machine sends, or is sent, or both. On healing it arrives late, or its connection ends |
+| `slow-source` | `strace` delays each of the taker's reads by 20 ms. New snapshots must arrive, and a job reads cold files. The delays overlap, so only the scripts `reads/small-reads-starve-*` have a disk with a queue |
 | `link-cut` | The emulated link passes nothing |
 | `lose-machine`, `lose-rack` | With the link cut, a catalog node goes with its disk, and so does one store or every store of its rack. A new name must start, and what was read must read again |
 | `cut-rack`, `most-stores` | A rack is cut off, or all stores but three witnesses are killed. A new name must start |

@@ -154,6 +154,7 @@ func (s *daemon) round(ctx context.Context) error {
 }
 
 func (s *daemon) takeAndFold(ctx context.Context) error {
+	defer s.link.ShareDisk()()
 	if err := s.catalog.Mend(); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ So Ctrl-\\ kills a job that a script started with `&`.
 
 **Cause.** Go's runtime installs its handlers before any of the program's code runs, and tells of an inherited `SIG_IGN` only for those two signals.
 
-**Tried.** The runtime keeps the old actions in `fwdSig`, but the linker refuses a reference to that. A constructor in C would see them, but the program is built without cgo.
+**Tried.** The runtime keeps the old actions in `fwdSig`, but the linker refuses a reference to that, also from a `DATA` line of assembly. A constructor in C would see them, but the program is built without cgo.
 
 In Go 1.26's source, `initsig` replaces each action before any package starts, and `sigInstallGoHandler` spares only those two. `signal.Reset` restores an action only where it had been spared. The parent's `SigIgn` won't do,
 since a shell changes that after its fork. So no Go code runs early enough.

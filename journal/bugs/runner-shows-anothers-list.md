@@ -8,4 +8,4 @@ The tester of the read path found it. By inotify on his own view, one user was t
 
 **Test.** `TestARunnerGetsOnlyItsOwnUsersNames`.
 
-**Cost.** A job has no runner for the parts of a list that others, or an earlier release, have added. It still gets their contents by the feed. A list's file and `FollowReply` have a new field.
+**Cost.** A job has no runner for the parts of a list that others, or an earlier release, have added. It still gets their contents by the feed. A list's file has format 3, and `FollowReply` a new field.

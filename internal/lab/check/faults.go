@@ -97,6 +97,7 @@ var faults = []fault{
 	{name: "huge-xattrs", targets: []string{"a user"}, real: true, alone: true, do: (*rig).hugeXattrs},
 	{name: "abandoned-reads", targets: []string{"a user"}, alone: true, do: (*rig).abandonReads},
 	{name: "read-errors", targets: []string{"all stores"}, needs: tracing, alone: true, do: (*rig).failReads},
+	{name: "slow-source", targets: []string{lab.Source}, needs: tracing, alone: true, do: (*rig).slowSource},
 	{name: unmount, targets: []string{lab.Source}, alone: true, do: (*rig).unmountSnapshots},
 	{name: "slow-way", targets: []string{"catalog"}, extra: 2, do: (*rig).slowWay},
 	{name: restoreSite, targets: []string{lab.Destination}, alone: true, do: (*rig).restoreSite},

@@ -63,6 +63,26 @@ func (r *rig) failReads(ctx context.Context, _ string) (func() error, error) {
 	}, err
 }
 
+// slowSource delays each read of the source's disks, until new snapshots have been applied and a job has read cold files.
+func (r *rig) slowSource(ctx context.Context, _ string) (func() error, error) {
+	const delay = 20 * time.Millisecond
+	slow, mend := context.WithCancel(ctx)
+	defer mend()
+	wait, err := r.trace(slow, r.lab.PID(r.taker()), "-e", "trace=pread64", "-e", fmt.Sprint("inject=pread64:delay_enter=", delay.Microseconds()))
+	if err != nil {
+		return nil, err
+	}
+	job, err := r.startOldJob(ctx, smallTree)
+	if err == nil {
+		defer job.end(ctx)
+		_, err = job.readCold(ctx)
+	} else if errors.Is(err, errVoid) {
+		err = notRecovered{errors.New("too few changes arrived while the source's disk was slow")}
+	}
+	mend()
+	return nil, errors.Join(err, wait())
+}
+
 // trace has strace tamper with a process's calls until ctx ends.
 func (r *rig) trace(ctx context.Context, pid int, args ...string) (wait func() error, err error) {
 	tracer := exec.CommandContext(ctx, "strace", append([]string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(pid)}, args...)...)

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"farsnap/internal/base/durable"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	format       = 2 // Format 1 had no names.
+	format       = 3 // Format 2 had no authors, and format 1 no names.
 	fileName     = "%016x.json"
 	saveInterval = time.Second
 	// recutAfter is how long a list must be unused before it gets full segments. Until then
@@ -108,12 +107,9 @@ func (s *Service) save(dir string, usedSince time.Time, last bool) (err error) {
 		switch contents := l.contents; {
 		case l.kept && l.saved < len(l.blocks) && (last || l.liveFor(now) == 0):
 			l.saved = len(l.blocks)
-			saved := savedList{User: l.user, Created: l.created}
+			saved := savedList{User: l.user, Created: l.created, Authors: l.authors}
 			writes = append(writes, func() error {
 				saved.Blocks, saved.Names = block.PackIDs(contents.blocks), packNames(contents.reads())
-				if slices.Max(contents.authors) > 0 {
-					saved.Authors = contents.authors
-				}
 				return durable.Save(path(id), format, saved)
 			})
 		case l.saved > 0 && l.used.After(usedSince):

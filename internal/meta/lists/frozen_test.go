@@ -29,8 +29,12 @@ func TestFrozen(t *testing.T) {
 			err := s.load(dir)
 			if l := s.lists.lists[id]; err == nil {
 				require.Equal(t, []any{blocks, uint32(user), created}, []any{l.blocks, l.user, l.created})
-				if durable.Load(filepath.Join(dir, name), format, &savedList{}) == nil { // Earlier formats have no names.
-					require.Equal(t, named(blocks), l.reads())
+				want := named(blocks)
+				if durable.Load(filepath.Join(dir, name), format, &savedList{}) != nil { // Earlier formats have no authors.
+					sign(want, make([]uint64, len(want)))
+				}
+				if durable.LoadSince(filepath.Join(dir, name), 2, format, &savedList{}) == nil { // Format 1 has no names.
+					require.Equal(t, want, l.reads())
 				}
 			}
 			return err

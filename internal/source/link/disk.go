@@ -5,7 +5,7 @@ package link
 const maxReads, maxReadBytes = 512, 64 << 20
 
 // A diff has few reads under way, and each waits behind all of the jobs'. So while one runs, those get only
-// as many slots as the disk has emptied in the last two ticks, and leastReads. A fast disk still gives them all.
+// as many slots as the disk empties in a tick, and leastReads. A fast disk still gives them all.
 const leastReads = 8
 
 // diskUse shares out the source's disk. Server.mu guards it.
@@ -22,7 +22,7 @@ func (d *diskUse) slots() int {
 	if d.diffs == 0 {
 		return maxReads
 	}
-	return min(max(d.ended[0], d.ended[1]+d.ended[2], leastReads), maxReads)
+	return min(max(d.ended[0], (d.ended[1]+d.ended[2])/2, leastReads), maxReads)
 }
 
 // ShareDisk leaves a part of the disk to a diff or a scan, until done is called.

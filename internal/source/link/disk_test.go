@@ -64,8 +64,8 @@ func TestNewcomersWithoutEndStarveNoJobOrUser(t *testing.T) {
 			served := 0
 			for second := range 60 {
 				d.ask(class, fmt.Sprintf(newcomer, second), fileBlocks(noise, 2+second, fileHead))
-				served += d.take(fileHead / block.Size)["old"]
 				d.ageStreamsLocked(time.Second, fileHead)
+				served += d.take(fileHead / block.Size)["old"]
 			}
 			assert.GreaterOrEqual(t, served, 8, "%v, %s", class, newcomer)
 		}

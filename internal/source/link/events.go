@@ -46,6 +46,12 @@ func (s *Server) settle() {
 
 func (s *Server) applyEvents() {
 	s.mu.Lock()
+	s.applyEventsLocked()
+	s.mu.Unlock()
+	s.events.settling.Store(false)
+}
+
+func (s *Server) applyEventsLocked() {
 	var oldest *event
 	for e := s.events.newest.Swap(nil); e != nil; {
 		e.next, oldest, e = oldest, e, e.next
@@ -54,6 +60,4 @@ func (s *Server) applyEvents() {
 		oldest.apply(now)
 	}
 	s.dispatchLocked()
-	s.mu.Unlock()
-	s.events.settling.Store(false)
 }

@@ -15,6 +15,7 @@ const spareShare = 2
 func (s *Server) stalls(se *session, overdue []uint64, now time.Time) *pb.LinkStalls {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.applyEventsLocked() // They may have the receipt for an answer.
 	overdue = slices.DeleteFunc(overdue, func(ticket uint64) bool { return se.requests[ticket] != nil })
 	if len(overdue) == 0 {
 		return &pb.LinkStalls{}

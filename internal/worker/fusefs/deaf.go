@@ -29,7 +29,9 @@ func (f *FS) watchForDeaf() {
 		reads = slices.DeleteFunc(reads, func(c waiter) bool { return time.Since(c.since) < lockedTime })
 		var deaf []thread
 		if len(reads) > 0 {
-			deaf = slices.DeleteFunc(threadsThatMayBeDying(), func(t thread) bool { return !t.wake(reads, shed, slices.Contains(before, t)) })
+			suspects := threadsThatMayBeDying()
+			f.freePipes(suspects)
+			deaf = slices.DeleteFunc(suspects, func(t thread) bool { return !t.wake(reads, shed, slices.Contains(before, t)) })
 		}
 		before = deaf
 	}
