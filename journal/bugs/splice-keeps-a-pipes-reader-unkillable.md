@@ -4,7 +4,7 @@ The tester of the read path found it. With the link cut, the reader survived `SI
 
 **Cause.** Linux holds the pipe's lock through the splice, and the reader needs it to leave its read and to close the pipe.
 
-**Fix.** While reads stall, the agent looks for such a thread, and answers the splice's reads with `EINTR`. It does so only for the pipe that the thread was reading, or for one that has no reader left.
+**Fix.** While reads stall, the agent looks for such a thread, and answers the splice's reads with `EINTR`. It does so only for the pipe that the thread was reading, or for one that has no reader left. A thread that is still opening a named pipe doesn't show which, so then all splices into named pipes are interrupted.
 
 **Test.** `TestAPipesReaderCanBeKilledBehindASplice`.
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"farsnap/internal/base/durable"
@@ -23,6 +24,9 @@ const (
 	// latecomers want the packs that the workers already have.
 	recutAfter = 2 * time.Minute
 )
+
+// ownName matches a list's file, and one that was being written. Any other is the site's.
+var ownName = regexp.MustCompile(`^\.?[0-9a-f]{16}\.json\d*$`)
 
 // savedList is the state in a list's file, whose modification time is the list's last use.
 type savedList struct {
@@ -55,6 +59,9 @@ func (s *Service) load(dir string) error {
 	}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
+		if !ownName.MatchString(entry.Name()) {
+			continue
+		}
 		failed := s.loadList(dir, entry)
 		if errors.Is(failed, durable.ErrDamaged) { // A later release's list stays.
 			failed = errors.Join(failed, os.Remove(filepath.Join(dir, entry.Name())))

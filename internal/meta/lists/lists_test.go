@@ -513,3 +513,10 @@ func TestAJobGetsNoSecondFrontWhileItsFirstFillsARegion(t *testing.T) {
 	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, now.Add(firstFill)))
 	assert.True(t, l.mayExtend(offer, 1, now.Add(firstFill)))
 }
+
+func TestTheSitesOwnFilesAmongTheListsStay(t *testing.T) {
+	theirs := filepath.Join(t.TempDir(), "train.txt")
+	require.NoError(t, os.WriteFile(theirs, nil, 0o644))
+	require.NoError(t, New(nil).load(filepath.Dir(theirs)))
+	assert.FileExists(t, theirs)
+}

@@ -46,7 +46,8 @@ type guiding struct {
 	regions  chan region // nil unless the view has runners
 	given    atomic.Pointer[given]
 	lead     leading
-	preluded uint64 // the last list that has had a prelude, under the lock of View.follow
+	guest    atomic.Bool // the runner works for another user than the view's
+	preluded uint64      // the last list that has had a prelude, under the lock of View.follow
 }
 
 // Duty is what a runner is started for, which decides how it shares the machine's cores.
@@ -93,6 +94,17 @@ func (v *View) Guide(start func(Duty) Runner) {
 			}
 		}
 	})
+}
+
+// RunAs says for which user the next runner works.
+func (v *View) RunAs(uid uint32) { v.guide.guest.Store(uid != v.options.User) }
+
+// runnersAuthor returns the author of the names that the runner may have, as in pb.FollowReply, or 0.
+func (v *View) runnersAuthor() uint64 {
+	if v.guide.guest.Load() {
+		return 0
+	}
+	return uint64(v.options.User) + 1
 }
 
 // awaitRunner waits a moment, and reports whether a runner has meanwhile taken blocks, which gives up their room in the cache.

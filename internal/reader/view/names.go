@@ -15,7 +15,7 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// ErrCovered is the error of looking up a file whose bytes and attributes the snapshot lacks.
+// ErrCovered is the error of looking up a file whose bytes and attributes the snapshot lacks. It comes with the hidden file's entry.
 var ErrCovered = errors.New("a mount covers that file at the source; see `farsnap status`")
 
 // IsGap reports whether a lookup or listing has failed since the snapshot lacks that part of the tree.
@@ -34,7 +34,7 @@ func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entr
 func (v *View) child(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
 	e, err := v.lookup(ctx, dir, name)
 	if err == nil && e.IsCovered() {
-		return tree.Entry{}, ErrCovered
+		return e, ErrCovered
 	}
 	if err == nil && e.IsDir() {
 		v.walk.saw(&e)

@@ -62,7 +62,7 @@ func (v *View) prelude(ctx context.Context, place prefetch.Place) errands {
 // firstSteps returns the start of the view's list.
 func (v *View) firstSteps(ctx context.Context, place prefetch.Place) []list.Step {
 	reply, _ := v.host.site.Lists().Follow(ctx, &pb.FollowRequest{List: place.List, Home: place.Home, Names: true})
-	segments, _ := stepsOf(reply, v.options.User) // After an error there are none.
+	segments, _ := stepsOf(reply, v.runnersAuthor()) // After an error there are none.
 	return slices.Concat(segments...)
 }
 

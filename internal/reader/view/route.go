@@ -108,7 +108,7 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 		call, cancel := context.WithTimeout(ctx, listTimeout)
 		reply, err := v.host.site.Lists().Follow(call, request)
 		cancel()
-		segments, whole := stepsOf(reply, v.options.User)
+		segments, whole := stepsOf(reply, v.runnersAuthor())
 		if err != nil || !whole {
 			return
 		}
@@ -140,7 +140,7 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 }
 
 // stepsOf returns those of each segment in a reply with names. Other users' steps are left empty, since inotify shows what a runner opens.
-func stepsOf(reply *pb.FollowReply, user uint32) (segments [][]list.Step, whole bool) {
+func stepsOf(reply *pb.FollowReply, author uint64) (segments [][]list.Step, whole bool) {
 	if len(reply.GetNames()) != len(reply.GetLengths()) {
 		return nil, false
 	}
@@ -151,7 +151,7 @@ func stepsOf(reply *pb.FollowReply, user uint32) (segments [][]list.Step, whole 
 			return nil, false
 		}
 		for at := range steps {
-			if at >= len(authors) || authors[at] != uint64(user)+1 {
+			if at >= len(authors) || authors[at] != author || author == 0 {
 				steps[at] = list.Step{}
 			}
 		}

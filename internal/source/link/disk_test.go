@@ -47,7 +47,7 @@ func TestADiffFindsFewReadsAheadOfItOnASlowDisk(t *testing.T) {
 	done := d.ShareDisk()
 	d.turn(0)
 	assert.Len(t, d.started, 2*leastReads)
-	d.diskUse.ended[1] = 100
+	d.diskUse.ended[0] = 100
 	d.turn(0)
 	assert.Len(t, d.started, 200)
 	done()

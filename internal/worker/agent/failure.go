@@ -53,7 +53,7 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 		// Whoever asks for a timeout expects errors, but must be told why a reader got a signal.
 		expected := m.ReadTimeout > 0 && !u.ForJob && failure.Signal == 0
 		first := &u.Failure
-		if slices.ContainsFunc(failure.Gap, u.othersMayChange) {
+		if failure.Gap != nil && u.othersMayChange(failure.Gap) {
 			first = &u.Gap
 		}
 		if u.isMount() && (!expected || !errors.Is(failure.Err, view.ErrTimeout)) {
@@ -81,7 +81,7 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 }
 
 // othersMayChange reports whether an ordinary user but the use's own may mount on a directory, or make a subvolume in it.
-func (u *use) othersMayChange(dir tree.Attr) bool {
+func (u *use) othersMayChange(dir *tree.Attr) bool {
 	return dir.UID != 0 && dir.UID != u.Owner.GetUid() || dir.Mode&(unix.S_IWGRP|unix.S_IWOTH) != 0
 }
 

@@ -102,6 +102,7 @@ func (rs *runners) guide(m *mounted) {
 			return nil
 		}
 		startedRunners.Inc()
+		m.view.RunAs(user.UID)
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
 		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
 	})

@@ -62,8 +62,19 @@ func startProgram(t *testing.T, cmd *exec.Cmd) *program {
 }
 
 func (r *rig) runProgram(t *testing.T, uid uint32, strip string, flags ...string) *program {
+	return startProgram(t, r.programCommand(t, uid, strip, flags...))
+}
+
+func (r *rig) programCommand(t *testing.T, uid uint32, strip string, flags ...string) *exec.Cmd {
 	at := emptyDir(t, root)
-	return startProgram(t, r.farsnap(uid, slices.Concat([]string{"run", "--at", at}, flags, []string{"--", "sh", "-c", importer, at, strip})...))
+	return r.farsnap(uid, slices.Concat([]string{"run", "--at", at}, flags, []string{"--", "sh", "-c", importer, at, strip})...)
+}
+
+// runAsStaff runs alice's program, with a group that her other jobs lack.
+func (r *rig) runAsStaff(t *testing.T, flags ...string) *program {
+	cmd := r.programCommand(t, alice, "", flags...)
+	cmd.SysProcAttr.Credential.Groups = []uint32{staff}
+	return startProgram(t, cmd)
 }
 
 func (p *program) read(t *testing.T, paths ...string) {
@@ -93,8 +104,9 @@ func (r *rig) savedList() (longest []list.Step, blocks []byte) {
 			User          uint32
 			Created       time.Time
 			Blocks, Names []byte
+			Authors       []uint64
 		}
-		_ = durable.Load(file, 2, &saved)
+		_ = durable.Load(file, 3, &saved)
 		if steps, _ := list.UnpackSteps(saved.Names, len(saved.Blocks)/block.IDSize); len(steps) > len(longest) {
 			longest, blocks = steps, saved.Blocks
 		}
@@ -106,7 +118,7 @@ func (r *rig) savedList() (longest []list.Step, blocks []byte) {
 func (r *rig) keepList(t *testing.T, front *program, order []string) {
 	for deadline := time.Now().Add(3 * soon); len(r.savedSteps()) < len(order); time.Sleep(20 * tick) {
 		require.False(t, time.Now().After(deadline), "the list has %d steps", len(r.savedSteps()))
-		p := r.runProgram(t, root, "")
+		p := r.runAsStaff(t)
 		for _, path := range order[:50] {
 			p.read(t, path)
 			time.Sleep(tick)
@@ -118,7 +130,7 @@ func (r *rig) keepList(t *testing.T, front *program, order []string) {
 }
 
 func (r *rig) learn(t *testing.T, order []string) {
-	front := r.runProgram(t, root, "", "--look-ahead")
+	front := r.runAsStaff(t, "--look-ahead")
 	front.read(t, order...)
 	r.keepList(t, front, order)
 }
@@ -190,9 +202,9 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 			assert.Eventually(t, func() bool { return len(r.runners()) == 0 }, soon, tick)
 		})
 	}
-	t.Run("another user's mount, which it doesn't keep busy", func(t *testing.T) {
+	t.Run("a mount, which it doesn't keep busy", func(t *testing.T) {
 		r.restart(t)
-		dir := r.mount(t, root)
+		dir := r.mount(t, alice)
 		p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
 		r.readBehindRunner(t, p, order)
 		p.in.Close()
@@ -231,8 +243,8 @@ func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, func(top string) {
 		fill(top)
-		mkdir(t, top+"/env/p18", 0o700, root)
-		mkdir(t, top+"/env/p19", 0o711, root)
+		require.NoError(t, os.Chown(mkdir(t, top+"/env/p18", 0o750, root), root, staff))
+		require.NoError(t, os.Chown(mkdir(t, top+"/env/p19", 0o751, root), root, staff))
 	})
 	closed := func(path string) bool { return path >= "env/p18" }
 	order = append(slices.DeleteFunc(slices.Clone(order[:40]), closed), order[40:]...)

@@ -36,8 +36,8 @@ type Failure struct {
 	File   string // for people: a quoted path or name, or an inode's number
 	Err    error
 	Signal unix.Signal // that the reader gets in place of an error, or 0
-	// Gap is set if the snapshot lacks that part of the tree. Whoever may change one of these directories can cause that.
-	Gap []tree.Attr
+	// Gap is set if the snapshot lacks that part of the tree. Whoever may write this file can cause that.
+	Gap *tree.Attr
 }
 
 // Watch takes the mount's device number, and has report called with each failure
@@ -80,15 +80,19 @@ func (f *FS) fail(c *call, request []byte, err error) {
 	f.report(failure)
 }
 
-// gapAt returns a request's directory, and the one above it if that is itself the gap.
-func (f *FS) gapAt(c *call) []tree.Attr {
-	var dir, above tree.Entry
-	if f.find(c, c.in.NodeId, &dir) != nil {
-		return nil
-	} else if !dir.IsUnreadable() || f.find(c, f.node(dir.Parent), &above) != nil {
-		return []tree.Attr{dir.Attr}
+// gapAt returns what a user must be able to write, to make a request's gap: a mount's own
+// mount point, or the directory of a nested subvolume, whose owner a snapshot doesn't show.
+func (f *FS) gapAt(c *call) *tree.Attr {
+	gap := c.entry
+	if !gap.IsCovered() || c.in.Opcode != opLookup {
+		if f.find(c, c.in.NodeId, &gap) != nil || !gap.IsGap() && !gap.IsUnlisted() {
+			return nil
+		}
 	}
-	return []tree.Attr{dir.Attr, above.Attr}
+	if gap.Ino >= tree.FirstMadeUp && f.find(c, f.node(gap.Parent), &gap) != nil {
+		return nil
+	}
+	return &gap.Attr
 }
 
 // readsOnePage is true for the request that a reader makes for itself, once read-ahead has failed it.

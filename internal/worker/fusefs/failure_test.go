@@ -139,3 +139,16 @@ pages[2 * B]`)
 	assert.True(t, p.ProcessState.Success(), p.ProcessState)
 	assert.Empty(t, failures)
 }
+
+func TestAMountsGapGoesByItsMountPointAndASubvolumesByItsDirectory(t *testing.T) {
+	v := newFakeView()
+	f := New(v, tree.Snapshot{}, NewEntries(MaxEntriesBytes))
+	for ino, want := range map[tree.Ino]tree.Ino{5: 5, tree.FirstMadeUp + 5: tree.Root} {
+		gap := tree.Entry{Link: tree.Link{Parent: tree.Root}, Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: unix.S_IFDIR}}
+		gap.SetGap(true)
+		f.entries.put(&gap)
+		c := &call{}
+		c.in.NodeId = uint64(ino)
+		assert.Equal(t, want, f.gapAt(c).Ino)
+	}
+}

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +17,10 @@ import (
 // maxInterrupts bounds those in a row, for a splice that is tried again and takes the lock first.
 const maxInterrupts = 20
 
-type pipeID struct{ dev, ino uint64 }
+type pipeID struct {
+	dev, ino uint64
+	named    bool
+}
 
 // pipeAt returns the pipe that a link in /proc leads to, or zero.
 func pipeAt(link string) pipeID {
@@ -24,10 +28,13 @@ func pipeAt(link string) pipeID {
 	if stat.Mode&unix.S_IFMT != unix.S_IFIFO {
 		return pipeID{}
 	}
-	return pipeID{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}
+	path, _ := os.Readlink(link) // It may have been closed since.
+	return pipeID{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, filepath.IsAbs(path)}
 }
 
-func (t thread) killedAtPipe() bool { return t.killedIn("pipe_read", "pipe_release", "pipe_lock") }
+func (t thread) killedAtPipe() bool {
+	return t.killedIn("pipe_read", "pipe_release", "pipe_lock", "fifo_open")
+}
 
 // splicedPipe returns the one that the thread is splicing into, or zero.
 func (t thread) splicedPipe() pipeID {
@@ -59,14 +66,16 @@ func pipesWithReaders() map[pipeID]bool {
 
 // freePipes interrupts the splices into the pipes that any of those threads was reading when it was
 // killed. One that is closing its pipe no longer shows which that is, but then nobody else reads it.
+// One that is opening a named pipe may be at any of those.
 func (f *FS) freePipes(suspects []thread) {
-	killed := map[thread]pipeID{}
+	killed, opening := map[thread]pipeID{}, false
 	for _, t := range suspects {
 		if t.killedAtPipe() {
 			killed[t] = pipeID{}
 			if fd, _, reads := t.settle().systemCall().source(); reads {
 				killed[t] = pipeAt(t.link(fd))
 			}
+			opening = opening || t.killedIn("fifo_open")
 		}
 	}
 	if len(killed) == 0 {
@@ -80,7 +89,9 @@ func (f *FS) freePipes(suspects []thread) {
 	}
 	if len(splicers) > 0 {
 		read, awaited := pipesWithReaders(), slices.Collect(maps.Values(killed))
-		maps.DeleteFunc(splicers, func(_ thread, pipe pipeID) bool { return read[pipe] && !slices.Contains(awaited, pipe) })
+		maps.DeleteFunc(splicers, func(_ thread, pipe pipeID) bool {
+			return read[pipe] && !slices.Contains(awaited, pipe) && (!opening || !pipe.named)
+		})
 	}
 	for round := 0; round < maxInterrupts && len(splicers) > 0 && len(killed) > 0; round++ {
 		for _, c := range f.waiting.of(opRead) {
