@@ -26,6 +26,8 @@ So a job gets an eighth of what its user has left: with 100 GiB free, the first 
 
 ## Kept directories
 
+The copy out has since been [rebuilt](saving-changes.md), and `xino` is now on.
+
 Mounting the user's directory as the upper layer would be free, but a directory planted there lends its mode to the closed one below. So a process with the user's ids replays it through the overlay, and can do only what the job could. The price is a copy at each start.
 
 The first draft wrote through `os.Root`. Its source opens each directory on the way for reading, so it can't pass one of mode 711, which is common above project directories. `openat2` can.

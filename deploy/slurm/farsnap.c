@@ -661,7 +661,7 @@ static void reap_orphans(spank_t sp, int last)
  */
 int slurm_spank_task_exit(spank_t sp, int argc, char **argv)
 {
-	static uint32_t ended;
+	static uint32_t ended, lost;
 	uint32_t tasks = 0, node = 0;
 	char reason[1024] = "";
 
@@ -669,9 +669,16 @@ int slurm_spank_task_exit(spank_t sp, int argc, char **argv)
 	spank_get_item(sp, S_JOB_NODEID, &node);
 	send(watch, ++ended == tasks && !node ? "\1" : "", 1, MSG_NOSIGNAL);
 	reap_orphans(sp, ended == tasks);
-	if (TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0 && *reason) {
+	int answered = TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0;
+
+	if (answered && *reason) {
+		lost = 1;
 		fail_job();
 		slurm_error("farsnap: %s", reason);
+	} else if (!answered && !lost && !*failure) {
+		run(sp, "unwatched", argc, argv);
+		log_failure();
+		fail_job();
 	} else {
 		dprintf(STDERR_FILENO, "%s", reason + 1);
 		save_writes(sp, ended >= tasks, argc, argv);

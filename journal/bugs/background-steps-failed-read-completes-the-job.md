@@ -1,11 +1,8 @@
-# A Slurm job whose script ends within two seconds of a background step's failed read is COMPLETED, and its `afterok` jobs run
+# A background step's failed read didn't fail its job
 
-**Found by** the tester of the clients. A data server ran as `srun … &`, and ignored `EIO`. The script made its result from no data, and ended.
-
-**Promise.** A failed read, even an ignored one, fails its job.
-
-**Cause.** `watch` in `internal/worker/slurm/watch.go` sleeps `FailureGrace` before it tells the controller. At the script's end, the batch step's watcher asks only about its own use.
-
-**Script.** `e2e/bugs/slurm/background-steps-failed-read-completes-the-job.sh`.
-
-Open.
+- **Found by** the tester of the clients.
+- **How it showed.** The script ended within the step's two seconds of grace.
+- **Cause.** The script's watcher knew only its own reads.
+- **Fix.** A failed read returns only once the step's watcher has noted it at the controller, or after 5 s. The script's watcher looks for that note at its end.
+- **Test.** `TestNoFailedReadGoesUnseen` and `e2e/bugs/slurm/background-steps-failed-read-completes-the-job.sh`.
+- **Cost.** One `squeue` at each script's end.

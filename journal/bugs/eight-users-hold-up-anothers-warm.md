@@ -1,11 +1,8 @@
-# While eight users' `--farsnap-warm` inputs wait for the link, every other user's held job waits too, even with hydrated inputs
+# Eight users held up all others' warms
 
-**Found by** the tester of the clients. With the link cut, a ninth user's job stayed held. Eight long warms should do the same with no fault.
-
-**Promise.** No user stops another. Without the source, new jobs on hydrated files go on.
-
-**Cause.** `serve` in `internal/worker/slurm/inputs.go` holds one of eight seats for a whole warm, with no turns.
-
-**Script.** `e2e/bugs/slurm/eight-users-hold-up-anothers-warm.sh`.
-
-Open.
+- **Found by** the tester of the clients.
+- **How it showed.** A ninth user's job stayed held with hydrated inputs.
+- **Cause.** Each warm held one of eight seats.
+- **Fix.** The seats are gone: see [queued inputs](../queued-inputs.md).
+- **Test.** `TestWaitingWarmsHoldUpNoOtherUser` and `e2e/bugs/slurm/eight-users-hold-up-anothers-warm.sh`.
+- **Cost.** The sweep's memory follows the number of users with a warm.

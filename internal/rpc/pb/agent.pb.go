@@ -465,6 +465,7 @@ type FailedReadRequest struct {
 	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
 	Wait          bool                   `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`                // until there is one
 	OrGap         bool                   `protobuf:"varint,3,opt,name=or_gap,json=orGap,proto3" json:"or_gap,omitempty"` // ends that wait too
+	Noted         bool                   `protobuf:"varint,4,opt,name=noted,proto3" json:"noted,omitempty"`              // the scheduler knows of the failure, so the read may return
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +517,13 @@ func (x *FailedReadRequest) GetWait() bool {
 func (x *FailedReadRequest) GetOrGap() bool {
 	if x != nil {
 		return x.OrGap
+	}
+	return false
+}
+
+func (x *FailedReadRequest) GetNoted() bool {
+	if x != nil {
+		return x.Noted
 	}
 	return false
 }
@@ -939,11 +947,12 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\n" +
 	"ReadsReply\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1a\n" +
-	"\bnameless\x18\x02 \x01(\x03R\bnameless\"P\n" +
+	"\bnameless\x18\x02 \x01(\x03R\bnameless\"f\n" +
 	"\x11FailedReadRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x15\n" +
-	"\x06or_gap\x18\x03 \x01(\bR\x05orGap\"7\n" +
+	"\x06or_gap\x18\x03 \x01(\bR\x05orGap\x12\x14\n" +
+	"\x05noted\x18\x04 \x01(\bR\x05noted\"7\n" +
 	"\x0fFailedReadReply\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x10\n" +
 	"\x03gap\x18\x02 \x01(\tR\x03gap\"\xca\x02\n" +

@@ -66,7 +66,9 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 			u.tell()
 		}
 	}
+	heard := hearingOfLocked(uses)
 	a.mu.Unlock()
+	defer func() { <-heard }()
 	if !changed {
 		return
 	}
@@ -166,7 +168,10 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 			return nil, errUseEnded
 		} else if err := u.checkOwner(local.CallerOf(ctx)); err != nil {
 			return nil, err
-		} else if failure != "" || !r.Wait || r.OrGap && gap != "" {
+		} else if r.Noted {
+			s.noteHeard(u)
+		}
+		if failure != "" || !r.Wait || r.OrGap && gap != "" {
 			return &pb.FailedReadReply{What: failure, Gap: gap}, nil
 		}
 		select {

@@ -34,7 +34,7 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 	snapshot := m.Pin.Snapshot.Tree()
 	request := layer.Request{Nodes: int(w.Nodes), Rebase: w.Rebase, Spec: layer.Spec{
 		UID: caller.UID, GIDs: caller.GIDs, View: m.id, Size: w.Size, Since: time.Now(), Process: u.Process, JobFile: w.JobFile, Keep: w.Keep,
-		Lower: top, Run: w.Run, Base: layer.Base{Snapshot: snapshot.UUID, Number: snapshot.Number, Subtree: m.Pin.Subtree},
+		Lower: top, Guarded: u.guarded, Run: w.Run, Base: layer.Base{Snapshot: snapshot.UUID, Number: snapshot.Number, Subtree: m.Pin.Subtree},
 	}}
 	if len(w.Keep) > 0 && r.Borrower == nil {
 		if request.Proof = caller.Conn.Take(); request.Proof == nil {

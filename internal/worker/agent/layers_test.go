@@ -235,14 +235,18 @@ func TestKeptWrites(t *testing.T) {
 	})
 	t.Run("the manual's recipe sends results home", func(t *testing.T) {
 		testenv.NeedPrograms(t, "rsync")
-		ok(t, r.job("mkdir alice/out; echo result | tee alice/out/a passage/alice/a >>alice/f; rm -r alice/old", "--writable="+r.home+"/trial"))
+		ok(t, r.job(`mkdir -m 750 alice/out; echo result | tee alice/out/a passage/alice/a >>alice/f; rm -r alice/old; chmod 600 alice/f; chmod 700 alice/frozen
+			cd passage/alice; echo second >g; touch -r f g; mv g f; ln -s older latest; ln -s a new`, "--writable="+r.home+"/trial"))
 		live := labtest.Dir(t) + "/live"
 		ok(t, exec.Command("cp", "-a", r.source, live))
+		require.NoError(t, os.Symlink("newer", live+"/passage/alice/latest"))
 		manual, err := os.ReadFile("../../../docs/writable.md")
 		require.NoError(t, err)
-		recipe := strings.NewReplacer("~", r.home, "ashford:/tank/data", live).Replace(string(regexp.MustCompile(`(?m)^rsync .*`).Find(manual)))
-		ok(t, as(alice, exec.Command("sh", "-c", recipe)))
+		recipe := strings.NewReplacer("~", r.home, "ashford:/tank/data", live).Replace(string(regexp.MustCompile(`(?m)(^.*rsync .* ashford:.*\n)+`).Find(manual)))
+		assert.Contains(t, ok(t, as(alice, exec.Command("bash", "-ec", "cd /;"+recipe))), "latest -> older")
 		assert.Equal(t, "result\nresult\nsource\nresult\nsource", ok(t, exec.Command("env", "-C", live, "cat", "alice/out/a", "passage/alice/a", "alice/f", "alice/old/f")))
+		assert.Equal(t, "755\n600\n750\n700\nsecond\nnewer\na",
+			ok(t, exec.Command("env", "-C", live, "sh", "-c", "stat -c %a . alice/f alice/out alice/frozen; cd passage/alice; cat f; readlink latest new")))
 	})
 	t.Run("no directory is named ~", func(t *testing.T) {
 		refused(t, r.job("true", "--writable=~/kept"), "write $HOME")

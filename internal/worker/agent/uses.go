@@ -55,6 +55,8 @@ type use struct {
 	records bool     // it asks for a recorder
 	layer   string   // the id of its writable layer, for the grant
 	lacking []string // the scratch directories that the snapshot has no place for
+	guarded bool     // a directory above the view's top keeps some users out
+	hearing hearing
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
 }
@@ -122,7 +124,7 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	l, v := o.lease, o.view
 	var m *mounted
 	var ways []tree.Entry
-	u.behind = l.Behind()
+	u.behind, u.guarded = l.Behind(), len(o.above) > 0
 	subtrees := l.Pin().Subtrees()
 	if err = checkOutsideScratch(a.scratch, subtrees); err == nil {
 		ways, u.lacking, err = waysTo(ctx, v, scratchWithin(a.scratch, subtrees))

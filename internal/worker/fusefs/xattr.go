@@ -36,6 +36,9 @@ func (f *FS) listXAttr(c *call, room uint32, out []byte) (int, error) {
 	if c.entry.XattrsOmitted() {
 		return 0, refusal(unix.EIO)
 	}
+	if err := f.checkCopyUp(c); err != nil {
+		return 0, err
+	}
 	var list strings.Builder
 	for _, x := range c.entry.Xattrs {
 		if !strings.HasPrefix(x.Name, "trusted.") || thread(c.in.Pid).isRoot() {

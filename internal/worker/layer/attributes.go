@@ -65,14 +65,14 @@ func (w *writer) setTime(name string, e entry) error {
 }
 
 // closeLike takes from a kept directory's group and others what the view's top doesn't give to everybody.
-func closeLike(dir *os.File, top entry) error {
+func closeLike(dir *os.File, top entry, guarded bool) error {
 	info, err := dir.Stat()
 	if err != nil {
 		return err
 	}
 	mode := info.Mode()
 	for _, bit := range []access.Bit{access.Read, access.Search} {
-		if !access.OpenToAll(top.attr(), bit) {
+		if guarded || !access.OpenToAll(top.attr(), bit) {
 			mode &^= fs.FileMode(bit) * 0o011
 		}
 	}

@@ -105,8 +105,8 @@ func loadBaseline() (baseline, error) {
 }
 
 // save syncs the layer first. A file that a power cut took from it would count as removed by the job.
-func (b baseline) save() error {
-	if err := syncFileSystem(diskDir); err != nil {
+func (b baseline) save(disk string) error {
+	if err := syncFileSystem(disk); err != nil {
 		return err
 	}
 	return b.write()

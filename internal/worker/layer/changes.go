@@ -17,6 +17,7 @@ const maxScans = 4
 
 // survey works out how the upper directory differs from what the job started with.
 type survey struct {
+	disk    string // the top of the layer's image
 	before  map[string]stamp
 	view    *lower
 	since   time.Time // the job's start
@@ -40,7 +41,7 @@ type found struct {
 // step or by a process that has outlived the job.
 func (s *survey) run() error {
 	s.began, s.buffer = fileTime(), make([]byte, bufferSize)
-	if err := syncFileSystem(diskDir); err != nil { // A write to a mapping changes the ctime only if its page was clean.
+	if err := syncFileSystem(s.disk); err != nil { // A write to a mapping changes the ctime only if its page was clean.
 		return err
 	}
 	for range maxScans {
@@ -61,7 +62,7 @@ func (s *survey) run() error {
 }
 
 func (s *survey) scan() error {
-	top, err := readEntry(upperDir, true)
+	top, err := readEntry(path.Join(s.disk, path.Base(upperDir)), true)
 	if err != nil {
 		return err
 	}
@@ -140,7 +141,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 		err = s.judgeFile(e, under, viewErr, &now)
 	}
 	now.Covers = viewErr == nil || !isNew && was.Covers
-	now.Unsure = now.Hides && !now.Covers
+	now.Unsure = now.Hides && !now.Covers && !isNew
 	now.Clears = now.Hides && (now.Clears || was.Clears || !was.Hides && now.Due == changed)
 	if s.loading {
 		now.Due, now.Clears, now.Mirror = notDue, false, false
@@ -234,13 +235,14 @@ type noteOrder struct {
 
 // noter writes a layer's first baseline, before its job starts.
 var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err error) {
-	if err := os.Chdir(o.Dir); err != nil {
+	disk, err := enterLayer(o.Dir)
+	if err != nil {
 		return none, err
 	}
 	for loaded := time.Now(); fileTime() <= loaded.UnixNano() && time.Since(loaded) < time.Second; {
 		time.Sleep(time.Millisecond)
 	}
-	s := survey{view: &lower{path: o.Lower}, loading: true}
+	s := survey{disk: disk, view: &lower{path: o.Lower, waits: true}, loading: true}
 	if err := s.run(); err != nil {
 		return none, err
 	}

@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -72,9 +70,6 @@ func (l *layer) mountDisk() error {
 		return err
 	}
 	defer device.Close()
-	if err := allowDiscards(device, false); err != nil {
-		slog.Warn("fstrim could take a layer's room; let the agent write to /sys", "error", err)
-	}
 	if err := os.MkdirAll(at, 0o700); err != nil {
 		return err
 	}
@@ -114,15 +109,46 @@ func attachLoop(image *os.File) (*os.File, error) {
 	}
 }
 
-// allowDiscards sets whether a trim of a loop device frees its image's room. The setting outlasts the image, so it is put back for the device's next user.
-func allowDiscards(device *os.File, allow bool) (err error) {
-	queue, limit := filepath.Join("/sys/block", filepath.Base(device.Name()), "queue"), []byte("0")
-	if allow {
-		if limit, err = os.ReadFile(queue + "/discard_max_hw_bytes"); err != nil {
-			return err
-		}
+// hideDisk replaces the image's mount with that of one empty file in it. fstrim, which would give the
+// layer's room back to the worker's disk, takes only directories.
+func (l *layer) hideDisk() error {
+	at := l.path(diskDir)
+	if err := os.WriteFile(at+"/anchor", nil, 0o600); err != nil {
+		return err
 	}
-	return os.WriteFile(queue+"/discard_max_bytes", limit, 0)
+	anchor, err := unix.OpenTree(unix.AT_FDCWD, at+"/anchor", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("open_tree", err)
+	}
+	defer unix.Close(anchor)
+	if err := cmp.Or(unmount(at), os.WriteFile(at, nil, 0o600)); err != nil {
+		return err
+	}
+	return os.NewSyscallError("move_mount", unix.MoveMount(anchor, "", unix.AT_FDCWD, at, unix.MOVE_MOUNT_F_EMPTY_PATH))
+}
+
+// enterLayer makes a layer's directory a task's working directory, and returns a path to the top of its image that lasts as long as the task.
+func enterLayer(dir string) (disk string, err error) {
+	if err := os.Chdir(dir); err != nil {
+		return "", err
+	} else if info, err := os.Stat(diskDir); err != nil || info.IsDir() {
+		return diskDir, err
+	}
+	device, err := deviceAt(diskDir)
+	if err != nil {
+		return "", err
+	}
+	defer device.Close()
+	config, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return "", os.NewSyscallError("fsopen", err)
+	}
+	defer unix.Close(config)
+	if err := cmp.Or(unix.FsconfigSetString(config, "source", device.Name()), unix.FsconfigCreate(config)); err != nil {
+		return "", os.NewSyscallError("fsconfig", err)
+	}
+	top, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
+	return fmt.Sprint("/proc/self/fd/", top), os.NewSyscallError("fsmount", err)
 }
 
 // copiesOnWrite reports whether a file system may lack room for a write to space that was set aside.
@@ -134,15 +160,7 @@ func copiesOnWrite(path string) bool {
 
 // unmountAll leaves the image as it is.
 func (l *layer) unmountAll() error {
-	if device, err := deviceAt(l.path(diskDir)); err == nil {
-		defer releaseDevice(device)
-	}
 	return errors.Join(unmount(l.path(topDir)), unmount(l.path(diskDir)))
-}
-
-func releaseDevice(device *os.File) {
-	_ = allowDiscards(device, true) // If that fails, so did forbidding them.
-	device.Close()
 }
 
 // mount makes a private mount. Otherwise what is mounted within one copy would show in all the others.
@@ -156,7 +174,7 @@ func mount(source, at, fsType, options string) error {
 
 // openMount opens the top of the mount at path, and returns its id. Without a mount there, it returns fs.ErrNotExist.
 func openMount(path string, flags int) (*os.File, uint64, error) {
-	dir, err := os.OpenFile(path, flags|unix.O_DIRECTORY, 0)
+	dir, err := os.OpenFile(path, flags, 0)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/worker/local"
 )
@@ -137,13 +139,22 @@ func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, e
 	s.mu.Lock()
 	l.interrupt, order.Late = interrupt, l.Late || l.Stage == unsaved
 	s.mu.Unlock()
-	if err = l.mountDisk(); err == nil && syncFileSystem(l.path(diskDir)) != nil {
-		s.update(l, func(now *state) { now.Torn = true })
+	checkDisk := func() (torn bool) { return false }
+	if err = l.mountDisk(); err == nil {
+		var disk *os.File // syncfs tells of a lost write once on each descriptor that was open by then.
+		if disk, err = os.Open(l.path(diskDir)); err == nil {
+			defer disk.Close()
+		}
+		checkDisk = func() bool {
+			lost := disk != nil && unix.Syncfs(int(disk.Fd())) != nil
+			s.update(l, func(now *state) { now.Torn = now.Torn || lost })
+			return s.stateOf(l).Torn
+		}
 	}
-	torn := s.stateOf(l).Torn
-	if err == nil && (!torn || order.Elsewhere) {
+	if err == nil && (!checkDisk() || order.Elsewhere) {
 		out, err = l.copyOut(ctx, order, to.proof)
 	}
+	torn := checkDisk()
 	host, _ := os.Hostname()
 	remedy := fmt.Sprintf("on %s, `farsnap layers save %s --to DIR` copies the job's files elsewhere, and `farsnap layers discard %[2]s` gives them up", host, l.id)
 	switch {

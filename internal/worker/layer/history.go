@@ -29,9 +29,10 @@ const (
 
 // mark says which copy made a change.
 type mark struct {
-	Save   uint64 `json:"s"`
-	IsFile bool   `json:"f,omitzero"`
-	Covers bool   `json:"c,omitzero"`
+	Save    uint64 `json:"s"`
+	IsFile  bool   `json:"f,omitzero"`
+	Covers  bool   `json:"c,omitzero"`
+	Doubted bool   `json:"d,omitzero"` // Its job may not have changed the path.
 }
 
 // author describes one copy to a kept directory.
@@ -81,13 +82,14 @@ func (h history) notePut(name string, m mark) {
 
 // rivals describes what other layers have done to a path since one layer started.
 type rivals struct {
-	any      bool
-	otherJob bool // not just another node of this one
-	later    bool // it ended later
+	any        bool
+	otherJob   bool // not just another node of this one
+	later      bool // it ended later
+	mayBeLater bool // likewise, but its change is in doubt
 }
 
 func (r rivals) and(o rivals) rivals {
-	return rivals{r.any || o.any, r.otherJob || o.otherJob, r.later || o.later}
+	return rivals{r.any || o.any, r.otherJob || o.otherJob, r.later || o.later, r.mayBeLater || o.mayBeLater}
 }
 
 // referee reads a history for one copy.
@@ -106,7 +108,7 @@ func (r *referee) rivalsOf(m mark) rivals {
 	}
 	// An end in the future shows a wrong clock, which must not make a job lose its writes without a word.
 	later := by.At.After(r.self.At) && (r.late || by.At.Before(time.Now()))
-	return rivals{true, by.Run == "" || by.Run != r.self.Run, later}
+	return rivals{true, by.Run == "" || by.Run != r.self.Run, later && !m.Doubted, later && m.Doubted}
 }
 
 func (r *referee) inherited(dir string) [2]rivals {

@@ -64,6 +64,8 @@ type Spec struct {
 	JobFile string        `json:"job_file,omitzero"`
 	// Run tells one run of a scheduler's job from all others. All of its nodes have the same.
 	Run string `json:"run,omitzero"`
+	// Guarded says that a directory above the view's top keeps some users out.
+	Guarded bool `json:"guarded,omitzero"`
 	// Keep is the directory that keeps the writes, if any.
 	Keep []byte `json:"keep,omitempty"`
 	Base Base   `json:"base"`
@@ -234,6 +236,9 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 	if err := l.mountOverlay(ctx); err != nil {
 		return fmt.Errorf("--writable: %w; the worker needs overlayfs, so root should run `modprobe overlay`", err)
 	}
+	if err := l.hideDisk(); err != nil {
+		return fmt.Errorf("--writable: %w", err)
+	}
 	if l.isKept() {
 		if err := l.load(ctx, r); err != nil {
 			return fmt.Errorf("--writable=%q: %w", l.Keep, err)
@@ -263,9 +268,11 @@ func (s *Set) matching(match func(*layer) bool) (found []*layer) {
 	return found
 }
 
-// Unsaved counts the layers that have stayed after their jobs.
+// Unsaved counts the layers that have stayed after their jobs, or whose last copy hangs.
 func (s *Set) Unsaved() int {
-	return len(s.matching(func(l *layer) bool { return l.Stage == unsaved }))
+	return len(s.matching(func(l *layer) bool {
+		return l.Stage == unsaved || l.Stage == ending && time.Since(*l.progress.Load()) > time.Minute
+	}))
 }
 
 func (l *layer) isOpenTo(uid uint32) bool { return uid == 0 || uid == l.UID }

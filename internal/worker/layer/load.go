@@ -76,7 +76,7 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from origin, err erro
 		return from, err
 	}
 	w := newWriter(os.NewFile(firstFile, "top"))
-	if err := cmp.Or(k.closeLikeTopOf(w), start.settleUnsure(w, o.Base)); err != nil {
+	if err := cmp.Or(k.closeLikeTopOf(w, o.Guarded), start.settleUnsure(w, o.Base)); err != nil {
 		return from, err
 	}
 	switch err = start.replay(w); {
@@ -95,7 +95,7 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from origin, err erro
 })
 
 // closeLikeTopOf finds out before the job runs if its results couldn't be kept from other users.
-func (k kept) closeLikeTopOf(view *writer) error {
+func (k kept) closeLikeTopOf(view *writer, guarded bool) error {
 	top, err := readEntry(local.PathOf(view.top)+"/", false)
 	if err != nil {
 		return err
@@ -105,7 +105,7 @@ func (k kept) closeLikeTopOf(view *writer) error {
 		return err
 	}
 	defer dir.Close()
-	return closeLike(dir, top)
+	return closeLike(dir, top, guarded)
 }
 
 // settleUnsure asks the view which of the unsure paths were removals.

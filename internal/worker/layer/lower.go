@@ -20,6 +20,7 @@ type lower struct {
 	path   string
 	top    *os.File
 	silent bool
+	waits  bool // for ever
 }
 
 // ask leaves a question that waits too long to end with this process, and then asks no more.
@@ -34,10 +35,14 @@ func ask[Answer any](v *lower, question func() (Answer, error)) (none Answer, _ 
 		answer, err = question()
 		done <- err
 	}()
+	timeout := time.After(viewTimeout)
+	if v.waits {
+		timeout = nil
+	}
 	select {
 	case err := <-done:
 		return answer, err
-	case <-time.After(viewTimeout):
+	case <-timeout:
 		v.silent = true
 		return none, errNoView
 	}

@@ -43,12 +43,13 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	}
 	// Redirects let a job rename the snapshot's directories. A kept directory can't express one, so
 	// there such a rename gives EXDEV, and mv copies. xino gives all files one device and lasting numbers.
-	features := "redirect_dir=on,xino=on"
+	// The index shows a write under all of a file's names. A copy couldn't find those, so without it the view refuses such a write.
+	features := "redirect_dir=on,index=on"
 	if o.Kept {
-		features = "redirect_dir=nofollow,xino=on"
+		features = "redirect_dir=nofollow,index=off"
 	}
 	return none, mount(mounts.LayerSource(o.View), topDir, "overlay", fmt.Sprintf(
-		"lowerdir=%s,upperdir=%s,workdir=%s,index=off,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
+		"lowerdir=%s,upperdir=%s,workdir=%s,xino=on,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
 })
 
 // imitate gives the upper directory the owner, mode, ACLs and times of the view's top. The overlay

@@ -19,6 +19,9 @@ import (
 // maxPacket fits a socket's default buffer, and a path of some 100,000 bytes.
 const maxPacket = 160 << 10
 
+// promptCopy is how long after a job's end nobody is expected to have edited its results by hand.
+const promptCopy = 10 * time.Second
+
 type receiveOrder struct {
 	Save   saveOrder
 	Origin origin
@@ -123,9 +126,9 @@ func (a *applier) isWanted(p *packet) bool {
 		return false
 	case p.Stamp.Due == incidental, p.Stamp.Due == doubted && p.Mode.IsDir():
 		return !others.any
-	case others.later && (!a.late || p.Mode.IsDir() || p.Stamp.Absent):
+	case others.later && (!a.late || p.Stamp.Absent), p.Mode.IsDir() && (others.later || others.mayBeLater):
 		return false
-	case others.later, p.Stamp.Due == doubted && others.any, a.late && a.hasNewer(*p):
+	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.order.At) > promptCopy) && a.hasNewer(*p):
 		if a.Overtaken++; a.Example == nil {
 			a.Example = p.Path[:min(len(p.Path), 300)]
 		}
@@ -136,6 +139,9 @@ func (a *applier) isWanted(p *packet) bool {
 
 // hasNewer reports whether another file was written at a path after the job's end. That finds what the history lacks, such as a user's own edits.
 func (a *applier) hasNewer(p packet) bool {
+	if by := a.Authors[a.get(string(p.Path), itself).Save]; !a.late && (by.Layer == a.self.Layer || by.Run != "" && by.Run == a.self.Run) {
+		return false // A step's copy takes what other steps write meanwhile.
+	}
 	there, err := a.w.read(keptPath(string(p.Path)))
 	isOurs := there.Stat.Mtim.Sec == p.Stat.Mtim.Sec && there.Stat.Mtim.Nsec <= p.Stat.Mtim.Nsec && there.Stat.Size == p.Stat.Size
 	return err == nil && !there.Mode.IsDir() && !isOurs &&
@@ -160,7 +166,7 @@ func (a *applier) begin() error {
 	a.begun, a.Saves = true, a.Saves+1
 	a.Authors[a.Saves] = a.self
 	if top, passed := a.passed["."]; passed {
-		return closeLike(a.w.top, top)
+		return closeLike(a.w.top, top, a.order.Guarded)
 	}
 	return nil
 }
@@ -168,8 +174,10 @@ func (a *applier) begin() error {
 func (a *applier) apply(p packet) error {
 	name := string(p.Path)
 	if name == "." {
-		a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}
-		return closeLike(a.w.top, p.entry)
+		if p.Stamp.Due > incidental || !a.current {
+			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}
+		}
+		return closeLike(a.w.top, p.entry, a.order.Guarded)
 	}
 	if p.Stamp.Absent {
 		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}
@@ -182,7 +190,7 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers})
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed})
 	}
 	return err
 }

@@ -60,7 +60,8 @@ func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (o
 // saver reads the upper directory as root, since its user can't list all of that. It never touches
 // the kept directory, but passes each entry and its open file to a receiver.
 var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error) {
-	if err := os.Chdir(o.Dir); err != nil {
+	disk, err := enterLayer(o.Dir)
+	if err != nil {
 		return out, err
 	}
 	pulse.pipe = os.NewFile(firstFile+2, "pulse")
@@ -72,7 +73,7 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 	}
 	view, proof := &lower{path: o.Lower}, inheritedProof(o.HasProof)
 	for round := 1; ; round++ {
-		s := sender{survey: survey{before: b.stamps, view: view, since: o.Since}, order: o, final: o.Last && round == maxRounds}
+		s := sender{survey: survey{disk: disk, before: b.stamps, view: view, since: o.Since}, order: o, final: o.Last && round == maxRounds}
 		if err := s.run(); err != nil {
 			return out, err
 		}
@@ -80,7 +81,7 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps = s.stamps; s.hasDue() {
-			if err := b.save(); err != nil && !o.Last {
+			if err := b.save(disk); err != nil && !o.Last {
 				return out, err
 			}
 		}
@@ -91,7 +92,7 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 		if done := !s.restless || round == maxRounds; done && o.Last {
 			return s.outcome, nil
 		} else if done {
-			return s.outcome, b.save()
+			return s.outcome, b.save(disk)
 		}
 	}
 })
@@ -140,7 +141,7 @@ func isHangUp(err error) bool { return errors.Is(err, unix.EPIPE) || errors.Is(e
 
 // sendAll sends what is there, parents first, and then what isn't, children first. So a file that was renamed is never missing under both names.
 func (s *sender) sendAll(left *failures) error {
-	disk, err := os.Open(diskDir)
+	disk, err := os.Open(s.disk)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/testenv"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
 )
 
 const soon, tick = 20 * time.Second, time.Millisecond
@@ -27,6 +29,12 @@ func emptyLayer(t *testing.T) (order saveOrder, upper, keep string) {
 	require.NoError(t, os.MkdirAll(upper, 0o700))
 	require.NoError(t, noter.run(t.Context(), noteOrder{Dir: order.Dir, Lower: order.Lower}, nil, nil))
 	return order, upper, keep
+}
+
+func copyOut(t *testing.T, order saveOrder) error {
+	order.At = time.Now()
+	_, err := (&layer{id: "id", dir: order.Dir}).copyOut(t.Context(), order, nil)
+	return err
 }
 
 func shell(t *testing.T, dir, script string) string {
@@ -72,7 +80,7 @@ func TestAWriteThatOutlastsACopyIsInTheNext(t *testing.T) {
 		var stat unix.Stat_t
 		return unix.Stat(file.Name(), &stat) == nil && stat.Size > 0 && stat.Ctim.Nano() < fileTime()
 	}, soon, tick)
-	steps.Go(func() error { return saver.run(t.Context(), order, nil, nil) })
+	steps.Go(func() error { return copyOut(t, order) })
 	require.Eventually(t, func() bool {
 		return unix.Access(filepath.Join(keep, partFile), 0) == nil || unix.Access(keep+"/checkpoint", 0) == nil
 	}, soon, tick)
@@ -80,7 +88,7 @@ func TestAWriteThatOutlastsACopyIsInTheNext(t *testing.T) {
 	require.NoError(t, steps.Wait())
 
 	order.Last = true
-	require.NoError(t, saver.run(t.Context(), order, nil, nil))
+	require.NoError(t, copyOut(t, order))
 	saved, err := os.Stat(keep + "/checkpoint")
 	require.NoError(t, err)
 	assert.EqualValues(t, len(pages), saved.Size())
@@ -91,7 +99,7 @@ func TestARenameDuringACopyLosesNothing(t *testing.T) {
 	for _, last := range []bool{false, true} {
 		order, upper, keep := emptyLayer(t)
 		shell(t, upper, "mkdir a z; touch busy; echo 1 >checkpoint-1; echo result >z/result")
-		require.NoError(t, saver.run(t.Context(), order, nil, nil))
+		require.NoError(t, copyOut(t, order))
 		shell(t, upper, "echo 2 >checkpoint.new")
 
 		// A lease holds up whoever opens the file.
@@ -101,7 +109,7 @@ func TestARenameDuringACopyLosesNothing(t *testing.T) {
 		require.NoError(t, err)
 		var copying errgroup.Group
 		order.Last = last
-		copying.Go(func() error { return saver.run(t.Context(), order, nil, nil) })
+		copying.Go(func() error { return copyOut(t, order) })
 		require.Eventually(t, func() bool {
 			lease, _ := unix.FcntlInt(gate.Fd(), unix.F_GETLEASE, 0)
 			return lease != unix.F_WRLCK
@@ -122,11 +130,89 @@ func TestACopyUndoesWhatAFailedOneLeft(t *testing.T) {
 		var stat unix.Stat_t
 		return unix.Stat(upper+"/out/result", &stat) == nil && stat.Ctim.Nano() < fileTime()
 	}, soon, tick)
-	require.NoError(t, saver.run(t.Context(), order, nil, nil))
+	require.NoError(t, copyOut(t, order))
 	shell(t, upper, "mv out backup; mkdir out; echo bad >out/result; seq 300000 >out/trace")
-	require.ErrorContains(t, saver.run(t.Context(), order, nil, nil), "no space")
+	require.ErrorContains(t, copyOut(t, order), "no space")
 	shell(t, upper, "rm -r out; mv backup out")
 	order.Last = true
-	require.NoError(t, saver.run(t.Context(), order, nil, nil))
+	require.NoError(t, copyOut(t, order))
 	assert.Equal(t, "out/result:good", shell(t, keep, "grep -r . *"))
+}
+
+// The hole stands for the new block that btrfs or ZFS needs for each write.
+func TestAJobWhoseDiskLostWritesFails(t *testing.T) {
+	testenv.NeedRoot(t)
+	testenv.NeedPrograms(t, "mkfs.ext4")
+	disk, keep := t.TempDir(), t.TempDir()
+	require.NoError(t, unix.Mount("small", disk, "tmpfs", 0, "size=1g"))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	s, err := Open(disk, 0, func(string) {})
+	require.NoError(t, err)
+	id, top, err := s.Join(t.Context(), Request{Spec: Spec{GIDs: []uint32{0}, View: "view", Lower: t.TempDir(), Size: MinSize, Keep: []byte(keep), JobFile: disk + "/layers"}})
+	require.NoError(t, err)
+	shell(t, top, "fallocate -p -o 12M -l 20M ../image; mount -o remount,size=13m "+disk+"; head -c 16M /dev/urandom >result")
+	for range 2 {
+		assert.Contains(t, s.Save(0, &pb.LayerRequest{Id: id}).Failure, "has lost some of the job's writes")
+		shell(t, "/", "mount -o remount,size=1g "+disk)
+	}
+	assert.Contains(t, s.End(0, &pb.LayerRequest{Id: id}).Failure, "has lost some of the job's writes")
+	assert.NoFileExists(t, keep+"/result")
+	require.NoError(t, s.Discard(0, id))
+}
+
+// plainSet has layers over a plain directory, which all keep their writes in one other.
+func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top string, err error)) {
+	testenv.NeedRoot(t)
+	testenv.NeedPrograms(t, "mkfs.ext4")
+	dir, lower, keep := t.TempDir(), t.TempDir(), t.TempDir()
+	s, err := Open(dir, 0, func(string) {})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, Stop(dir)) })
+	return s, keep, func(spec Spec) (string, string, error) {
+		spec.GIDs, spec.View, spec.Lower, spec.Size, spec.Keep, spec.Since = []uint32{0}, "view", lower, MinSize, []byte(keep), time.Now()
+		return s.Join(t.Context(), Request{Spec: spec})
+	}
+}
+
+func TestCopiesInAnyOrderGiveTheLaterJobsFiles(t *testing.T) {
+	s, keep, join := plainSet(t)
+	var ends []*pb.LayerRequest
+	for _, script := range []string{"mkdir d; echo earlier | tee a own d/a >e", "mkdir e; echo later | tee a d >e/a"} {
+		id, top, err := join(Spec{JobFile: t.TempDir()})
+		require.NoError(t, err)
+		shell(t, top, script)
+		ends = append(ends, &pb.LayerRequest{Id: id, EndedUnixNanos: time.Now().UnixNano()})
+	}
+	assert.Empty(t, s.End(0, ends[1]).Failure)
+	assert.Empty(t, s.End(0, ends[0]).Failure)
+	assert.Equal(t, "a:later\nd:later\ne/a:later\nown:earlier", shell(t, keep, "grep -r . *"))
+}
+
+func TestAProcessThatAsksAgainHasOneLayer(t *testing.T) {
+	s, _, join := plainSet(t)
+	self, err := local.FindProcess(os.Getpid())
+	require.NoError(t, err)
+	for range 2 {
+		_, _, err := join(Spec{Process: self})
+		require.NoError(t, err)
+	}
+	assert.Len(t, s.List(0), 1)
+}
+
+func TestAnUnsavedLayerWaitsForItsUser(t *testing.T) {
+	s, keep, join := plainSet(t)
+	job := Spec{JobFile: t.TempDir()}
+	id, top, err := join(job)
+	require.NoError(t, err)
+	shell(t, keep, "touch "+top+"/result; mv .farsnap-layer away")
+	epilog := &pb.LayerRequest{JobFile: job.JobFile}
+	require.NotEmpty(t, s.End(0, epilog).Failure)
+	shell(t, keep, "mv away .farsnap-layer")
+	s.End(0, epilog)
+	assert.NoFileExists(t, keep+"/result")
+	_, _, err = join(Spec{JobFile: t.TempDir()})
+	require.ErrorContains(t, err, "layers save "+id)
+	_, err = s.Rescue(0, &pb.LayerRequest{Id: id}, nil)
+	require.NoError(t, err)
+	assert.FileExists(t, keep+"/result")
 }

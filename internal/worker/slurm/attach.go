@@ -71,6 +71,9 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return s.submitted.begin(cfg, s.job)
 	case "epilog":
 		return errors.Join(s.endLayer(ctx, cfg, options.StartTimeout), retire(cfg, s.job))
+	case "unwatched":
+		markJob(ctx, s.job, lostView)
+		return errors.New("the step's farsnap-watch was killed, so a read may have failed unseen; submit the job again")
 	case "save":
 		return s.saveLayer(ctx, cfg, options.StartTimeout)
 	}

@@ -8,15 +8,19 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/mounts"
 )
 
 // This file serves --farsnap-warm. The sweep warms a waiting job's inputs with its user's rights, and then
@@ -24,6 +28,7 @@ import (
 
 const (
 	warmVariable  = "SLURM_FARSNAP_WARM"
+	globSigns     = `*?[{\`
 	maxInputBytes = 8 << 10
 	// unheldVariable says that the job was submitted without --hold, so that any hold is for another purpose.
 	unheldVariable = "SLURM_FARSNAP_UNHELD"
@@ -34,17 +39,50 @@ const (
 )
 
 // inputsOf reads the plug-in's list. A path at which jobs see the tree becomes one from its top.
-func inputsOf(lines, at string) (string, error) {
-	if len(lines) > maxInputBytes {
-		return "", fmt.Errorf("--farsnap-warm: the paths may have %d bytes in all; give directories or globs", maxInputBytes)
+func inputsOf(lines, at string) (_ string, err error) {
+	if lines == "" {
+		return "", nil
 	}
 	paths := strings.Split(lines, "\n")
-	for i, within := range subtreesOf(lines, at).Paths() {
-		if within != paths[i] {
+	for i, given := range paths {
+		if paths[i], err = fromHere(given, at); err != nil {
+			return "", err
+		}
+		if within := subtreesOf(paths[i], at).Paths()[0]; within != paths[i] {
 			paths[i] = cmp.Or(strings.TrimLeft(within, "/"), "/")
 		}
+		if !filepath.IsLocal("./" + paths[i]) {
+			return "", fmt.Errorf("--farsnap-warm: %.300q leads out of the tree; give a path from its top", given)
+		}
 	}
-	return strings.Join(paths, "\n"), nil
+	if lines = strings.Join(paths, "\n"); len(lines) > maxInputBytes {
+		return "", fmt.Errorf("--farsnap-warm: the paths may have %d bytes in all; give directories or globs", maxInputBytes)
+	}
+	return lines, nil
+}
+
+// fromHere makes a path absolute if the job is submitted from within a view, and the path begins with a name that is there.
+func fromHere(path, at string) (string, error) {
+	first, _, _ := strings.Cut(path, "/")
+	if first == "" || !isInView(".") || !strings.ContainsAny(first, globSigns) && !exists(first) {
+		return path, nil
+	}
+	here, err := unix.Getwd()
+	if err != nil || !strings.HasPrefix(here+"/", filepath.Clean(at)+"/") || strings.ContainsAny(here, globSigns+"\n") {
+		return "", fmt.Errorf("--farsnap-warm: %.300q could start from this directory or from the tree's top; give the whole path, beginning with %s", path, at)
+	}
+	return here + "/" + path, nil
+}
+
+func isInView(path string) bool {
+	dir, err := mounts.OpenDir(path)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	spot, _ := mounts.Inspect(dir) // No view has an unknown mount.
+	table, _ := mounts.Read()
+	return table.ViewOrUnder(spot.Mount) != ""
 }
 
 // warmer takes each user's jobs in turn, so that their first starts early. That also bounds its memory.

@@ -134,6 +134,15 @@ func addComment(ctx context.Context, id string, job queued, mark string) error {
 	return err
 }
 
+// markJob comes before the plug-in fails a job. Without the mark the job fails too, but its srun may not.
+func markJob(ctx context.Context, id, mark string) {
+	ctx, cancel := context.WithTimeout(ctx, requeueTimeout)
+	defer cancel()
+	if found, err := findJob(ctx, id); err == nil {
+		_ = addComment(ctx, id, found, mark)
+	}
+}
+
 // isCron asks scontrol, because squeue 22.05 has no field for it.
 func isCron(ctx context.Context, id string) (bool, error) {
 	output, err := command(ctx, "scontrol", "show", "job", id)

@@ -35,7 +35,7 @@ const maxDescription = 2 << 20
 // step is one job step on this node. For the job's prolog or epilog, it has only
 // the first three fields.
 type step struct {
-	hook      string // "submit", "prolog", "step", "save" or "epilog"
+	hook      string // "submit", "prolog", "step", "unwatched", "save" or "epilog"
 	job       string
 	submitted record       // without Own
 	alloc     bool         // PrologFlags has Alloc

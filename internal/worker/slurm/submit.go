@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
+	"regexp"
+	"strings"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/lease"
@@ -24,7 +27,7 @@ func (s *step) checkFlags(at string) error {
 	if name := s.env[pinVariable]; name != "" {
 		full, err := lease.ResolveName(name)
 		if _, plain := pb.SplitName(full, 0); err == nil {
-			err = pb.CheckName(plain)
+			err = cmp.Or(pb.CheckName(plain), checkReservedName(plain))
 		}
 		if err != nil {
 			return fmt.Errorf("--farsnap-pin: %w", err)
@@ -38,6 +41,15 @@ func (s *step) checkFlags(at string) error {
 	}
 	_, err := writable{Dir: []byte(s.env[writableVariable]), Size: s.env[sizeVariable], Rebase: s.env[rebaseVariable] == "1"}.request()
 	return err
+}
+
+var jobPinPrefix = regexp.MustCompile(`^` + pb.SlurmPrefix + `\d+/`)
+
+func checkReservedName(name string) error {
+	if strings.HasPrefix(name, pb.SlurmPrefix) && !jobPinPrefix.MatchString(name) && os.Getuid() != 0 {
+		return fmt.Errorf("names that begin with %s are kept for jobs' own pins; choose another", pb.SlurmPrefix)
+	}
+	return nil
 }
 
 func parseMaxAge(text string) (maxAge config.Duration, _ error) {

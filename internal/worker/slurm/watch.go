@@ -32,12 +32,14 @@ const (
 	checkTimeout = 5 * time.Second
 	// lostView marks a job that the watcher has ended. The plug-in then fails its `srun`.
 	lostView = "farsnap:lost-view"
+	// failedReadNote comes before the count of restarts of a run in which a read has failed.
+	failedReadNote = "farsnap:failed-read="
 )
 
 // watcher stays in a step's namespace. It tells the step why it waits, and cancels the job if
 // the view leaves its path or a read fails. Its output is the step's stderr.
 var watcher = helper.Define("farsnap-watch", func(args []string) error {
-	if len(args) != 5 {
+	if len(args) != 6 {
 		return errors.New("only `farsnap slurm attach` starts farsnap-watch")
 	}
 	id, top, socket, use, stats := args[0], args[1], args[2], args[3], args[4]
@@ -45,7 +47,8 @@ var watcher = helper.Define("farsnap-watch", func(args []string) error {
 	signal.Ignore(unix.SIGPIPE)
 	closing := advise(cfg, use, stats)
 	tree := os.NewFile(3, "view")
-	return watch(id, top, tree, os.NewFile(4, "socket"), job.WatchReads(context.Background(), cfg, use, tree, os.Stdout), closing)
+	reads := stepReads{Reads: job.WatchReads(context.Background(), cfg, use, tree, os.Stdout), cfg: cfg, job: id, use: use, batch: args[5] == "true"}
+	return watch(id, top, tree, os.NewFile(4, "socket"), reads, closing)
 })
 
 // advise tells the step why it waits, until closing is called for the last word.
@@ -73,7 +76,7 @@ func (s *step) startWatcher(cfg *config.Config, grant *pb.ViewGrant, tree *os.Fi
 	if s.watchFD == 0 {
 		return nil
 	}
-	cmd := watcher.Command(s.job, top, cfg.Agent.Socket, grant.Use, string(grant.View.Stats))
+	cmd := watcher.Command(s.job, top, cfg.Agent.Socket, grant.Use, string(grant.View.Stats), fmt.Sprint(s.batch))
 	cmd.ExtraFiles = []*os.File{tree, os.NewFile(uintptr(s.watchFD), "socket")}
 	if s.adviceFD != 0 {
 		cmd.Stdout = os.NewFile(uintptr(s.adviceFD), "advice")
@@ -102,7 +105,7 @@ func leaveJobsCgroups(child int) {
 // watch returns when the step ends, and so closes the socket. At each task's end the plug-in
 // sends a byte and waits for the answer, so no task that lost its view or a read is reported as a success.
 // The byte is 1 if the answer should have the closing line after its NUL.
-func watch(id, top string, tree, plugin *os.File, reads *job.Reads, closing func() string) error {
+func watch(id, top string, tree, plugin *os.File, reads stepReads, closing func() string) error {
 	awaitLoss, err := job.LossWatcher(tree, top)
 	if err != nil {
 		return err
@@ -125,7 +128,7 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads, closing func
 			return nil
 		} else if lost {
 			failure = fmt.Errorf("%.300q was removed while the job ran, or the way to it changed, which took its view away", top)
-		} else if failure = check(reads); failure != nil {
+		} else if failure = reads.check(); failure != nil {
 			fmt.Printf("farsnap: %v; the job is being ended\n", failure) // The rest waits for the controller.
 			if monitor.Sleep(asked, job.FailureGrace); over() && errors.Is(failure, job.ErrViewEnded) {
 				return nil // The view has ended with its step.
@@ -146,10 +149,33 @@ func watch(id, top string, tree, plugin *os.File, reads *job.Reads, closing func
 	return err
 }
 
-func check(reads *job.Reads) error {
+// stepReads watches the reads of one step.
+type stepReads struct {
+	*job.Reads
+	cfg      *config.Config
+	job, use string
+	batch    bool
+}
+
+// check notes a failure at the controller, where the script's step looks for those of all others as it ends.
+func (r stepReads) check() error {
 	patience, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
-	return reads.Check(patience)
+	failure := r.Check(patience)
+	if failure != nil && !errors.Is(failure, job.ErrViewEnded) {
+		if found, err := findJob(patience, r.job); err == nil { // Without the note, the job is still ended after its grace.
+			_ = addComment(patience, r.job, found, fmt.Sprint(failedReadNote, found.restarts))
+		}
+		_, _ = agent.FailedRead(patience, r.cfg, &pb.FailedReadRequest{Use: r.use, Noted: true}) // The agent's wait has a limit.
+	} else if failure == nil && r.batch {
+		text, _ := command(patience, "squeue", "--all", "--local", "--noheader", "--jobs="+r.job, "--Format=JobID: ,RestartCnt: ,admin_comment:"+endOfComment)
+		for listed := range strings.SplitSeq(text, endOfComment+"\n") {
+			if fields := strings.SplitN(listed, " ", 3); len(fields) == 3 && fields[0] == r.job && strings.Contains(fields[2]+",", failedReadNote+fields[1]+",") {
+				return errors.New("a read has failed in another step of the job")
+			}
+		}
+	}
+	return failure
 }
 
 // failJob has the plug-in end the job with an exit code, after which it closes this process's output.

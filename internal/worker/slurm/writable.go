@@ -206,10 +206,6 @@ func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout t
 	} else if err = job.JudgeLayer(io.Discard, report, ""); err == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requeueTimeout)
-	defer cancel()
-	if found, findErr := findJob(ctx, s.job); findErr == nil {
-		_ = addComment(ctx, s.job, found, unsaved) // Without the mark the job fails too, but its srun may not.
-	}
+	markJob(ctx, s.job, unsaved)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -83,6 +84,17 @@ func testWritableJobs(t *testing.T, settings string) {
 		refused(t, r.as(t, alice, "srun", "--farsnap-writable", "--farsnap-writable-size=lots", "true"), "--farsnap-writable-size: ")
 		refused(t, r.as(t, alice, "srun", size, "--farsnap-writable="+r.dir+"/roots", "true"), "permission denied")
 		refused(t, r.as(t, alice, "salloc", "srun", "--farsnap-writable", "true"), "to sbatch or salloc only")
-		refused(t, r.as(t, alice, "sbatch", "--farsnap-writable=", "--wrap=true"), "is empty")
+		for flags, reason := range map[string]string{
+			"--farsnap-writable=":                                "is empty",
+			"--farsnap-writable=/kept --farsnap-writable":        "takes one value",
+			"--farsnap-writable --farsnap-writable-size=50000":   "at least 32 MiB",
+			"--hold --farsnap-warm=cold --export-file=/dev/null": "--export-file hides",
+			"--hold --farsnap-warm=../data":                      "leads out of the tree",
+			"--farsnap-pin=slurm/run-1":                          "kept for jobs' own pins",
+		} {
+			refused(t, r.as(t, alice, "sbatch", append(strings.Fields(flags), "--wrap=true")...), reason)
+		}
+		j := r.submit(t, "#SBATCH --farsnap-writable=kept\ntrue", size, "--farsnap-writable", "--quiet", "--wait")
+		assert.NoDirExists(t, j.dir+"/kept")
 	})
 }

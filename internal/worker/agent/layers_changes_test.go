@@ -1,0 +1,149 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/lab"
+)
+
+// apart returns a rig whose jobs have a gate of their own.
+func (r writableRig) apart(t *testing.T) writableRig {
+	r.home = emptyDir(t, alice)
+	return r
+}
+
+// gated starts a job up to its gate. finish lets it end, and requires that it succeeds.
+func (r writableRig) gated(t *testing.T, script string, flags ...string) (job *background, finish func()) {
+	r = r.apart(t)
+	job = r.startToGate(t, script, flags...)
+	return job, func() {
+		r.openGate(t)
+		require.Zero(t, job.wait(t), job.output.String())
+	}
+}
+
+func newOddWritableRig(t *testing.T) writableRig {
+	testenv.NeedPrograms(t, "mkfs.ext4")
+	r := newRig(t, func(top string) {
+		fillWritable(t, top)
+		mkdir(t, top+"/team", 0o777, bob)
+		write(t, mkdir(t, top+"/team/cache", 0o777, bob)+"/index", 0o644, bob, nil)
+		write(t, top+"/log", 0o644, alice, noise(1, 40<<20))
+		write(t, top+"/alice/linked", 0o644, alice, []byte("source\n"))
+		require.NoError(t, os.Link(top+"/alice/linked", top+"/alice/twin"))
+		write(t, top+"/bob/notes", 0o600, bob, nil)
+		require.NoError(t, os.Chown(top+"/bob/notes", bob, alice))
+		setACL(t, top+"/bob/notes", 2, alice, 6, 0)
+		mkdir(t, mkdir(t, top+"/closed", 0o700, alice)+"/open", 0o755, alice)
+	})
+	return writableRig{r, emptyDir(t, alice), emptyDir(t, alice)}
+}
+
+func TestOnlyChangesAreKept(t *testing.T) {
+	r := newOddWritableRig(t)
+	// The slow job starts after the first, and ends after the quick one.
+	for name, c := range map[string]struct{ first, slow, quick, check, want string }{
+		"a copy-up":                       {"", "exec 5<>f", "echo row >f", "cat f", "row"},
+		"a copy-up of a directory":        {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
+		"a new ctime":                     {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
+		"a write that keeps the time":     {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
+		"likewise to a kept file":         {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
+		"a later removal":                 {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
+		"a later removal of a directory":  {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
+		"a file that the remover lacked":  {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
+		"a later file for a directory":    {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
+		"a later file in a removed one":   {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
+		"a late year":                     {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
+		"a deep path":                     {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
+		"a colleague's directory":         {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
+		"a link in its place":             {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
+		"a large file that can't be made": {"", "echo short >../log", "", "cat ../log", "short"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			keep := "--writable=" + smallDir(t, "8m")
+			run := func(script string) {
+				if script != "" {
+					ok(t, r.job("cd alice; "+script, keep))
+				}
+			}
+			run(c.first)
+			_, finish := r.gated(t, "cd alice; "+c.slow+"; GATE", keep)
+			run(c.quick)
+			finish()
+			assert.Equal(t, c.want, ok(t, r.job("cd alice; "+c.check, keep)))
+		})
+	}
+	t.Run("a read-only top", func(t *testing.T) {
+		flags := []string{"--writable=" + emptyDir(t, alice), "--subtree=alice/frozen"}
+		ok(t, r.job("chmod u+w .; touch index", flags...))
+		assert.Equal(t, "index\n755", ok(t, r.job("ls index; stat -c %a .", flags...)))
+	})
+	t.Run("a renamed directory hides nothing of the next snapshot", func(t *testing.T) {
+		keep := "--writable=" + emptyDir(t, alice)
+		ok(t, r.job("cd alice; mkdir tmp; touch tmp/1; mv tmp out; rm -r old; mkdir old", keep))
+		next := filepath.Join(filepath.Dir(r.source), "next")
+		fillWritable(t, mkdir(t, next, 0o755, root))
+		write(t, mkdir(t, next+"/alice/out", 0o755, alice)+"/2", 0o644, alice, nil)
+		require.NoError(t, lab.FinishCopy(next))
+		require.NoError(t, os.Rename(next, filepath.Dir(next)+"/snapshot-2"))
+		ok(t, r.Command("source", "snapshot", "--wait"))
+		assert.Equal(t, "1\n2", ok(t, r.job("ls alice/out; ls alice/old", keep, "--writable-rebase")))
+	})
+}
+
+func TestALayerAnswersAsTheSourceWould(t *testing.T) {
+	r := newOddWritableRig(t)
+	t.Run("one device, and lasting numbers", func(t *testing.T) {
+		script := fmt.Sprintf("stat -c %%d . alice alice/f | uniq | wc -l; echo $(($(stat -c %%i %s/alice/old) & 0xffffffff))", r.at)
+		assert.Equal(t, ok(t, r.job(script, "--writable")), ok(t, r.job(script, "--writable="+emptyDir(t, alice))))
+	})
+	t.Run("a mapping misses no write", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		const mapped = `python3 -c 'import mmap, os, sys; f = open("alice/f"); m = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ); os.system(sys.argv[1])' `
+		job, finish := r.gated(t, "export HOME; "+mapped+"'GATE; cp -a alice/f alice/g && echo copied; echo new >alice/f'", "--writable", "--pin=p")
+		ok(t, r.job("echo another job >alice/f", "--writable", "--pin=p"))
+		finish()
+		assert.Regexp(t, "copied\n.*Text file busy", job.output.String())
+	})
+	t.Run("hard links don't part at a write", func(t *testing.T) {
+		const script = "echo job >>alice/linked; cat alice/twin"
+		assert.Equal(t, "source\njob", ok(t, r.job(script, "--writable")))
+		refused(t, r.job(script, "--writable="+emptyDir(t, alice)), "Too many links")
+	})
+	t.Run("no copy is more open than its original", func(t *testing.T) {
+		stranger := func(path string) *exec.Cmd {
+			cmd := as(4003, exec.Command("cat", path))
+			cmd.SysProcAttr.Credential.Gid = alice
+			return cmd
+		}
+		keep := emptyDir(t, alice)
+		ok(t, r.job("echo more >>bob/notes; echo more >>alice/f", "--writable="+keep))
+		ok(t, stranger(keep+"/alice/f"))
+		refused(t, stranger(keep+"/bob/notes"), "Permission denied")
+		for _, subtree := range []string{"closed", "closed/open"} {
+			keep = emptyDir(t, alice)
+			ok(t, r.job("touch secret", "--writable="+keep, "--subtree="+subtree))
+			refused(t, stranger(keep+"/secret"), "Permission denied")
+		}
+	})
+	t.Run("warm knows its paths", func(t *testing.T) {
+		ok(t, r.job(fmt.Sprintf("cd alice; %s warm old/f $PWD/f", r.Options.Program), "--writable", "--pin=p"))
+	})
+	t.Run("a scratch directory that is left out hides nothing", func(t *testing.T) {
+		cfg, err := os.ReadFile(r.Config(worker))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(r.Config(worker), fmt.Appendf(cfg, "\n[[agent.scratch]]\npath = 'alice/out'\nfrom = %q\n", emptyDir(t, alice)), 0o644))
+		r.restart(t, func() {})
+		keep := "--writable=" + emptyDir(t, alice)
+		ok(t, r.job("mkdir alice/out; touch alice/out/first", keep))
+		ok(t, r.job("cat alice/out/first", keep))
+	})
+}

@@ -1,0 +1,8 @@
+# Removing many directories stalled the copy
+
+- **Found by** the tester of jobs that write.
+- **How it showed.** A tenth of 20,000 took 45 s.
+- **Cause.** All unseen paths were sorted for each.
+- **Fix.** They are sorted once.
+- **Test.** Only `e2e/bugs/layers/removing-many-kept-directories-stalls-the-copy.sh`.
+- **Cost.** None.
