@@ -32,7 +32,7 @@ An amnesia begins in three cases:
 | Slurm's sweep | Renews, but claims nothing | It has its pins from the restored list, so it knows no more than the site |
 | A job tied to a user's name | Refused until the claim | The name may have been started afresh for another job. A job does claim its own pin |
 | A blackout that costs one store of two | No amnesia, unless a loss is shown | A fault must need no operator. With one store, or all lost, it can't be told from a restore, and needs claims |
-| Telling a restored catalog disk by its inode | Not built | A restore that leaves unchanged files alone keeps the inode. It would be one more inference with a gap |
+| Telling a restored catalog disk by its inode | Not built at first, but [later](bugs/stale-witness-hides-a-restore.md) | A restore that leaves unchanged files alone keeps the inode. It would be one more inference with a gap |
 | An agent's last 256 names | Kept | They still help after `dismiss --names`, and against disk images with the link cut |
 
 **Slurm.** A job submitted after the restore is new. For any other, the step asks the controller, but only after a refusal, so other times cost nothing. A job had no view if all its

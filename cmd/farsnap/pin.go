@@ -41,7 +41,7 @@ Each user has their own names. After --share, others can join with --pin @USER/N
 
 After a restore that the stores can't vouch for, the destination doesn't know which names
 were made or ended since the backup. Take a pin back with --claim and the snapshot that
-its jobs last had, or start the name on the newest snapshot with --afresh.`,
+its jobs last had, or unpin it and start the name on the newest snapshot with --afresh.`,
 		Example: "  farsnap pin job-42 --subtree projects/vision\n  farsnap pin paper --like job-42 --for 30d",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if claim := cmd.Flag("claim"); claim.Changed && (len(args) == 0 || claim.Value.String() == "") {
@@ -61,7 +61,7 @@ its jobs last had, or start the name on the newest snapshot with --afresh.`,
 	subtrees := cmd.Flags().StringArray("subtree", nil, "pin only this `directory` of the tree; may be given several times")
 	share := cmd.Flags().Bool("share", false, "let every user join the pin; --share=false takes that back")
 	claim := cmd.Flags().String("claim", "", "after a restore, take the pin back if it has this `snapshot` (number or UUID) and --subtree, or this id")
-	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, and end its unclaimed pin if no job has it")
+	afresh := cmd.Flags().Bool("afresh", false, "make the name even after a restore, on your word that no job still uses it")
 	like := cmd.Flags().String("like", "", "take the snapshot and subtrees of your live pin of this `name` or id")
 	var lifetime config.Duration
 	cmd.Flags().Var(&lifetime, "for", "keep the pin for this long after its last use, such as 30d")

@@ -1,11 +1,13 @@
-# `keep` of a user's own link to a mount's `envs/current` keeps what that meant in the mount's snapshot, for good
+# A user's own link tied a rule to an old release
 
-**Found by** the tester of the clients. `keep --wait --name env ~/env` exited with 0 while the current release was cold.
+Found by the tester of the clients. Script: `e2e/bugs/keep/own-link-ties-a-rule-to-an-old-release.sh`.
 
-**Promise.** A rule follows links in the newest snapshot.
+`keep ~/env`, a link to `envs/current` in a mount, kept what that meant in the mount's snapshot, for good.
 
-**Cause.** `resolve` in `internal/worker/warm/locate.go` uses `EvalSymlinks`, which goes on through the links inside the view.
+**The cause.** The command resolved a local link to its end, through the links inside the view.
 
-**Script.** `e2e/bugs/keep/own-link-ties-a-rule-to-an-old-release.sh`.
+**The fix.** It follows a link name by name, and leaves the rest to the agent once it is in a view.
 
-Open.
+**The test.** `TestAPathAboveAJobsSubtreeMeansTheJobsView`.
+
+**The cost.** None.

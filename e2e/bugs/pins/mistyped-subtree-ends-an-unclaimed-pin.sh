@@ -14,9 +14,10 @@ each start catalog-0 store-0
 rmdir "$DATA/old"
 publish 2
 
-control || on worker-0 pin --afresh train --subtree typo 2>&1 | grep -q 'no directory "typo"' || bug "the subtree isn't refused"
+control || ! on worker-0 pin --afresh train --subtree typo 2>/dev/null || bug "the subtree isn't refused"
 said=$(on worker-0 pin train --claim 1 --subtree old 2>&1) || bug "the command that failed has ended the pin: $said"
 said=$(on worker-0 pin --afresh train --subtree old 2>&1) || bug "--afresh doesn't join a live pin whose subtree the head lacks: $said"
+must on worker-0 unpin other
 said=$(on worker-0 pin --afresh other --subtree new 2>&1) || bug "--afresh refuses a good subtree: $said"
 got="$(shown 1 --pin train), $(shown 1 --pin other)"
 [ "$got" = "1, 2" ] || bug "the claimed pin and the new one give snapshots $got"

@@ -1,11 +1,14 @@
 #!/bin/bash
-# Five full stores of c593eaaa, with one copy of each hydrated block and some evacuated files, are upgraded, one of them late, under a mount that
+# Five full stores of c593eaaa, with one copy of each hydrated block and some evacuated files, are upgraded one by one under a mount that
 # stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
-#   FARSNAP_OLD=PATH   that release, already built
+# All but the last store first go to ca881442, which can run beside it. So the evacuated blocks, which may evict others, have moved before the count.
+#   FARSNAP_OLD=PATH, FARSNAP_CA881442=PATH   those releases, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"
 FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"
+between=${FARSNAP_CA881442:-$W/between/farsnap}
+[ -x "$between" ] || { mkdir "$W/between" && git archive ca881442 | tar -x -C "$W/between" && go build -C "$W/between" -trimpath -o farsnap ./cmd/farsnap; } || broken "build ca881442"
 btrfs_source 2G
 for dir in evacuated hydrated cold{1..5}; do fill "$DATA/$dir" 20 1M && sums "$DATA/$dir" >"$W/$dir"; done
 fill "$DATA/filler" 100 10M
@@ -31,21 +34,22 @@ upgrade() {
 }
 reads() { [ "$(good "$W/$1/$2" "$W/$2" 60)" = 20 ] || bug "the $2 files don't read in the mount $1"; }
 sent() { at source status --json | jq '[.link.classes[].raw_bytes] | add // 0'; }
-OLD=$FARSNAP # Only the old agent reaches stores of both releases.
-cold() { FARSNAP=$OLD at w0 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
+cold() { at w1 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
 
-FARSNAP=$TESTED
+FARSNAP=$between
 upgrade source source
 upgrade node cat
-for m in {1..4}; do upgrade node "m$m-d1"; done
+for m in {1..4}; do upgrade node "m$m-d1" && reads job "cold$m"; done
+must at w1 warm --pin job hydrated >/dev/null 2>&1
 upgrade agent w1
 must within 60 mount_at new w1 --pin job
-for m in {1..4}; do reads new "cold$m"; done
-must at w1 warm --pin job hydrated >/dev/null 2>&1
 sleep 3 # Eviction ends.
 before=$(sent) evicted=$(cold)
 [ "$evicted" -gt 0 ] || broken "the stores aren't full"
-upgrade node m5-d1
+FARSNAP=$TESTED
+upgrade source source
+for m in cat m{1..5}-d1; do upgrade node "$m"; done
+upgrade agent w1
 settle 5 at cat || bug "the stores don't settle: $(at cat status)"
 for mount in new job; do reads $mount hydrated && reads $mount evacuated; done
 [ "$(cold)" = "$evicted" ] || bug "$(($(cold) - evicted)) hydrated bytes were lost"

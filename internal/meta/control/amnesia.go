@@ -43,12 +43,15 @@ func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standing
 		return false
 	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && stores.mostOf(listed, stores.kept) && tally(voters, stores.kept) >= 0:
 		return false // A state that was wiped along with the source has another id than its copies.
-	case tally(voters, stores.intact) < 0 && slices.ContainsFunc(slices.Concat(voters, listed), stores.restored):
+	case tally(voters, stores.intact) < 0 && (fromBackup(tx) || slices.ContainsFunc(slices.Concat(voters, listed), stores.restored)):
 		return true
 	}
 	hadCopies := len(voters)+dropped > 0
 	return getInt(tx, lossKey) != 0 || hadCopies && !slices.ContainsFunc(listed, stores.whole)
 }
+
+// fromBackup reports that the catalog nodes' own files were restored since the stores last vouched for them.
+func fromBackup(tx *quorum.Tx) bool { return tx.Roster().Restored >= max(getInt(tx, vouchedKey), 1) }
 
 // setVouched ends the wait for this epoch's witnesses, and drops what was noted for nothingVouches.
 func setVouched(tx *quorum.Tx) {
@@ -137,13 +140,9 @@ func knowNames(tx *quorum.Tx) {
 }
 
 // mayBeLost reports whether the name that a request would make may have a pin that the site has forgotten.
-// A Slurm job's own name was unused before the job was submitted.
+// A job's time of submission proves nothing, since it is from the clock of whoever submitted it.
 func mayBeLost(request *pb.PinRequest, amnesia *pb.Amnesia) bool {
-	firstUse := request.FirstUseUnix
-	if own, submitted := pb.SplitJob(request.Job); own == request.Name {
-		firstUse = max(firstUse, int64(submitted))
-	}
-	return amnesia.GetNamesUnknown() && !request.DespiteRestore && firstUse <= amnesia.Unix
+	return amnesia.GetNamesUnknown() && !request.DespiteRestore && request.FirstUseUnix <= amnesia.Unix
 }
 
 // knownSince reports whether a pin was made, claimed or renewed by an agent at that revision or later.

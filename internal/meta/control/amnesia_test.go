@@ -87,6 +87,8 @@ func TestAfterARestoreOfEverythingAPinMustBeClaimed(t *testing.T) {
 	n.requireRefused(&pb.PinRequest{Name: "@1001/claimed", Owner: bob, Claim: "1"}, "is unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "@1001/claimed", Owner: bob, DespiteRestore: true}, "is unclaimed")
 	n.requireRefused(&pb.PinRequest{Name: "never", Claim: "1"}, "left to claim")
+	n.requireRefused(&pb.PinRequest{Name: "ended", Afresh: true, DespiteRestore: true}, "farsnap unpin")
+	require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
 	require.EqualValues(t, 2, n.granted(&pb.PinRequest{Name: "ended", Afresh: true, DespiteRestore: true}).Snapshot.Number)
 	require.Equal(t, pins[job].Id, n.granted(&pb.PinRequest{Name: job, Job: job}).Id)
 	for _, name := range []string{"viewed", "claimed"} {
@@ -127,12 +129,13 @@ func TestForALifetimeOnlyNamesThatAreKnownToBeNewAreMade(t *testing.T) {
 	for _, request := range []*pb.PinRequest{
 		{Name: "lost"}, {Name: "lost", Afresh: true}, {Name: "shell-0123456789ab", Shell: true},
 		{Name: job, Job: pb.JobOf(job, 100), Afresh: true, FirstUseUnix: 200}, {Name: "lost", Job: pb.JobOf(job, uint64(later))},
+		{Name: job, Job: pb.JobOf(job, uint64(later))}, // That time is from the submitter's clock.
 	} {
 		n.requireRefused(request, pb.NamesUnknown)
 	}
 	for _, request := range []*pb.PinRequest{
 		{}, {Name: "shell-0123456789ab", Shell: true, FirstUseUnix: pb.JustNow},
-		{Name: job, Job: pb.JobOf(job, uint64(later))}, {Name: "lost", Afresh: true, DespiteRestore: true},
+		{Name: job, Job: pb.JobOf(job, uint64(later)), FirstUseUnix: later}, {Name: "lost", Afresh: true, DespiteRestore: true},
 	} {
 		n.granted(request)
 	}

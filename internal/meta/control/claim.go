@@ -49,16 +49,6 @@ func inUse(tx *quorum.Tx, pin *pb.Pin) bool {
 	return knownSince(pin, getAmnesia(tx).GetEpoch()) && !isOutdated(pin)
 }
 
-// endUnclaimed frees a name for --afresh. Scripts repeat that flag, so it ends no running job.
-func endUnclaimed(tx *quorum.Tx, pin *pb.Pin) error {
-	if inUse(tx, pin) {
-		return status.Errorf(codes.FailedPrecondition, "pin %q "+pb.IsUnclaimed+", and a job has had a view of it since the restore; "+
-			"keep it with `farsnap pin %[1]s --claim SNAPSHOT`, or end it first with `farsnap unpin %[1]s`", pin.Name)
-	}
-	end(tx, pin, false)
-	return nil
-}
-
 // errUnclaimed leaves the snapshot out of its command, since one that is pasted would prove nothing.
 func errUnclaimed(pin *pb.Pin) error {
 	why := "can't tell whether it had ended"
@@ -66,13 +56,14 @@ func errUnclaimed(pin *pb.Pin) error {
 		why = "has lost a later pin of that name"
 	}
 	return status.Errorf(codes.FailedPrecondition, "pin %q "+pb.IsUnclaimed+": the destination was restored, and %s; "+
-		"its owner can run `farsnap pin %[1]s --claim SNAPSHOT`, with the snapshot that its jobs last had, or take the newest with `farsnap pin --afresh %[1]s`",
+		"its owner can run `farsnap pin %[1]s --claim SNAPSHOT`, with the snapshot that its jobs last had, "+
+		"or if no job still has it, take the newest with `farsnap unpin %[1]s` and `farsnap pin --afresh %[1]s`",
 		pin.Name, why)
 }
 
 func errAnotherPin(pin *pb.Pin, request *pb.PinRequest) error {
 	return status.Errorf(codes.FailedPrecondition, "the claim is for snapshot %.80q and subtree %s, but the pin %q that the destination has was made at %s, on snapshot %d and subtree %s; "+
-		"check --claim and --subtree, and if a restore has lost your pin, start the name on the newest snapshot with `farsnap pin --afresh %[3]s`",
+		"check --claim and --subtree, and if a restore has lost your pin, take the newest snapshot with `farsnap unpin %[3]s` and `farsnap pin --afresh %[3]s`",
 		request.Claim, tree.Subtrees(request.Subtree).Quoted(), pin.Name, time.Unix(pin.CreatedUnix, 0).UTC().Format(time.RFC3339),
 		pin.Snapshot.GetNumber(), pin.Subtrees().Quoted())
 }

@@ -49,6 +49,9 @@ func (n *Node) hearStore(ctx context.Context, from *testimony) (news bool, err e
 			takeInAmnesia(tx, header.Amnesia)
 		}
 		if seen := header.Head; news {
+			if from.ours {
+				notePromise(tx, theirs.GetKnownAs(), header.Confirmed)
+			}
 			if seen <= getNext(tx).Number {
 				seen = 0
 			}

@@ -21,6 +21,8 @@ const (
 	keeperPoll = 2 * time.Second
 	// A wait for the stores is a problem once it has lasted this long.
 	reportAfter = 5 * time.Second
+	// Every store is told of a confirmed change of a name, but at most once in briefRest, and briefRestEach for each store.
+	briefRest, briefRestEach = time.Second, 50 * time.Millisecond
 )
 
 var errDeposed = errors.New("another leader keeps the stores' copies")
@@ -35,10 +37,12 @@ type keeper struct {
 	legacy  int64      // the newest copy of format 1 that has been taken in; guarded by merging
 
 	// The rounds' own.
-	pager   pager
-	edition int
-	pending map[string]pending // by the key that has changed
-	waiting time.Time          // since when the oldest of those, or the doubt, has waited
+	pager       pager
+	edition     int
+	confirmed   int64 // see pb.WitnessHeader
+	confirmedAt time.Time
+	pending     map[string]pending // by the key that has changed
+	waiting     time.Time          // since when the oldest of those, or the doubt, has waited
 
 	mu     monitor.Monitor
 	record *record   // what the stores should have; nil while none may be written to
@@ -141,7 +145,7 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		span = thisSpan(tx)
 		next, custody := getNext(tx).Number, getCustody(tx)
 		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody, Writers: getCatalogSet(tx)}
-		header.Amnesia, header.RulesChanged = getAmnesia(tx), getInt(tx, rulesKey)
+		header.Amnesia, header.RulesChanged, header.Confirmed = getAmnesia(tx), getInt(tx, rulesKey), getInt(tx, confirmedKey)
 		if seen, marks = k.pager.read(tx), map[string]uint64{}; next != 0 {
 			marks[nextKey] = next
 		}
@@ -161,6 +165,10 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		return err
 	}
 	maps.Copy(marks, k.pager.marks)
+	if header.Confirmed != k.confirmed && len(site.Stores) > len(header.Custody.Voters) && time.Since(k.confirmedAt) > briefRest+briefRestEach*time.Duration(len(site.Stores)) {
+		k.confirmed, k.confirmedAt = header.Confirmed, time.Now()
+	}
+	header.Confirmed = k.confirmed
 	latest := k.record // Only the rounds change it.
 	mark, asked := marks[followedKey]
 	newHeader := latest == nil || !sameHeader(latest.header, header)

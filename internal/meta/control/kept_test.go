@@ -11,13 +11,6 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-func (n *testNode) mustPin(request *pb.PinRequest) *pb.Pin {
-	n.c.t.Helper()
-	reply, err := n.tryPin(request)
-	require.NoError(n.c.t, err)
-	return reply.Pin
-}
-
 // liveAt takes a site whose pins last an hour to that uptime.
 func (n *testNode) liveAt(up time.Duration) []string {
 	n.c.eventually(func(t *assert.CollectT) { assert.False(t, n.state().Unvouched) })
@@ -32,11 +25,11 @@ func TestNoClearingUpEndsAKeptPin(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
 	own := pb.SlurmPrefixOf(alice.Uid) + "kestrel/1"
-	pin := n.mustPin(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 100), LifetimeNanos: int64(9 * time.Hour)})
+	pin := n.granted(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 100), LifetimeNanos: int64(9 * time.Hour)})
 	n.setUptime(2 * time.Hour)
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Caller: admin, Ids: ids(pin), Uses: map[string]uint64{pin.Id: n.pins().Pins[0].Use}}))
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Caller: admin, Ids: ids(pin), UnrenewedNanos: 1}))
-	namesake := n.mustPin(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 200)})
+	namesake := n.granted(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 200)})
 	require.ElementsMatch(t, ids(pin, namesake), ids(n.pins().Pins...))
 	require.Empty(t, n.liveAt(10*time.Hour))
 }
@@ -44,7 +37,7 @@ func TestNoClearingUpEndsAKeptPin(t *testing.T) {
 func TestAKeptPinsTimeStartsAgainAtARestore(t *testing.T) {
 	t.Parallel()
 	n, _ := witnessed(t, 1)
-	pin := n.mustPin(&pb.PinRequest{Name: "paper", LifetimeNanos: int64(10 * time.Hour)})
+	pin := n.granted(&pb.PinRequest{Name: "paper", LifetimeNanos: int64(10 * time.Hour)})
 	n.setUptime(8 * time.Hour)
 	restore := n.backUpRunning()
 	n.pin("later")
@@ -81,7 +74,7 @@ func TestACopyInheritsFromAModelWhoseEvacuationMayBeLost(t *testing.T) {
 	n, _ := witnessed(t, 1)
 	old := n.pin("old")
 	n.backUpRunning()
-	require.Equal(t, ids(old), n.mustPin(&pb.PinRequest{Name: "new", Like: "old"}).Inherits)
+	require.Equal(t, ids(old), n.granted(&pb.PinRequest{Name: "new", Like: "old"}).Inherits)
 }
 
 func TestAPinWithoutANameIsCopiedByItsID(t *testing.T) {
@@ -89,7 +82,7 @@ func TestAPinWithoutANameIsCopiedByItsID(t *testing.T) {
 	n := newCluster(t, 1, time.Hour).nodes[0]
 	plain := n.pin("")
 	n.publish(1, 2)
-	require.EqualValues(t, 1, n.mustPin(&pb.PinRequest{Name: "paper", Like: plain.Id}).Snapshot.Number)
+	require.EqualValues(t, 1, n.granted(&pb.PinRequest{Name: "paper", Like: plain.Id}).Snapshot.Number)
 	_, err := n.tryPin(&pb.PinRequest{Name: "paper", Like: plain.Id, Owner: bob})
 	require.ErrorContains(t, err, "no pin named")
 }

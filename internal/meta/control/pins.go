@@ -107,8 +107,6 @@ func findPin(tx *quorum.Tx, request *pb.PinRequest) (*pb.Pin, error) {
 	// Root may make the pin of another user's Slurm job, so that the job can be requeued.
 	mayMake := owner == caller || caller == 0 && isSlurmName(name)
 	switch {
-	case pin != nil && request.DespiteRestore && !request.JoinOnly && mayMake && isUnclaimed(pin, getAmnesia(tx)):
-		return nil, endUnclaimed(tx, pin)
 	case pin != nil:
 		return pin, nil
 	case request.Claim != "":

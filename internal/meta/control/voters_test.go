@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -161,4 +162,36 @@ func TestWipedNodesWaitForTheWitnessesThatBriefCopiesName(t *testing.T) {
 			require.Equal(t, pin.Id, n.pin("job").Id)
 		})
 	}
+}
+
+func TestOneStaleWitnessDoesNotVouchForRestoredFiles(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 3)
+	stores[0].stop()
+	restore := n.backUpRunning()
+	n.pin("train")
+	n.stop()
+	each(stores[1:], func(s *testStore) { s.dir = t.TempDir() })
+	each(stores, (*testStore).start)
+	restore()
+	n.sourceAgrees()
+	n.requireRefused(&pb.PinRequest{Name: "train"}, pb.NamesUnknown)
+}
+
+func TestABriefCopyShowsImagesOfAllWitnessesThatLackAName(t *testing.T) {
+	t.Parallel()
+	n, witnesses, others := crowded(t, 6)
+	n.stop()
+	restore, images := n.backUp(), map[*testStore]string{}
+	each(witnesses, func(s *testStore) {
+		images[s] = t.TempDir() // A link has the file's identity, as an image does.
+		require.NoError(t, os.Link(s.dir+"/witness.json", images[s]+"/witness.json"))
+	})
+	n.c.start(n)
+	lost := n.pin("train")
+	n.c.eventually(func(t *assert.CollectT) { assert.Greater(t, others[0].header().Confirmed, lost.Revision) })
+	restore()
+	each(witnesses, func(s *testStore) { s.dir = images[s]; s.start() })
+	n.c.start(n)
+	n.requireRefused(&pb.PinRequest{Name: "train"}, pb.NamesUnknown)
 }

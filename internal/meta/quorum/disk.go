@@ -34,6 +34,8 @@ type disk struct {
 type pointer struct {
 	Epoch int64  `json:"epoch"`
 	Dir   string `json:"dir"`
+	// Identity is that of Dir, which a restore of files changes.
+	Identity string `json:"identity,omitempty"`
 	// Returning says that the node was retired and emptied, and is yet to get its seat back.
 	Returning bool `json:"returning,omitempty"`
 }
@@ -72,8 +74,12 @@ func (d *disk) adopt(e *etcd, returning bool) error {
 			return err
 		}
 	}
+	identity, err := durable.IdentityOf(e.Cfg.DataDir)
+	if err != nil {
+		return err
+	}
 	// Even if saving fails, the file may name the new directory.
-	d.pointer = pointer{Epoch: e.epoch, Dir: filepath.Base(e.Cfg.DataDir), Returning: returning}
+	d.pointer = pointer{Epoch: e.epoch, Dir: filepath.Base(e.Cfg.DataDir), Identity: identity, Returning: returning}
 	if err := d.save(); err != nil {
 		return err
 	}
@@ -131,5 +137,7 @@ func (d *disk) read() (*saved, error) {
 		d.pointer = pointer{}
 		return &saved{}, nil
 	}
-	return s, nil
+	identity, err := durable.IdentityOf(dir)
+	s.restored = d.pointer.Identity != "" && identity != d.pointer.Identity
+	return s, err
 }

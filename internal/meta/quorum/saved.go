@@ -34,6 +34,7 @@ type saved struct {
 	values      map[string][]byte // sealed
 	sum         uint64            // of their checksums
 	roster      *pb.Roster
+	restored    bool // see pb.Standing
 }
 
 // readSaved reads an etcd directory without running etcd or changing a byte.

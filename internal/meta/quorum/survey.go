@@ -45,7 +45,7 @@ func (m *Member) standing() *pb.Standing {
 	e, held := m.etcd, m.saved
 	s := &pb.Standing{
 		Seat: m.seat, Phase: m.phase, GivenUp: m.givenUp, FailedFoundings: m.failedFoundings, FailedEpoch: m.failedEpoch, Resigned: m.resigned,
-		Epoch: held.epoch, Roster: held.roster, Term: held.term, Index: held.index,
+		Epoch: held.epoch, Roster: held.roster, Term: held.term, Index: held.index, Restored: held.restored,
 	}
 	if m.failure != nil {
 		s.Failure = printable.Line(status.Convert(m.failure).Message())
@@ -242,7 +242,10 @@ func (s *survey) founding() *pb.Roster {
 	if len(eligible) == 0 || slices.MinFunc(eligible, func(a, b *pb.Standing) int { return cmp.Compare(a.FailedFoundings, b.FailedFoundings) }) != s.self {
 		return nil
 	}
-	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Refounded: old != nil}
+	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Restored: old.GetRestored(), Refounded: old != nil}
+	if best.Restored {
+		roster.Restored = best.Epoch
+	}
 	seat(roster, s.self.Seat)
 	intact := 0
 	for _, expected := range s.expected(old) {

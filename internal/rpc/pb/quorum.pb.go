@@ -136,6 +136,7 @@ type Roster struct {
 	// so may have lost confirmed writes.
 	Shorthanded   int64 `protobuf:"varint,4,opt,name=shorthanded,proto3" json:"shorthanded,omitempty"`
 	Refounded     bool  `protobuf:"varint,5,opt,name=refounded,proto3" json:"refounded,omitempty"` // this epoch is not the first
+	Restored      int64 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`   // the epoch of the last log from a backup on which a cluster was founded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +206,13 @@ func (x *Roster) GetRefounded() bool {
 	return false
 }
 
+func (x *Roster) GetRestored() int64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
 // Standing is what a catalog node says of itself.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -214,8 +222,9 @@ type Standing struct {
 	Epoch  int64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Roster *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Of the last entry in a stopped node's log. A running node gives its current term.
-	Term  uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Term     uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Index    uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Restored bool   `protobuf:"varint,20,opt,name=restored,proto3" json:"restored,omitempty"` // a stopped node's files are copies of those that it wrote
 	// Of a running node.
 	MemberId uint64 `protobuf:"varint,7,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	Leading  bool   `protobuf:"varint,8,opt,name=leading,proto3" json:"leading,omitempty"`
@@ -303,6 +312,13 @@ func (x *Standing) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Standing) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 func (x *Standing) GetMemberId() uint64 {
@@ -692,20 +708,22 @@ const file_farsnap_v3_quorum_proto_rawDesc = "" +
 	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"4\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd4\x01\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12&\n" +
 	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v3.SeatR\x05seats\x12*\n" +
 	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v3.SeatR\aretired\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
-	"\trefounded\x18\x05 \x01(\bR\trefounded\"\x9c\x04\n" +
+	"\trefounded\x18\x05 \x01(\bR\trefounded\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\x03R\brestored\"\xb8\x04\n" +
 	"\bStanding\x12$\n" +
 	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v3.SeatR\x04seat\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v3.Standing.PhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12*\n" +
 	"\x06roster\x18\x04 \x01(\v2\x12.farsnap.v3.RosterR\x06roster\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1b\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1a\n" +
+	"\brestored\x18\x14 \x01(\bR\brestored\x12\x1b\n" +
 	"\tmember_id\x18\a \x01(\x04R\bmemberId\x12\x18\n" +
 	"\aleading\x18\b \x01(\bR\aleading\x12\x19\n" +
 	"\bgiven_up\x18\t \x03(\tR\agivenUp\x12)\n" +

@@ -29,6 +29,7 @@ type WitnessHeader struct {
 	Writers       *CatalogSet            `protobuf:"bytes,4,opt,name=writers,proto3" json:"writers,omitempty"`
 	Amnesia       *Amnesia               `protobuf:"bytes,5,opt,name=amnesia,proto3" json:"amnesia,omitempty"`
 	RulesChanged  int64                  `protobuf:"varint,6,opt,name=rules_changed,json=rulesChanged,proto3" json:"rules_changed,omitempty"` // the revision of the last change to the rules that the pages have
+	Confirmed     int64                  `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                           // most witnesses have had this revision; it lags, so that a burst of names costs other stores few writes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +102,13 @@ func (x *WitnessHeader) GetAmnesia() *Amnesia {
 func (x *WitnessHeader) GetRulesChanged() int64 {
 	if x != nil {
 		return x.RulesChanged
+	}
+	return 0
+}
+
+func (x *WitnessHeader) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
 	}
 	return 0
 }
@@ -502,14 +510,15 @@ var File_farsnap_v3_witness_proto protoreflect.FileDescriptor
 const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/witness.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\xf4\x01\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\x92\x02\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
 	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v3.CustodyR\acustody\x120\n" +
 	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v3.CatalogSetR\awriters\x12-\n" +
 	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\x12#\n" +
-	"\rrules_changed\x18\x06 \x01(\x03R\frulesChanged\"\x80\x02\n" +
+	"\rrules_changed\x18\x06 \x01(\x03R\frulesChanged\x12\x1c\n" +
+	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v3.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -91,21 +90,7 @@ func (p *pinner) pin(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	}
 	request := leaseFor(caller, r)
 	request.Afresh, request.Lifetime, request.Like = true, time.Duration(r.LifetimeNanos), r.Like
-	// A pin with a bad subtree is withdrawn, which can't bring back an unclaimed pin that it has ended. So one without a name goes first.
-	var unfit error
-	if request.DespiteRestore && request.Subtree != "" {
-		_, unfit = p.openAndClose(ctx, caller, lease.Request{Subtree: request.Subtree, Owner: request.Owner})
-		request.DespiteRestore = unfit == nil
-	}
-	grant, err := p.openAndClose(ctx, caller, request)
-	if err != nil {
-		return nil, cmp.Or(unfit, err)
-	}
-	return grant, nil
-}
-
-func (p *pinner) openAndClose(ctx context.Context, caller *local.Caller, r lease.Request) (*pb.ViewGrant, error) {
-	o, err := p.open(ctx, caller, r, view.Options{})
+	o, err := p.open(ctx, caller, request, view.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -51,6 +52,7 @@ func (s *step) borrowPastRestore(ctx context.Context, cfg *config.Config, option
 type task struct {
 	id, state string
 	started   int64 // its latest run, in Unix seconds
+	submitted int64 // by the controller's clock; 0 once a requeue has replaced that time
 	refused   int64 // see refusedNote
 	ranBefore bool  // an earlier run may have had a view
 	lone      bool  // it has one node and no script, so its step 0 is the first to ask for a view
@@ -59,17 +61,20 @@ type task struct {
 // readTasks lists a job or all tasks of an array. The controller soon forgets those that have finished.
 func readTasks(ctx context.Context, id string) ([]task, error) {
 	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--array", "--jobs="+id,
-		"--Format=JobID: ,State: ,RestartCnt: ,StartTime: ,BatchFlag: ,NumNodes: ,admin_comment:"+endOfComment)
+		"--Format=JobID: ,State: ,RestartCnt: ,SubmitTime: ,StartTime: ,BatchFlag: ,NumNodes: ,admin_comment:"+endOfComment)
 	var tasks []task
 	for line := range strings.SplitSeq(output, endOfComment+"\n") {
 		var t task
-		var restarts, started, script, nodes string
-		if _, err := fmt.Sscan(line, &t.id, &t.state, &restarts, &started, &script, &nodes); err == nil {
+		var restarts, submitted, started, script, nodes string
+		if _, err := fmt.Sscan(line, &t.id, &t.state, &restarts, &submitted, &started, &script, &nodes); err == nil {
 			note := notedUnstarted.FindStringSubmatch(line)
 			t.ranBefore = restarts != "0" && (note == nil || note[1] != restarts)
 			t.started, _ = strconv.ParseInt(started, 10, 64) // One that waits has "N/A".
 			if note := notedRefused.FindStringSubmatch(line); note != nil {
 				t.refused, _ = strconv.ParseInt(note[1], 10, 64)
+			}
+			if restarts == "0" {
+				t.submitted, _ = strconv.ParseInt(submitted, 10, 64)
 			}
 			t.lone = script == "0" && nodes == "1"
 			tasks = append(tasks, t)
@@ -102,14 +107,15 @@ func (s *step) firstUse(ctx context.Context, own string) (unix int64, pending bo
 		missing, _ = strconv.Atoi(s.env[taskCountVariable]) // Without it, no list is known to be whole.
 	}
 	tasks, err := readTasks(ctx, id)
-	unix, finished := pb.JustNow, false
+	tasks = slices.DeleteFunc(tasks, func(t task) bool { return !inArray && t.id != s.job }) // Other components of a heterogeneous job start with this one.
+	unix, finished, submitted := pb.JustNow, false, int64(0)
 	for _, t := range tasks {
-		if !inArray && t.id != s.job { // Other components of a heterogeneous job start with this one.
-			continue
-		}
+		submitted = max(submitted, t.submitted)
+	}
+	for _, t := range tasks {
 		switch missing--; {
 		case t.ranBefore && own == job.pin: // Each run of a scrontab entry has a pin of its own.
-			return 0, false, nil
+			return submitted, false, nil
 		case t.id == s.job && s.batch && inArray && t.refused < t.started:
 			err = addComment(ctx, s.job, job, fmt.Sprint(refusedNote, time.Now().Unix()))
 		case t.state == "PENDING" || t.id == s.job && (s.batch || s.first && t.lone):
@@ -118,7 +124,7 @@ func (s *step) firstUse(ctx context.Context, own string) (unix int64, pending bo
 		}
 	}
 	if missing != 0 {
-		return 0, false, err
+		return submitted, false, err
 	}
 	return unix, s.batch && !finished, err
 }

@@ -1,8 +1,10 @@
 package warm
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -17,6 +19,9 @@ import (
 // maxLocalPaths bounds the local paths whose kind a locator remembers.
 const maxLocalPaths = 4096
 
+// maxLinks is Linux's limit for one path.
+const maxLinks = 40
+
 // mount is a view, or a directory of one, as this process sees it.
 type mount struct{ view, root string }
 
@@ -29,14 +34,14 @@ type locator struct {
 	ways   map[string]string
 	here   string // empty if the working directory is gone
 	astray bool   // it is in a view, or may be, but its path doesn't lead there
-	local  *lru.Cache[string, string]
+	local  *lru.Cache[string, localEntry]
 }
 
 func newLocator() (*locator, error) {
 	table, err := mounts.Read()
 	l := &locator{mounts: map[string]func() mount{}, ways: map[string]string{}}
 	l.here, _ = unix.Getwd()
-	l.local = lru.New[string, string](maxLocalPaths)
+	l.local = lru.New[string, localEntry](maxLocalPaths)
 	for id, m := range table {
 		if table.ViewOrUnder(id) != "" {
 			l.mounts[m.Mountpoint] = sync.OnceValue(func() mount { return visibleAt(m.Mountpoint, table) })
@@ -83,22 +88,30 @@ func (l *locator) locate(path string) (view, within string) {
 	if filepath.IsAbs(path) {
 		at = "/"
 	}
+	links := 0
 	for names := glob.Split(path); at != "" && len(l.mounts) > 0; names = names[1:] {
 		// Once in a view, the rest is for the agent, which knows globs and permissions.
 		if m, inside, found := l.mountOf(at); found && (len(names) == 0 || names[0] != "..") {
 			return m.view, strings.Join(append(glob.Split(m.root+"/"+inside), names...), "/") + glob.LastSlash(path)
 		}
-		var next string
+		var next localEntry
 		if len(names) > 0 {
-			next = l.resolve(filepath.Join(at, names[0]))
+			next = l.look(filepath.Join(at, names[0]))
 		}
-		if next == "" {
+		if !next.exists || links > maxLinks {
 			if view, inTree := l.viewBelow(at); view != "" {
 				return view, "/" + strings.Join(append(glob.Split(inTree), names...), "/") + glob.LastSlash(path)
 			}
 			break
 		}
-		at = next
+		if next.target == "" {
+			at = filepath.Join(at, names[0])
+			continue
+		}
+		// A link is followed name by name, so that those inside a view stay for the agent.
+		if links, names = links+1, slices.Insert(names, 1, glob.Split(next.target)...); filepath.IsAbs(next.target) {
+			at = "/"
+		}
 	}
 	return "", path
 }
@@ -127,18 +140,18 @@ func (l *locator) mountOf(path string) (m mount, inside string, found bool) {
 	}
 }
 
-// resolve follows a path's last name if that is a link. It returns "" for a path
-// that doesn't exist on this machine.
-func (l *locator) resolve(path string) string {
-	resolved, known := l.local.Get(path)
-	if known {
-		return resolved
+// localEntry is what a path is on this machine.
+type localEntry struct {
+	exists bool
+	target string // of a link
+}
+
+func (l *locator) look(path string) localEntry {
+	e, known := l.local.Get(path)
+	if !known {
+		target, err := os.Readlink(path)
+		e = localEntry{err == nil || errors.Is(err, unix.EINVAL), target}
+		l.local.Add(path, e)
 	}
-	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink == 0 {
-		resolved = path
-	} else if err == nil {
-		resolved, _ = filepath.EvalSymlinks(path)
-	}
-	l.local.Add(path, resolved)
-	return resolved
+	return e
 }

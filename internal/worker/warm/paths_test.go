@@ -82,13 +82,16 @@ func TestAPathAboveAJobsSubtreeMeansTheJobsView(t *testing.T) {
 	require.NoError(t, err)
 	point := top + "/projects/vision"
 	require.NoError(t, os.MkdirAll(point, 0o755))
+	for link, target := range map[string]string{point + "/current": ".", top + "/own": point + "/current", top + "/loop": "loop"} {
+		require.NoError(t, os.Symlink(target, link))
+	}
 	l := &locator{
 		mounts: map[string]func() mount{point: func() mount { return mount{view: "job"} }},
-		ways:   map[string]string{point: top}, here: top, local: lru.New[string, string](maxLocalPaths),
+		ways:   map[string]string{point: top}, here: top, local: lru.New[string, localEntry](maxLocalPaths),
 	}
 	for path, want := range map[string]string{
 		".": "job /", top + "/projects": "job /projects", "**/*.tar": "job /**/*.tar", "projects/vision/../speech": "job /projects/speech",
-		"projects/vision/a": "job a", "..": " ..", "/elsewhere": " /elsewhere",
+		"projects/vision/a": "job a", "..": " ..", "/elsewhere": " /elsewhere", "own/lib": "job current/lib", "loop": "job /loop",
 	} {
 		view, within := l.locate(path)
 		assert.Equal(t, want, view+" "+within, path)
