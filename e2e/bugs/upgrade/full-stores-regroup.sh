@@ -1,14 +1,13 @@
 #!/bin/bash
-# Five full stores of c593eaaa, with one copy of each hydrated block and some evacuated files, are upgraded one by one under a mount that
+# Five full stores of c593eaaa, with one copy of each hydrated block, are upgraded, one of them late, under a mount that
 # stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
-# All but the last store first go to ca881442, which can run beside it. So the evacuated blocks, which may evict others, have moved before the count.
-#   FARSNAP_OLD=PATH, FARSNAP_CA881442=PATH   those releases, already built
+#   EVACUATED=1        only the run with 20 MiB of evacuated files too. Their two copies always move, and may evict as much
+#   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"
 FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"
-between=${FARSNAP_CA881442:-$W/between/farsnap}
-[ -x "$between" ] || { mkdir "$W/between" && git archive ca881442 | tar -x -C "$W/between" && go build -C "$W/between" -trimpath -o farsnap ./cmd/farsnap; } || broken "build ca881442"
+[ -n "${EVACUATED:-}" ] || said=$(EVACUATED=1 FARSNAP_OLD=$FARSNAP FARSNAP=$TESTED "$0") || verdict $? "${said##*$'\n'}"
 btrfs_source 2G
 for dir in evacuated hydrated cold{1..5}; do fill "$DATA/$dir" 20 1M && sums "$DATA/$dir" >"$W/$dir"; done
 fill "$DATA/filler" 100 10M
@@ -21,9 +20,12 @@ deploy
 must settle 5 at cat
 must mount_at job w0 --pin job
 at w1 warm --pin job filler >/dev/null 2>&1 # It fails, since not all fits.
-fill "$DATA/evacuated" 20 1M
-must at source snapshot --wait >/dev/null
-must within 90 released 1 at source
+if [ -n "${EVACUATED:-}" ]; then
+	fill "$DATA/evacuated" 20 1M
+	must at source snapshot --wait >/dev/null
+	must within 90 released 1 at source
+fi
+must at w1 warm --pin job hydrated >/dev/null 2>&1
 
 # upgrade VERB MACHINE
 upgrade() {
@@ -36,23 +38,21 @@ reads() { [ "$(good "$W/$1/$2" "$W/$2" 60)" = 20 ] || bug "the $2 files don't re
 sent() { at source status --json | jq '[.link.classes[].raw_bytes] | add // 0'; }
 cold() { at w1 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
 
-FARSNAP=$between
-upgrade source source
-upgrade node cat
-for m in {1..4}; do upgrade node "m$m-d1" && reads job "cold$m"; done
-must at w1 warm --pin job hydrated >/dev/null 2>&1
-upgrade agent w1
-must within 60 mount_at new w1 --pin job
 sleep 3 # Eviction ends.
 before=$(sent) evicted=$(cold)
 [ "$evicted" -gt 0 ] || broken "the stores aren't full"
 FARSNAP=$TESTED
 upgrade source source
-for m in cat m{1..5}-d1; do upgrade node "$m"; done
+for m in cat m{1..4}-d1; do upgrade node "$m"; done
 upgrade agent w1
+must within 60 mount_at new w1 --pin job
+reads job hydrated
+upgrade node m5-d1
 settle 5 at cat || bug "the stores don't settle: $(at cat status)"
-for mount in new job; do reads $mount hydrated && reads $mount evacuated; done
-[ "$(cold)" = "$evicted" ] || bug "$(($(cold) - evicted)) hydrated bytes were lost"
+reads new hydrated
+[ -z "${EVACUATED:-}" ] || { reads new evacuated && reads job evacuated; }
+lost=$(($(cold) - evicted))
+[ $lost -ge 0 ] && [ $lost -le $((${EVACUATED:-0} * 40 << 20)) ] || bug "$lost hydrated bytes were lost"
 [ $(($(sent) - before)) -lt $((1 << 16)) ] || bug "$(($(sent) - before)) bytes crossed again"
-reads job cold5
-held "nothing was lost, and $(find "$W/var" -name grouped | wc -l) of 5 full stores have moved all their blocks"
+for m in {1..5}; do reads job "cold$m"; done
+held "nothing was lost, and $(find "$W/var" -name 'grouped*' | wc -l) of 5 full stores have moved all their blocks"
