@@ -20,10 +20,10 @@ and a new reign's number passes every one that its machine has heard of. With th
 The token barred the snapshot whose release was under way. That was the wrong thing to bar, since the command goes by name, and a bar had no end. A mark for each release replaces it:
 
 - While the release may run, nobody holds that name.
-- A rotation can still bring a held snapshot under it. So a mark that ends outside its reign stays until the taker has run `hold` on that name again.
+- A rotation can still bring a held snapshot under it. Holding that name again once [was too little](bugs/dead-takers-release-is-never-mended.md), so the taker keeps renewing all holds until an hour after the mark has ended.
 - A deposed taker no longer kills its command. That only hid the end of work behind `ssh`.
 
-Work behind `ssh` that outlives a killed source, or the command's five minutes, has no mark. Nothing tells when it ends.
+A single source has no marks, so its killed command's work behind `ssh` isn't covered. Nor is work that outlives that hour, or the command's five minutes.
 
 ## Offers
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,7 +19,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
-	"farsnap/internal/source/driver"
+	"farsnap/internal/source/reign"
 )
 
 // A pause stops one thing: the taking or adopting of snapshots. One that was taken before it is still
@@ -58,22 +57,30 @@ func (p *pauseState) load(dir string) error {
 
 // inherit comes after load. The last taker's record, if it left one, replaces that of source.dir,
 // which counts again if the site goes back to one machine.
-func (p *pauseState) inherit(ctx context.Context, fence driver.Fence, sourceDir string) error {
-	dir := filepath.Join(fence.Folder(), pauseFolder)
-	p.bequeath = func(r pauseRecord) error {
-		if err := fence.Confirm(ctx); err != nil { // Unlike a write, it gives up on a disk that hangs.
-			return err
-		} else if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+func (p *pauseState) inherit(ctx context.Context, r *reign.Reign, sourceDir string) error {
+	note := func(record pauseRecord) {
+		if err := savePause(sourceDir, record); err != nil {
+			slog.Warn("can't note the last pause or resume", "error", err)
 		}
-		return cmp.Or(durable.Save(filepath.Join(dir, pauseFile), pauseFormat, r), durable.SyncDir(fence.Folder()), fence.Confirm(ctx))
+	}
+	p.bequeath = func(record pauseRecord) error {
+		if err := r.Bequeath(ctx, filepath.Join(pauseFolder, pauseFile), pauseFormat, record); err != nil {
+			return fmt.Errorf("%w; check `farsnap machines` and source.catalog_copy, and try again", err)
+		}
+		note(record)
+		return nil
 	}
 	own := p.sinceUnix.Load()
-	if err := p.load(dir); err != nil || own == p.sinceUnix.Load() {
-		return err
+	err := p.load(filepath.Join(r.Folder(), pauseFolder))
+	if err == nil && own != p.sinceUnix.Load() {
+		note(pauseRecord{p.sinceUnix.Load()})
 	}
-	if err := durable.Save(filepath.Join(sourceDir, pauseFile), pauseFormat, pauseRecord{p.sinceUnix.Load()}); err != nil {
-		slog.Warn("can't note the last pause or resume in source.dir; make room there, or mend its disk", "error", err)
+	return err
+}
+
+func savePause(dir string, r pauseRecord) error {
+	if err := durable.Save(filepath.Join(dir, pauseFile), pauseFormat, r); err != nil {
+		return fmt.Errorf("%w; make room in source.dir, or mend its disk", err)
 	}
 	return nil
 }
@@ -85,18 +92,15 @@ func (p *pauseState) set(dir string, on bool) (changed bool, err error) {
 	if on {
 		r.SinceUnix = cmp.Or(p.sinceUnix.Load(), time.Now().Unix())
 	}
-	if changed = on != p.on(); changed {
-		if err := durable.Save(filepath.Join(dir, pauseFile), pauseFormat, r); err != nil {
-			return false, fmt.Errorf("%w; make room in source.dir, or mend its disk", err)
-		}
+	if changed = on != p.on(); p.bequeath != nil {
+		err = p.bequeath(r)
+	} else if changed {
+		err = savePause(dir, r)
 	}
-	if p.bequeath != nil {
-		if err := p.bequeath(r); err != nil {
-			return false, fmt.Errorf("%w; check `farsnap machines` and source.catalog_copy, and try again", err)
-		}
+	if err == nil {
+		p.sinceUnix.Store(r.SinceUnix)
 	}
-	p.sinceUnix.Store(r.SinceUnix)
-	return changed, nil
+	return changed, err
 }
 
 // Pause implements pb.SourceServer.

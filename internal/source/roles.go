@@ -161,7 +161,9 @@ func (s *daemon) Trees(ctx context.Context, newest tree.Snapshot) (trees team.Tr
 // awaitReader keeps a head that several machines serve from being replaced by one that would stop with this machine.
 func (s *daemon) awaitReader(ctx context.Context) {
 	if s.loop.unshared { // Only this goroutine changes it.
-		s.team.AwaitReader(ctx, s.catalog.Newest().Number)
+		history := tree.History(s.catalog.Snapshots())
+		newest := history.Newest().Number
+		s.team.AwaitReader(ctx, max(history.Before(newest).Number, 1), newest)
 		s.mu.Update(func() { s.loop.unshared = false })
 	}
 }

@@ -1,11 +1,9 @@
 # A closed top sends linked copies again
 
-Found by the tester of the source's machines. In a tree whose top has mode 0750, no file with several hard links matches any other, so each conda or uv environment crosses whole. ca881442 spares them.
+Found by the tester of the fixes for source machines. It came with [the new audiences](public-file-shows-a-private-copy.md).
 
-**Promise.** Copies match if everybody who can enter the tree may read both.
+**Cause.** A linked file's other names were taken to be possibly less guarded than the top.
 
-**Cause.** `Reach.Audience` fears a less guarded name whenever the reach differs from the zero value. The top now counts in the reach, but every name lies below it.
+**Fix.** They all pass the top.
 
-**Test.** `e2e/bugs/source/closed-top-sends-linked-copies-again.sh`.
-
-Open.
+**Test.** `TestAudiences`.

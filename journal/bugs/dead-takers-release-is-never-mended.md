@@ -1,11 +1,11 @@
 # A dead taker's release is never mended
 
-Found by the tester of the source's machines. The taker died while its `release` was stalled behind `ssh`. After a handover and a rotation that hit a pinned copy, which stayed unheld. The site pruned it, and the job got `EIO`.
+Found by the tester of the fixes for source machines. A release behind `ssh` outlived its taker, and unheld a pinned copy after a rotation.
 
-**Promise.** A pin keeps its hold, and after a handover the old taker releases nothing, whether it is up, paused or dead.
+**Cause.** The first fix held one name again, once, when a mark had ended. That missed a dead machine, a second rotation, a failed `hold` and work that outlived a restart.
 
-**Cause.** `MendLateReleases` skips a mark until its machine ends it. A machine that is dead or paused never does.
+**Fix.** While any mark from outside the reign exists, and for an hour after its end, the taker renews all of its holds: at once after each change, and then at growing intervals of up to a minute.
 
-**Test.** `e2e/bugs/machines/dead-takers-release-is-never-mended.sh`.
+**Test.** `TestALateReleaseCountsForLongAfterItsEnd`, and the script.
 
-Open.
+**Cost.** `hold` runs on each held snapshot about 80 times after such a release. A site that prunes between the release and the next renewal still costs the pin its files.

@@ -1,11 +1,9 @@
 # A deleted snapshot stops the taker's rounds
 
-Found by the tester of the source's machines. The site deleted a copy after its adoption, before a reader had its tree. No snapshot came after that. ca881442 goes on.
+Found by the tester of the fixes for source machines. [The wait for a reader](takers-death-strands-the-head.md) never ended if the site deleted the snapshot first.
 
-**Promise.** If the newest hold is deleted, another is taken at once.
+**Cause.** A reader reported only the newest that it could serve.
 
-**Cause.** `AwaitReader` waits until a reader reports that number, but a reader reports only held snapshots. The wait is part of the round.
+**Fix.** It reports the newest that it has copied.
 
-**Test.** `e2e/bugs/machines/deleted-snapshot-stops-the-takers-rounds.sh`.
-
-Open.
+**Test.** The script.

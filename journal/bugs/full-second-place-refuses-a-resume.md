@@ -1,11 +1,9 @@
-# A full second place refuses a resume
+# A full second place refuses a `resume`
 
-Found by the tester of the source's machines. With several machines and a full `catalog_copy`, `resume` fails, so replication stays paused. ca881442 resumes.
+Found by the tester of the fixes for source machines. It came with [the inherited pause](handover-ends-a-pause.md).
 
-**Promise.** `pause` and `resume` work, and snapshots go on while the second place is full.
+**Cause.** That write didn't use the room that is set aside.
 
-**Cause.** `bequeath` writes its record without the room that is set aside.
+**Fix.** It does.
 
-**Test.** `e2e/bugs/machines/full-second-place-refuses-a-resume.sh`.
-
-Open.
+**Test.** The script.

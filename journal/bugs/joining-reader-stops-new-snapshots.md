@@ -1,11 +1,9 @@
 # A joining reader stops new snapshots
 
-Found by the tester of the source's machines. While the only reader made its first copy of the catalog, no snapshot was offered or taken, and `status` blamed the destination. ca881442 goes on.
+Found by the tester of the fixes for source machines. [The wait for a reader](takers-death-strands-the-head.md) lasted for its whole first copy.
 
-**Promise.** Readers are added, or refilled, while replication goes on.
+**Cause.** Any reader that was following was waited for.
 
-**Cause.** A reader with no tree at all reports `Follows`, so `AwaitReader` waits for its whole copy, though it serves no head that could be lost.
+**Fix.** Only one that has the last snapshot is.
 
-**Test.** `e2e/bugs/machines/joining-reader-stops-new-snapshots.sh`.
-
-Open.
+**Test.** The script.

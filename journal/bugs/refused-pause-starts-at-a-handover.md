@@ -1,11 +1,9 @@
-# A refused pause starts at a handover
+# A refused `pause` starts at a handover
 
-Found by the tester of the source's machines. `pause` failed while `catalog_copy` hung, and snapshots then went on. After a later handover the source was paused.
+Found by the tester of the fixes for source machines. It came with [the inherited pause](handover-ends-a-pause.md).
 
-**Promise.** A command that fails changes nothing, and a handover keeps the state that the source reported.
+**Cause.** `source.dir` was written first, and readers copied it.
 
-**Cause.** `pauseState.set` saves the record in `source.dir` before `bequeath` fails, and leaves it. Readers copy it, and it counts where the reign has no record.
+**Fix.** The reign's folder is written first.
 
-**Test.** `e2e/bugs/machines/refused-pause-starts-at-a-handover.sh`.
-
-Open.
+**Test.** The script.

@@ -1,11 +1,5 @@
 # A restart ends a running release's mark
 
-Found by the tester of the source's machines. The taker was killed and started while its `release` was stalled behind `ssh`. After a rotation that hit a pinned copy. The site pruned it, and the job got `EIO`.
+Found by the tester of the fixes for source machines. The remote work went on, and unheld a pinned copy.
 
-**Promise.** A pin keeps its hold, and after a handover the old taker releases nothing, whether it is up, paused or dead.
-
-**Cause.** `Vacate` ends the marks of a dead process at once, and the name is held again only once, before the release has ended. [One taker](../one-taker.md) names the gap; the manual does not.
-
-**Test.** `e2e/bugs/machines/restart-ends-a-running-releases-mark.sh`.
-
-Open.
+[dead-takers-release-is-never-mended](dead-takers-release-is-never-mended.md) has the cause, the fix and the test.

@@ -52,7 +52,7 @@ func (d *Driver) Mirror(_ context.Context, shared []byte, _ func(uuid.UUID, func
 }
 
 // HoldAgain implements driver.Sharer. No release here goes by a name.
-func (d *Driver) HoldAgain(context.Context, uint64) error { return nil }
+func (d *Driver) HoldAgain(context.Context) {}
 
 // Recheck implements driver.Sharer. No hold here is ever in doubt.
 func (d *Driver) Recheck(context.Context) {}

@@ -25,25 +25,34 @@ func (a Audience) Matches(b Audience) bool { return a.Readers != 0 && a.Readers 
 // Reach sums up the directories from a tree's top down to one of them. It is zero if they keep
 // nobody out. Equal values admit the same users.
 type Reach struct {
-	all, last uint64
-	secret    bool // the directory can be searched but not listed, so each name in it admits those who know it
+	guards, top guards
+	secret      bool // the directory can be searched but not listed, so each name in it admits those who know it
 }
+
+// guards has a hash of all those on a way, and one of the last.
+type guards struct{ all, last uint64 }
 
 // Into returns the reach of a subdirectory. The top's is the zero value's Into.
 func (r Reach) Into(dir *tree.Attr) Reach {
 	mode := Mode(dir)
-	r = r.needing(dir, Search)
+	if r.guards = r.way(dir, Search); dir.Ino == tree.Root {
+		r.top = r.guards
+	}
 	r.secret = mode&0o111&^(mode>>2) != 0 || hasACL(dir) && !allMay(dir, Read)
 	return r
 }
 
-// needing narrows the reach to those who have that permission.
-func (r Reach) needing(file *tree.Attr, permission Bit) Reach {
+// way returns the guards of those who have that permission on an entry of the directory.
+func (r Reach) way(entry *tree.Attr, permission Bit) guards {
 	if r.secret {
-		r = r.past(hashOf(nil, uint64(file.Ino)))
+		r.guards = r.guards.past(hashOf(nil, uint64(entry.Ino)))
 	}
+	return r.guards.needing(entry, permission)
+}
+
+func (g guards) needing(file *tree.Attr, permission Bit) guards {
 	if allMay(file, permission) {
-		return r
+		return g
 	}
 	classes, group := Mode(file)/uint32(permission)&0o111, file.GID
 	if classes&0o011 == 0 && !hasACL(file) {
@@ -51,20 +60,20 @@ func (r Reach) needing(file *tree.Attr, permission Bit) Reach {
 	} else if hasACL(file) {
 		classes |= uint32(permission) << 9
 	}
-	return r.past(hashOf(file.Xattrs, uint64(file.UID), uint64(group), uint64(classes)))
+	return g.past(hashOf(file.Xattrs, uint64(file.UID), uint64(group), uint64(classes)))
 }
 
-func (r Reach) past(guard uint64) Reach {
-	if guard == r.last {
-		return r
+func (g guards) past(guard uint64) guards {
+	if guard == g.last {
+		return g
 	}
-	return Reach{all: hashOf(nil, r.all, guard), last: guard}
+	return guards{all: hashOf(nil, g.all, guard), last: guard}
 }
 
 // Audience returns that of a file in the directory.
 func (r Reach) Audience(file *tree.Attr) Audience {
-	readers := r.needing(file, Read)
-	if file.Nlink > 1 && readers != (Reach{}).needing(file, Read) { // Its other names may be less guarded.
+	readers := r.way(file, Read)
+	if file.Nlink > 1 && readers != r.top.needing(file, Read) { // Its other names may be less guarded.
 		readers = readers.past(hashOf(nil, uint64(file.Ino)))
 	}
 	return Audience{Readers: readers.all | 1, Owner: file.UID, Shared: file.Mode&0o022 != 0 || hasACL(file)}

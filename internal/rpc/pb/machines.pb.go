@@ -231,8 +231,8 @@ type MachineReport struct {
 	Link     *LinkReport `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	Problems []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	// These two are only for the other machines.
-	Reign         uint64 `protobuf:"varint,9,opt,name=reign,proto3" json:"reign,omitempty"`      // if it believes itself the taker
-	Follows       bool   `protobuf:"varint,10,opt,name=follows,proto3" json:"follows,omitempty"` // it is copying the taker's state, and knows of nothing in the way
+	Reign         uint64 `protobuf:"varint,9,opt,name=reign,proto3" json:"reign,omitempty"`        // if it believes itself the taker
+	Followed      uint64 `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"` // the newest snapshot that it has copied from the taker, or 0 while anything is in the way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,11 +330,11 @@ func (x *MachineReport) GetReign() uint64 {
 	return 0
 }
 
-func (x *MachineReport) GetFollows() bool {
+func (x *MachineReport) GetFollowed() uint64 {
 	if x != nil {
-		return x.Follows
+		return x.Followed
 	}
-	return false
+	return 0
 }
 
 type TakerStateRequest struct {
@@ -633,7 +633,7 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x06hungry\x18\x02 \x01(\bR\x06hungry\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12\x1b\n" +
-	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\"\xb6\x02\n" +
+	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\"\xb8\x02\n" +
 	"\rMachineReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05takes\x18\x02 \x01(\bR\x05takes\x12\x0e\n" +
@@ -643,9 +643,9 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x01(\x05R\x06stores\x12*\n" +
 	"\x04link\x18\a \x01(\v2\x16.farsnap.v3.LinkReportR\x04link\x12/\n" +
 	"\bproblems\x18\b \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12\x14\n" +
-	"\x05reign\x18\t \x01(\x04R\x05reign\x12\x18\n" +
-	"\afollows\x18\n" +
-	" \x01(\bR\afollows\"b\n" +
+	"\x05reign\x18\t \x01(\x04R\x05reign\x12\x1a\n" +
+	"\bfollowed\x18\n" +
+	" \x01(\x04R\bfollowed\"b\n" +
 	"\x11TakerStateRequest\x123\n" +
 	"\amachine\x18\x01 \x01(\v2\x19.farsnap.v3.SourceMachineR\amachine\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\"\xf1\x02\n" +

@@ -12,8 +12,8 @@ import (
 type Sharer interface {
 	// UseFence comes before the taker's first Take.
 	UseFence(Fence)
-	// HoldAgain renews the site's hold on whichever held snapshot has that name, since a late release may have ended it.
-	HoldAgain(ctx context.Context, name uint64) error
+	// HoldAgain tries to renew the site's hold on each held snapshot, since a late release may have ended it.
+	HoldAgain(ctx context.Context)
 	// Share returns the taker's list of its holds. It is small, and doesn't wait for the file system.
 	Share() ([]byte, error)
 	// Export sends, in parts of a few megabytes at most, whatever else it takes to read one hold.

@@ -10,7 +10,9 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"time"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/stuck"
@@ -19,14 +21,14 @@ import (
 
 // A site's release command goes by name, and nothing can stop one that has begun. A late one hits whichever snapshot
 // has that name by then. So each has a mark beside the reigns' folders. No taker holds a name while a release of it
-// may be running, and once one has ended outside its reign, the taker holds that name again.
+// may be running, and the taker renews its holds for as long as one from outside its reign may hit any.
 
 // spareFile is renamed to each mark and back. A full disk has no room for a new file, and only releases may be able to make some.
 const spareFile = "spare"
 
 const markName = "release1-%t-%x-%x-at%s" // 1 is the format
 
-// running has the ids of this process's releases. They outlast their reign, and die with the process.
+// running has the reign of each of this process's releases, by id. They outlast their reign, and die with the process.
 var running sync.Map
 
 type mark struct {
@@ -86,7 +88,7 @@ func (r *Reign) Release(ctx context.Context, name uint64, release func() error) 
 }
 
 func (r *Reign) release(ctx context.Context, m mark, release func() error) error {
-	running.Store(m.id, nil)
+	running.Store(m.id, r)
 	defer running.Delete(m.id)
 	path, spare := m.in(r.place), filepath.Join(r.dir, spareFile)
 	err := r.calls.Do(ctx, func() (err error) {
@@ -128,18 +130,26 @@ func (r *Reign) CheckName(ctx context.Context, name uint64) error {
 	return cmp.Or(err, r.Confirm(ctx))
 }
 
-// MendLateReleases calls holdAgain with the name of each release that has ended outside its reign, until that has succeeded.
-func (r *Reign) MendLateReleases(ctx context.Context, holdAgain func(context.Context, uint64) error) error {
+// lingering is how long a mark stays once it has ended outside its reign. What a killed command had begun behind ssh may go on.
+const lingering = time.Hour
+
+// LateReleases describes the releases that may hit a held snapshot, or may just have, and is empty if there are none.
+// The answer changes when they do. Calls don't overlap.
+func (r *Reign) LateReleases(ctx context.Context) (string, error) {
 	marks, err := r.marks(ctx)
-	for _, m := range marks {
-		if !m.ended {
-			continue
-		}
-		failed := holdAgain(ctx, m.name)
-		if failed == nil {
-			failed = r.calls.Do(ctx, func() error { return r.Gate().Remove(m.in(r.place)) })
-		}
-		err = cmp.Or(err, failed)
+	if err != nil {
+		return "", err
 	}
-	return err
+	var late strings.Builder
+	seen := map[mark]time.Time{}
+	for _, m := range marks {
+		seen[m] = cmp.Or(r.seen[m], time.Now())
+		if m.ended && time.Since(seen[m]) > lingering {
+			err = cmp.Or(err, r.calls.Do(ctx, func() error { return r.Gate().Remove(m.in(r.place)) }))
+		} else if reign, live := running.Load(m.id); m.ended || m.machine != r.Machine.GetAddress() || live && reign != r {
+			late.WriteString(m.in(""))
+		}
+	}
+	r.seen = seen
+	return late.String(), err
 }

@@ -1,7 +1,6 @@
 package reign
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -80,32 +81,42 @@ func TestOneOfManySuccessorsWinsAndKnowsEveryNumberGiven(t *testing.T) {
 	assert.NoError(t, winner.Confirm(t.Context()))
 }
 
-// late returns the names that a taker is told to hold again.
-func late(t *testing.T, r *Reign) (names []uint64) {
-	require.NoError(t, r.MendLateReleases(t.Context(), func(_ context.Context, name uint64) error {
-		names = append(names, name)
-		return nil
-	}))
-	return names
+func late(t *testing.T, r *Reign) string {
+	late, err := r.LateReleases(t.Context())
+	assert.NoError(t, err)
+	return late
+}
+
+func TestALateReleaseCountsForLongAfterItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		place, a := found(t, t.TempDir())
+		require.NoError(t, os.WriteFile(mark{name: 1, id: 1, machine: "a"}.in(place), nil, 0o600))
+		require.NotEmpty(t, late(t, a))
+		time.Sleep(lingering)
+		require.NotEmpty(t, late(t, a))
+		time.Sleep(time.Second)
+		require.Empty(t, late(t, a))
+		require.Empty(t, late(t, a))
+	})
 }
 
 func TestAReleaseThatIsUnderWayBarsItsSnapshot(t *testing.T) {
 	place, a := found(t, t.TempDir())
-	require.NoError(t, a.Release(t.Context(), 10, func() error { return nil }))
+	require.NoError(t, a.Release(t.Context(), 10, func() error { assert.Empty(t, late(t, a)); return nil }))
 	var c *Reign
+	var during string
 	require.NoError(t, a.Release(t.Context(), 20, func() error {
 		b, err := place.Succeed(a.Number, 0, machine("b"))
 		require.NoError(t, err)
 		c, err = place.Succeed(b.Number, 0, machine("a"))
 		require.NoError(t, err)
 		assert.ErrorIs(t, c.CheckName(t.Context(), 20), driver.ErrOccupied)
-		assert.Empty(t, late(t, c))
+		during = late(t, c)
+		assert.NotEmpty(t, during)
 		return c.CheckName(t.Context(), 10)
 	}))
 	require.NoError(t, c.CheckName(t.Context(), 20))
-	require.ErrorIs(t, c.MendLateReleases(t.Context(), func(context.Context, uint64) error { return os.ErrClosed }), os.ErrClosed)
-	assert.Equal(t, []uint64{20}, late(t, c))
-	assert.Empty(t, late(t, c))
+	assert.NotContains(t, []string{"", during}, late(t, c))
 }
 
 func TestAMachineThatCantInheritLeavesTheTakerInPlace(t *testing.T) {
@@ -200,7 +211,7 @@ func TestANameStaysOccupiedUntilItsMachineIsKnownToHaveFinished(t *testing.T) {
 	require.ErrorIs(t, b.CheckName(t.Context(), 1), driver.ErrOccupied)
 	require.NoError(t, place.Vacate("x-a:1"))
 	require.NoError(t, b.CheckName(t.Context(), 1))
-	assert.Equal(t, []uint64{1}, late(t, b))
+	assert.NotEmpty(t, late(t, b))
 }
 
 func TestANameIsOccupiedOnAFullDiskToo(t *testing.T) {

@@ -1,6 +1,7 @@
 package reign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,7 @@ type Reign struct {
 	givenBefore uint64
 	calls       *stuck.Calls // one at a time, which guards token
 	token       token
+	seen        map[mark]time.Time // when LateReleases first saw each
 }
 
 func newReign(p Place, h Holder, t token) *Reign {
@@ -69,6 +71,23 @@ func (r *Reign) Folder() string { return r.dir }
 
 // Gate is for changes to files outside the reign's folder. The next reign removes it before it begins.
 func (r *Reign) Gate() durable.Gate { return durable.Gate(filepath.Join(r.dir, gateDir)) }
+
+// Bequeath saves a small state file for the next reign, at a path in a subdirectory of Folder.
+func (r *Reign) Bequeath(ctx context.Context, name string, format int, state any) error {
+	path := filepath.Join(r.dir, name)
+	if err := r.Confirm(ctx); err != nil {
+		return err
+	}
+	err := r.calls.Do(ctx, func() error {
+		return r.place.withRoom(func() error {
+			if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
+			return cmp.Or(durable.Save(path, format, state), durable.SyncDir(r.dir))
+		})
+	})
+	return cmp.Or(err, r.Confirm(ctx))
+}
 
 // GivenBefore returns the highest number that an earlier reign may have given to a snapshot.
 func (r *Reign) GivenBefore() uint64 { return r.givenBefore }

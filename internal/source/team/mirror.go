@@ -70,6 +70,7 @@ func (r *reader) mirror(ctx context.Context, conn *grpc.ClientConn, state *pb.Ta
 	}
 	err := r.sharer.Mirror(ctx, state.Driver, func(id uuid.UUID, take func([]byte) error) error { return export(ctx, conn, id, take) })
 	r.setHeld(pb.History(state.Held))
+	r.mu.Update(func() { r.mirrored = pb.History(state.History).Newest().Number })
 	return cmp.Or(err, writeSmallFiles(r.cfg.Dir, state.Files), r.reclaim(ctx, pb.History(state.History)))
 }
 

@@ -98,7 +98,9 @@ func (r *reader) Describe(context.Context, *pb.Empty) (*pb.MachineReport, error)
 	report := &pb.MachineReport{Address: r.self.Address, Newest: r.files.Holds().Snapshots.Newest().Number, Link: r.link.Report(), Problems: r.problems()}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	report.Follows = r.answered && len(r.failures.List()) == 0
+	if r.answered && len(r.failures.List()) == 0 {
+		report.Followed = max(r.mirrored, report.Newest)
+	}
 	return report, nil
 }
 

@@ -53,6 +53,7 @@ type reader struct {
 	holder    reign.Holder
 	taker     *grpc.ClientConn
 	mirroring bool
+	mirrored  uint64       // the newest snapshot of the last copy, held or not
 	answered  bool         // by the taker, at the last call
 	held      tree.History // by the taker's word since the start
 	doubts    map[uuid.UUID]error

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/base/stuck"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -30,6 +29,9 @@ import (
 
 // followWait is how long a reader waits for news of anything but a new snapshot.
 const followWait = time.Second
+
+// slowestRenewal is the most time between two renewals of the holds, while a late release may hit them.
+const slowestRenewal = time.Minute
 
 // PlaceRemedy is for a machine that can't tell who reigns.
 const PlaceRemedy = "mount or mend source.catalog_copy, which must be the same directory on all of the source's machines; " +
@@ -119,24 +121,35 @@ func (t *Taker) Run(ctx context.Context) error {
 	return nil
 }
 
+// mendLateReleases renews the holds again and again, since a command's failure can't be told from "held already".
 func (t *Taker) mendLateReleases(ctx context.Context) {
+	var known string
+	var since, due time.Time
 	for monitor.Sleep(ctx, lookInterval) {
-		err := t.reign.MendLateReleases(ctx, t.driver.HoldAgain)
-		if ctx.Err() == nil && !errors.Is(err, stuck.ErrHung) { // Run reports that.
-			t.failures.Note("hold again what an earlier taker's release may have hit", "mend that; the source keeps trying", err)
+		late, err := t.reign.LateReleases(ctx)
+		if err != nil { // Run reports that.
+			continue
+		}
+		began := time.Now()
+		if late != known {
+			known, since, due = late, began, began
+		}
+		if late != "" && !began.Before(due) {
+			t.driver.HoldAgain(ctx)
+			due = time.Now().Add(max(min(began.Sub(since)/4, slowestRenewal), time.Since(began)))
 		}
 	}
 }
 
-// AwaitReader returns once another machine can serve that snapshot, or none is on its way to it.
-func (t *Taker) AwaitReader(ctx context.Context, number uint64) {
+// AwaitReader returns once another machine has the newest snapshot, or none that has the last is on its way to it.
+func (t *Taker) AwaitReader(ctx context.Context, last, newest uint64) {
 	t.mu.Await(ctx, func() bool {
 		coming := false
 		for _, other := range t.others {
-			if other.answers() && other.report.Follows && other.report.Newest >= number {
+			if other.answers() && other.report.Followed >= newest {
 				return true
 			}
-			coming = coming || other.answers() && other.report.Follows || other.err == nil && time.Since(other.listed) < downAfter
+			coming = coming || other.answers() && other.report.Followed >= last || other.err == nil && time.Since(other.listed) < downAfter
 		}
 		return !coming
 	})

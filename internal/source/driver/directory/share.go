@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -42,21 +41,14 @@ func (d *Driver) releaseCommand(ctx context.Context, path string) error {
 }
 
 // HoldAgain implements driver.Sharer.
-func (d *Driver) HoldAgain(ctx context.Context, name uint64) error {
-	d.releasing.Lock()
-	defer d.releasing.Unlock()
-	for _, h := range d.holds() { // This finds their present names.
-		if hash(string(h.Path)) != name || h.isGone() {
-			continue
-		} else if h.err != nil {
-			return h.err
+func (d *Driver) HoldAgain(ctx context.Context) {
+	for _, listed := range d.state.get().Holds {
+		d.releasing.Lock()
+		if h, err := d.find(listed.UUID); err == nil && d.fence.Confirm(ctx) == nil && d.check(h) == nil { // This finds its present name.
+			_ = run(ctx, d.config.Hold, string(h.Path)) // It may fail since the snapshot is still held.
 		}
-		// The command may fail if the snapshot is still held.
-		if err := d.holdCommand(ctx, string(h.Path)); errors.Is(err, errFenced) {
-			return err
-		}
+		d.releasing.Unlock()
 	}
-	return ctx.Err()
 }
 
 // Recheck implements driver.Sharer.

@@ -39,8 +39,10 @@ func TestADeposedTakerRunsNoCommand(t *testing.T) {
 	assert.ErrorIs(t, d.Release(t.Context(), taken.UUID), reign.ErrLost)
 	assert.FileExists(t, marker)
 	assert.ErrorIs(t, d.holdCommand(t.Context(), top), reign.ErrLost)
-	d.UseFence(second)
 	require.NoError(t, os.Remove(marker)) // The late release has hit a held snapshot.
-	require.NoError(t, second.MendLateReleases(t.Context(), d.HoldAgain))
+	d.HoldAgain(t.Context())
+	assert.NoFileExists(t, marker)
+	d.UseFence(second)
+	d.HoldAgain(t.Context())
 	assert.FileExists(t, marker)
 }
