@@ -482,3 +482,26 @@ func TestPinsOnAHeadOutliveItsPruning(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "2020-01-01\n", string(got))
 }
+
+func TestARestoredSourceAdoptsItsSnapshotAgainOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	a := newCopies(t)
+	restore := a.backUpBoth()
+	for _, name := range []string{"2", "3"} {
+		a.publish(name)
+		a.Run(lab.Source, "snapshot", "--wait")
+	}
+	require.NoError(t, a.Kill("store-0"))
+	require.NoError(t, a.Kill(lab.Source))
+	a.shell("rm -r copies/.farsnap-copy-* holds/3")
+	restore()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		holds, _ := a.Command(lab.Source, "holds").Output()
+		assert.Regexp(t, "(?m)^2 .*(offer|head)", string(holds))
+	}, hang, 100*time.Millisecond)
+
+	require.NoError(t, a.Start(t.Context(), "store-0"))
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Contains(t, fmt.Sprint(a.report().Problems), "--allow-older") }, hang, 100*time.Millisecond)
+	a.Run(lab.Source, "snapshot", "--wait", "--allow-older")
+	require.EqualValues(t, 4, a.report().Newest.GetNumber())
+}

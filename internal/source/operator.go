@@ -107,7 +107,9 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 
 // Holds implements pb.SourceServer. It first brings the figures up to date.
 func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error) {
-	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
+	if s.mu.AwaitFor(ctx, callTimeout, func() bool { return s.loop.activity != taking }) { // A walk may take hours.
+		_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
+	}
 	s.mu.Lock()
 	holds := s.retentionLocked().Holds()
 	s.mu.Unlock()

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -62,7 +63,7 @@ func (s *daemon) reusedLocked() bool {
 
 // takeFunc returns the driver's way to the next snapshot. If the shelter was lost too, a site whose witnesses spoke
 // only after the offer starts no job until it has a higher number, and a driver that follows may have nothing new to give that to.
-// An old catalog is not helped so: the snapshots that it has missed may have been deleted.
+// An old catalog is helped so only on the operator's word: the snapshots that it has missed may have been deleted.
 // For the same reason, an outdated snapshot is adopted again only if no later number was given.
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	repeater, ok := s.driver.(driver.Reholder)
@@ -71,10 +72,23 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	defer s.mu.Unlock()
 	newest := s.history.Newest().Number
 	isLast := s.sheltered.made && newest > 0 && newest >= max(s.loop.taken, s.ledger.Highest, s.sheltered.number)
-	if ok && s.beganEmptyLocked() && newest < s.loop.seen || outdated && isLast {
+	if ok && (s.beganEmptyLocked() || s.loop.allowOlder) && newest < s.loop.seen || outdated && isLast {
 		return repeater.TakeAgain
+	} else if rechecker := s.publisher.Rechecker(); rechecker != nil && newest >= max(s.loop.taken, s.ledger.Highest) {
+		return rechecker.TakeAgain
 	}
 	return s.driver.Take
+}
+
+// behindProblemsLocked asks for that word.
+func (s *daemon) behindProblemsLocked() []*pb.Problem {
+	if _, follows := s.driver.(driver.Reholder); !follows || !s.loop.looked || s.loop.recovering || s.beganEmptyLocked() || s.history.Newest().Number >= s.loop.seen {
+		return nil
+	}
+	return []*pb.Problem{{
+		What:   fmt.Sprintf("new jobs wait: snapshot %d was shown before a restore, and the source can't tell whether its newest is as new", s.loop.seen),
+		Remedy: "have the site take a snapshot; or, if it has deleted none that was newer than its newest, run `farsnap snapshot --allow-older`",
+	}}
 }
 
 // mayOfferLocked holds back the snapshots whose numbers may yet turn out to be taken.

@@ -150,6 +150,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.budgetLocked().ExpiryProblems()...)
 	problems = append(problems, s.pauseProblemsLocked()...)
+	problems = append(problems, s.behindProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -170,6 +171,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 				problems = append(problems, p)
 			}
 			problems = append(problems, s.lagProblemsLocked(name, c)...)
+			problems = append(problems, s.unlookedProblemsLocked(name, c)...)
 			if c.stuck != nil {
 				problems = append(problems, c.stuck)
 			}

@@ -121,6 +121,7 @@ func (s *daemon) round(ctx context.Context) error {
 	go s.watchDir(ctx)
 	last := s.catalog.Newest().Number
 	err := s.takeAndFold(ctx)
+	looked := err == nil || errors.Is(err, driver.ErrOlder) || errors.Is(err, errPaused) && s.isCurrent()
 	s.noteGiven(s.catalog.Newest().Number)
 	s.keepGiven(context.WithoutCancel(ctx), s.catalog.Newest().Number)
 	s.backUpRound(ctx)
@@ -133,7 +134,7 @@ func (s *daemon) round(ctx context.Context) error {
 		defer s.refreshLocked()
 		if ctx.Err() == nil {
 			s.loop.ended, s.loop.err, s.loop.outlived = s.loop.begun, err, s.loop.replaced
-			if !s.loop.looked && (err == nil || errors.Is(err, driver.ErrOlder)) {
+			if !s.loop.looked && looked {
 				s.loop.looked, s.loop.firstFound = true, s.history.Newest().Number
 			}
 			remedy := "mend that; the source keeps trying"

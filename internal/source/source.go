@@ -220,6 +220,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
 	tasks.Go(func() { s.watchLoop(ctx) })
+	tasks.Go(func() { s.publisher.WatchMounts(ctx) })
 	tasks.Go(func() { s.backupLoop(ctx) })
 	tasks.Go(func() { s.backup.Watch(ctx) })
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)

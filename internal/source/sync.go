@@ -186,6 +186,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t re
 	return &pb.SyncReply{
 		Intact:        intact,
 		Broken:        broken,
+		PartlyGone:    s.retentionLocked().PartlyGone(),
 		Rescue:        rescue,
 		Expiring:      s.budgetLocked().Expiring(d),
 		Offer:         d.Offer,

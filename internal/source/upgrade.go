@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -129,7 +130,7 @@ func (s *daemon) givenToLocked(name string) uint64 {
 	if slices.Contains(s.unserved, name) {
 		return 0
 	}
-	if _, forgetful := s.driver.(driver.Reholder); !forgetful || s.original || s.givenBefore == 0 {
+	if !s.mayHaveGivenMore() {
 		return s.givenBefore
 	}
 	// The ledger may be old, and the shelter may have failed to record later numbers. Any of the
@@ -138,4 +139,26 @@ func (s *daemon) givenToLocked(name string) uint64 {
 		return max(s.givenBefore, s.highestBefore, s.history.Newest().Number) + 1
 	}
 	return max(s.givenBefore, min(s.loop.firstFound, s.history.Newest().Number))
+}
+
+func (s *daemon) mayHaveGivenMore() bool {
+	_, forgetful := s.driver.(driver.Reholder)
+	return forgetful && !s.original && s.givenBefore > 0
+}
+
+// isCurrent reports whether a round that a pause has stopped would have found nothing.
+func (s *daemon) isCurrent() bool {
+	previewer, ok := s.driver.(driver.Previewer)
+	return ok && previewer.IsCurrent(s.catalog.Newest().UUID)
+}
+
+// unlookedProblemsLocked names a pause that keeps the source from vouching for the head of a site whose stores can't.
+func (s *daemon) unlookedProblemsLocked(name string, c *contact) []*pb.Problem {
+	if !s.pause.on() || s.loop.looked || !s.mayHaveGivenMore() || !c.unvouched {
+		return nil
+	}
+	return []*pb.Problem{{
+		What:   fmt.Sprintf("new jobs at %q may wait: too few stores vouch for its head, and the paused source can't tell whether a later snapshot was shown", name),
+		Remedy: "start those stores, or run `farsnap resume`",
+	}}
 }

@@ -8,4 +8,4 @@ The source runs in a chroot whose top is a plain directory of the file system th
 
 **Cause.** `MountPointsIn` in `internal/source/driver/gaps.go` answers with no mounts and no error if the mount table lacks the mount of the tree itself. The nested mount is in that table, with that one as its parent.
 
-Open.
+**Fix.** The mount that the chroot is in is added to the table. Test: `TestMountsAreFoundInAChroot`.

@@ -8,4 +8,6 @@ A child is destroyed by the recipe of `docs/zfs.md`. A pin from before, with a c
 
 **Cause.** A move that has lost blocks waits for a verdict on its old hold (`secure` in `internal/meta/evacuate/evacuate.go`). `Verdicts` in `internal/source/retain/rescue.go` lists a `Partial` hold as neither intact nor broken, for good.
 
-Open.
+**Fix.** The source names such holds as `partly_gone`. Pins may leave one, and none may move to one. Calling it broken would have let an evacuation make do with one copy.
+
+**Test.** `TestPinsLeaveAHoldThatIsPartlyGoneAndMoveToNone`.

@@ -8,4 +8,6 @@ The operator sets `farsnap:exclude=false` to take a child back in, as `com.sun:a
 
 **Cause.** `excluded` in `internal/source/driver/zfs/layout.go` takes every value but `off` for `on`. ZFS checks no user property.
 
-Open.
+**Fix.** The usual spellings of on and off are read in any case. With another value the child gives errors, and `status` names it: neither showing nor hiding it would be safe.
+
+**Test.** `TestOnlyAClearWordExcludesAChild`.

@@ -6,9 +6,9 @@ A nested disk was away just as the site's snapshot was adopted. Jobs saw its dir
 
 **Cause.** The mounts at the adoption stood for those at the snapshot.
 
-**Fix.** With any driver that follows, an unchanged gap stays one until its mount has been missed at an earlier adoption too.
-A mount that is away at two adoptions running, or that none has seen, is still missed. Keeping the gap until its directory changes would let any user's passing FUSE mount give errors for ever.
+**Fix.** The source looks at the table of mounts ten times a second (`publish/mounts.go`). With any driver that follows, an unchanged gap stays one if its mount may have been there when the site took the snapshot.
+If the mount went between the same two looks, an empty directory stays a gap, and anything else shows. A mount that no adoption has seen is still missed.
 
-**Test.** `TestAMountThatIsAwayAtAnAdoptionIsStillAGap`.
+**What failed.** The first fix kept each gap for one more snapshot. `mount-in-a-followed-tree-shows-as-empty.sh` showed needless errors in one that was taken after the unmount.
 
-**Cost.** After an unmount for good, the directory gives errors for one more snapshot, unless it is changed.
+**Tests.** `TestAMountThatIsAwayAtAnAdoptionIsStillAGap` and `TestTheSourceKnowsWhenAGapsMountWent`.

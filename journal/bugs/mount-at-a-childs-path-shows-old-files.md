@@ -8,4 +8,6 @@ A child's files are moved to another file system, which is mounted at its path, 
 
 **Cause.** `placeAll` in `internal/source/driver/zfs/layout.go` places an unmounted child though something else is mounted at its path. `findForeignBelow` in `gaps.go` then skips every mount at a placed path.
 
-Open.
+**Fix.** Such a child counts as covered, so that mount is a gap like any other.
+
+**Test.** `TestAMountIsForeignWhateverIsUnderIt`.

@@ -8,4 +8,6 @@ The data is in children, and the top dataset has a small `refquota`. With severa
 
 **Cause.** `Space` in `internal/source/driver/zfs/space.go` takes the top's `available`, which ZFS caps at what is left of the `refquota`.
 
-Open.
+**Fix.** Where a `refquota` decides the top's figure, the room is the most that a dataset near it has, within the quotas of the top and those above. If all of them have one too, there is no figure.
+
+**Test.** `TestARefquotaIsNoShortageOfRoom`.

@@ -8,4 +8,6 @@ One dataset is rolled back by the recipe of `docs/zfs.md`. At the source's next 
 
 **Cause.** The recipe has `zfs list -r`, which suits `zfs destroy -r`, but a rollback never reaches children. The running source doesn't notice that the tags of a snapshot which still exists have gone, and doesn't put them back. At its next start, `inventory` in `internal/source/driver/zfs/inventory.go` takes those snapshots for strays, and they are destroyed.
 
-Open.
+**Fix.** A rollback has its own recipe, which releases only that dataset's holds. Putting released tags back would have undone both recipes.
+
+**Test.** The script.

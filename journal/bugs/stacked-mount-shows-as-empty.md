@@ -8,4 +8,6 @@ A file system in the tree is mounted on top of another mount, as an automount is
 
 **Cause.** `visible` in `internal/source/driver/zfs/mounted.go` drops the lower mount. The upper one has that as its parent, and not the dataset, so `findForeignBelow` in `gaps.go` finds neither.
 
-Open.
+**Fix.** A mount on top of others counts as being on the file system under the lowest.
+
+**Test.** `TestAMountIsForeignWhateverIsUnderIt`.

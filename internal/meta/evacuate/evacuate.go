@@ -238,7 +238,7 @@ func (e *Evacuator) awaitVerdict(ctx context.Context, hold uint64) (intact bool,
 	defer cancel()
 	for {
 		word, err := e.Leader.AskSource(ctx)
-		if intact = slices.Contains(word.GetIntact(), hold); intact || slices.Contains(slices.Concat(word.GetBroken(), word.GetRescue()), hold) {
+		if intact = slices.Contains(word.GetIntact(), hold); intact || slices.Contains(slices.Concat(word.GetBroken(), word.GetRescue(), word.GetPartlyGone()), hold) {
 			return intact, nil
 		}
 		if err != nil || !monitor.Sleep(ctx, pollEvery) {

@@ -567,16 +567,17 @@ type SyncReply struct {
 	// Holds that the source no longer has. Their pins may have been evacuated before a
 	// restore, and must be again, whatever the budget.
 	Rescue        []uint64 `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
-	Expiring      []uint64 `protobuf:"varint,50,rep,packed,name=expiring,proto3" json:"expiring,omitempty"`           // holds that the site will soon delete, whether or not their pins have left
-	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                           // the source waits for calls to Lend
-	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                    // replication has stopped
-	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"` // the last that the source heard of; absent once it is checked
-	Intact        []uint64 `protobuf:"varint,10,rep,packed,name=intact,proto3" json:"intact,omitempty"`               // holds that the source has just seen whole
-	Broken        []uint64 `protobuf:"varint,11,rep,packed,name=broken,proto3" json:"broken,omitempty"`               // holds that are gone, on proof or on the operator's word
-	Roll          []string `protobuf:"bytes,12,rep,name=roll,proto3" json:"roll,omitempty"`                           // all of the source's destinations, in a form of its own
-	Name          string   `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`                           // for Lend: the destination's own, unless another site had that first
-	Claimed       bool     `protobuf:"varint,14,opt,name=claimed,proto3" json:"claimed,omitempty"`                    // a site with an id has the caller's name
-	Given         uint64   `protobuf:"varint,15,opt,name=given,proto3" json:"given,omitempty"`                        // the highest number of the source's earlier runs, by the record beside its holds
+	Expiring      []uint64 `protobuf:"varint,50,rep,packed,name=expiring,proto3" json:"expiring,omitempty"`                       // holds that the site will soon delete, whether or not their pins have left
+	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                                       // the source waits for calls to Lend
+	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                                // replication has stopped
+	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`             // the last that the source heard of; absent once it is checked
+	Intact        []uint64 `protobuf:"varint,10,rep,packed,name=intact,proto3" json:"intact,omitempty"`                           // holds that the source has just seen whole
+	Broken        []uint64 `protobuf:"varint,11,rep,packed,name=broken,proto3" json:"broken,omitempty"`                           // holds that are gone, on proof or on the operator's word
+	PartlyGone    []uint64 `protobuf:"varint,51,rep,packed,name=partly_gone,json=partlyGone,proto3" json:"partly_gone,omitempty"` // holds that pins may leave, and that none may move to
+	Roll          []string `protobuf:"bytes,12,rep,name=roll,proto3" json:"roll,omitempty"`                                       // all of the source's destinations, in a form of its own
+	Name          string   `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`                                       // for Lend: the destination's own, unless another site had that first
+	Claimed       bool     `protobuf:"varint,14,opt,name=claimed,proto3" json:"claimed,omitempty"`                                // a site with an id has the caller's name
+	Given         uint64   `protobuf:"varint,15,opt,name=given,proto3" json:"given,omitempty"`                                    // the highest number of the source's earlier runs, by the record beside its holds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +699,13 @@ func (x *SyncReply) GetIntact() []uint64 {
 func (x *SyncReply) GetBroken() []uint64 {
 	if x != nil {
 		return x.Broken
+	}
+	return nil
+}
+
+func (x *SyncReply) GetPartlyGone() []uint64 {
+	if x != nil {
+		return x.PartlyGone
 	}
 	return nil
 }
@@ -1925,7 +1933,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v3.HeldJobR\x05value:\x028\x01\"H\n" +
 	"\aHeldJob\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v3.ClaimR\x05claim\x12\x14\n" +
-	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xac\x04\n" +
+	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xcd\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x04path\x12!\n" +
@@ -1941,7 +1949,9 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"newest_pin\x18\t \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x16\n" +
 	"\x06intact\x18\n" +
 	" \x03(\x04R\x06intact\x12\x16\n" +
-	"\x06broken\x18\v \x03(\x04R\x06broken\x12\x12\n" +
+	"\x06broken\x18\v \x03(\x04R\x06broken\x12\x1f\n" +
+	"\vpartly_gone\x183 \x03(\x04R\n" +
+	"partlyGone\x12\x12\n" +
 	"\x04roll\x18\f \x03(\tR\x04roll\x12\x12\n" +
 	"\x04name\x18\r \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x0e \x01(\bR\aclaimed\x12\x14\n" +

@@ -73,4 +73,12 @@ type WayKeeper interface {
 type Rechecker interface {
 	// Recheck is Changes, and also compares the listing with the file system for each inode number from first to last.
 	Recheck(ctx context.Context, older, newer uuid.UUID, first, last tree.Ino, emit Emit) error
+	// TakeAgain is as for a Reholder. It lets a recheck go on while the site takes no snapshots.
+	TakeAgain(ctx context.Context) (Snapshot, error)
+}
+
+// Previewer is a Driver that can look for the site's snapshots without adopting any.
+type Previewer interface {
+	// IsCurrent reports whether the site has made none since that one. It is false in doubt.
+	IsCurrent(id uuid.UUID) bool
 }

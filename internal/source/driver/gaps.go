@@ -57,13 +57,19 @@ func mountsBelow(table []*mountinfo.Info, host *mountinfo.Info, top string) (mou
 		if m.Parent != host.ID || len(m.Mountpoint) <= len(top) {
 			continue
 		}
-		if own, _ := moved(m.Mountpoint, host.Mountpoint, host.Root); m.Root == own && m.Major == host.Major && m.Minor == host.Minor {
+		if IsBoundOntoItself(m, host) {
 			mounts = append(mounts, mountsBelow(table, m, top)...)
 		} else {
 			mounts = append(mounts, m)
 		}
 	}
 	return mounts
+}
+
+// IsBoundOntoItself reports whether a mount shows just what its host has there.
+func IsBoundOntoItself(m, host *mountinfo.Info) bool {
+	own, _ := moved(m.Mountpoint, host.Mountpoint, host.Root)
+	return m.Root == own && m.Major == host.Major && m.Minor == host.Minor
 }
 
 // MountPointsIn returns the paths, relative to a directory, at which mounts hide a part of it. Users may

@@ -1,17 +1,12 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"sync"
-	"time"
-
-	"github.com/google/uuid"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
@@ -53,41 +48,6 @@ func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, 
 		defer base.Close()
 		return markChanges(ctx, base, gaps, isGap, produce, emit)
 	}
-}
-
-// missedGap is a gap of the last snapshot that has no mount now.
-type missedGap struct {
-	path  string
-	ctime tree.Time
-}
-
-// missedGaps returns those whose mounts may have been there when the site took the next snapshot.
-func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedGap, error) {
-	last, i := p.catalog.Before(next.Number), slices.IndexFunc(next.Held, driver.Is(next.UUID))
-	if last.Number == 0 || i < 0 || next.Held[i].Age.Live {
-		return nil, nil
-	}
-	base, err := p.catalog.At(last.Version())
-	if err != nil {
-		return nil, err
-	}
-	var entries []tree.Entry
-	away := map[tree.Ino]time.Time{}
-	err = base.Gaps(func(e tree.Entry) bool {
-		if _, found := now.Paths[e.Ino]; !found && e.Ino < tree.FirstMadeUp {
-			if away[e.Ino] = cmp.Or(p.away[e.Ino], time.Now()); !next.Taken.After(away[e.Ino]) || next.Held[i].Repeats != uuid.Nil {
-				entries = append(entries, e)
-			}
-		}
-		return true
-	})
-	base.Close()
-	p.away = away
-	missed := map[tree.Ino]missedGap{}
-	for _, e := range entries {
-		missed[e.Ino] = missedGap{strings.TrimPrefix(cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), "/"), e.Ctime}
-	}
-	return missed, err
 }
 
 // marking gives each file the mark that isGap says it should have.

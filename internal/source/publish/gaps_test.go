@@ -7,8 +7,10 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -41,7 +43,7 @@ func TestAMountThatIsAwayAtAnAdoptionIsStillAGap(t *testing.T) {
 		}
 		last := p.catalog.Newest()
 		next := Next{Snapshot: tree.Snapshot{Number: last.Number + 1, UUID: uuid.New(), Taken: time.Now()}}
-		next.Held = []driver.Snapshot{{UUID: next.UUID, Age: driver.Age{Live: live}}}
+		next.Held = []driver.Snapshot{{UUID: next.UUID, Age: driver.Age{Live: live, Time: next.Taken}}}
 		if last.Number == 0 {
 			require.NoError(t, p.Scan(t.Context(), next))
 		} else {
@@ -58,4 +60,19 @@ func TestAMountThatIsAwayAtAnAdoptionIsStillAGap(t *testing.T) {
 	require.True(t, isGap(true, false))
 	p.cfg.ExcludeNested = []string{"b"}
 	require.False(t, isGap(false, false))
+}
+
+func TestTheSourceKnowsWhenAGapsMountWent(t *testing.T) {
+	testenv.NeedRoot(t)
+	m := &gapMount{point: t.TempDir()}
+	l := mountLog{byGap: map[tree.Ino]*gapMount{7: m}}
+	for range 2 {
+		require.NoError(t, unix.Mount("tmpfs", m.point, "tmpfs", 0, ""))
+		before := time.Now()
+		l.lookLocked(time.Now(), true)
+		require.NoError(t, unix.Unmount(m.point, unix.MNT_DETACH))
+		l.lookLocked(time.Now(), true)
+		require.True(t, m.mayCover(before, false))
+		require.False(t, m.mayCover(time.Now(), true))
+	}
 }

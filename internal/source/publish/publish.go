@@ -35,7 +35,7 @@ type Publisher struct {
 	catalog *catalog.Catalog
 	recheck atomic.Pointer[recheckState]
 	marked  atomic.Pointer[marked]
-	away    map[tree.Ino]time.Time // since when the mounts of some gaps have been missed
+	mounts  mountLog
 }
 
 // New returns one that writes to c.

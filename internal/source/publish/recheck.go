@@ -85,10 +85,19 @@ func (p *Publisher) noteRechecked(state recheckState) {
 	}
 }
 
+// Rechecker returns the driver while a recheck is due, and otherwise nil.
+func (p *Publisher) Rechecker() driver.Rechecker {
+	if p.catalog.Newest().Number == 0 || p.recheck.Load().Last == tree.LastIno {
+		return nil
+	}
+	rechecker, _ := p.driver.(driver.Rechecker)
+	return rechecker
+}
+
 // Notes says how far a recheck has got.
 func (p *Publisher) Notes() []string {
 	state, newest := p.recheck.Load(), p.catalog.Newest()
-	if _, ok := p.driver.(driver.Rechecker); !ok || newest.Number == 0 || state.Last == tree.LastIno {
+	if p.Rechecker() == nil {
 		return nil
 	}
 	return []string{fmt.Sprintf("The source is rechecking the ACLs and other attributes that an earlier release may have missed, a part with each new snapshot: %d of about %d files so far.",

@@ -28,6 +28,8 @@ func (r *rechecking) Changes(ctx context.Context, older, newer uuid.UUID, emit d
 	return r.Recheck(ctx, older, newer, 0, 0, emit)
 }
 
+func (r *rechecking) TakeAgain(ctx context.Context) (driver.Snapshot, error) { return r.Take(ctx) }
+
 func (r *rechecking) Recheck(_ context.Context, _, _ uuid.UUID, first, last tree.Ino, _ driver.Emit) error {
 	r.asked = [2]tree.Ino{first, last}
 	return nil

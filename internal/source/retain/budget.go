@@ -48,6 +48,8 @@ func (s Budget) cost() (held, budget int64) {
 	held, room := s.heldAndRoom()
 	if s.Config.HoldBudget > 0 {
 		return held, int64(s.Config.HoldBudget)
+	} else if s.Meter.Last.Doubt != nil {
+		return held, held
 	}
 	return held, defaultBudget(room, s.Meter.SecondsLeft, s.lead(), s.evacuationRate())
 }

@@ -25,11 +25,14 @@ func (s Budget) SpaceProblems() (problems []*pb.Problem) {
 		problems = append(problems, &pb.Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	space := s.Meter.Last
-	if errors.Is(space.Doubt, driver.ErrUnmeasured) && s.Config.FreeFloor+s.Config.HoldBudget > 0 {
-		const what = "source.free_floor and source.hold_budget have no effect"
+	if errors.Is(space.Doubt, driver.ErrUnmeasured) && (s.Config.FreeFloor > 0 || s.Config.HoldBudget > 0 && space.Held < 0) {
+		what := "source.free_floor has no effect"
+		if s.Config.FreeFloor == 0 {
+			what = "source.hold_budget has no effect"
+		}
 		return []*pb.Problem{{
 			What: printable.Line(fmt.Sprintf("%s: %v", what, space.Doubt)), Public: what,
-			Remedy: "remove those settings, and watch the pool that has the snapshots; when it runs short, end pins or run `farsnap holds break`",
+			Remedy: "remove that setting, and watch the pool that has the snapshots; when it runs short, end pins or run `farsnap holds break`",
 		}}
 	}
 	freeSome := "farsnap's holds aren't the cause; delete files or the site's own snapshots, or add space"

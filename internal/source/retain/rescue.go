@@ -195,6 +195,16 @@ func standIn(held tree.History, need *pb.Need) tree.Snapshot {
 	return tree.Snapshot{}
 }
 
+// PartlyGone returns the holds that Verdicts leaves out for good.
+func (s State) PartlyGone() (numbers []uint64) {
+	for _, snapshot := range s.Listed {
+		if slices.ContainsFunc(s.Held, func(h driver.Snapshot) bool { return h.UUID == snapshot.UUID && h.Doubt == nil && h.Partial }) {
+			numbers = append(numbers, snapshot.Number)
+		}
+	}
+	return numbers
+}
+
 // Verdicts sorts a destination's head and holds into those that were just seen and
 // those that are gone. One in doubt is in neither list.
 func (s State) Verdicts(d *pb.DestinationLedger, justSeen bool) (intact, broken []uint64) {

@@ -171,7 +171,7 @@ func (r *round) consider(ctx context.Context, m match) (*hold, error) {
 	if err := r.checkNewer(s); err != nil {
 		return nil, err
 	}
-	return r.adopt(ctx, s)
+	return r.adoptUnlessHung(ctx, s)
 }
 
 // checkNew returns errUnchanged for a match that is held as it is, or has had its turn.

@@ -153,7 +153,7 @@ func TestALinksSizeIsThatOfItsTarget(t *testing.T) {
 	dir, err := os.Open("/proc/self") // Its links have the size 0.
 	require.NoError(t, err)
 	defer dir.Close()
-	r, err := (&walker{dir: dir}).stat("root")
+	r, err := (&walker{dir: dir}).stat(int(dir.Fd()), "root")
 	require.NoError(t, err)
 	require.EqualValues(t, len("/"), r.Size)
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 )
 
 // A match has one turn: until a snapshot is adopted while it is there. Till then it is a candidate, and
@@ -98,3 +100,11 @@ func (r *round) candidates() []match {
 }
 
 func (r *round) hasTurn(m match) bool { return !r.hasLooked(m.turn) || r.isLast(m) }
+
+// IsCurrent implements driver.Previewer.
+func (d *Driver) IsCurrent(id uuid.UUID) bool {
+	matches, unanswered := d.matches()
+	r := &round{Driver: d}
+	return unanswered == nil && len(matches) > 0 && d.state.get().newestHold().UUID == id &&
+		!slices.ContainsFunc(matches, func(m match) bool { return !r.hasLooked(m.turn) })
+}

@@ -208,29 +208,32 @@ func (d *Driver) sameSum(a, b held) bool {
 // sameBytes reads two files of one size, but for the holes that they share. Any failure is a difference.
 func (d *Driver) sameBytes(ctx context.Context, a, b held) bool {
 	var files [2]*os.File
-	var readers [2]driver.Reader
+	var readers [2]*blockReader
+	c := &b.top.calls
 	for i, r := range []held{a, b} {
 		path, err := d.manifests.of(r.hold).path(r.links[0], maxCompareDepth)
-		if err != nil || r.top == nil {
+		if err != nil || r.top == nil || d.checkSummed(r.hold, path, r.record) != nil {
 			return false
 		}
-		if files[i], readers[i], err = d.open(r.hold, r.top, path, r.record); err != nil {
+		reader, err := get(c, func() (reader driver.Reader, err error) {
+			files[i], reader, err = d.openRecorded(r.hold, r.top, path, r.record)
+			return reader, err
+		})
+		if err != nil {
 			return false
 		}
-		defer readers[i].Close()
+		readers[i] = c.blocksOf(reader)
+		defer readers[i].close()
 	}
-	x, y := buffers.Get().(*[block.Size]byte), buffers.Get().(*[block.Size]byte)
-	defer buffers.Put(x)
-	defer buffers.Put(y)
 	holes := -512 * (a.Blocks + b.Blocks) // a lower bound on the bytes read that weren't stored
 	for at := int64(0); ; {
-		if at = min(nextData(files[0], at, a.Size), nextData(files[1], at, a.Size)); at == a.Size {
+		if at = min(c.nextData(files[0], at, a.Size), c.nextData(files[1], at, a.Size)); at == a.Size {
 			return true
 		}
 		n := min(block.Size, a.Size-at)
-		_, errX := readers[0].ReadAt(x[:n], at)
-		_, errY := readers[1].ReadAt(y[:n], at)
-		if at, holes = at+n, holes+n; errX != nil || errY != nil || ctx.Err() != nil || holes > maxCompareZeros || !bytes.Equal(x[:n], y[:n]) {
+		x, errX := readers[0].read(at, n)
+		y, errY := readers[1].read(at, n)
+		if at, holes = at+n, holes+n; errX != nil || errY != nil || ctx.Err() != nil || holes > maxCompareZeros || !bytes.Equal(x, y) {
 			return false
 		}
 	}

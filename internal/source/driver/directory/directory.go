@@ -47,8 +47,9 @@ type Driver struct {
 	releasing sync.Mutex // so that a hold's release command runs once
 
 	// This belongs to Take, Rehold and ReleaseStrays, which don't overlap.
-	rulesTried string          // those under which the last snapshot can't be adopted again
-	inherited  map[string]bool // the paths that were there at first, which an earlier run may hold
+	hangs      map[uint64]givenUp // by their matches' turns
+	rulesTried string             // those under which the last snapshot can't be adopted again
+	inherited  map[string]bool    // the paths that were there at first, which an earlier run may hold
 
 	stalled atomic.Pointer[driver.Problem] // what the last Take found amiss
 	passed  atomic.Pointer[[]string]       // its notes on the matches that it passed over
@@ -76,7 +77,7 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	if err := os.MkdirAll(stateDir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), opened: time.Now()}
+	d := &Driver{config: cfg, pattern: parsePattern(cfg.Follow), opened: time.Now(), hangs: map[uint64]givenUp{}}
 	var err error
 	if d.state, err = loadState(filepath.Join(stateDir, "directory.json"), cfg.Follow); err != nil {
 		return nil, err

@@ -52,3 +52,14 @@ func TestOnlyANameThatIsKnownToBeNewerFollowsAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestALookThatAdoptsNothingTellsWhetherTheSiteHasMovedOn(t *testing.T) {
+	t.Parallel()
+	_, h := copying(t)
+	a := h.Take()
+	h.Restart(func() {})
+	require.True(t, h.Driver.(driver.Previewer).IsCurrent(a.UUID))
+	h.Advance()
+	require.False(t, h.Driver.(driver.Previewer).IsCurrent(a.UUID))
+	h.RequireHeld(a)
+}

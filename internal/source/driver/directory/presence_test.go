@@ -373,6 +373,7 @@ func TestACommandMayLeaveAChildRunning(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, t.TempDir())
 	s.config.Hold = []string{"sh", "-c", "(while [ -d $0 ]; do sleep 0.1; done) &"}
+	s.config.Release = []string{"true"}
 	drivertest.New(t, s.subject(publish)).Take()
 }
 

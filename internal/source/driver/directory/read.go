@@ -68,14 +68,6 @@ func (d *Driver) recordOf(h *hold, ref driver.Ref) (path string, r *record, err 
 	return path, r, d.checkSummed(h, path, r)
 }
 
-// open returns a file, and the reader that checks and closes it.
-func (d *Driver) open(h *hold, t *top, path string, r *record) (*os.File, driver.Reader, error) {
-	if err := d.checkSummed(h, path, r); err != nil {
-		return nil, nil, err
-	}
-	return d.openRecorded(h, t, path, r)
-}
-
 func (d *Driver) checkSummed(h *hold, path string, r *record) error {
 	if !h.Summed || r.Size == 0 {
 		return nil
@@ -89,6 +81,7 @@ func (d *Driver) checkSummed(h *hold, path string, r *record) error {
 	return nil
 }
 
+// openRecorded returns a file, and the reader that checks and closes it.
 func (d *Driver) openRecorded(h *hold, t *top, path string, r *record) (*os.File, driver.Reader, error) {
 	f, err := t.openFile(path, r)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/source/driver"
 )
 
@@ -48,6 +49,8 @@ func remedyFor(m match, err error) string {
 		return "once it is whole, and if it is the newest, " + publish + "; if its copying has failed, delete it"
 	case errors.Is(err, driver.ErrOccupied):
 		return "wait for that command, or wake or restart that machine; if it is gone for good, run `farsnap machines remove` with its address"
+	case errors.Is(err, stuck.ErrHung) && !errors.Is(err, errFenced):
+		return "mend its file server or disk, or take another snapshot"
 	case errors.Is(err, errMoved):
 		return "run `farsnap snapshot` again"
 	}

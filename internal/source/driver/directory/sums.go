@@ -110,10 +110,10 @@ func (s *summer) add(e entry) error {
 		return err
 	}
 	s.group.Go(func() error {
-		sum, err := s.sum(file, &r)
+		sum, err := s.sum(e.walker.calls, file, &r)
 		switch {
 		case err != nil:
-			return err
+			return fmt.Errorf("%q: %w", file.Name(), err)
 		case s.store:
 			return s.manifest.set(key, sum)
 		case isChecksum(was) && isChecksum(sum) && !bytes.Equal(was, sum):
@@ -141,20 +141,20 @@ func (s *summer) spare(err error) error {
 }
 
 // sum takes over the file, and returns its checksum.
-func (s *summer) sum(file *os.File, f *record) ([]byte, error) {
-	r, err := driver.NewReader(file, f.Size, f.Ctime)
+func (s *summer) sum(c *calls, file *os.File, f *record) ([]byte, error) {
+	checked, err := get(c, func() (driver.Reader, error) { return driver.NewReader(file, f.Size, f.Ctime) })
 	if err != nil {
 		return nil, err
 	}
-	defer r.Close()
-	buffer := buffers.Get().(*[block.Size]byte)
-	defer buffers.Put(buffer)
+	r := c.blocksOf(checked)
+	defer r.close()
 	var sum tree.Digest
 	whole := true
-	for at := nextData(file, 0, f.Size); at < f.Size; {
-		data, key := buffer[:min(block.Size, f.Size-at)], s.manifest.blockKey(f.Ino, at/block.Size)
+	for at := c.nextData(file, 0, f.Size); at < f.Size; {
+		key := s.manifest.blockKey(f.Ino, at/block.Size)
 		var value []byte
-		if _, err = r.ReadAt(data, at); driver.IsDamage(err) {
+		data, err := r.read(at, min(block.Size, f.Size-at))
+		if driver.IsDamage(err) {
 			value, whole, err = []byte(unread), false, s.spare(err)
 		} else if value = sumOf(data); value != nil {
 			sum = sum.Add(tree.DigestOf(key[len(s.manifest.id):], value))
@@ -165,7 +165,7 @@ func (s *summer) sum(file *os.File, f *record) ([]byte, error) {
 		if err = cmp.Or(err, s.ctx.Err()); err != nil {
 			return nil, err
 		}
-		at = nextData(file, at+int64(len(data)), f.Size)
+		at = c.nextData(file, at+int64(len(data)), f.Size)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -177,11 +177,11 @@ func (s *summer) sum(file *os.File, f *record) ([]byte, error) {
 
 // nextData returns the start of the first block, from one that starts at offset, that isn't all
 // hole. That is size if there is none.
-func nextData(file *os.File, offset, size int64) int64 {
+func (c *calls) nextData(file *os.File, offset, size int64) int64 {
 	if offset >= size {
 		return size
 	}
-	at, err := file.Seek(offset, unix.SEEK_DATA)
+	at, err := get(c, func() (int64, error) { return file.Seek(offset, unix.SEEK_DATA) })
 	if errors.Is(err, unix.ENXIO) || at >= size {
 		return size
 	} else if err != nil {

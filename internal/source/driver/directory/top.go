@@ -73,6 +73,7 @@ type top struct {
 	device, mount uint64
 	fs            unix.Statfs_t
 	subvolume     btrfs.Subvolume
+	calls         calls
 }
 
 func (t *top) isBtrfsTop() bool { return t.Subvolume != none && t.Inode == btrfsTop }

@@ -46,11 +46,23 @@ func (e entry) isInTop() bool { return len(e.walker.way) == 1 }
 
 // open opens a regular file for reading. It is good only during the visit.
 func (e entry) open() (*os.File, error) {
-	fd, err := unix.Openat(int(e.walker.dir.Fd()), e.Name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	file, err := e.walker.open(e.Name, e.path(), unix.O_NONBLOCK)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: e.path(), Err: err}
 	}
-	return os.NewFile(uintptr(fd), e.path()), nil
+	return file, nil
+}
+
+// open opens a name in the directory that is open.
+func (w *walker) open(name, shown string, flag int) (*os.File, error) {
+	dir := int(w.dir.Fd())
+	return get(w.calls, func() (*os.File, error) {
+		fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC|flag, 0)
+		if err != nil {
+			return nil, err
+		}
+		return os.NewFile(uintptr(fd), shown), nil
+	})
 }
 
 // visit takes one name of a file. For a directory, it sets the record's Ino, and may
@@ -71,17 +83,18 @@ func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(
 	if err != nil {
 		return err
 	}
-	dir, err := t.Open(from + "/.")
+	dir, err := get(&t.calls, func() (*os.File, error) { return t.Open(from + "/.") })
 	if err != nil {
 		return err
 	}
-	w := &walker{dir: dir, top: t.identity, device: t.device, btrfs: t.Subvolume != none, fuse: fuse, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
+	w := &walker{calls: &t.calls, dir: dir, top: t.identity, device: t.device, btrfs: t.Subvolume != none, fuse: fuse, visit: visit, omitted: lru.New[fileKey, []tree.Xattr](maxOmitted)}
 	defer func() { w.dir.Close() }()
-	r, err := w.stat(".")
-	if err == nil {
-		err = visit(entry{record: &r, walker: w})
-	}
+	tops, err := w.statAll([]string{"."})
 	if err != nil {
+		return err
+	}
+	r := &tops[0]
+	if err := visit(entry{record: r, walker: w}); err != nil {
 		return err
 	}
 	w.way = []subdir{{".", 0, r.Ino, r.inode, r.Ctime}}
@@ -105,6 +118,7 @@ func walkPast(ctx context.Context, t *top, from string, visit visit, spare func(
 }
 
 type walker struct {
+	calls   *calls
 	top     identity
 	device  uint64
 	btrfs   bool
@@ -154,11 +168,10 @@ func (w *walker) enter(u subdir) error {
 
 // step opens a directory that has that name in the one that is open.
 func (w *walker) step(name string, want subdir) error {
-	fd, err := unix.Openat(int(w.dir.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	dir, err := w.open(name, name, unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}
-	dir := os.NewFile(uintptr(fd), name)
 	if err = w.checkDir(dir, want); err == nil {
 		w.dir, dir = dir, w.dir
 	}
@@ -168,8 +181,8 @@ func (w *walker) step(name string, want subdir) error {
 
 // checkDir needs leave to search the directory, as the way back up does.
 func (w *walker) checkDir(dir *os.File, want subdir) error {
-	var st unix.Stat_t
-	err := unix.Fstatat(int(dir.Fd()), ".", &st, 0)
+	fd := int(dir.Fd())
+	st, err := get(w.calls, func() (st unix.Stat_t, err error) { err = unix.Fstatat(fd, ".", &st, 0); return st, err })
 	if err == nil && (st.Dev != w.device || w.top.steady(st.Ino) != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
 		return errChanging
 	}
@@ -178,7 +191,7 @@ func (w *walker) checkDir(dir *os.File, want subdir) error {
 
 func (w *walker) read(ctx context.Context) error {
 	for {
-		names, err := w.dir.Readdirnames(namesAtOnce)
+		names, err := get(w.calls, func() ([]string, error) { return w.dir.Readdirnames(namesAtOnce) })
 		if errors.Is(err, io.EOF) {
 			return w.checkDir(w.dir, w.way[len(w.way)-1])
 		} else if err != nil {
@@ -190,18 +203,26 @@ func (w *walker) read(ctx context.Context) error {
 	}
 }
 
+func (w *walker) statAll(names []string) ([]record, error) {
+	fd := int(w.dir.Fd())
+	return get(w.calls, func() ([]record, error) {
+		records := make([]record, len(names))
+		var group errgroup.Group
+		for first := range min(parallelCalls, len(names)) {
+			group.Go(func() (err error) {
+				for i := first; i < len(names) && err == nil; i += parallelCalls {
+					records[i], err = w.stat(fd, names[i])
+				}
+				return err
+			})
+		}
+		return records, group.Wait()
+	})
+}
+
 func (w *walker) visitAll(names []string) error {
-	records := make([]record, len(names))
-	var group errgroup.Group
-	for first := range min(parallelCalls, len(names)) {
-		group.Go(func() (err error) {
-			for i := first; i < len(names) && err == nil; i += parallelCalls {
-				records[i], err = w.stat(names[i])
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	records, err := w.statAll(names)
+	if err != nil {
 		return unlistable(err)
 	}
 	for i, name := range names {
@@ -217,13 +238,12 @@ func (w *walker) visitAll(names []string) error {
 }
 
 // stat reads all of a file but its contents.
-func (w *walker) stat(name string) (r record, err error) {
+func (w *walker) stat(fd int, name string) (r record, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%q: %w", name, err)
 		}
 	}()
-	fd := int(w.dir.Fd())
 	if w.fuse[name] && isMountPoint(fd, name) {
 		return record{Attr: tree.Attr{Mode: unix.S_IFDIR | 0o755, Nlink: 2}, foreign: true}, nil
 	}

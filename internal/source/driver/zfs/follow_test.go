@@ -194,3 +194,14 @@ func TestAChildThatAReceiveHasSetAsideIsInNoSnapshot(t *testing.T) {
 		require.Equal(t, received, r.change == "", r.change)
 	}
 }
+
+func TestTheSitesNewestCanBeAdoptedAgain(t *testing.T) {
+	t.Parallel()
+	s := following(t, "touch f; zfs snapshot $D@auto1")
+	first, err := s.driver.Take(t.Context())
+	require.NoError(t, err)
+	second, err := s.driver.TakeAgain(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, s.driver.Release(t.Context(), first.UUID))
+	require.Equal(t, "f", namesOf(s.scan(second)))
+}

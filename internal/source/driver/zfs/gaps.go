@@ -35,12 +35,29 @@ func (a *arranger) findForeignMounts(inSight []*mountinfo.Info) {
 	for _, ds := range a.datasets {
 		placed[ds.path] = ds
 	}
+	inSight = unstacked(inSight, a.table)
 	a.findForeignBelow(a.base, inSight, placed, excluded)
 	for _, m := range inSight {
 		if datasetIn(m) == a.rows[0]["name"] && m.Mountpoint != a.base {
 			a.findForeignBelow(m.Mountpoint, inSight, placed, excluded)
 		}
 	}
+}
+
+// unstacked gives a mount that is on top of others the parent of the lowest, which has its point.
+func unstacked(inSight, table []*mountinfo.Info) (mounts []*mountinfo.Info) {
+	byID := map[int]*mountinfo.Info{}
+	for _, m := range table {
+		byID[m.ID] = m
+	}
+	for _, m := range inSight {
+		upper := *m
+		for depth := 0; depth < len(table) && byID[upper.Parent] != nil && byID[upper.Parent].Mountpoint == m.Mountpoint; depth++ {
+			upper.Parent = byID[upper.Parent].Parent
+		}
+		mounts = append(mounts, &upper)
+	}
+	return mounts
 }
 
 func (a *arranger) findForeignBelow(base string, inSight []*mountinfo.Info, placed map[string]dataset, excluded map[string]bool) {

@@ -39,3 +39,19 @@ func TestGapsAreTheFilesThatMountsCover(t *testing.T) {
 	}
 	require.Equal(t, want, gaps.Paths)
 }
+
+func TestAMountIsForeignWhateverIsUnderIt(t *testing.T) {
+	var paths []string
+	for _, f := range surveyOf([]string{
+		"t /t", "auto /t/a", "other /t/a", "t/b /t/b", "other /t/b", "other /t/c",
+	}, "t /t", "t/b /t/b", "t/c /t/c").arrange().foreign {
+		paths = append(paths, f.host+" "+f.path)
+	}
+	require.Equal(t, []string{"t a", "t b", "t c"}, paths)
+}
+
+func TestOnlyAClearWordExcludesAChild(t *testing.T) {
+	s := surveyOf(nil, "t /t", "t/a /t/a on false", "t/b /t/b on TRUE", "t/c /t/c on of")
+	require.Equal(t, map[string]string{"": "t", "a": "t/a", "c": "t/c"}, s.paths())
+	require.Len(t, s.arrange().problems(), 1)
+}

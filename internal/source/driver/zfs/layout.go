@@ -101,7 +101,10 @@ func (s survey) without(drop func(row) bool) survey {
 	return s
 }
 
-func (r row) excluded() bool { return r[excludeProperty] != "-" && r[excludeProperty] != "off" }
+// exclusions has the values of excludeProperty, which ZFS doesn't check.
+var exclusions = map[string]bool{"on": true, "true": true, "yes": true, "1": true, "-": false, "off": false, "false": false, "no": false, "0": false}
+
+func (r row) excluded() bool { return exclusions[strings.ToLower(r[excludeProperty])] }
 
 // arriving reports whether a dataset is being received for the first time, and so has no files yet.
 func (r row) arriving() bool { return r.number("inconsistent") != 0 }
@@ -211,6 +214,8 @@ func (a *arranger) placeAll(inSight []*mountinfo.Info) {
 		ds := dataset{name: r["name"], object: r.number("objsetid"), features: featuresOf(r)}
 		if r["keystatus"] == "unavailable" {
 			ds.unreadable = errLocked
+		} else if _, known := exclusions[strings.ToLower(r[excludeProperty])]; !known && i > 0 {
+			ds.unreadable = fmt.Errorf("its %s is %.40q, and must be on or off", excludeProperty, r[excludeProperty])
 		}
 		home, why := homes[ds.name], ""
 		if ds.path = home; i > 0 && mountedAt[ds.name] != "" {
@@ -229,7 +234,7 @@ func (a *arranger) placeAll(inSight []*mountinfo.Info) {
 			why = "left out until they have been received"
 		case r["canmount"] == "off":
 			continue // It only groups others.
-		case mounted[ds.name] && !shown[ds.name]:
+		case mounted[ds.name] && !shown[ds.name], !mounted[ds.name] && a.hasOtherMount(ds.path):
 			why = covered
 		case ds.path == "" || mounted[ds.name] && a.mounts[""] != nil:
 			why = "left out since they don't mount inside " + a.rows[0]["name"]
@@ -248,6 +253,16 @@ func (a *arranger) placeAll(inSight []*mountinfo.Info) {
 		}
 		return ds.path == before.path
 	})
+}
+
+// hasOtherMount reports whether users of the live tree find another file system at a child's path.
+func (a *arranger) hasOtherMount(at string) bool {
+	m := a.mounts[at]
+	if at == "" || m == nil || a.mounts[""] == nil {
+		return false
+	}
+	host := slices.IndexFunc(a.table, func(host *mountinfo.Info) bool { return host.ID == m.Parent })
+	return host < 0 || !driver.IsBoundOntoItself(m, a.table[host])
 }
 
 // findWays looks at the directories between each child and the dataset above it. Users can rename them,

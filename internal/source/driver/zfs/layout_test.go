@@ -21,7 +21,7 @@ func surveyOf(mounts []string, datasets ...string) (s survey) {
 				parent = m
 			}
 		}
-		s.table = append(s.table, &mountinfo.Info{ID: i + 2, Parent: parent.ID, FSType: "zfs", Root: "/", Source: source, Mountpoint: at})
+		s.table = append(s.table, &mountinfo.Info{ID: i + 2, Parent: parent.ID, Minor: i + 2, FSType: "zfs", Root: "/", Source: source, Mountpoint: at})
 	}
 	for _, line := range datasets {
 		f := append(strings.Fields(line), "on", "-")

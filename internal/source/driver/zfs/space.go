@@ -3,8 +3,10 @@ package zfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -38,7 +40,11 @@ func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
 		}
 		freed = strings.TrimSpace(out) == "0"
 	}
-	rows, err := list(ctx, "used,available", d.config.Dataset)
+	free, used, err := d.room(ctx)
+	var doubt error
+	if errors.Is(err, driver.ErrUnmeasured) {
+		doubt, err = err, nil
+	}
 	if err != nil {
 		return driver.Space{}, err
 	}
@@ -52,9 +58,44 @@ func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
 		staying[h.id] = true
 	}
 	space := d.cost.Only(staying)
-	space.Free, space.Freeing = int64(rows[0].number("available")), d.freeing
-	space.Total = space.Free + int64(rows[0].number("used"))
+	space.Free, space.Total, space.Freeing, space.Doubt = free, free+used, d.freeing, doubt
 	return space, nil
+}
+
+// room returns the space that snapshots may yet take, and what the tree has used.
+func (d *Driver) room(ctx context.Context) (free, used int64, err error) {
+	const properties = "name,used,available,referenced,quota,refquota"
+	rows, err := list(ctx, properties, d.config.Dataset)
+	if err == nil && rows[0].atRefquota() {
+		rows, err = list(ctx, properties, append([]string{"-t", "filesystem", "-d", "1"}, slices.Collect(above(d.config.Dataset+"/"))...)...)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	return roomOf(d.config.Dataset, rows)
+}
+
+// atRefquota reports whether that limit decides what is available. Snapshots don't count against it.
+func (r row) atRefquota() bool {
+	return r.number("refquota") > 0 && r.number("available")+r.number("referenced") >= r.number("refquota")
+}
+
+// roomOf takes the most that any of those datasets has available, within the quotas of the top and those above it.
+func roomOf(top string, rows []row) (free, used int64, err error) {
+	if !slices.ContainsFunc(rows, func(r row) bool { return !r.atRefquota() && (r.number("quota") == 0 || atOrBelow(top, r["name"])) }) {
+		return 0, 0, fmt.Errorf("%w: a refquota hides that in %s, and in every dataset near it", driver.ErrUnmeasured, top)
+	}
+	limit := int64(math.MaxInt64)
+	for _, r := range rows {
+		free = max(free, int64(r.number("available")))
+		if quota := int64(r.number("quota")); quota > 0 && atOrBelow(top, r["name"]) {
+			limit = min(limit, max(quota-int64(r.number("used")), 0))
+		}
+		if r["name"] == top {
+			used = int64(r.number("used"))
+		}
+	}
+	return min(free, limit), used, nil
 }
 
 func (d *Driver) measureLoop(ctx context.Context) {

@@ -1,8 +1,12 @@
 package zfs
 
 import (
+	"cmp"
+	"errors"
 	"testing"
 	"time"
+
+	"farsnap/internal/source/driver"
 
 	"github.com/stretchr/testify/require"
 )
@@ -10,4 +14,17 @@ import (
 func TestAPauseDuringAMeasurementDoesNotPutOffTheNext(t *testing.T) {
 	require.Equal(t, 10*time.Second, restAfter(time.Second))
 	require.Less(t, restAfter(time.Hour), time.Minute)
+}
+
+func TestARefquotaIsNoShortageOfRoom(t *testing.T) {
+	top := row{"name": "p/t", "used": "300", "available": "15", "referenced": "5", "refquota": "20"}
+	pool := row{"name": "p", "available": "900"}
+	free := func(rows ...row) any {
+		free, _, err := roomOf("p/t", rows)
+		return cmp.Or[any](errors.Unwrap(err), free)
+	}
+	require.EqualValues(t, 900, free(top, pool))
+	require.Equal(t, driver.ErrUnmeasured, free(top, row{"name": "p/other", "available": "1", "quota": "1"}))
+	top["quota"] = "400"
+	require.EqualValues(t, 100, free(top, pool))
 }

@@ -37,11 +37,30 @@ type draft struct {
 
 // Take implements driver.Driver.
 func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
+	if d.config.Follow != "" {
+		return d.takeFrom(ctx, d.adopt)
+	}
+	return d.takeFrom(ctx, d.create)
+}
+
+// TakeAgain implements driver.Rechecker.
+func (d *Driver) TakeAgain(ctx context.Context) (driver.Snapshot, error) {
+	taken, err := d.Take(ctx)
+	if errors.Is(err, driver.ErrNothingNew) {
+		// If its datasets have been rearranged since, the site's next must do.
+		if again, refusal := d.takeFrom(ctx, d.newestOfSite); refusal == nil {
+			return again, nil
+		}
+	}
+	return taken, err
+}
+
+func (d *Driver) takeFrom(ctx context.Context, start func(context.Context) (*draft, error)) (driver.Snapshot, error) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	defer d.tidy()
 	for try := 1; ; try++ {
-		t, err := d.take(ctx)
+		t, err := d.take(ctx, start)
 		// The driver's own snapshots are all from one transaction, so a child without one has just come.
 		again := errors.Is(err, errChanged) || errors.Is(err, errDestroyed) || errors.Is(err, errApart) && d.config.Follow == ""
 		switch {
@@ -60,17 +79,13 @@ func (d *Driver) Take(ctx context.Context) (driver.Snapshot, error) {
 	}
 }
 
-func (d *Driver) take(ctx context.Context) (*draft, error) {
+func (d *Driver) take(ctx context.Context, start func(context.Context) (*draft, error)) (*draft, error) {
 	// The numbers that the datasets keep go by their present names.
 	for _, h := range d.current() {
 		_, _ = d.resolve(h.id) // One in doubt fails no Take.
 	}
 	if err := d.pool.present(); err != nil {
 		return nil, err
-	}
-	start := d.create
-	if d.config.Follow != "" {
-		start = d.adopt
 	}
 	t, err := start(ctx)
 	if err == nil {

@@ -1,0 +1,149 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/mounttable"
+	"farsnap/internal/catalog"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
+)
+
+// A driver sees the mounts as they are when it adopts a snapshot, which the site took earlier. So the
+// source notes when the mount of each gap goes.
+
+const (
+	mountLooks = 100 * time.Millisecond
+	// closeWatch is the longest time between two looks that leaves only a race in doubt.
+	closeWatch = 5 * time.Second
+)
+
+// gapMount is the mount of one gap.
+type gapMount struct {
+	id     int // or zero, while it isn't in sight
+	point  string
+	seen   time.Time // when it was last known to be there, or zero
+	missed time.Time // when it was first missed after that, or zero
+}
+
+// mayCover reports whether it may have been there at that time. If it went just then, what it covered decides:
+// a directory with nothing in it was most likely made for a mount, and its error keeps no file from a job.
+func (m *gapMount) mayCover(at time.Time, isBare bool) bool {
+	return !m.missed.Before(at) && (!m.seen.Before(at) || m.missed.Sub(m.seen) > closeWatch || isBare)
+}
+
+type mountLog struct {
+	mu    sync.Mutex
+	byGap map[tree.Ino]*gapMount
+}
+
+// WatchMounts runs until ctx ends. Without it, a mount is missed only at an adoption.
+func (p *Publisher) WatchMounts(ctx context.Context) {
+	table, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(table)
+	for last := time.Now(); monitor.Sleep(ctx, mountLooks); last = time.Now() {
+		changed, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, 0)
+		p.mounts.mu.Lock()
+		p.mounts.lookLocked(last, changed != 0 || err != nil)
+		p.mounts.mu.Unlock()
+	}
+}
+
+// lookLocked notes that the mounts which are still there were so at that time.
+func (l *mountLog) lookLocked(at time.Time, changed bool) {
+	var ids map[int]string
+	var points map[string]int
+	if changed && len(l.byGap) > 0 {
+		ids, points = map[int]string{}, map[string]int{}
+		if _, err := mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) {
+			ids[m.ID], points[m.Mountpoint] = filepath.Base(m.Mountpoint), m.ID
+			return true, false
+		}); err != nil {
+			return
+		}
+	}
+	for _, m := range l.byGap {
+		if changed {
+			m.id = cmp.Or(points[m.point], m.id) // The id follows a rename above it.
+			if ids[m.id] == filepath.Base(m.point) {
+				m.missed = time.Time{}
+			} else if m.id != 0 {
+				m.id, m.missed = 0, time.Now()
+			}
+		}
+		if m.id != 0 {
+			m.seen = at
+		}
+	}
+}
+
+// missedGap is a gap of the last snapshot that has no mount now.
+type missedGap struct {
+	path  string
+	ctime tree.Time
+}
+
+// missedGaps returns those whose mounts may have been there when the site took the next snapshot.
+func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedGap, error) {
+	last, i := p.catalog.Before(next.Number), slices.IndexFunc(next.Held, driver.Is(next.UUID))
+	if i < 0 || next.Held[i].Age.Live {
+		return nil, nil
+	}
+	former, bare, err := formerGaps(p.catalog, last, now)
+	if err != nil {
+		return nil, err
+	}
+	l, byGap, missed := &p.mounts, map[tree.Ino]*gapMount{}, map[tree.Ino]missedGap{}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for ino, path := range now.Paths {
+		byGap[ino] = &gapMount{point: filepath.Join(now.Top, path)}
+	}
+	for _, e := range former {
+		m := cmp.Or(l.byGap[e.Ino], &gapMount{})
+		byGap[e.Ino], m.missed = m, cmp.Or(m.missed, time.Now())
+		if m.mayCover(cmp.Or(next.Held[i].Made, next.Held[i].Age.Time), bare[e.Ino]) {
+			missed[e.Ino] = missedGap{cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), e.Ctime}
+		}
+	}
+	l.byGap = byGap
+	l.lookLocked(next.Taken, true)
+	return missed, nil
+}
+
+// formerGaps returns a snapshot's gaps that are none now, and which of them are empty directories.
+func formerGaps(c *catalog.Catalog, last tree.Snapshot, now driver.Gaps) (former []tree.Entry, bare map[tree.Ino]bool, _ error) {
+	if last.Number == 0 {
+		return nil, nil, nil
+	}
+	base, err := c.At(last.Version())
+	if err != nil {
+		return nil, nil, err
+	}
+	defer base.Close()
+	err = base.Gaps(func(e tree.Entry) bool {
+		if _, found := now.Paths[e.Ino]; !found && e.Ino < tree.FirstMadeUp {
+			former = append(former, e)
+		}
+		return true
+	})
+	bare = map[tree.Ino]bool{}
+	for _, e := range former {
+		if bare[e.Ino] = e.IsDir(); e.IsDir() {
+			err = cmp.Or(err, base.List(e.Ino, "", func([]byte, *tree.Attr) bool { bare[e.Ino] = false; return false }))
+		}
+	}
+	return former, bare, err
+}
