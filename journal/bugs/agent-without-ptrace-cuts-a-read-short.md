@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/agent-without-ptrace-cuts-a-read-short.sh`.
 
-Open.
+**Fix.** The agent and `doctor` refuse without `CAP_SYS_PTRACE` and `CAP_KILL`.
+
+**Test.** `TestAnAgentMustBeAbleToSeeItsReaders`.
+
+**Cost.** A container needs those.

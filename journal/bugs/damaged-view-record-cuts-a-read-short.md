@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/damaged-view-record-cuts-a-read-short.sh`.
 
-Open.
+**Fix.** `DrainOrphan` drains a mount from its device and its list in `/run` alone. An agent does that for a mount without a record, and `agent --stop` for those of a dead agent.
+
+**Test.** `TestAMountThatLosesItsAgentsFilesCutsNoReadShort`.
+
+**Cost.** Nothing.

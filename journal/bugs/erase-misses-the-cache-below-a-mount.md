@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/erase-misses-the-cache-below-a-mount.sh`.
 
-Open.
+**Fix.** `Erase` also looks below each mount on the way, through a copy of the mount above it.
+
+**Test.** `TestEraseReachesBelowAMount`.
+
+**Cost.** Nothing.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/gap-in-a-shared-directory-exits-0.sh`.
 
-Open.
+**Fix.** A mount's gap goes by its mount point alone, which a user must be able to write. Only a nested subvolume goes by its directory, so root's subvolume in a shared directory still passes for a user's.
+
+**Test.** `TestAMountsGapGoesByItsMountPointAndASubvolumesByItsDirectory`.
+
+**Cost.** Nothing.

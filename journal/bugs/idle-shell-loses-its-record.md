@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/idle-shell-loses-its-record.sh`.
 
-Open.
+**Fix.** The agent tells the shell that its view is idle. That writes its list, and returns the view itself.
+
+**Test.** `TestAViewsEndFailsAllButAnIdleShell`.
+
+**Cost.** The view of a stopped shell, or of an earlier release, lasts a minute longer.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/list-keeps-single-quotes.sh`.
 
-Open.
+**Fix.** `unquote` knows a shell's single quotes.
+
+**Test.** `TestListsAsPeopleSaveThem`.
+
+**Cost.** Nothing.

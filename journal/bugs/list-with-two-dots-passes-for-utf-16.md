@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/list-with-two-dots-passes-for-utf-16.sh`.
 
-Open.
+**Fix.** A list is not taken for UTF-16 while each name is `.`, or plain text of over one byte.
+
+**Test.** `TestUTF16WithoutAMarkIsNotTakenForTheWholeTree`.
+
+**Cost.** Nothing.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/moved-socket-hides-a-failed-read.sh`.
 
-Open.
+**Fix.** A view's record has the socket, and an agent refuses to start with another while a job of that view runs.
+
+**Test.** `TestTheSocketStaysWhileAJobAsksThere`.
+
+**Cost.** `agent.socket` can change only between jobs. A job that can't reach the socket for another reason is still not told.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/recorded-list-warms-a-mounts-files.sh`.
 
-Open.
+**Fix.** A relative line that leads into a mount from outside is also looked up from the top of the tree. If it names another file there, it is a bad line.
+
+**Test.** `TestALineThatNamesAnotherFileFromTheTopIsRefused`.
+
+**Cost.** A second lookup for each such line. One that is meant for the mount needs `./` once its file has changed.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/removed-keeper-socket-cuts-a-read-short.sh`.
 
-Open.
+**Fix.** An agent that finds no socket looks for its keeper's process, and has it listen again by `SIGUSR1`.
+
+**Test.** `TestAMountThatLosesItsAgentsFilesCutsNoReadShort`.
+
+**Cost.** An earlier release's keeper ignores that, which delays such a start by 3 s.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/shell-exits-0-after-its-view-ended.sh`.
 
-Open.
+**Fix.** A shell [is told](idle-shell-loses-its-record.md) of an end for idleness, so any other counts as a failed read.
+
+**Test.** `TestAViewsEndFailsAllButAnIdleShell`.
+
+**Cost.** Nothing.

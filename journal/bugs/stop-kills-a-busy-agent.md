@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/stop-kills-a-busy-agent.sh`.
 
-Open.
+**Fix.** A stop looks at the machine's descriptors once. It drains four views at a time, and each one that ends counts as progress. If the agent is killed all the same, the command says so, and [drains the rest itself](damaged-view-record-cuts-a-read-short.md).
+
+**Test.** `TestAMountThatLosesItsAgentsFilesCutsNoReadShort`. Only the script has many views.
+
+**Cost.** Nothing.

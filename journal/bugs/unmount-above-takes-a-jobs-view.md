@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/unmount-above-takes-a-jobs-view.sh`.
 
-Open.
+**Fix.** If the job's path leads through another view, `run` asks that when the kernel's cache can't tell, and takes `ENOTCONN` for the loss of its path.
+
+**Test.** `TestAViewsEndFailsAllButAnIdleShell`.
+
+**Cost.** Nothing.

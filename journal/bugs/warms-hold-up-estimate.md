@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/warms-hold-up-estimate.sh`.
 
-Open.
+**Fix.** Tasks that fetch nothing have eight turns of their own.
+
+**Test.** Only the script.
+
+**Cost.** A user's tasks can take twice the memory.

@@ -53,6 +53,9 @@ type ghost struct{ mark, tick uint16 }
 
 // Policy is safe for concurrent use.
 type Policy[T any] struct {
+	// Runs, if set, reports whether a job is known to be running, however long it has wanted nothing.
+	Runs func(Job) bool
+
 	mu       sync.Mutex
 	capacity int64
 	now      float64 // in ticks
@@ -168,7 +171,7 @@ func (p *Policy[T]) chooseLocked() {
 		return
 	}
 	for job, last := range p.jobs {
-		if p.now-last > restTicks {
+		if p.now-last > restTicks && (p.Runs == nil || !p.Runs(job)) {
 			delete(p.jobs, job)
 		}
 	}

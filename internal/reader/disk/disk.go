@@ -42,6 +42,7 @@ type Options struct {
 
 // Cache is safe for concurrent use. A nil one holds nothing.
 type Cache struct {
+	jobs     running
 	options  Options
 	drives   []*drive
 	index    *index

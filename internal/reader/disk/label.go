@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/base/durable"
 )
 
@@ -102,14 +104,44 @@ func hasLeft(file fs.FileInfo, path string) bool {
 // Erase deletes the cached blocks in a directory, and returns their size. An agent that is
 // using it begins again with an empty cache.
 func Erase(dir string) (bytes int64, err error) {
+	hidden, hiddenErr := eraseBelowMounts(dir)
+	if bytes, err = eraseFolder(dir); errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("it has no folder %s; if an agent has used a disk there, mount that and try again", Folder)
+	}
+	return bytes + hidden, errors.Join(err, hiddenErr)
+}
+
+func eraseFolder(dir string) (bytes int64, err error) {
 	root, err := openPrivate(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("it has no folder %s; if an agent has used a disk there, mount that and try again", Folder)
-	} else if err != nil {
+	if err != nil {
 		return 0, err
 	}
 	defer root.Close()
 	return empty(root)
+}
+
+// eraseBelowMounts deletes what was cached in a directory while a disk on the way to it wasn't mounted.
+// A copy of a mount shows what the mounts on it hide.
+func eraseBelowMounts(dir string) (bytes int64, _ error) {
+	dir, err := filepath.EvalSymlinks(dir)
+	shown, _ := os.Stat(filepath.Join(dir, Folder)) // It may have none.
+	for above := dir; err == nil && above != filepath.Dir(above); {
+		above = filepath.Dir(above)
+		alone, err := unix.OpenTree(unix.AT_FDCWD, above, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		if err != nil {
+			continue // Only root may copy a mount, and not every one.
+		}
+		var more int64
+		below := fmt.Sprintf("/proc/self/fd/%d/%s", alone, dir[len(above):])
+		if hidden, _ := os.Stat(filepath.Join(below, Folder)); hidden != nil && !os.SameFile(hidden, shown) {
+			more, err = eraseFolder(below)
+		}
+		unix.Close(alone)
+		if bytes += more; err != nil {
+			return bytes, fmt.Errorf("the folder that a mount below %s hides: %w", above, err)
+		}
+	}
+	return bytes, nil
 }
 
 // empty deletes the label and the segments.

@@ -27,6 +27,7 @@ func (f *folder) takeShare(total int64) {
 	}
 	f.segmentSize = min(max(f.share/segmentsInShare, batchSize), maxSegmentSize)
 	f.policy = evict.New[*segment](f.share)
+	f.policy.Runs = f.drive.cache.jobs.has
 }
 
 // makeRoom evicts until so many more bytes fit in the share, in the index and on the file system.

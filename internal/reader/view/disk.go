@@ -22,11 +22,13 @@ type onDisk struct {
 	diskJob   evict.Job
 	pool      *pool.Member // may be nil
 	leavePool func()
+	endJob    func() // nil until it has joined
 	returning returning
 }
 
 func (v *View) joinDisk(poolAfter time.Duration) {
 	v.diskJob = pool.JobOf(v.pin.Id)
+	v.endJob = v.host.disk.Begin(v.diskJob)
 	if v.host.pool != nil && v.pin.Name != "" { // No other worker can join a pin without a name.
 		v.pool, v.leavePool = v.host.pool.Join(v.pin.Id, poolAfter)
 	}
@@ -36,7 +38,9 @@ func (v *View) leaveDisk() {
 	if v.pool != nil {
 		v.leavePool()
 	}
-	v.host.disk.End(v.diskJob)
+	if v.endJob != nil {
+		v.endJob()
+	}
 }
 
 // looksAhead is true of what bypasses the pool. All of a job's workers look ahead to the same program at once, and read

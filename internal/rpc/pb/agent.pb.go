@@ -463,9 +463,10 @@ func (x *ReadsReply) GetNameless() int64 {
 type FailedReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
-	Wait          bool                   `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`                // until there is one
-	OrGap         bool                   `protobuf:"varint,3,opt,name=or_gap,json=orGap,proto3" json:"or_gap,omitempty"` // ends that wait too
-	Noted         bool                   `protobuf:"varint,4,opt,name=noted,proto3" json:"noted,omitempty"`              // the scheduler knows of the failure, so the read may return
+	Wait          bool                   `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`                   // until there is one
+	OrGap         bool                   `protobuf:"varint,3,opt,name=or_gap,json=orGap,proto3" json:"or_gap,omitempty"`    // ends that wait too
+	Noted         bool                   `protobuf:"varint,4,opt,name=noted,proto3" json:"noted,omitempty"`                 // the scheduler knows of the failure, so the read may return
+	OrIdle        bool                   `protobuf:"varint,5,opt,name=or_idle,json=orIdle,proto3" json:"or_idle,omitempty"` // so does the reply's idle
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,10 +529,18 @@ func (x *FailedReadRequest) GetNoted() bool {
 	return false
 }
 
+func (x *FailedReadRequest) GetOrIdle() bool {
+	if x != nil {
+		return x.OrIdle
+	}
+	return false
+}
+
 type FailedReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"` // for the user; empty if no read has failed
-	Gap           string                 `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`   // likewise, for the first error at a gap that another user may have made, which fails no job
+	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`  // for the user; empty if no read has failed
+	Gap           string                 `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`    // likewise, for the first error at a gap that another user may have made, which fails no job
+	Idle          bool                   `protobuf:"varint,3,opt,name=idle,proto3" json:"idle,omitempty"` // the shell's view is about to end for lack of use, and the caller should return it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +587,13 @@ func (x *FailedReadReply) GetGap() string {
 		return x.Gap
 	}
 	return ""
+}
+
+func (x *FailedReadReply) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 type AgentStatus struct {
@@ -947,15 +963,17 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\n" +
 	"ReadsReply\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1a\n" +
-	"\bnameless\x18\x02 \x01(\x03R\bnameless\"f\n" +
+	"\bnameless\x18\x02 \x01(\x03R\bnameless\"\x7f\n" +
 	"\x11FailedReadRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x15\n" +
 	"\x06or_gap\x18\x03 \x01(\bR\x05orGap\x12\x14\n" +
-	"\x05noted\x18\x04 \x01(\bR\x05noted\"7\n" +
+	"\x05noted\x18\x04 \x01(\bR\x05noted\x12\x17\n" +
+	"\aor_idle\x18\x05 \x01(\bR\x06orIdle\"K\n" +
 	"\x0fFailedReadReply\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x10\n" +
-	"\x03gap\x18\x02 \x01(\tR\x03gap\"\xca\x02\n" +
+	"\x03gap\x18\x02 \x01(\tR\x03gap\x12\x12\n" +
+	"\x04idle\x18\x03 \x01(\bR\x04idle\"\xca\x02\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v3.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v3.ProblemR\x04disk\x12\x1b\n" +

@@ -143,10 +143,11 @@ func (x *WarmOrder) GetSourcePath() []byte {
 // WarmTarget is a path or a glob.
 type WarmTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`         // a mounted view's id; empty for a path within the tree
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`         // from the top of that view; without one, or after a leading slash, of the tree
-	Line          int64                  `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`        // in the user's list; 0 for an argument
-	Verbatim      []byte                 `protobuf:"bytes,4,opt,name=verbatim,proto3" json:"verbatim,omitempty"` // the line with the spaces or quotes that path lacks, if any; it is tried first
+	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`                      // a mounted view's id; empty for a path within the tree
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`                      // from the top of that view; without one, or after a leading slash, of the tree
+	Line          int64                  `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`                     // in the user's list; 0 for an argument
+	Verbatim      []byte                 `protobuf:"bytes,4,opt,name=verbatim,proto3" json:"verbatim,omitempty"`              // the line with the spaces or quotes that path lacks, if any; it is tried first
+	FromTop       []byte                 `protobuf:"bytes,5,opt,name=from_top,json=fromTop,proto3" json:"from_top,omitempty"` // a relative line that leads into the view from outside, and so may be meant from the top of the tree
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *WarmTarget) GetVerbatim() []byte {
 	return nil
 }
 
+func (x *WarmTarget) GetFromTop() []byte {
+	if x != nil {
+		return x.FromTop
+	}
+	return nil
+}
+
 type WarmProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // warm.Report as JSON
@@ -264,13 +272,14 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
 	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v3.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
-	"sourcePath\"d\n" +
+	"sourcePath\"\x7f\n" +
 	"\n" +
 	"WarmTarget\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
 	"\x04line\x18\x03 \x01(\x03R\x04line\x12\x1a\n" +
-	"\bverbatim\x18\x04 \x01(\fR\bverbatim\"&\n" +
+	"\bverbatim\x18\x04 \x01(\fR\bverbatim\x12\x19\n" +
+	"\bfrom_top\x18\x05 \x01(\fR\afromTop\"&\n" +
 	"\fWarmProgress\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report*K\n" +
 	"\bWarmVerb\x12\x16\n" +

@@ -73,6 +73,7 @@ type agent struct {
 	*pinner
 	dirLock  io.Closer // held until the process exits
 	scratch  []config.Scratch
+	socket   string
 	viewsDir string
 	entrance entrance
 	keeper   *keeper.Keeper
@@ -171,7 +172,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err := os.MkdirAll(dir, 0o711); err != nil {
 		return nil, fmt.Errorf("agent.dir: %w; give a directory that root can write", err)
 	}
-	a = &agent{scratch: cfg.Agent.Scratch, views: map[string]*mounted{}, dead: map[string]deadView{}, starting: map[*use]string{}}
+	a = &agent{socket: cfg.Agent.Socket, scratch: cfg.Agent.Scratch, views: map[string]*mounted{}, dead: map[string]deadView{}, starting: map[*use]string{}}
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}
@@ -192,6 +193,9 @@ func start(cfg *config.Config) (a *agent, err error) {
 	}
 	for id, r := range records {
 		if r != nil {
+			if err := r.checkSocket(a.socket); err != nil {
+				return nil, err
+			}
 			r.failAborted(id, filepath.Join(a.viewsDir, id+recordSuffix))
 		}
 	}

@@ -60,3 +60,12 @@ func TestAGapFailsNoJobIfAnotherUserMayHaveMadeIt(t *testing.T) {
 		assert.Equal(t, !c.fails, u.Gap != "", c)
 	}
 }
+
+func TestTheSocketStaysWhileAJobAsksThere(t *testing.T) {
+	self, err := local.FindProcess(os.Getpid())
+	require.NoError(t, err)
+	job, mount := &record{Socket: "old", Uses: []*use{{Process: self}}}, &record{Socket: "old", Uses: []*use{{}}}
+	assert.ErrorContains(t, job.checkSocket("new"), "put that back")
+	assert.NoError(t, job.checkSocket("old"))
+	assert.NoError(t, mount.checkSocket("new"))
+}

@@ -18,22 +18,38 @@ type deadView struct {
 	uses []*use
 }
 
-// buryLocked ends a view that can't be served, though nobody has ended it.
-func (a *agent) buryLocked(m *mounted) {
+// buryLocked ends a view that can't be served, though nobody has ended it. It takes over the device, if the view still has one.
+func (a *agent) buryLocked(m *mounted, device *os.File) {
+	drain := func() {
+		if device != nil {
+			drainOrphan(fusefs.NewSurvey(), m.id, device, func() { a.keeper.Forget(m.id); device.Close() })
+		}
+	}
 	dead := deadView{m, m.Uses}
 	a.dropLocked(m)
 	if table, err := mounts.Read(); err == nil && !table.ShowsDir(m.id, fusefs.Top) {
-		go func() { m.unmount(); m.release() }()
+		go func() { drain(); m.unmount(); m.release() }()
 		return
 	}
 	a.dead[m.id] = dead
 	go func() {
 		slog.Warn("a mount has died, and fails all calls; unmount it, and mount it again", "view", m.id)
+		drain()
 		if err := mounts.Abort(m.id); err != nil {
 			slog.Warn("calls on a dead mount may wait", "view", m.id, "error", err)
 		}
 		m.releasePin()
 	}()
+}
+
+func drainOrphan(survey *fusefs.Survey, id string, device *os.File, ended func()) {
+	warnOfDrain(id, fusefs.DrainOrphan(survey, device, mounts.DeviceOf(id), cachedPath(id), ended))
+}
+
+func warnOfDrain(id string, err error) {
+	if err != nil {
+		slog.Warn("later reads of an ended view's open files may be cut short", "view", id, "error", err)
+	}
 }
 
 func (d deadView) clear() {

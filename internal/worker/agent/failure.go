@@ -156,12 +156,14 @@ func (u *use) tell() {
 func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.FailedReadReply, error) {
 	for {
 		var failure, gap string
+		var idle bool
 		var news <-chan struct{}
 		_, u := s.findUse(func(_ *mounted, u *use) bool {
 			if u.ID == r.Use && u.news == nil {
 				u.news = make(chan struct{})
 			}
 			failure, gap, news = u.Failure, u.Gap, u.news
+			idle = u.idle
 			return u.ID == r.Use
 		})
 		if u == nil {
@@ -171,8 +173,8 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 		} else if r.Noted {
 			s.noteHeard(u)
 		}
-		if failure != "" || !r.Wait || r.OrGap && gap != "" {
-			return &pb.FailedReadReply{What: failure, Gap: gap}, nil
+		if failure != "" || !r.Wait || r.OrGap && gap != "" || r.OrIdle && idle {
+			return &pb.FailedReadReply{What: failure, Gap: gap, Idle: idle}, nil
 		}
 		select {
 		case <-news:

@@ -28,7 +28,7 @@ func (k keeping) Keep(stream pb.Keeping_KeepServer) error {
 	if err != nil {
 		return err
 	}
-	done, err := k.takeTurn(ctx)
+	done, err := k.takeTurn(ctx, turnKey{uid: local.CallerOf(ctx).UID})
 	if err != nil {
 		return err
 	}

@@ -3,15 +3,18 @@ package agent
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
 )
 
 const (
@@ -30,6 +33,7 @@ type record struct {
 	AboveChecked bool          `json:"above_checked,omitzero"`
 	LookAhead    bool          `json:"look_ahead"`
 	ReadTimeout  time.Duration `json:"read_timeout_nanos"`
+	Socket       string        `json:"socket,omitzero"` // at which its jobs ask whether their reads have failed
 	Uses         []*use        `json:"uses"`
 	Failed       failedReads   `json:"failed,omitzero"`
 }
@@ -56,6 +60,18 @@ func loadRecords(dir string) (map[string]*record, error) {
 		records[id] = r
 	}
 	return records, nil
+}
+
+// checkSocket fails if a job of the view still runs, and would ask at another socket.
+func (r *record) checkSocket(socket string) error {
+	runs := func(u *use) bool {
+		p, err := local.FindProcess(u.Process.PID)
+		return err == nil && p == u.Process
+	}
+	if r.Socket != "" && r.Socket != socket && slices.ContainsFunc(r.Uses, runs) {
+		return fmt.Errorf("agent.socket was %q, where running jobs ask whether their reads have failed; put that back until they have ended", r.Socket)
+	}
+	return nil
 }
 
 var halfWritten = regexp.MustCompile(`^\..+\.(json|walks)\d+$`)

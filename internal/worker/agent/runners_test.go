@@ -61,18 +61,18 @@ func startProgram(t *testing.T, cmd *exec.Cmd) *program {
 	return &program{cmd, in, bufio.NewScanner(out)}
 }
 
-func (r *rig) runProgram(t *testing.T, uid uint32, strip string, flags ...string) *program {
-	return startProgram(t, r.programCommand(t, uid, strip, flags...))
+func (r *rig) runProgram(t *testing.T, strip string, flags ...string) *program {
+	return startProgram(t, r.programCommand(t, strip, flags...))
 }
 
-func (r *rig) programCommand(t *testing.T, uid uint32, strip string, flags ...string) *exec.Cmd {
+func (r *rig) programCommand(t *testing.T, strip string, flags ...string) *exec.Cmd {
 	at := emptyDir(t, root)
-	return r.farsnap(uid, slices.Concat([]string{"run", "--at", at}, flags, []string{"--", "sh", "-c", importer, at, strip})...)
+	return r.farsnap(alice, slices.Concat([]string{"run", "--at", at}, flags, []string{"--", "sh", "-c", importer, at, strip})...)
 }
 
 // runAsStaff runs alice's program, with a group that her other jobs lack.
 func (r *rig) runAsStaff(t *testing.T, flags ...string) *program {
-	cmd := r.programCommand(t, alice, "", flags...)
+	cmd := r.programCommand(t, "", flags...)
 	cmd.SysProcAttr.Credential.Groups = []uint32{staff}
 	return startProgram(t, cmd)
 }
@@ -196,7 +196,7 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 			if flag == "--subtree=env" {
 				strip = "env/"
 			}
-			p := r.runProgram(t, alice, strip, flag)
+			p := r.runProgram(t, strip, flag)
 			r.readBehindRunner(t, p, order)
 			r.end(t, p)
 			assert.Eventually(t, func() bool { return len(r.runners()) == 0 }, soon, tick)
@@ -215,7 +215,7 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 	t.Run("across a restart, on a kernel that fails an agent's last requests", func(t *testing.T) {
 		feignOldKernel(t)
 		r.restart(t)
-		p := r.runProgram(t, alice, "")
+		p := r.runProgram(t, "")
 		rest := r.readUntilAhead(t, p, order)
 		old := r.runners()
 		r.restart(t)
@@ -230,7 +230,7 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 func TestAFrontsOrderIsLearnedThoughTheKernelAnswersIt(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, fill)
-	front := r.runProgram(t, alice, "", "--look-ahead")
+	front := r.runProgram(t, "", "--look-ahead")
 	front.read(t, r.readUntilAhead(t, front, order)...)
 	r.keepList(t, front, order)
 	for i, step := range r.savedSteps() {
@@ -254,7 +254,7 @@ func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
 	for tries, seen := 0, false; !seen; tries++ {
 		require.Less(t, tries, 5, "no runner has outlived its checks")
 		r.restart(t)
-		p := r.runProgram(t, alice, "")
+		p := r.runProgram(t, "")
 		rest := r.readUntilAhead(t, p, open)
 		p.read(t, rest[:len(rest)-10]...)
 		assert.LessOrEqual(t, r.unreadModules(t), 10)
@@ -295,7 +295,7 @@ func TestARunnerFollowsDirectoriesThatHaveMoved(t *testing.T) {
 	require.NoError(t, os.Rename(next, filepath.Dir(next)+"/snapshot-2"))
 	ok(t, r.Command("source", "snapshot", "--wait"))
 	r.restart(t)
-	p := r.runProgram(t, alice, "")
+	p := r.runProgram(t, "")
 	r.readBehindRunner(t, p, order)
 	assert.Greater(t, r.stats(t).Prefetch.List.ReadBytes, modules/2*moduleBytes)
 	r.end(t, p)
@@ -311,7 +311,7 @@ func TestAListOutlivesAnUpdateOfItsEnvironment(t *testing.T) {
 	require.NoError(t, os.Rename(next, filepath.Dir(next)+"/snapshot-2"))
 	ok(t, r.Command("source", "snapshot", "--wait"))
 	ok(t, r.farsnap(root, "warm", "env"))
-	p := r.runProgram(t, alice, "")
+	p := r.runProgram(t, "")
 	p.read(t, r.readUntilAhead(t, p, order)...)
 	assert.Greater(t, r.stats(t).Prefetch.List.ReadBytes, modules/2*moduleBytes)
 	r.end(t, p)

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
@@ -175,10 +176,11 @@ func (s service) Stop(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 		return nil, errNotRoot
 	}
 	var ending sync.WaitGroup
+	survey, turns := fusefs.NewSurvey(), make(chan struct{}, endingAtOnce)
 	s.mu.Lock()
 	s.stopping = true
 	for _, m := range s.views {
-		ending.Go(func() { s.endView(m) })
+		ending.Go(func() { s.endView(m, survey, turns) })
 	}
 	for _, dead := range s.dead {
 		ending.Go(dead.clear)

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
@@ -23,8 +25,11 @@ import (
 	"farsnap/internal/worker/mounts"
 )
 
-// stopTimeout is how long a live agent gets to end its views and their pins, besides the time for dropping their pages.
+// stopTimeout is how long a live agent gets for each step in ending its views and their pins.
 const stopTimeout = 5 * time.Second
+
+// endingAtOnce bounds the views that a stop drains together.
+const endingAtOnce = 4
 
 var errNotRoot = errors.New("permission denied: only root may stop the agent")
 
@@ -51,7 +56,7 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 	}
 	defer lock.Close()
 	// Without the keeper, the mounts are dead in every namespace.
-	if err := errors.Join(keeper.Stop(keeperSocket(dir)), removeEntrance(dir), local.Unlink(cfg.Agent.Socket)); err != nil {
+	if err := errors.Join(keeper.Stop(keeperSocket(dir), drainOrphans), removeEntrance(dir), local.Unlink(cfg.Agent.Socket)); err != nil {
 		return err
 	}
 	viewsDir, err := makeViewsDir(dir)
@@ -66,6 +71,20 @@ func Stop(ctx context.Context, cfg *config.Config) error {
 		}
 	}
 	return errors.Join(err, layer.Stop(dir))
+}
+
+// drainOrphans is for the views of an agent that didn't end them.
+func drainOrphans(devices map[string]*os.File) {
+	var draining errgroup.Group
+	survey := fusefs.NewSurvey()
+	draining.SetLimit(endingAtOnce)
+	for id, device := range devices {
+		draining.Go(func() error {
+			drainOrphan(survey, id, device, func() { device.Close() })
+			return nil
+		})
+	}
+	_ = draining.Wait()
 }
 
 // awaitLock allows for an agent that is dying, whose socket can close before its lock is free.
@@ -97,16 +116,21 @@ func stopProcess(ctx context.Context, cfg *config.Config) error {
 	}
 	patient, cancel := context.WithCancel(ctx)
 	defer cancel()
+	progress := func() [2]int64 {
+		files, _ := os.ReadDir(filepath.Join(cfg.Agent.Dir, keeper.ViewsDir)) // After an error, none has gone.
+		return [2]int64{int64(len(files)), fusefs.DrainProgress(local.Descendants(process.PID))}
+	}
 	go func() {
 		defer cancel()
-		for before, now := int64(-1), int64(0); now != before && monitor.Sleep(patient, stopTimeout); {
-			before, now = now, fusefs.DrainProgress(local.Descendants(process.PID))
+		for before, now := [2]int64{-1}, progress(); now != before && monitor.Sleep(patient, stopTimeout); {
+			before, now = now, progress()
 		}
 	}()
 	_, _ = c.agent.Stop(patient, &pb.Empty{}) // It may exit before it replies.
 	if process.Wait(patient) == nil {
 		return nil
 	}
+	slog.Warn("the agent makes no progress, so it is killed; its pins end when one next starts, or lapse")
 	_ = unix.Kill(process.PID, unix.SIGKILL)
 	return process.Wait(ctx)
 }

@@ -26,6 +26,8 @@ const (
 	maxUsesPerUser = 256
 	// Each view takes a thread. Past half of maxViews, only users with under fewUses get more.
 	maxViews, fewUses = 8192, 16
+	// idleGrace is how long a shell may take to write its record, and to return its idle view itself.
+	idleGrace = time.Minute
 	// maxIdleCheckInterval is how soon a shell's view notices a new idle limit.
 	maxIdleCheckInterval = 10 * time.Second
 )
@@ -50,6 +52,7 @@ type use struct {
 	Gap     string `json:"gap,omitzero"`     // its first error at a gap that another user may have made
 	// news is closed at each of those, or at the use's end.
 	news chan struct{}
+	idle bool // it is about to be ended for that, which is news too
 
 	behind  string   // as Lease.Behind
 	records bool     // it asks for a recorder
@@ -253,6 +256,11 @@ func (a *agent) watchLocked(m *mounted, u *use) {
 		go func() {
 			if a.awaitIdle(ctx, m) == nil {
 				slog.Info("ending an idle shell's view", "pin", m.Pin.Name, "user", u.Owner.User)
+				a.mu.Lock()
+				u.idle = true
+				u.tell()
+				a.mu.Unlock()
+				monitor.Sleep(ctx, idleGrace)
 				a.endUse(m, u)
 			}
 		}()

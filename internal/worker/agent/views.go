@@ -74,7 +74,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 
 	root := o.view.Root()
 	m = a.newMounted(uuid.NewString(), record{
-		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u},
+		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u}, Socket: a.socket,
 	})
 	if u.isMount() && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
 		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
@@ -140,7 +140,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if a.views[m.id] != nil { // The connection was aborted from outside.
-			a.buryLocked(m)
+			a.buryLocked(m, nil)
 		}
 	}()
 }
@@ -183,19 +183,19 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 				continue
 			}
 		}
-		a.keeper.Forget(id)
-		device.Close()
-		a.buryLocked(m)
+		a.buryLocked(m, device)
 	}
 }
 
-// endView ends a view and all its uses.
-func (a *agent) endView(m *mounted) {
+// endView ends a view and all its uses. It takes one of the turns to unmount it, so that views end one after another.
+func (a *agent) endView(m *mounted, survey *fusefs.Survey, turns chan struct{}) {
 	a.mu.Lock()
 	live := a.dropLocked(m)
 	a.mu.Unlock()
 	if live {
-		m.unmount()
+		turns <- struct{}{}
+		m.unmountWith(survey)
+		<-turns
 		m.release()
 	}
 }
@@ -212,11 +212,11 @@ func (a *agent) dropLocked(m *mounted) (live bool) {
 	return live
 }
 
-func (m *mounted) unmount() {
+func (m *mounted) unmount() { m.unmountWith(fusefs.NewSurvey()) }
+
+func (m *mounted) unmountWith(survey *fusefs.Survey) {
 	if m.fs != nil && m.fs.Live().Err() == nil {
-		if err := m.fs.Drain(m.public); err != nil {
-			slog.Warn("later reads of an ended view's open files may be cut short", "view", m.id, "error", err)
-		}
+		warnOfDrain(m.id, m.fs.Drain(survey, m.public))
 	}
 	if err := mounts.Destroy(m.master, m.id); err != nil {
 		slog.Warn("can't remove a view's mounts", "view", m.id, "error", err)

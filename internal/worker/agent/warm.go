@@ -32,7 +32,13 @@ const (
 type warmer struct {
 	pb.UnsafeWarmerServer
 	agent *agent
-	turns sync.Map // *semaphore.Weighted by uid
+	turns sync.Map // *semaphore.Weighted by turnKey
+}
+
+// turnKey keeps the tasks that fetch nothing from waiting behind those that do.
+type turnKey struct {
+	uid     uint32
+	fetches bool
 }
 
 func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
@@ -45,7 +51,7 @@ func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
 	if order.Verb == pb.WarmVerb_WARM_VERB_EVICT && caller.UID != 0 {
 		return errors.New("permission denied: the stores are shared by all users, so only root may evict")
 	}
-	done, err := w.takeTurn(ctx)
+	done, err := w.takeTurn(ctx, turnKey{caller.UID, order.Verb == pb.WarmVerb_WARM_VERB_WARM})
 	if err != nil {
 		return err
 	}
@@ -64,8 +70,8 @@ func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
 	return errors.Join(err, send(report))
 }
 
-func (w *warmer) takeTurn(ctx context.Context) (done func(), err error) {
-	stored, _ := w.turns.LoadOrStore(local.CallerOf(ctx).UID, semaphore.NewWeighted(maxWarmsPerUser))
+func (w *warmer) takeTurn(ctx context.Context, key turnKey) (done func(), err error) {
+	stored, _ := w.turns.LoadOrStore(key, semaphore.NewWeighted(maxWarmsPerUser))
 	turn := stored.(*semaphore.Weighted)
 	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/model/tree"
 	"farsnap/internal/worker/helper"
 )
 
@@ -31,10 +29,10 @@ const (
 // readers can still be signalled, and has the kernel drop all pages, however long that takes. Later reads then fail whole.
 // It also drops the attributes of the directories where a path can begin, so that no other file can be opened.
 // It looks for those in every process if the mount was public, and otherwise in the namespaces that show it.
-func (f *FS) Drain(public bool) error {
+func (f *FS) Drain(survey *Survey, public bool) error {
 	waited, asked := f.waiting.any(), f.Activity()
 	f.end()
-	users := f.users(public)
+	users := f.users(survey, public)
 	f.closeDirectories(users)
 	nodes, err := f.cached.nodes()
 	nodes = append(nodes, f.openFiles(users)...) // An earlier agent may have left no list.
@@ -52,41 +50,38 @@ func (f *FS) Drain(public bool) error {
 	return err
 }
 
-// users returns the processes that may be using the mount, by their namespace.
-func (f *FS) users(public bool) map[string][]thread {
-	byNamespace := map[string][]thread{}
-	for _, process := range threadsIn("/proc") {
-		if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process)); err == nil {
-			byNamespace[namespace] = append(byNamespace[namespace], process)
-		}
+// users returns the namespaces whose processes may be using the mount.
+func (f *FS) users(survey *Survey, public bool) []*namespace {
+	if public {
+		return survey.namespaces()
 	}
 	top := fmt.Sprintf(" %d:%d /%s", unix.Major(f.dev), unix.Minor(f.dev), Top)
-	maps.DeleteFunc(byNamespace, func(_ string, processes []thread) bool {
-		table, _ := processes[0].read("mountinfo")
-		return !public && !strings.Contains(table, top) && f.overlays(int(processes[0])) == nil
+	return slices.DeleteFunc(slices.Clone(survey.namespaces()), func(n *namespace) bool {
+		table, _ := n.processes[0].read("mountinfo")
+		return !strings.Contains(table, top) && f.overlays(int(n.processes[0])) == nil
 	})
-	return byNamespace
 }
 
-func (f *FS) closeDirectories(users map[string][]thread) {
-	starts := []tree.Ino{f.root.Ino}
-	for _, processes := range users {
-		starts = append(starts, processes[0].mountTops()...)
-		for _, process := range processes {
-			starts = append(starts, process.directories()...)
+func (f *FS) closeDirectories(users []*namespace) {
+	f.invalidate(fuse.NotifyInvalInodeOut{Ino: topNode, Off: -1})
+	for _, n := range users {
+		for _, ino := range n.open().starts { // One of another file system does no harm.
+			f.invalidate(fuse.NotifyInvalInodeOut{Ino: f.node(ino), Off: -1})
 		}
 	}
-	slices.Sort(starts)
-	for _, ino := range slices.Compact(starts) { // One of another file system does no harm.
-		f.invalidate(fuse.NotifyInvalInodeOut{Ino: f.node(ino), Off: -1})
-	}
 }
 
-func (f *FS) openFiles(users map[string][]thread) (nodes []uint64) {
-	for _, processes := range users {
-		overlays := f.overlays(int(processes[0]))
-		for _, process := range processes {
-			nodes = append(nodes, f.filesOf(process, overlays)...)
+// openFiles returns the nodes of this mount's regular files that are open.
+func (f *FS) openFiles(users []*namespace) (nodes []uint64) {
+	const overlayBits = 3 << 62 // with which an overlay marks its layers' inode numbers
+	for _, n := range users {
+		overlays := f.overlays(int(n.processes[0]))
+		for file := range n.open().regular {
+			if file.dev == f.dev {
+				nodes = append(nodes, file.ino)
+			} else if slices.Contains(overlays, file.mount) {
+				nodes = append(nodes, file.ino, file.ino&^overlayBits)
+			}
 		}
 	}
 	return nodes
@@ -94,21 +89,6 @@ func (f *FS) openFiles(users map[string][]thread) (nodes []uint64) {
 
 // FindOverlays has fn asked for the ids of a thread's mounts that lie over this one. Call it before Serve.
 func (f *FS) FindOverlays(fn func(thread int) []uint64) { f.overlays = fn }
-
-// filesOf returns the nodes of this mount's regular files that a thread has open.
-func (f *FS) filesOf(t thread, overlays []uint64) (nodes []uint64) {
-	const overlayBits = 3 << 62 // with which an overlay marks its layers' inode numbers
-	for _, link := range t.links("fd") {
-		switch stat, _ := cachedStat(unix.AT_FDCWD, link); {
-		case stat.Mode&unix.S_IFMT != unix.S_IFREG:
-		case unix.Mkdev(stat.Dev_major, stat.Dev_minor) == f.dev:
-			nodes = append(nodes, stat.Ino)
-		case slices.Contains(overlays, stat.Mnt_id):
-			nodes = append(nodes, stat.Ino, stat.Ino&^overlayBits)
-		}
-	}
-	return nodes
-}
 
 func (f *FS) evict(nodes []uint64) error {
 	slices.Sort(nodes)

@@ -106,7 +106,7 @@ func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 		return thread(idle.Process.Pid).settle().within("sigtimedwait") &&
 			thread(begun.Process.Pid).settle().within("fuse_file_read") && thread(fresh.Process.Pid).settle().within("fuse_file_read")
 	}, soon, tick)
-	require.NoError(t, r.fs.Drain(true))
+	require.NoError(t, r.fs.Drain(NewSurvey(), true))
 	require.NoError(t, mounts.Abort(viewID(t)))
 	require.NoError(t, idle.Process.Signal(unix.SIGHUP))
 	assert.Contains(t, r.await(idle), "not connected")

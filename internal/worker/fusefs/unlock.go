@@ -163,12 +163,17 @@ func (u *unlocker) expectsWalk() bool {
 
 // directories returns the inode numbers of the thread's root and working directory, and of those that it has open.
 func (t thread) directories() (inos []tree.Ino) {
-	for _, link := range append(t.links("fd"), fmt.Sprintf("/proc/%d/root", t), fmt.Sprintf("/proc/%d/cwd", t)) {
+	for _, link := range t.pathStarts() {
 		if ino, err := cachedIno(unix.AT_FDCWD, link+"/"); err == nil { // The slash leaves out other files.
 			inos = append(inos, tree.Ino(ino))
 		}
 	}
 	return inos
+}
+
+// pathStarts returns the links in /proc of the thread's root, working directory and descriptors.
+func (t thread) pathStarts() []string {
+	return append(t.links("fd"), fmt.Sprintf("/proc/%d/root", t), fmt.Sprintf("/proc/%d/cwd", t))
 }
 
 // links lists a directory of the thread's in /proc.

@@ -91,6 +91,11 @@ func Uninstall(path string) error {
 	return err
 }
 
+// Has reports whether a capability is effective on this thread.
+func Has(capability int) bool {
+	return capabilities()[capability/32].Effective&(1<<(capability%32)) != 0
+}
+
 // MayRaise reports whether this thread is permitted CAP_SYS_ADMIN.
 func MayRaise() bool { return capabilities()[0].Permitted&sysAdmin != 0 }
 

@@ -51,10 +51,11 @@ type Job struct {
 	tree  *os.File
 	keep  []byte // the directory that keeps its writes, if any
 	// signals has those that came since Prepare began, and that the program would otherwise forget.
-	signals  chan os.Signal
-	family   family
-	outlived bool
-	shell    bool
+	signals   chan os.Signal
+	family    family
+	recordErr error // of a record that was written early
+	outlived  bool
+	shell     bool
 }
 
 // Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
@@ -115,7 +116,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	}
 	news, report := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
 	defer news.Close()
-	place, lost := &place{at: j.at}, false
+	place, lost := &place{at: j.at, inView: liesInView(j.at)}, false
 	program := j.grant.Entrance
 	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
 		program = helper.Path
@@ -151,17 +152,28 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	if err == nil && lost {
 		err = fmt.Errorf("%q was removed while the job ran, or the way to it changed, which took its view away; give --at a directory that stays, and run it again", j.at)
 	}
-	err = errors.Join(err, j.endLayer(), j.writeRecord())
+	err = errors.Join(err, j.endLayer(), j.recordErr, j.writeRecord())
 
-	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
-	defer cancel()
-	if client, dialErr := agent.Dial(j.cfg); dialErr == nil {
-		defer client.Close()
-		if report, returnErr := client.Return(ctx, j.grant.Use); returnErr == nil {
-			watcher.Finish(os.Stderr, report.Stats)
-		}
+	if report := j.giveBack(); report != nil {
+		watcher.Finish(os.Stderr, report.Stats)
 	}
 	return status, err
+}
+
+// giveBack ends the job's use of its view, and returns nil unless the agent confirms that.
+func (j *Job) giveBack() *agent.View {
+	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
+	defer cancel()
+	client, err := agent.Dial(j.cfg)
+	if err != nil {
+		return nil
+	}
+	defer client.Close()
+	report, err := client.Return(ctx, j.grant.Use)
+	if err != nil {
+		return nil
+	}
+	return &report
 }
 
 var errEnded = errors.New("the job was ended for a failed read")
@@ -178,7 +190,11 @@ func (j *Job) awaitFailure(running context.Context, tree *os.File, kill func()) 
 	}
 	failure, trusted := reads.Check(watching), j.grant.View.ReadTimeoutNanos > 0
 	switch {
-	case failure == nil, errors.Is(failure, ErrViewEnded) && (trusted || j.shell):
+	case failure == nil, errors.Is(failure, ErrViewEnded) && trusted:
+		return nil
+	case errors.Is(failure, errIdle):
+		j.recordErr, j.Record = j.writeRecord(), nil
+		j.giveBack()
 		return nil
 	case trusted:
 		fmt.Fprintln(os.Stderr, "farsnap:", failure)

@@ -25,7 +25,7 @@ func adoptOrphans() error {
 type family struct{ earlier []local.Process }
 
 func newFamily() (f family) {
-	if unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == unix.ECHILD { //nolint:errorlint // It isn't wrapped.
+	if unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == unix.ECHILD {
 		return f
 	}
 	for _, pid := range local.Descendants(os.Getpid()) {

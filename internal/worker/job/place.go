@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -23,11 +24,23 @@ const (
 // place is the path at which a job has its view. Outside the job it is an empty directory, and
 // nothing can stop its removal, or a change to what leads there. The job would go on without its files.
 type place struct {
-	at string
+	at     string
+	inView bool // the way to it leads through another view, which may end
 	// The helper sends these once the view is there: its mount, the job's root directory, and a
 	// file that keeps the job's mounts in being after its last process has ended.
 	tree, root, namespace *os.File
 	attachedAt            string
+}
+
+func liesInView(path string) bool {
+	table, _ := mounts.Read()                  // After an error it is empty.
+	resolved, _ := filepath.EvalSymlinks(path) // The helper reports an error.
+	for id, m := range table {
+		if table.ViewOrUnder(id) != "" && (strings.HasPrefix(path, m.Mountpoint+"/") || strings.HasPrefix(resolved, m.Mountpoint+"/")) {
+			return true
+		}
+	}
+	return false
 }
 
 // LossWatcher is for a view that is attached in this process's namespace. The function
@@ -84,7 +97,10 @@ func (p *place) lost(resolve uint64) bool {
 	}
 	fd, err := unix.Openat2(int(p.root.Fd()), p.at, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | resolve})
 	if err != nil {
-		return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR)
+		if errors.Is(err, unix.EAGAIN) && p.inView && resolve != 0 {
+			return p.lost(0)
+		}
+		return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || p.inView && errors.Is(err, unix.ENOTCONN)
 	}
 	found := os.NewFile(uintptr(fd), p.at)
 	defer found.Close()

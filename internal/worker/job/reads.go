@@ -26,6 +26,8 @@ const abortedTime = 500 * time.Millisecond
 // ErrViewEnded counts as a failed read, since no agent hears of the reads that fail after it.
 var ErrViewEnded = errors.New("the view ended while the job ran, so its reads may have failed")
 
+var errIdle = errors.New("the shell's view has been idle for too long")
+
 // Reads watches for a job's first failed read.
 type Reads struct {
 	cfg     *config.Config
@@ -64,7 +66,7 @@ func hasEnded(tree *os.File) (ended bool) {
 // ask fails unless the agent answers.
 func (r *Reads) ask(ctx context.Context, wait bool) error {
 	for orGap := true; ; orGap = false {
-		reply, err := agent.FailedRead(ctx, r.cfg, &pb.FailedReadRequest{Use: r.use, Wait: wait, OrGap: orGap})
+		reply, err := agent.FailedRead(ctx, r.cfg, &pb.FailedReadRequest{Use: r.use, Wait: wait, OrGap: orGap, OrIdle: true})
 		if err != nil {
 			return err
 		}
@@ -75,8 +77,10 @@ func (r *Reads) ask(ctx context.Context, wait bool) error {
 		}
 		if reply.What != "" {
 			r.fail(errors.New(reply.What))
+		} else if reply.Idle {
+			r.fail(errIdle)
 		}
-		if reply.What != "" || !wait {
+		if reply.What != "" || reply.Idle || !wait {
 			return nil
 		}
 	}

@@ -46,7 +46,7 @@ type answers struct {
 // it holds, by name. The caller must Forget each before closing it.
 func Connect(socket, config string) (*Keeper, map[string]*os.File, error) {
 	k := &Keeper{socket: socket, config: config}
-	conn, devices, err := dial(socket)
+	conn, devices, err := find(socket)
 	if errors.Is(err, errNoKeeper) {
 		conn, devices, err = start(socket, config)
 	}
@@ -78,18 +78,16 @@ func (k *Keeper) Forget(name string) {
 	delete(k.devices, name)
 }
 
-// Stop ends the keeper at socket, if there is one. No agent may be connected.
-func Stop(socket string) error {
-	conn, devices, err := dial(socket)
+// Stop ends the keeper at socket, if there is one. No agent may be connected. It first hands its devices over to last.
+func Stop(socket string, last func(map[string]*os.File)) error {
+	conn, devices, err := find(socket)
 	if errors.Is(err, errNoKeeper) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer conn.Close()
-	for _, device := range devices {
-		device.Close()
-	}
+	last(devices)
 	_ = conn.SetDeadline(time.Now().Add(answerTimeout))
 	if err := send(conn, quit); err != nil {
 		return err
@@ -181,6 +179,15 @@ func start(socket, config string) (*local.Conn, map[string]*os.File, error) {
 	}
 	go func() { _ = cmd.Wait() }()
 	return dial(socket)
+}
+
+// find is dial that also reaches a keeper whose socket has been removed, by having it make another.
+func find(socket string) (*local.Conn, map[string]*os.File, error) {
+	for began := time.Now(); ; time.Sleep(pruneInterval / 10) {
+		if _, err := os.Lstat(socket); err == nil || time.Since(began) > 3*pruneInterval || !askToListen(socket) {
+			return dial(socket)
+		}
+	}
 }
 
 func dial(socket string) (*local.Conn, map[string]*os.File, error) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -35,6 +36,8 @@ const (
 	pruneInterval = time.Second
 	// ViewsDir lies beside the socket, and has the mounts under their devices' names.
 	ViewsDir = "views"
+	// listenSignal has the keeper make its socket again.
+	listenSignal = unix.SIGUSR1
 )
 
 var process = helper.Define("farsnap-keeper", func(args []string) error {
@@ -42,12 +45,12 @@ var process = helper.Define("farsnap-keeper", func(args []string) error {
 	if err != nil {
 		return err
 	}
-	return (&store{views: filepath.Join(filepath.Dir(args[0]), ViewsDir), devices: map[string]int{}}).serve(listener.(*net.UnixListener))
+	return (&store{socket: args[0], views: filepath.Join(filepath.Dir(args[0]), ViewsDir), devices: map[string]int{}}).serve(listener.(*net.UnixListener))
 })
 
 // store is the keeper's side.
 type store struct {
-	views string
+	socket, views string
 
 	mu sync.Mutex
 	// The runtime would poll an os.File, and so wake this process at every request.
@@ -62,7 +65,14 @@ func (s *store) serve(listener *net.UnixListener) error {
 			s.prune()
 		}
 	}()
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, listenSignal)
 	for pause := pruneInterval; ; {
+		select {
+		case <-asked:
+			listener = s.listenAgain(listener)
+		default:
+		}
 		_ = listener.SetDeadline(time.Now().Add(pause))
 		conn, err := listener.AcceptUnix()
 		if err == nil {
@@ -80,6 +90,19 @@ func (s *store) serve(listener *net.UnixListener) error {
 			return nil
 		}
 	}
+}
+
+// listenAgain returns the old listener unless its socket is gone, and another can be made.
+func (s *store) listenAgain(old *net.UnixListener) *net.UnixListener {
+	if _, err := os.Lstat(s.socket); err == nil {
+		return old
+	}
+	listener, err := local.Listen("unixpacket", s.socket, 0o600)
+	if err != nil {
+		return old
+	}
+	old.Close()
+	return listener
 }
 
 // talk returns the message that ended the conversation, if one did.

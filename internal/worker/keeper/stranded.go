@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -32,6 +33,18 @@ func CheckStranded(socket, config string) error {
 		}
 	}
 	return err
+}
+
+// askToListen reports whether a keeper of that socket runs.
+func askToListen(socket string) (runs bool) {
+	processes, _ := filepath.Glob("/proc/[0-9]*") // The pattern is sound.
+	for _, at := range processes {
+		if args := keepersArgs(at); len(args) > 0 && args[0] == socket {
+			pid, _ := strconv.Atoi(filepath.Base(at))
+			return unix.Kill(pid, listenSignal) == nil
+		}
+	}
+	return false
 }
 
 // keepersArgs returns nil unless a directory of /proc is that of a keeper of this user's.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/mounttable"
+	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/local"
 )
 
@@ -38,6 +39,9 @@ func Check() error {
 		return fmt.Errorf("this kernel offers no FUSE (%w); run `modprobe fuse`", err)
 	}
 	unix.Close(fd)
+	if !helper.Has(unix.CAP_SYS_PTRACE) || !helper.Has(unix.CAP_KILL) {
+		return errors.New("the agent isn't allowed to see or signal the readers whose reads fail; give a container CAP_SYS_PTRACE and CAP_KILL")
+	}
 	if fd, err = openDevice(); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -30,6 +31,7 @@ type list struct {
 	top      string // the first path, if it is one byte that names everything
 	common   string // what all paths so far start with, up to two bytes
 	verbatim string // the last path as it was written
+	odd      bool   // some path so far isn't plain
 	cut      bool   // the last piece didn't end its line
 }
 
@@ -74,10 +76,18 @@ func (l *list) split(data []byte, atEOF bool) (advance int, token []byte, err er
 // isBareUTF16 spots text that would pass for a list of one-letter names. Among those, "/" would
 // be the whole tree.
 func isBareUTF16(start []byte) bool {
+	if !slices.ContainsFunc(bytes.Split(start, []byte{0}), func(name []byte) bool { return len(name) > 0 && !isPlainPath(string(name)) }) {
+		return false
+	}
 	nuls := bytes.Count(start, []byte{0})
 	return nuls > 2 && nuls > len(start)/3 && slices.ContainsFunc(bytes.Split(start, []byte{0}), func(name []byte) bool {
 		return len(name) == 1 && strings.IndexByte("/.\r\n", name[0]) >= 0
 	})
+}
+
+// isPlainPath is false for nearly all that UTF-16 has between two NULs.
+func isPlainPath(path string) bool {
+	return path == "." || len(path) > 1 && utf8.ValidString(path) && !strings.ContainsFunc(path, func(r rune) bool { return r < ' ' })
 }
 
 // next returns the next path, or io.EOF. Of a line that is too long, it returns the start,
@@ -94,7 +104,8 @@ func (l *list) next() (string, error) {
 		} else if !l.exact {
 			path = unquote(strings.TrimSpace(path))
 		}
-		if l.exact && l.hasStrayTop(path) {
+		l.odd = l.odd || path != "" && !isPlainPath(path)
+		if l.exact && l.hasStrayTop(path) && l.odd {
 			return "", fmt.Errorf("path %d of the list stands alone beside the whole tree: %w", l.line, errBareUTF16)
 		}
 		if path != "" {
@@ -125,8 +136,11 @@ func (l *list) hasStrayTop(path string) bool {
 	return stray || l.line == 2 && path != "" && !strings.HasPrefix(path, l.top)
 }
 
-// unquote undoes a spreadsheet's quoting of a cell.
+// unquote undoes a spreadsheet's quoting of a cell, or a shell's of a word.
 func unquote(line string) string {
+	if len(line) >= 2 && line[0] == '\'' && line[len(line)-1] == '\'' {
+		return strings.ReplaceAll(line[1:len(line)-1], `'\''`, `'`)
+	}
 	if len(line) < 2 || line[0] != '"' || line[len(line)-1] != '"' {
 		return line
 	}

@@ -36,6 +36,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"BOM":            "\ufeff" + clean,
 		"UTF-16":         utf16,
 		"blanks":         "\n  a/é\t\n \nb, \"c\" \n\n",
+		"ls":             "'a/é'\n'b, \"c\"'\n",
 		"NUL":            strings.ReplaceAll(clean, "\n", "\x00"),
 		"spreadsheet":    "\ufeff\"a/é\"\r\n\"\"\r\n\"b, \"\"c\"\"\"\r\n",
 	} {
@@ -58,7 +59,7 @@ func TestUTF16WithoutAMarkIsNotTakenForTheWholeTree(t *testing.T) {
 			}
 		}
 	}
-	for _, found := range []string{"/\x00/etc\x00", ".\x00./a-name\x00", "./dir/a-name\x00./dir\x00.\x00", "/etc/passwd\x00/\x00/usr/bin\x00"} {
+	for _, found := range []string{"/\x00/etc\x00", ".\x00.\x00.\x00", "data\x00.\x00", ".\x00./a-name\x00", "./dir/a-name\x00./dir\x00.\x00", "/etc/passwd\x00/\x00/usr/bin\x00"} {
 		_, _, err := readList(strings.NewReader(found))
 		require.NoError(t, err, "as find prints it")
 	}

@@ -116,6 +116,15 @@ func (l *locator) locate(path string) (view, within string) {
 	return "", path
 }
 
+// mayBeFromTop reports whether a path would count from the top of the tree, if it led into no view.
+func (l *locator) mayBeFromTop(path string) bool {
+	if filepath.IsAbs(path) || strings.HasPrefix(path, "./") || strings.HasPrefix(path, "../") {
+		return false
+	}
+	here, _ := l.locate(".")
+	return here == ""
+}
+
 // viewBelow returns the view of a subtree if dir lies on the way to it, and dir's path within the tree.
 func (l *locator) viewBelow(dir string) (view, inTree string) {
 	for point, top := range l.ways {

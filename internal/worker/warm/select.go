@@ -38,6 +38,10 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	for _, target := range targets {
 		if _, err := t.open(ctx, target.View); err != nil {
 			return nil, err
+		} else if len(target.FromTop) == 0 {
+			continue
+		} else if _, err := t.open(ctx, ""); err != nil {
+			return nil, err
 		}
 	}
 	part, failures := make([]selection, len(targets)), make([]error, len(targets))
@@ -46,6 +50,9 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	for i, target := range targets {
 		lookups.Go(func() error {
 			part[i], failures[i] = t.selectOne(ctx, t.views[target.View], target)
+			if failures[i] == nil && len(target.FromTop) > 0 {
+				failures[i] = t.checkSameFromTop(ctx, part[i], string(target.FromTop))
+			}
 			return nil
 		})
 	}
@@ -63,6 +70,19 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 		}
 	}
 	return good, nil
+}
+
+// checkSameFromTop refuses a line that names one file in a mount, and another from the top of the tree, as a recorded list has it.
+func (t *Task) checkSameFromTop(ctx context.Context, mounted selection, path string) error {
+	fromTop, err := t.selectInTree(ctx, t.views[""], path)
+	switch {
+	case errors.As(err, new(*glob.DeadEnd)):
+		return nil
+	case err != nil || fromTop.file == nil || mounted.file != nil && *mounted.file == *fromTop.file:
+		return err
+	}
+	return &glob.DeadEnd{Why: errors.New("it names one file in the mount below this directory, and another from the top of the tree; " +
+		"start it with ./ for the first, or run this elsewhere for the second")}
 }
 
 func (t *Task) open(ctx context.Context, id string) (_ *view.View, err error) {

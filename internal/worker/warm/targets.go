@@ -68,6 +68,9 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 		if len(path) <= maxPath { // A longer one may have been cut short, and is refused as it is.
 			view, within := t.mounts.locate(path)
 			target.View, target.Path = view, []byte(within)
+			if line > 0 && view != "" && t.mounts.mayBeFromTop(path) {
+				target.FromTop = []byte(path)
+			}
 			if line > 0 && t.list.verbatim != path {
 				if other, verbatim := t.mounts.locate(t.list.verbatim); other == view {
 					target.Verbatim = []byte(verbatim)
@@ -75,7 +78,7 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 			}
 		}
 		part = append(part, target)
-		t.any, bytes = true, bytes+len(target.Path)+len(target.Verbatim)
+		t.any, bytes = true, bytes+len(target.Path)+len(target.Verbatim)+len(target.FromTop)
 	}
 	return part, nil
 }

@@ -138,3 +138,11 @@ func TestAPathMayHaveEightKiB(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 1000, report.Bytes)
 }
+
+func TestALineThatNamesAnotherFileFromTheTopIsRefused(t *testing.T) {
+	run := runner(t, "")
+	for fromTop, bad := range map[string]bool{"other": false, "absent": false, "data/c.txt": true} {
+		report, _ := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "mount", Path: []byte("other"), FromTop: []byte(fromTop), Line: 1})
+		assert.Equal(t, bad, report.BadLines > 0, fromTop)
+	}
+}

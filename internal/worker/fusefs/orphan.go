@@ -1,0 +1,32 @@
+package fusefs
+
+import (
+	"context"
+	"os"
+
+	"farsnap/internal/model/tree"
+)
+
+// noView has what a mount still asks of its view once it has ended.
+type noView struct{ View }
+
+func (noView) Root() tree.Entry { return mountRoot }
+
+func (noView) Turn() int { return 0 }
+
+func (noView) Stat(context.Context, tree.Ino) (tree.Entry, error) { return tree.Entry{}, errUnmounted }
+
+// DrainOrphan is Drain for a mount that nobody serves, given its device's number and its file of KeepCached.
+// It fails requests until the mount ends, and then calls ended.
+func DrainOrphan(survey *Survey, device *os.File, dev uint64, cached string, ended func()) error {
+	f := New(noView{}, tree.Snapshot{}, NewEntries(0))
+	f.dev = dev
+	f.KeepCached(cached)
+	f.device.Store(device)
+	f.end()
+	go func() {
+		f.Serve(device)
+		ended()
+	}()
+	return f.Drain(survey, true)
+}

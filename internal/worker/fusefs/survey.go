@@ -1,0 +1,63 @@
+package fusefs
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/tree"
+)
+
+// Survey is one look at what the machine's processes have open, which can take seconds. Mounts that end together share it.
+type Survey struct{ namespaces func() []*namespace }
+
+// namespace has the processes with the same mounts.
+type namespace struct {
+	processes []thread
+	open      func() openFiles
+}
+
+type openFiles struct {
+	starts  []tree.Ino // the directories where a path can begin
+	regular map[openFile]bool
+}
+
+type openFile struct{ dev, mount, ino uint64 }
+
+// NewSurvey returns one that looks only when it is first asked.
+func NewSurvey() *Survey { return &Survey{sync.OnceValue(findNamespaces)} }
+
+func findNamespaces() (all []*namespace) {
+	byName := map[string]*namespace{}
+	for _, process := range threadsIn("/proc") {
+		name, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process))
+		if err != nil {
+			continue
+		} else if byName[name] == nil {
+			n := &namespace{}
+			n.open, byName[name], all = sync.OnceValue(n.findOpen), n, append(all, n)
+		}
+		byName[name].processes = append(byName[name].processes, process)
+	}
+	return all
+}
+
+func (n *namespace) findOpen() openFiles {
+	open := openFiles{n.processes[0].mountTops(), map[openFile]bool{}}
+	for _, process := range n.processes {
+		for _, link := range process.pathStarts() {
+			switch stat, _ := cachedStat(unix.AT_FDCWD, link); stat.Mode & unix.S_IFMT {
+			case unix.S_IFDIR:
+				open.starts = append(open.starts, tree.Ino(stat.Ino))
+			case unix.S_IFREG:
+				open.regular[openFile{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id, stat.Ino}] = true
+			}
+		}
+	}
+	slices.Sort(open.starts)
+	open.starts = slices.Compact(open.starts)
+	return open
+}
