@@ -17,7 +17,7 @@ One cursor for each store wasn't enough. This release also moves copies between 
 A store that replaces a block therefore has all others recheck that stretch of ids. That ends when nobody finds any. Blocks of which the source is in doubt are tried again, with a growing rest.
 
 **Costs.** The source reads every hydrated block once for each copy, whatever the driver. Jobs can read a wrong block until its turn, and agents may cache it.
-A block that the source no longer holds can't be checked. One that is copied, and then evicted from the first store before its check, is missed.
+A block that the source no longer holds can't be checked. One that is copied [takes its doubt along](bugs/retirement-skips-the-recheck.md).
 
 ## Attributes
 

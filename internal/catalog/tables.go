@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // CheckTables reads every table from the disk and tests its checksums. It finds
@@ -78,6 +79,7 @@ func (c *Catalog) checkTable(ctx context.Context, path string, options sstable.R
 	if err != nil {
 		return err
 	}
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Memory may have a sound copy of what is damaged.
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())

@@ -154,7 +154,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		defer s.Close()
 		s.Register(server)
 		listing.NewRelay(s.Site().Catalog(), int64(cfg.Node.Store.CacheSize)/relayShare).Register(server)
-		w.Catalogs = s.Catalogs
+		w.Catalogs, w.Changed = s.Catalogs, s.StateChanged
 		run = append(run, s.Run)
 	}
 	run = append(run, func(ctx context.Context) error { return dropOldTrees(ctx, cfg, id) })

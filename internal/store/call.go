@@ -33,6 +33,7 @@ type call struct {
 	ungrouped    bool                  // that one doesn't place by groups
 	shared       bool                  // several jobs have read the blocks on that one
 	own          bool                  // the blocks are wanted on this disk
+	ifRoom       bool                  // but those that another store has are worth no eviction
 	send         func(*pb.Reply) error // may not keep the reply itself
 
 	out     pb.Reply
@@ -240,11 +241,11 @@ func (c *call) flush() error {
 // obtain hydrates blocks for the store's own purposes, and returns those that
 // can't be had. Send, if there is one, gets the replies.
 func (s *Store) obtain(ctx context.Context, ids []block.ID, send func(*pb.Reply) error) (lacking []block.ID, err error) {
-	return s.obtainFor(ctx, pb.StoresAccount, ids, send)
+	return s.obtainFor(ctx, pb.StoresAccount, false, ids, send)
 }
 
 // obtainFor is obtain at another account's cost.
-func (s *Store) obtainFor(ctx context.Context, account string, ids []block.ID, send func(*pb.Reply) error) (lacking []block.ID, err error) {
+func (s *Store) obtainFor(ctx context.Context, account string, ifRoom bool, ids []block.ID, send func(*pb.Reply) error) (lacking []block.ID, err error) {
 	var packed []byte
 	c := s.newCall(pb.Class_CLASS_BACKGROUND, "", func(r *pb.Reply) error {
 		packed = slices.Concat(packed, r.Rest.GetGone(), r.Rest.GetFailed())
@@ -253,7 +254,7 @@ func (s *Store) obtainFor(ctx context.Context, account string, ids []block.ID, s
 		}
 		return send(r)
 	})
-	c.job, c.own, c.checked = account, true, true
+	c.job, c.own, c.ifRoom, c.checked = account, true, ifRoom, true
 	if err := c.run(ctx, ids); err != nil {
 		return nil, err
 	}

@@ -262,6 +262,13 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 		for store, share := range shares {
 			calls.Go(func() error {
 				short, took, err := k.call(ctx, store, share, trusting)
+				if !took && err == nil && k.repair {
+					// A store without room refuses a whole call. What it keeps already must count, or nobody could give up a third copy.
+					if some := k.keptBy(ctx, store, share); len(some) > 0 && len(some) < len(share) {
+						share = some
+						short, took, err = k.call(ctx, store, share, trusting)
+					}
+				}
 				k.mu.Lock()
 				defer k.mu.Unlock()
 				passOver(&placed.failed, short.Unreadable)
@@ -297,6 +304,24 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 	return shortage
 }
 
+// keptBy returns those of the blocks that a store says it has labelled.
+func (k *placer) keptBy(ctx context.Context, store int, ids []block.ID) []block.ID {
+	if k.passesOver(store) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, keepTimeout)
+	defer cancel()
+	m := k.stores[store]
+	lacking, err := unlabelledOn(ctx, k.site.Store(m.Address), m.Name, k.pins, ids)
+	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return err != nil || slices.Contains(lacking, id) })
+}
+
+func (k *placer) passesOver(store int) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.silence[store] != nil
+}
+
 // shortage says why the stores didn't suffice.
 func (k *placer) shortage() error {
 	k.mu.Lock()
@@ -322,10 +347,7 @@ func (k *placer) shortage() error {
 
 // call asks one store. An error is one that no other store would spare us.
 func (k *placer) call(parent context.Context, store int, ids []block.ID, trusting bool) (short Shortfall, took bool, err error) {
-	k.mu.Lock()
-	skip := k.silence[store] != nil
-	k.mu.Unlock()
-	if skip {
+	if k.passesOver(store) {
 		return short, false, nil
 	}
 	ctx, cancel := context.WithCancel(parent)

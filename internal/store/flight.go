@@ -64,6 +64,7 @@ type flight struct {
 	waiting int
 	needed  bool // on this disk, whichever other store has it
 
+	evicts  bool // even if that takes an eviction
 	fetch   *link.Fetch
 	misses  int // referrals that led nowhere
 	pulls   []*pull
@@ -143,7 +144,7 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 	f.waiting++
 	c.joined = append(c.joined, f)
 	c.pending++
-	f.needed = f.needed || c.own
+	f.needed, f.evicts = f.needed || c.own, f.evicts || c.own && !c.ifRoom
 	if c.jobHash != f.first.jobHash && c.jobHash != 0 {
 		f.other = c.jobHash
 	}

@@ -128,6 +128,8 @@ func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 		heartbeat.OfferedRun = n.yourRun
 	}
 	heartbeat.Groups, heartbeat.Regrouped = true, s.disk.Grouped()
+	stats := s.disk.Stats()
+	heartbeat.Failing = stats.Failure != nil || stats.ReadFailure != nil
 	return heartbeat, &n
 }
 
@@ -141,6 +143,7 @@ func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
 	}
 	p.heard = heartbeat.Sequence
 	p.unlinked.Store(heartbeat.Unlinked)
+	p.failing.Store(heartbeat.Failing)
 	p.groups.Store(heartbeat.Groups)
 	p.regrouped.Store(heartbeat.Regrouped)
 	p.run.Store(heartbeat.Run)

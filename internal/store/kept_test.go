@@ -268,3 +268,17 @@ func TestAnHeirKeepsNoMoveThatItsModelHasAbandoned(t *testing.T) {
 	set.byID["model"].Abandoned.After = 0
 	assert.Equal(t, needed, set.need("model\nmove:4"))
 }
+
+func TestThirdCopiesGoThoughTheShareIsFull(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2, func(r *rig) { r.capacity = 8 << 20 })
+	ids := r.ordered(files(600, 100_000), r.nodes...)[:40]
+	claim, err := disk.NewClaim([]string{r.pin()})
+	require.NoError(t, err)
+	for i, share := range [][]block.ID{ids[:32], ids[:32], ids[20:]} {
+		r.nodes[i].plant(share)
+		_, err := r.nodes[i].disk.Label(claim, share, disk.Terms{PastUserShare: true})
+		require.NoError(t, err)
+	}
+	r.eventually("the third store to keep only what the others lack", func() bool { return len(r.nodes[2].labelled()) == 8 })
+}

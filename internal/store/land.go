@@ -32,7 +32,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		return
 	}
 	s.flights.mu.Lock()
-	priority, needed := f.priorityLocked(), fromSource || f.needed
+	priority, needed := f.priorityLocked(), fromSource || f.evicts
 	s.flights.mu.Unlock()
 	backlog := func(bytes int) {
 		if priority == disk.Bulk {

@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
@@ -23,12 +26,16 @@ type marksService struct {
 
 func (m marksService) Mark(request *pb.BlockRequest, stream pb.Marks_MarkServer) error {
 	ids, err := pb.RequestedIDs(request.Ids)
+	outage := false // What a full store would evict can't be fetched again.
 	for err = cmp.Or(err, service{s: m.s}.isMeant(request.Store), m.s.hung(request)); err == nil; {
 		if ids = m.s.disk.Mark(ids); len(ids) == 0 {
 			break
+		} else if outage {
+			return status.Errorf(codes.Unavailable, "store %q is full, and evicts nothing until the source answers", m.s.name)
 		}
+		outage = !m.s.link.Answers(stream.Context())
 		var lacking []block.ID
-		lacking, err = m.s.obtainFor(stream.Context(), request.Job, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
+		lacking, err = m.s.obtainFor(stream.Context(), request.Job, outage, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 		ids, err = slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(lacking, id) }), cmp.Or(err, stream.Context().Err())
 	}
 	return err
@@ -78,14 +85,34 @@ func (c *coverage) ask(files []block.ID) []block.ID {
 	return covered
 }
 
-// covered is disk.Options.Covered. It leaves out the blocks that now belong on other stores.
+// covered is disk.Options.Covered. It leaves out the blocks that belong on other stores, and are there.
 func (s *Store) covered(ids []block.ID) []block.ID {
 	if r := s.roster.Load(); r.known() && !r.retiring {
-		l := r.layout(0)
-		ids = slices.DeleteFunc(ids, func(id block.ID) bool { return len(l.copiesOf(place.GroupOf(id))) >= int(max(r.site.Copies, 1)) })
+		ids = r.layout(0).withoutThoseAtHome(ids)
 	}
 	files := s.coverage.of(ids)
 	return slices.DeleteFunc(ids, func(id block.ID) bool { return !files[id.Stub] })
+}
+
+// withoutThoseAtHome asks the holders, since one that answers pings may have no disk, or no room.
+func (l *layout) withoutThoseAtHome(ids []block.ID) []block.ID {
+	home, shares := map[block.ID]bool{}, map[*peer][]block.ID{}
+	for _, id := range ids {
+		if g := place.GroupOf(id); l.elsewhere(g) {
+			for _, p := range l.copiesOf(g) {
+				home[id], shares[p] = true, append(shares[p], id)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), coverTimeout)
+	defer cancel()
+	for p, share := range shares {
+		has, _, _ := p.has(ctx, share, false)
+		for _, id := range share {
+			home[id] = home[id] && has[id] && !p.failing.Load()
+		}
+	}
+	return slices.DeleteFunc(ids, func(id block.ID) bool { return home[id] })
 }
 
 // uncovered returns those of the blocks that may be dropped for all that the rules care.

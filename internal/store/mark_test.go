@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -46,4 +47,23 @@ func TestBothCopiesAreMarkedAndStayWhileNobodyAnswersForTheRules(t *testing.T) {
 	for _, id := range ids {
 		require.Equal(t, 1, r.marksOf(id))
 	}
+}
+
+func TestARuleMakesNoStoreEvictInAnOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
+	r.wan.Cut()
+	ruled, others := plantUntilFull(1000, r.nodes[0]), plantUntilFull(1000, r.nodes[1])
+	r.mark(ruled, true)
+	assert.True(t, hydratedOn(others, r.nodes[1]))
+}
+
+func TestAStandInProtectsWhatTheOwnerLacks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	owner, standIn := r.nodes[0], r.nodes[1]
+	ids := r.ordered(files(40, 100), owner)
+	assert.Equal(t, ids, standIn.covered(slices.Clone(ids)))
+	owner.plant(ids)
+	r.eventually("it to let go", func() bool { return len(standIn.covered(slices.Clone(ids))) == 0 })
 }

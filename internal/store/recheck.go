@@ -132,6 +132,9 @@ func (r *recheck) update(change func(*recheckState)) error {
 func (s *Store) openRecheck(node *config.Node) (err error) {
 	var found bool
 	if s.recheck, found, err = loadRecheck(node); err != nil || found {
+		if !s.recheck.state.Load().Tell.empty() { // The last run may not have told the workers.
+			s.noteMended()
+		}
 		return err
 	}
 	isEmpty := s.disk.Walk(func([]block.ID) error { return fs.SkipAll }) == nil
@@ -255,7 +258,7 @@ func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids [
 // tellToRecheck waits until all other stores are up, so that each is told once.
 func (s *Store) tellToRecheck(ctx context.Context) error {
 	tell, r := s.recheck.state.Load().Tell, s.roster.Load()
-	if tell.empty() || !r.known() {
+	if tell.empty() || !r.known() || s.owesWordOfMending() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
@@ -285,7 +288,7 @@ func (r *recheck) report(to *pb.StoreReport) {
 	if time.Since(time.Unix(r.replaced.Load(), 0)) < replacedShown {
 		to.Problems = append(to.Problems, &pb.Problem{
 			What:   fmt.Sprintf("store %q has replaced wrong blocks that an earlier release stored, and that jobs may have read", to.Name),
-			Remedy: "once no store is rechecking, restart the agents and the jobs, which may have cached them (with agent.disk, after `farsnap agent --stop --erase-cache` on all); this notice ends after a day, or when the store restarts",
+			Remedy: "once no store is rechecking, restart the agents and the jobs, which may have them in memory; this notice ends after a day, or when the store restarts",
 		})
 	}
 }

@@ -64,6 +64,7 @@ func TestARecheckOutlastsDoubtAndReachesCopiesOnOtherStores(t *testing.T) {
 	}
 	r.eventually("the end", func() bool { return !RecheckIsDue(other.cfg.Node) && !RecheckIsDue(upgraded.cfg.Node) })
 	assert.Contains(t, other.Report().String(), "replaced")
+	assert.NotZero(t, r.control.Site().GetMended())
 }
 
 func TestFrozenRecheck(t *testing.T) {

@@ -188,7 +188,11 @@ func (s *Store) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Claim
 func (p *peer) unlabelled(ctx context.Context, claim disk.Claim, ids []block.ID) ([]block.ID, error) {
 	ctx, done := p.whileUp(ctx)
 	defer done()
-	stream, err := p.client.Keep(ctx, &pb.KeepRequest{Ids: block.PackIDs(ids), Pins: claim.Lines(), Store: p.name, Repair: true, Trusting: true, OnlyLook: true})
+	return unlabelledOn(ctx, p.client, p.name, claim.Lines(), ids)
+}
+
+func unlabelledOn(ctx context.Context, client pb.StoreClient, store string, claim []string, ids []block.ID) ([]block.ID, error) {
+	stream, err := client.Keep(ctx, &pb.KeepRequest{Ids: block.PackIDs(ids), Pins: claim, Store: store, Repair: true, Trusting: true, OnlyLook: true})
 	if err != nil {
 		return nil, err
 	}

@@ -173,7 +173,7 @@ func (s *Store) fetching() bool { return s.link.DeliveredWithin(time.Second) }
 func (s *Store) thin(ctx context.Context, bytes int64) (bool, error) {
 	r := s.roster.Load()
 	return s.disk.Thin(bytes, s.fetching, func(ids []block.ID) (spare []block.ID) {
-		shares := r.byFirst(ids, func(m member) bool { return m.peer == nil || m.active() })
+		shares := r.byFirst(s.uncovered(slices.Clone(ids)), func(m member) bool { return m.peer == nil || m.active() })
 		delete(shares, nil)
 		for p, share := range shares {
 			has, _, _ := p.has(ctx, share, true) // Without an answer, they stay.

@@ -56,6 +56,7 @@ type peer struct {
 	slow    atomic.Bool   // the last fresh block's copy was late
 
 	unlinked          atomic.Bool               // it can't reach the source
+	failing           atomic.Bool               // it lists blocks that it may not be able to read
 	groups, regrouped atomic.Bool               // see pb.StoreHeartbeat
 	directFailed      atomic.Pointer[time.Time] // see directRest
 	// displaced is since when another store has answered at its address.
@@ -204,11 +205,15 @@ func (s *Store) enrol(ctx context.Context) {
 	for ctx.Err() == nil && !s.listed() {
 		err := s.findTwin(ctx)
 		if err == nil {
-			_, err = s.site.Control().Enrol(ctx, &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Retiring: s.roster.Load().retiring})
+			_, err = s.site.Control().Enrol(ctx, s.member())
 		}
 		s.setTrouble(ctx, "enrol", "check node.name and this node's certificate", err)
 		monitor.Sleep(ctx, s.timing.tick)
 	}
+}
+
+func (s *Store) member() *pb.Member {
+	return &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Retiring: s.roster.Load().retiring, Mended: s.mended.Load()}
 }
 
 // twin is another running store with this one's name, which waits to enrol.

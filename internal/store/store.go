@@ -99,8 +99,10 @@ type Store struct {
 	counts       counts
 	troubles     trouble.Log
 	released     chan struct{} // tells reclaim that some blocks are no longer kept
+	changed      chan struct{} // see StateChanged
 	regroupWaits atomic.Bool   // for room, or for a store
 	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
+	mended       atomic.Uint64 // see pb.Member
 	keptDue      atomic.Bool
 	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
 	offeredAt    atomic.Int64 // the disk's count of doubts that repairCopies has acted on
@@ -145,7 +147,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s := &Store{
 		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
 		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
-		released: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
+		released: make(chan struct{}, 1), changed: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
@@ -189,7 +191,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.spreadShared,
-		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks,
+		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks, s.announceMended,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

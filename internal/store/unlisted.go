@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/durable"
@@ -98,13 +99,22 @@ func (k *knownStores) save() error {
 	return nil
 }
 
+// StateChanged is told of each new head or pin. A new store then asks at once whether the site is whole,
+// since after a restore of the catalog nodes they can't tell it for a pin lifetime.
+func (s *Store) StateChanged() { monitor.Signal(s.changed) }
+
 // rememberStores is apart from followSite, which mustn't wait for a disk.
 func (s *Store) rememberStores(ctx context.Context) {
 	for rest := s.timing.tick; !s.knowsAll.Load(); rest = min(2*rest, s.timing.release) {
 		if live := s.livePins(ctx); live.complete || live.allStores {
 			s.knowsAll.Store(true)
-		} else if !monitor.Sleep(ctx, rest) {
+			break
+		}
+		select {
+		case <-ctx.Done():
 			return
+		case <-s.changed:
+		case <-time.After(rest):
 		}
 	}
 	for monitor.Sleep(ctx, s.timing.tick) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -141,6 +143,28 @@ func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.
 		if s.disk.Replace(frame) == nil { // The status shows a failing disk.
 			audit.RepairedBlocks++
 		}
+		s.noteMended()
 		return nil
 	})
+}
+
+func (s *Store) noteMended() { s.mended.Store(rand.Uint64() | 1) }
+
+// owesWordOfMending reports whether the site has yet to hear of the last wrong block that was replaced here.
+func (s *Store) owesWordOfMending() bool {
+	mended := s.mended.Load()
+	return mended != 0 && slices.ContainsFunc(s.roster.Load().site.GetStores(), func(m *pb.Member) bool {
+		return m.Name == s.name && m.Address == s.address && m.Mended != mended
+	})
+}
+
+// announceMended has the workers drop their caches on disk. Many wrong blocks in a row make one change of the site in each timing.release.
+func (s *Store) announceMended(ctx context.Context) {
+	for monitor.Sleep(ctx, s.timing.tick) {
+		if s.owesWordOfMending() {
+			_, err := s.site.Control().Enrol(ctx, s.member())
+			s.setTrouble(ctx, "tell the workers that it has replaced wrong blocks", "check the catalog nodes", err)
+			monitor.Sleep(ctx, s.timing.release)
+		}
+	}
 }

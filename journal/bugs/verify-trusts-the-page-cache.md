@@ -1,11 +1,11 @@
-# Verify checks cached pages and not the disk
+# `verify` trusts the page cache
 
-Found by the tester of the operator's tools.
+**Found by** the tester of the operator's tools. It called a damaged store and catalog `sound` while Linux had their files in memory.
 
-`verify` calls a catalog and a store `sound` though both are damaged on the disk, as long as Linux has those files in memory, as after an earlier `verify`. `e2e/bugs/operator/verify-trusts-the-page-cache.sh` shows it.
+**Cause.** Both were read through the page cache.
 
-**Promise.** `verify` finds what a bad disk has left, and calls nothing unchecked `sound` (`docs/monitoring.md`).
+**Fix.** A store's audits and scrubs read with `O_DIRECT`. A catalog's tables are dropped from the cache before they are checked.
 
-**Cause.** `Disk.Check` in `internal/store/disk` and `CheckTables` in `internal/catalog/tables.go` read through the page cache, and neither drops the pages first.
+**Tests.** The script.
 
-Open.
+**Cost.** Small blocks are verified without read-ahead.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Six stores of dec6a904, which was never released, are upgraded. It placed the blocks of files over 256 KiB in other groups,
-# but its stores count as regrouped, so nothing moves them. The control restarts the same program.
+# so they must be indexed again, and moved. The control restarts the same program.
 #   FARSNAP_DEC6A904=PATH   that commit, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"
@@ -20,9 +20,10 @@ must at source snapshot --wait >/dev/null
 must within 90 released 1 at source
 
 FARSNAP=$TESTED
-for m in cat m{1..6}-d1; do kill "$(cat "$W/pid/$m")" && must within 20 gone "$(cat "$W/pid/$m")"; done
-for m in cat m{1..6}-d1; do
-	background "$FARSNAP" node --config "$W/deployment/machines/$m/farsnap.toml" >>"$W/log/$m.log" 2>&1 </dev/null
+for m in source cat m{1..6}-d1; do kill "$(cat "$W/pid/$m")" && must within 20 gone "$(cat "$W/pid/$m")"; done
+for m in source cat m{1..6}-d1; do
+	[ "$m" = source ] && verb=source || verb=node
+	background "$FARSNAP" $verb --config "$W/deployment/machines/$m/farsnap.toml" >>"$W/log/$m.log" 2>&1 </dev/null
 	echo $! >"$W/pid/$m"
 	disown
 done

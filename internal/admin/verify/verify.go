@@ -231,7 +231,7 @@ func auditStore(ctx context.Context, name string, store pb.StoreClient, contents
 		r.State = Sound
 	}
 	if r.DifferingBlocks > 0 {
-		r.Detail += fmt.Sprintf("; %d differed from the source, so jobs have read wrong bytes: restart the agents and the jobs, whose caches may have them (with agent.disk, after `farsnap agent --stop --erase-cache` on all), and verify again", r.DifferingBlocks)
+		r.Detail += fmt.Sprintf("; %d differed from the source, so jobs have read wrong bytes: restart the agents and the jobs, which may have them in memory, and verify again", r.DifferingBlocks)
 	}
 	if n := audit.GetNotHeldBlocks(); n > 0 {
 		r.Detail += fmt.Sprintf("; %d not compared, since the source no longer holds their versions", n)

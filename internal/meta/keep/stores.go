@@ -3,6 +3,7 @@ package keep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -59,6 +60,7 @@ func (t *term) watchStores(ctx context.Context) {
 					r.wantAll()
 				}
 			}
+			t.noteSheddingLocked()
 		})
 		monitor.Signal(t.wake)
 		monitor.Sleep(ctx, pollEvery)
@@ -67,6 +69,17 @@ func (t *term) watchStores(ctx context.Context) {
 				t.stores = fleet{}
 			}
 		})
+	}
+}
+
+var errShed = errors.New("a store has had to drop some kept files, which may be its own")
+
+// noteSheddingLocked lets no rule pass for kept until all have been checked again.
+func (t *term) noteSheddingLocked() {
+	if len(t.stores.problems()) > 0 {
+		for _, r := range t.ordered {
+			r.failure = cmp.Or(r.failure, errShed)
+		}
 	}
 }
 

@@ -24,6 +24,9 @@ const (
 	mediumRun = 8
 )
 
+// Grouping is the version of GroupOf. A disk that was filled under another is indexed again, and its blocks move.
+const Grouping = "2"
+
 // GroupOf returns a block's group. It is part of the protocol, and of the store's format.
 func GroupOf(id block.ID) Group {
 	switch ino := uint64(id.Stub.Ino); {

@@ -127,7 +127,7 @@ func TestGroupsAndTheirOrdersAreThoseOfTheProtocol(t *testing.T) {
 		got += fmt.Sprint(GroupOf(id), ring.Order(id))
 		assert.Equal(t, ring.Holders(id, every), ring.GroupHolders(GroupOf(id), every))
 	}
-	assert.Equal(t, "32789 [1 0 2 3]56348 [1 2 3 0]165 [3 0 2 1]", got)
+	assert.Equal(t, "2: 32789 [1 0 2 3]56348 [1 2 3 0]165 [3 0 2 1]", Grouping+": "+got, "other groups need another Grouping")
 }
 
 func TestSmallNeighboursShareAGroupOfBoundedSize(t *testing.T) {

@@ -34,6 +34,8 @@ type Options struct {
 	Capacity int64
 	// Deployment tells this farsnap from any other that has used the disks.
 	Deployment [32]byte
+	// Mended, unless nil, returns pb.Site.Mended. What was cached under another value is never found again.
+	Mended func() uint64
 	// Porter returns a command that calls Porter. Its arguments only show in lists of processes.
 	Porter func(args ...string) *exec.Cmd
 
@@ -128,7 +130,11 @@ type name struct {
 
 func (c *Cache) nameOf(id block.ID) name {
 	text := make([]byte, 0, len(c.options.Deployment)+block.IDSize)
-	hash := xxh3.Hash128(id.Append(append(text, c.options.Deployment[:]...)))
+	var mended uint64
+	if c.options.Mended != nil {
+		mended = c.options.Mended()
+	}
+	hash := xxh3.Hash128Seed(id.Append(append(text, c.options.Deployment[:]...)), mended)
 	return name{hash.Hi, hash.Lo}
 }
 

@@ -1752,6 +1752,7 @@ type Site struct {
 	Retired       []string `protobuf:"bytes,42,rep,name=retired,proto3" json:"retired,omitempty"`                                     // the last stores to be, oldest first, unless they have enrolled again
 	Move          *Move    `protobuf:"bytes,43,opt,name=move,proto3" json:"move,omitempty"`                                           // absent unless the catalog nodes have replaced others
 	AcceptOneCopy bool     `protobuf:"varint,50,opt,name=accept_one_copy,json=acceptOneCopy,proto3" json:"accept_one_copy,omitempty"` // of evacuated data, if there is only one store
+	Mended        uint64   `protobuf:"fixed64,80,opt,name=mended,proto3" json:"mended,omitempty"`                                     // changes whenever a store has replaced wrong blocks, so that workers drop what they have cached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1875,6 +1876,13 @@ func (x *Site) GetAcceptOneCopy() bool {
 		return x.AcceptOneCopy
 	}
 	return false
+}
+
+func (x *Site) GetMended() uint64 {
+	if x != nil {
+		return x.Mended
+	}
+	return 0
 }
 
 // Move is a site's word to the catalog nodes that it has left.
@@ -2017,7 +2025,8 @@ type Member struct {
 	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`           // of a store's disk
 	Machine       string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"` // a store's node.machine; empty for the host of its address
 	Rack          string `protobuf:"bytes,6,opt,name=rack,proto3" json:"rack,omitempty"`
-	Boot          string `protobuf:"bytes,15,opt,name=boot,proto3" json:"boot,omitempty"` // the id of a store's running kernel
+	Boot          string `protobuf:"bytes,15,opt,name=boot,proto3" json:"boot,omitempty"`       // the id of a store's running kernel
+	Mended        uint64 `protobuf:"fixed64,80,opt,name=mended,proto3" json:"mended,omitempty"` // unless zero, a new value for each time that the store has replaced wrong blocks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,6 +2108,13 @@ func (x *Member) GetBoot() string {
 		return x.Boot
 	}
 	return ""
+}
+
+func (x *Member) GetMended() uint64 {
+	if x != nil {
+		return x.Mended
+	}
+	return 0
 }
 
 type RetireRequest struct {
@@ -2875,7 +2891,7 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\"I\n" +
 	"\x04News\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
-	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v3.ProblemR\awaiting\"\xdf\x03\n" +
+	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v3.ProblemR\awaiting\"\xf7\x03\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v3.MemberR\bcatalogs\x12,\n" +
@@ -2890,7 +2906,8 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\aretired\x18* \x03(\tR\aretired\x12$\n" +
 	"\x04move\x18+ \x01(\v2\x10.farsnap.v3.MoveR\x04move\x12&\n" +
-	"\x0faccept_one_copy\x182 \x01(\bR\racceptOneCopy\"B\n" +
+	"\x0faccept_one_copy\x182 \x01(\bR\racceptOneCopy\x12\x16\n" +
+	"\x06mended\x18P \x01(\x06R\x06mended\"B\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\fR\x04site\x12&\n" +
 	"\x02to\x18\x02 \x01(\v2\x16.farsnap.v3.CatalogSetR\x02to\"\xa4\x01\n" +
@@ -2900,7 +2917,7 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
 	"\x04left\x18\x03 \x03(\tR\x04left\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\tR\aretired\x124\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v3.CatalogSetR\tsuccessor\"\xa4\x01\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v3.CatalogSetR\tsuccessor\"\xbc\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
@@ -2908,7 +2925,8 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04boot\x18\x0f \x01(\tR\x04boot\"7\n" +
+	"\x04boot\x18\x0f \x01(\tR\x04boot\x12\x16\n" +
+	"\x06mended\x18P \x01(\x06R\x06mended\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\"x\n" +

@@ -821,6 +821,7 @@ type StoreHeartbeat struct {
 	Address       string   `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                 // the caller's, if it is calling the store that is listed under its own name
 	Groups        bool     `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                 // the caller places blocks by groups
 	Regrouped     bool     `protobuf:"varint,46,opt,name=regrouped,proto3" json:"regrouped,omitempty"`           // it has handed on all that it had from before that
+	Failing       bool     `protobuf:"varint,80,opt,name=failing,proto3" json:"failing,omitempty"`               // one of its disks gives errors
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +929,13 @@ func (x *StoreHeartbeat) GetGroups() bool {
 func (x *StoreHeartbeat) GetRegrouped() bool {
 	if x != nil {
 		return x.Regrouped
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetFailing() bool {
+	if x != nil {
+		return x.Failing
 	}
 	return false
 }
@@ -1443,7 +1451,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x04jobs\x18P \x03(\aR\x04jobs\x12\x16\n" +
 	"\x06shared\x18Q \x03(\bR\x06shared\x12\x1c\n" +
 	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x14\n" +
-	"\x05fresh\x18S \x01(\bR\x05fresh\"\xa4\x02\n" +
+	"\x05fresh\x18S \x01(\bR\x05fresh\"\xbe\x02\n" +
 	"\x0eStoreHeartbeat\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1456,7 +1464,8 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\bwhole_at\x18\a \x01(\x03R\awholeAt\x12\x18\n" +
 	"\aaddress\x18\b \x01(\tR\aaddress\x12\x16\n" +
 	"\x06groups\x18- \x01(\bR\x06groups\x12\x1c\n" +
-	"\tregrouped\x18. \x01(\bR\tregrouped\"/\n" +
+	"\tregrouped\x18. \x01(\bR\tregrouped\x12\x18\n" +
+	"\afailing\x18P \x01(\bR\afailing\"/\n" +
 	"\x11StoreAuditRequest\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\bR\bcontents\"\x8a\x02\n" +
 	"\n" +

@@ -48,6 +48,7 @@ type bay struct {
 	changes *atomic.Int64
 
 	recoveries atomic.Int64 // see Stats
+	ruleRoom   atomic.Int64 // when it was last in use
 
 	mu     sync.Mutex // for changes of state
 	state  atomic.Pointer[standing]
@@ -69,6 +70,7 @@ func newBay(dir string, opts Options, m *mounts, changes *atomic.Int64) *bay {
 	b := &bay{dir: dir, seed: xxh3.HashString(dir), opts: opts, mounts: m, changes: changes, closed: make(chan error, 1)}
 	b.state.Store(&standing{why: errUnopened, over: make(chan struct{})})
 	b.files.Store(newBayFS(opts.FS))
+	b.ruleRoom.Store(ruleRoom(opts.Capacity, 0))
 	return b
 }
 
@@ -179,7 +181,7 @@ func (b *bay) tend(ctx context.Context) {
 			continue
 		}
 		b.change(func(st *standing) { st.disk, st.calls, st.fit, st.why = d, calls, forWrites, nil })
-		err = awaitFailure(ctx, d)
+		err = b.awaitFailure(ctx, d)
 		b.change(func(st *standing) {
 			st.earlier.add(d.Stats().counts())
 			st.disk, st.fit, st.why = nil, unfit, err
@@ -212,10 +214,11 @@ func (b *bay) open(files *bayFS) (*Disk, error) {
 	return d, err
 }
 
-func awaitFailure(ctx context.Context, d *Disk) error {
+func (b *bay) awaitFailure(ctx context.Context, d *Disk) error {
+	copied := b.mounts.copyTo(d.dir, nil)
 	for failures := 0; monitor.Sleep(ctx, checkInterval); {
 		if err := d.check(); err == nil || transient(err) {
-			failures = 0
+			failures, copied = 0, b.mounts.copyTo(d.dir, copied)
 		} else if failures++; failures == failedChecks || errors.Is(err, errReplaced) {
 			return err
 		}

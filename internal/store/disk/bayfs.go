@@ -66,7 +66,21 @@ func (f *bayFS) Lock(name string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); errors.Is(err, unix.EAGAIN) {
+	return lock(file, unix.F_WRLCK)
+}
+
+// lockForReading keeps writers out, should the file system take them again.
+func lockForReading(files vfs.FS, name string) (io.Closer, error) {
+	file, err := files.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return lock(file, unix.F_RDLCK)
+}
+
+func lock(file vfs.File, kind int16) (io.Closer, error) {
+	err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind})
+	if errors.Is(err, unix.EAGAIN) {
 		err = errInUse
 	}
 	if err != nil {

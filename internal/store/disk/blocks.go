@@ -3,6 +3,8 @@ package disk
 import (
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"farsnap/internal/model/block"
 )
 
@@ -32,23 +34,23 @@ func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) { return d.GetInto(nil,
 
 // GetInto is Get, with the frame in buf if that has room.
 func (d *Disk) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
-	frame, use, _ := d.get(buf, id)
+	frame, use, _ := d.get(vfs.File.ReadAt, buf, id)
 	return frame, use, frame != nil
 }
 
-// Check is Get for an audit. Without a frame, bad tells one that is damaged or unreadable from one that was evicted.
+// Check is Get for an audit, from the device itself. Without a frame, bad tells one that is damaged or unreadable from one that was evicted.
 func (d *Disk) Check(id block.ID) (_ block.Frame, bad bool) {
-	frame, _, bad := d.get(nil, id)
+	frame, _, bad := d.get(readDevice, nil, id)
 	return frame, bad
 }
 
-func (d *Disk) get(buf []byte, id block.ID) (_ block.Frame, _ Use, bad bool) {
+func (d *Disk) get(by reader, buf []byte, id block.ID) (_ block.Frame, _ Use, bad bool) {
 	for {
 		at, seg, ok := d.locate(id)
 		if !ok {
 			return nil, Use{}, bad
 		}
-		frame, err := d.read(buf, seg, id, at)
+		frame, err := d.readBy(by, buf, seg, id, at)
 		if err == nil {
 			return frame, at.use, false
 		}

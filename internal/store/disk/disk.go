@@ -21,6 +21,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,8 +66,10 @@ type Options struct {
 	// Scrub is how often every frame is checked. Zero is never.
 	Scrub time.Duration
 
-	promptRows int          // unless zero, in place of the constant
-	lent       func() int64 // unless nil, what the store's other disks leave of their parts
+	promptRows int                                   // unless zero, in place of the constant
+	lent       func() int64                          // unless nil, what the store's other disks leave of their parts
+	owed       func() int64                          // unless nil, what of its own part they need for evacuated data
+	rehome     func(from *Disk, ids []block.ID) bool // unless nil, Set.rehome
 }
 
 func (o Options) forgetAll() {
@@ -103,6 +106,10 @@ type Disk struct {
 	carry          [pools]*writer
 	spareProtected bool // the evictor's own
 
+	marksUntilReview atomic.Int64 // in bytes; none at first, since the last run's aren't known
+	reviewDue        chan struct{}
+	excess           atomic.Int64 // what evacuated data makes it take beyond its capacity
+
 	tidyingPauses   atomic.Int32
 	damaged, doubts atomic.Int64
 	shed            atomic.Int64
@@ -121,7 +128,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	if opts.Capacity < MinCapacity {
 		return nil, fmt.Errorf("node.store.capacity is %d bytes; set it to 8 MiB or more", opts.Capacity)
 	}
-	d := &Disk{dir: dir, opts: opts}
+	d := &Disk{dir: dir, opts: opts, reviewDue: make(chan struct{}, 1)}
 	d.reads.init()
 	d.claims.init()
 	if err := d.claimDir(); err != nil {
@@ -135,6 +142,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.startWriters()
 	d.running.Go(d.maintain)
+	d.running.Go(d.reviewMarks)
 	d.running.Go(d.saveIndex)
 	d.running.Go(d.watchReads)
 	d.running.Go(d.retryReads)
@@ -168,7 +176,10 @@ func (d *Disk) claimDir() (err error) {
 	if err := CheckFormat(fs, d.dir); err != nil {
 		return err
 	}
-	if d.lock, err = fs.Lock(d.path(lockFile)); err != nil {
+	if d.lock, err = fs.Lock(d.path(lockFile)); errors.Is(err, syscall.EROFS) { // It can still serve what it has.
+		d.lock, err = lockForReading(fs, d.path(lockFile))
+	}
+	if err != nil {
 		return fmt.Errorf("lock %s: %w; give each node a directory of its own", d.dir, err)
 	}
 	if _, err := fs.Stat(d.path(formatFile)); err != nil {

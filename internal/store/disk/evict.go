@@ -49,9 +49,10 @@ func (d *Disk) evictNext() {
 
 // resident is a block that a segment still holds.
 type resident struct {
-	id block.ID
-	at location
-	to pool // where it goes; pools means nowhere
+	id   block.ID
+	at   location
+	to   pool // where it goes; pools means nowhere
+	shed bool // it goes though a rule covers it
 }
 
 // empty moves out of a segment what is to stay, and deletes it. If nearly all is
@@ -91,6 +92,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 			return nil
 		}
 	}
+	d.shedOrRehome(residents)
 	if err := d.move(residents, pressed); err != nil {
 		return err
 	}
@@ -136,8 +138,7 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 		case isKept:
 			to = kept
 		case covered[residents[i].id] && shedding:
-			to = pools
-			d.shed.Add(int64(at.length))
+			to, residents[i].shed = pools, true
 		case covered[residents[i].id]:
 			to = marked
 		case at.use.Shared:
@@ -158,17 +159,20 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 // unshare has blocks earn their next lap afresh.
 func (d *Disk) unshare(residents []resident) {
 	for _, r := range residents {
-		if !r.at.use.Shared {
-			continue
+		if r.at.use.Shared {
+			d.changeUse(r.id, func(use *Use) { use.Shared = false })
 		}
-		d.edit(func(x *index) {
-			if at, ok := x.location(r.id); ok {
-				at.use.Shared = false
-				x.set(blockKey(r.id), at.encode())
-			}
-		})
-		d.opts.Displaced(r.id)
 	}
+}
+
+func (d *Disk) changeUse(id block.ID, change func(*Use)) {
+	d.edit(func(x *index) {
+		if at, ok := x.location(id); ok {
+			change(&at.use)
+			x.set(blockKey(id), at.encode())
+		}
+	})
+	d.opts.Displaced(id)
 }
 
 func (d *Disk) move(residents []resident, pressed bool) (stays error) {
@@ -183,6 +187,8 @@ func (d *Disk) move(residents []resident, pressed bool) (stays error) {
 			}
 		} else if _, listed := d.Has(r.id); listed && (r.to == kept || !pressed) {
 			stays = errUnreadable
+		} else if listed && r.to == marked {
+			d.shed.Add(int64(r.at.length))
 		}
 	}
 	for to := range movers {
@@ -231,8 +237,8 @@ func (m *mover) flush(w *writer) error {
 	}
 	for _, wr := range m.batch {
 		id := wr.frame.ID()
-		if at, _, ok := w.d.locate(id); ok && err != nil {
-			w.d.dropAt(id, at)
+		if at, _, ok := w.d.locate(id); ok && err != nil && w.d.dropAt(id, at) && w.pool == marked {
+			w.d.shed.Add(int64(at.length))
 		}
 		w.d.opts.Displaced(id)
 	}

@@ -141,11 +141,16 @@ func (x *index) current(s sighting) location {
 	return s.at
 }
 
-// loadGroups reads the digests and extents. For an index of format 3, it makes them.
+// loadGroups reads the digests and extents. For an index of format 3, or one with other groups, it makes them.
 func (x *index) loadGroups() {
-	made := false
-	x.get([]byte{groupedKey}, func([]byte) { made = true })
-	if made {
+	made, checked := false, false
+	x.get([]byte{groupedKey}, func(v []byte) { made, checked = true, string(v) == place.Grouping })
+	if !checked {
+		defer x.set([]byte{groupedKey}, []byte(place.Grouping))
+	}
+	if x.misgrouped = made && !checked && x.hasOtherGroups(); x.misgrouped {
+		x.delete([]byte{groupedKey})
+	} else if made {
 		x.scanCounted(digestPrefix, 2, func(key []byte, count uint32, sum uint64) {
 			x.setDigest(place.Group(binary.BigEndian.Uint16(key)), Digest{count, sum})
 		})
@@ -162,7 +167,15 @@ func (x *index) loadGroups() {
 	for ; len(page) > 0; page = next() {
 		x.relocate(page)
 	}
-	x.set([]byte{groupedKey}, nil)
+}
+
+func (x *index) hasOtherGroups() (found bool) {
+	_ = x.scan([]byte{memberPrefix}, []byte{memberPrefix + 1}, func(key, _ []byte) bool {
+		id, err := block.ParseID(key[min(len(key), 3):])
+		found = err == nil && place.GroupOf(id) != place.Group(binary.BigEndian.Uint16(key[1:]))
+		return !found
+	})
+	return found
 }
 
 // listings returns a function that gives all blocks, a page at a time, as relocations from nowhere.

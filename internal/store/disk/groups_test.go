@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -155,5 +156,28 @@ func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
 		requireDigests(t, alone(d), ids)
 		assert.Equal(t, 2, present(t, d, ids))
 		require.NoError(t, d.Close())
+	}
+}
+
+func TestOnlyADiskThatWasGroupedAnotherWayIsGroupedAgain(t *testing.T) {
+	t.Parallel()
+	for _, shift := range []place.Group{0, 1} {
+		fs, ids := vfs.NewMem(), scattered(1, 100)
+		d := mustOpen(t, fs, "/s", 1<<30)
+		require.NoError(t, put(d, Bulk, ids))
+		d.edit(func(x *index) {
+			id, g := ids[0], place.GroupOf(ids[0])
+			x.delete(groupKey(digestPrefix, g))
+			x.delete(id.Append(groupKey(memberPrefix, g)))
+			x.set(id.Append(groupKey(memberPrefix, g+shift)), nil)
+			x.write(func(b *pebble.Batch) { setCounted(b, groupKey(digestPrefix, g+shift), 1, Hash(id)) })
+			x.set([]byte{groupedKey}, nil)
+		})
+		require.NoError(t, d.Close())
+		s := alone(mustOpen(t, fs, "/s", 1<<30))
+		assert.False(t, s.Lacks(ids[0]))
+		assert.Equal(t, shift == 0, s.Grouped())
+		requireDigests(t, s, ids)
+		require.NoError(t, s.Close())
 	}
 }

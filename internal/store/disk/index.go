@@ -23,7 +23,7 @@ const (
 	digestPrefix    = 'd' // group -> Digest
 	extentPrefix    = 'e' // salt -> extent
 	memberPrefix    = 'g' // group, ID -> nothing
-	groupedKey      = 'v' // present once the last three are made
+	groupedKey      = 'v' // -> place.Grouping; present once the last three are made
 	keptBytesKey    = 't' // -> the size of all labelled frames
 	oldKeptBytesKey = 'k' // present until the totals of an earlier release have been made again
 	tallyPrefix     = 'j' // salt -> tallyRows
@@ -103,6 +103,8 @@ type index struct {
 	changed atomic.Bool // since the last save began
 	digests *digests
 	extents map[uint64]extent // by salt; guarded by Disk.editMu
+
+	misgrouped bool // it was found with the groups of another build
 }
 
 func openIndex(fs vfs.FS, dir string) (*index, error) {

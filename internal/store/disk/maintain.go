@@ -72,6 +72,9 @@ func (d *Disk) survey(refused bool) {
 	if kept := d.claims.bytes.Load(); d.claims.charged() > d.keptLimit() {
 		least = kept + kept/4 + other + max(d.opts.Capacity/4, MinCapacity/2)
 	}
+	if d.excess.Store(max(least-d.opts.Capacity, 0)); d.opts.owed != nil {
+		d.space.owed.Store(min(d.opts.owed(), d.opts.Capacity/4*3, d.opts.Capacity-MinCapacity))
+	}
 	// A disk whose part has shrunk, since others were added, keeps what it had and the usual slack until those fill.
 	if found := d.space.found; d.borrows() {
 		least = max(least, min(found+other+found/16+3*d.space.segmentSize, d.opts.Capacity+d.opts.lent()))

@@ -5,14 +5,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 )
 
 // markedJob is the Use.Job of a marked block. Those of real jobs are odd.
 //
 // A mark says only that a rule has once covered the block. Eviction asks whether one still
-// does, so nobody has to take marks off, and one that is lost costs only time.
+// does, and one that is lost costs only time.
 const markedJob = 1<<32 - 2
+
+// The marks are reviewed whenever one part in reviewPart of the disk has got new ones. That is well within unevenPercent.
+const reviewPart = 32
 
 // Mark has eviction ask Options.Covered about the blocks. It returns those that it has found.
 func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
@@ -28,6 +32,7 @@ func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
 					}
 					if found = append(found, some[i]); at.use.Job != markedJob {
 						at.use.Job, changed = markedJob, append(changed, some[i])
+						d.noteMark(int(at.length))
 						_ = b.Set(blockKey(some[i]), at.encode(), nil)
 					}
 				}
@@ -38,6 +43,78 @@ func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
 		d.opts.Displaced(id)
 	}
 	return found
+}
+
+func (d *Disk) noteMark(bytes int) {
+	if d.marksUntilReview.Add(-int64(bytes)) < 0 {
+		monitor.Signal(d.reviewDue)
+	}
+}
+
+// reviewMarks takes off those that no rule needs any more, as fast as new ones come. While the leader
+// can't say, every mark counts as covered, and old ones would crowd out the others.
+func (d *Disk) reviewMarks() {
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.reviewDue:
+		}
+		d.marksUntilReview.Store(d.space.usable() / reviewPart)
+		var page []resident
+		d.eachListing(func(id block.ID, at location) {
+			if at.use.Marked() {
+				page = append(page, resident{id: id, at: at})
+			}
+			if len(page) == pageSize {
+				d.unmarkUncovered(page)
+				page = nil
+			}
+		})
+		d.unmarkUncovered(page)
+	}
+}
+
+func (d *Disk) unmarkUncovered(all []resident) {
+	d.keepMu.Lock() // So no Mark comes between the question and the change.
+	defer d.keepMu.Unlock()
+	covered := d.covered(all)
+	for _, r := range all {
+		if !covered[r.id] {
+			d.changeUse(r.id, func(use *Use) { use.Job = 0 })
+		}
+	}
+}
+
+// shedOrRehome counts the covered blocks that are about to go, unless another disk takes them.
+func (d *Disk) shedOrRehome(all []resident) {
+	all = slices.DeleteFunc(slices.Clone(all), func(r resident) bool { return !r.shed })
+	if len(all) > 0 && (d.opts.rehome == nil || !d.opts.rehome(d, idsOf(all))) {
+		for _, r := range all {
+			d.shed.Add(int64(r.at.length))
+		}
+	}
+}
+
+// rehome gives the disks one budget for marks: it copies those that overflow one to that with the most room for them.
+// An evictor that waits here has no such room, so no two wait for each other.
+func (s *Set) rehome(from *Disk, ids []block.ID) bool {
+	var to *bay
+	most := 2 * from.space.segmentSize
+	for _, b := range s.bays {
+		if d := b.disk(forWrites); d != nil && d != from && d.WriteFailure() == nil {
+			if room := d.space.markedRoom(d.claims.bytes.Load()); room > most {
+				to, most = b, room
+			}
+		}
+	}
+	return to != nil && s.copyToBay(to, ids) == nil
+}
+
+func (s *space) markedRoom(labelled int64) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return markedLimit(s.ceiling, labelled) - s.pooled[marked]
 }
 
 // Mark is Disk.Mark, but returns the blocks that no disk has.

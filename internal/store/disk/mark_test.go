@@ -1,11 +1,15 @@
 package disk
 
 import (
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -110,4 +114,70 @@ func TestEvacuationWinsTheBudget(t *testing.T) {
 	assert.Greater(t, present(t, r.Disk, cold)*ruledSize, ruledCapacity/10)
 	assert.Positive(t, r.Stats().Shed)
 	assert.Less(t, r.Stats().RuleRoom, before*2/3)
+}
+
+func TestOldMarksCrowdOutNoneWhileTheLeaderIsSilent(t *testing.T) {
+	r := openRuled(t)
+	stay := r.add(5, r.keep)
+	var outdated, last []block.ID
+	for range 3 {
+		for _, id := range last {
+			r.rules.Delete(id)
+		}
+		outdated, last = append(outdated, last...), r.add(25, r.keep)
+	}
+	eventually(t, "the old marks to go", func() bool {
+		return !slices.ContainsFunc(outdated, func(id block.ID) bool { use, _ := r.Has(id); return use.Marked() })
+	})
+	for _, id := range outdated {
+		r.rules.Store(id, true) // as in doubt
+	}
+	r.scan()
+	assert.Equal(t, len(stay)+len(last), present(t, r.Disk, slices.Concat(stay, last)))
+}
+
+func coverAll(ids []block.ID) []block.ID { return ids }
+
+func TestMarkedBlocksThatAFullFileSystemCostsCountAsShed(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 1, MinCapacity)
+	s.opts.Covered = coverAll
+	s.reopen()
+	ids, d := s.fill(scattered(20, 1000)), s.bays[0].disk(forWrites)
+	require.Empty(t, s.Mark(ids[:1]))
+	s.inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, segmentSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	_, seg, _ := d.locate(ids[0])
+	require.NoError(t, d.empty(seg, true))
+	assert.Positive(t, s.Stats().Shed)
+}
+
+func TestDisksShareOneBudgetForMarks(t *testing.T) {
+	t.Parallel()
+	const each, size = 16 << 20, 128 << 10
+	s := newShelf(t, 2, each)
+	scan := func(disks int) {
+		for range disks * each / size / 8 {
+			s.fill(scattered(8, size))
+		}
+	}
+	scan(2)
+	s.dirs, s.opts.Capacity, s.opts.Covered = append(s.dirs, filepath.Join(s.node, "added")), 3*each, coverAll
+	s.reopen()
+	ids := scattered(each*3/4/size, size)
+	for some := range slices.Chunk(ids, 4) {
+		require.Empty(t, s.Mark(s.fill(some)))
+	}
+	scan(8)
+	assert.Empty(t, s.unreadable(ids))
+	assert.Zero(t, s.Stats().Shed)
+
+	room := s.Stats().RuleRoom
+	s.inject(func(errorfs.Op) error { return syscall.EIO })
+	eventually(t, "the disk to fail", func() bool { return s.Parts()[0].Out != nil })
+	assert.Equal(t, room, s.Stats().RuleRoom, "an absent disk unfits no rule")
 }

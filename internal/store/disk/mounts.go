@@ -27,19 +27,51 @@ const (
 // mounts remembers where the file system of each of the dirs was mounted. A disk that isn't mounted
 // leaves an empty directory, like a new one, and its share would fill the file system below.
 type mounts struct {
-	path  string
-	mu    sync.Mutex
-	byDir map[string]string
+	nodeDir string
+	mu      sync.Mutex
+	byDir   map[string]string
 }
 
 // loadMounts changes nothing. A damaged file counts as absent.
 func loadMounts(nodeDir string) (*mounts, error) {
-	m := &mounts{path: filepath.Join(nodeDir, mountsFile), byDir: map[string]string{}}
-	err := durable.Load(m.path, mountsFormat, &m.byDir)
+	m := &mounts{nodeDir: nodeDir, byDir: map[string]string{}}
+	err := durable.Load(filepath.Join(nodeDir, mountsFile), mountsFormat, &m.byDir)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
 		err = nil
 	}
 	return m, err
+}
+
+// copyTo keeps a copy on one of the disks, since that of node.dir may be the one that isn't mounted.
+// It takes and returns what that disk is known to have.
+func (m *mounts) copyTo(storeDir string, had map[string]string) (has map[string]string) {
+	if !m.mu.TryLock() { // node.dir may hang.
+		return had
+	}
+	has = maps.Clone(m.byDir)
+	if m.mu.Unlock(); maps.Equal(has, had) || durable.Save(filepath.Join(storeDir, mountsFile), mountsFormat, has) != nil {
+		return had
+	}
+	return has
+}
+
+// adoptCopies stands in for a record that node.dir lacks. It leaves out the disks that hang.
+func (m *mounts) adoptCopies(dirs []string) {
+	copies, late := make(chan *mounts, len(dirs)), time.After(stallLimit)
+	for _, dir := range dirs {
+		go func() {
+			found, _ := loadMounts(filepath.Join(dir, Subdir)) // Opening the disk reports its faults.
+			copies <- found
+		}()
+	}
+	for range dirs {
+		select {
+		case found := <-copies:
+			maps.Copy(m.byDir, found.byDir)
+		case <-late:
+			return
+		}
+	}
 }
 
 func (m *mounts) note(dir string) {
@@ -54,20 +86,37 @@ func (m *mounts) note(dir string) {
 }
 
 func (m *mounts) saveLocked() {
-	if err := durable.Save(m.path, mountsFormat, m.byDir); err != nil {
+	if err := durable.Save(filepath.Join(m.nodeDir, mountsFile), mountsFormat, m.byDir); err != nil {
 		slog.Warn("can't record where a disk is mounted; check node.dir", "error", err)
 	}
 }
 
 // check fails if a store shouldn't be begun in dir.
 func (m *mounts) check(dir string) error {
-	now := mountPoint(dir)
+	now, mistyped := mountPoint(dir), m.seemsMistyped(dir)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if was, known := m.byDir[dir]; known && was != now && !strings.HasPrefix(now, strings.TrimSuffix(was, "/")+"/") {
+	if was, known := m.byDir[dir]; !known && mistyped {
+		return errors.New("there is no such directory (list each by its whole name, and mount its disk or make it)")
+	} else if known && was != now && !strings.HasPrefix(now, strings.TrimSuffix(was, "/")+"/") {
 		return fmt.Errorf("nothing is mounted at %s (to use the file system below instead, make the directory %s)", was, filepath.Join(dir, Subdir))
 	}
 	return nil
+}
+
+// seemsMistyped reports whether dir is missing, and is neither in node.dir nor at the top of a mounted disk.
+func (m *mounts) seemsMistyped(dir string) bool {
+	if inside, err := filepath.Rel(m.nodeDir, dir); err == nil && filepath.IsLocal(inside) {
+		return false
+	}
+	existing := dir
+	for ; existing != filepath.Dir(existing); existing = filepath.Dir(existing) {
+		if _, err := os.Stat(existing); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	top, _ := filepath.EvalSymlinks(existing)
+	return existing != dir && (top == "/" || top != mountPoint(existing) || strings.ContainsAny(dir[len(existing):], "*?[{,"))
 }
 
 // mountPoint returns the top of the file system that has dir, or would have it.
@@ -150,6 +199,15 @@ func adoptDirs(nodeDir string, dirs []string) (*mounts, error) {
 	m, err := loadMounts(nodeDir)
 	if err := cmp.Or(err, CheckNoneLeftOut(nodeDir, dirs)); err != nil {
 		return nil, err
+	}
+	if len(m.byDir) == 0 {
+		m.adoptCopies(dirs)
+		// All of the node's state would go to the file system below.
+		if _, absent := os.Stat(filepath.Join(nodeDir, Subdir)); absent != nil {
+			if err := m.check(nodeDir); err != nil {
+				return nil, fmt.Errorf("node.dir: %w", err)
+			}
+		}
 	}
 	before := len(m.byDir)
 	if maps.DeleteFunc(m.byDir, func(dir, _ string) bool { return !slices.Contains(dirs, dir) }); len(m.byDir) < before {

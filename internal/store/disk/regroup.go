@@ -15,7 +15,9 @@ const groupedFile = "grouped"
 
 // markUngrouped comes before the first write.
 func (d *Disk) markUngrouped() {
-	if _, err := d.opts.FS.Stat(d.path(groupedFile)); err == nil {
+	if d.index.misgrouped {
+		_ = d.opts.FS.Remove(d.path(groupedFile)) // Or a restart ends the move, and searches find the rest.
+	} else if _, err := d.opts.FS.Stat(d.path(groupedFile)); err == nil {
 		return
 	}
 	d.space.regrouping.Store(true)

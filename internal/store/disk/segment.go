@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/model/block"
@@ -92,6 +93,12 @@ func (s *segment) locationOf(r row, use Use) location {
 }
 
 func (d *Disk) read(buf []byte, seg *segment, id block.ID, at location) (block.Frame, error) {
+	return d.readBy(vfs.File.ReadAt, buf, seg, id, at)
+}
+
+type reader func(f vfs.File, buf []byte, offset int64) (int, error)
+
+func (d *Disk) readBy(readAt reader, buf []byte, seg *segment, id block.ID, at location) (block.Frame, error) {
 	defer d.reads.end(d.reads.begin())
 	f, err := d.opts.FS.Open(d.path(seg.name()))
 	if err != nil {
@@ -100,9 +107,9 @@ func (d *Disk) read(buf []byte, seg *segment, id block.ID, at location) (block.F
 	defer f.Close()
 	length := int(min(at.length, block.MaxFrameSize))
 	buf = slices.Grow(buf[:0], length)[:length]
-	n, err := f.ReadAt(buf, int64(at.offset))
+	n, err := readAt(f, buf, int64(at.offset))
 	if n < len(buf) {
-		n, err = f.ReadAt(buf, int64(at.offset)) // One passing error shouldn't cost the frame.
+		n, err = readAt(f, buf, int64(at.offset)) // One passing error shouldn't cost the frame.
 	}
 	if n < len(buf) {
 		return nil, err

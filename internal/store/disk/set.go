@@ -61,6 +61,7 @@ func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Set{cancel: cancel}
 	for i, dir := range dirs {
+		opts.rehome, opts.owed = s.rehome, s.owedByEach
 		opts.lent = func() int64 { return s.unusedBeside(i) }
 		s.bays = append(s.bays, newBay(dir, opts, mounts, &s.changes))
 	}
@@ -101,6 +102,19 @@ func (s *Set) unusedBeside(one int) (bytes int64) {
 	return bytes
 }
 
+// owedByEach divides what some disks take beyond their parts among the others.
+func (s *Set) owedByEach() int64 {
+	var sum, others int64
+	for _, b := range s.bays {
+		if d := b.state.Load().disk; d != nil && d.excess.Load() > 0 {
+			sum += d.excess.Load()
+		} else {
+			others++
+		}
+	}
+	return sum / max(others, 1)
+}
+
 // Close doesn't wait for a disk that hangs.
 func (s *Set) Close() (err error) {
 	if s.alone {
@@ -133,6 +147,9 @@ func (s *Set) Parts() []Part {
 		}
 		if p.Failure = cmp.Or(p.Failure, st.why); st.fit == unfit && !s.alone {
 			p.Stats, p.Out = p.counts(), st.why
+			p.RuleRoom = b.ruleRoom.Load() // Or each absence would take all protection from the newest rules.
+		} else {
+			b.ruleRoom.Store(p.RuleRoom)
 		}
 		p.add(st.earlier)
 		p.Recoveries = b.recoveries.Load()

@@ -238,7 +238,8 @@ func TestADiskThatIsNotMountedIsNotTakenForANewOne(t *testing.T) {
 	node := t.TempDir()
 	require.NoError(t, os.CopyFS(node, os.DirFS("testdata/disks-1")))
 	require.ErrorContains(t, CheckDir(node, "/no-such-mount/farsnap"), "nothing is mounted at /no-such-mount ")
-	require.NoError(t, CheckDir(node, "/no-such-mount/new"))
+	require.NoError(t, CheckDir(node, t.TempDir()))
+	require.ErrorContains(t, CheckDir(node, "/no-such-mount/new"), "no such directory")
 
 	require.NoError(t, durable.Save(filepath.Join(node, mountsFile), mountsFormat+1, "from a later release"))
 	frozen.RequireRefused(t, node, func() error { _, err := OpenSet(node, []string{node}, Options{}); return err })
@@ -292,4 +293,68 @@ func TestADiskKeepsMoreThanItsPartWhileTheOthersLeaveRoom(t *testing.T) {
 		s.fill(scattered(1, block.Size))
 	}
 	eventually(t, "the store to keep to its capacity", func() bool { return s.Stats().Used <= s.opts.Capacity })
+}
+
+func TestOtherDisksMakeUpForOneThatEvacuatedDataOverfills(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 1, 8*MinCapacity)
+	mustLabel(t, s.bays[0].disk(forWrites), "pin", s.fill(scattered(80, block.Size)))
+	for i := range 3 {
+		s.dirs = append(s.dirs, filepath.Join(s.node, fmt.Sprint("added-", i)))
+	}
+	s.reopen()
+	for range 40 {
+		s.fill(scattered(8, block.Size))
+	}
+	eventually(t, "the store to keep to its capacity", func() bool { return s.Stats().Used <= s.opts.Capacity })
+}
+
+func TestAReadOnlyDiskServesAfterARestart(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 2, MinCapacity)
+	ids := s.fill(scattered(40, 1000))
+	require.NoError(t, s.Close())
+	s.Set = nil
+	s.inject(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpMkdirAll && op.Kind != errorfs.OpFileClose {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	s.opts.FS = readOnlyLocks{s.opts.FS}
+	s.reopen()
+	assert.Empty(t, s.unreadable(append(ids, s.fill(scattered(40, 1000))...)))
+}
+
+// readOnlyLocks makes up for errorfs, which takes OpenReadWrite for a read.
+type readOnlyLocks struct{ vfs.FS }
+
+func (f readOnlyLocks) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	if strings.Contains(name, "disk-0") {
+		return nil, syscall.EROFS
+	}
+	return f.FS.OpenReadWrite(name, category, opts...)
+}
+
+func TestNoStoreIsBegunInAMistypedDir(t *testing.T) {
+	node, mnt := t.TempDir(), t.TempDir()
+	assert.NoError(t, CheckDir(node, mnt))
+	assert.NoError(t, CheckDir(node, filepath.Join(node, "d1")))
+	assert.NoError(t, CheckDir(node, "/dev/shm/farsnap-d1"), "at the top of a file system")
+	for _, dir := range []string{filepath.Join(mnt, "dl"), "/dev/shm/farsnap-d*", "/farsnap-mnt/d1"} {
+		assert.ErrorContains(t, CheckDir(node, dir), "no such directory", dir)
+	}
+}
+
+func TestTheDisksRememberWhereNodeDirWasMounted(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 2, MinCapacity)
+	s.dirs = []string{t.TempDir(), t.TempDir()}
+	s.node = s.dirs[0]
+	require.NoError(t, durable.Save(filepath.Join(s.node, mountsFile), mountsFormat, map[string]string{s.node: s.node}))
+	s.reopen()
+	require.NoError(t, os.Remove(filepath.Join(s.node, mountsFile)))
+	_, err := OpenSet(s.node, s.dirs, s.opts)
+	assert.ErrorContains(t, err, "nothing is mounted")
+	assert.NoDirExists(t, filepath.Join(s.node, Subdir))
 }

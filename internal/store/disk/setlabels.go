@@ -78,18 +78,23 @@ func (s *Set) labelElsewhere(from *bay, claim Claim, ids []block.ID, terms Terms
 	if to == nil {
 		return nil, refusal
 	}
-	for rest := ids; len(rest) > 0; {
-		var some []block.ID
-		some, rest = block.Cut(rest, maxBatchBytes)
-		if _, err := ask(to, forWrites, func(d *Disk) (any, error) { return nil, s.copyTo(d, some) }); err != nil {
-			return nil, err
-		}
+	if err := s.copyToBay(to, ids); err != nil {
+		return nil, err
 	}
 	missing, err = to.label(claim, ids, terms)
 	if err == nil {
 		s.Remove(without(slices.Clone(ids), missing))
 	}
 	return missing, err
+}
+
+func (s *Set) copyToBay(to *bay, ids []block.ID) (err error) {
+	for len(ids) > 0 && err == nil {
+		var some []block.ID
+		some, ids = block.Cut(ids, maxBatchBytes)
+		_, err = ask(to, forWrites, func(d *Disk) (any, error) { return nil, s.copyTo(d, some) })
+	}
+	return err
 }
 
 func (s *Set) copyTo(d *Disk, ids []block.ID) (err error) {

@@ -16,6 +16,7 @@ type space struct {
 	found       int64         // the segments' bytes at Open
 	wake        chan struct{} // tells the evictor to look
 	queued      atomic.Int64  // bytes that Put has taken, and has yet to answer for
+	owed        atomic.Int64  // of the capacity, to the store's other disks
 	someUnread  atomic.Bool
 	regrouping  atomic.Bool // see Set.Grouped
 
@@ -310,7 +311,7 @@ func (s *space) survey(other, free, least int64) {
 	s.forgetIdleLocked()
 	s.loops.forgetEnded()
 	s.other = other
-	most := max(s.capacity, least)
+	most := max(s.capacity-s.owed.Load(), least)
 	room := s.usedLocked() + min(free, most*2)
 	s.ceiling = min(most, room-min(s.capacity/16, room/16, 1<<30))
 	s.freed.Broadcast()

@@ -62,6 +62,9 @@ type write struct {
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
 	// Of the frames without a job, only second copies may pass. The others must last until they are labelled.
 	passing := (job != 0 || p == Spare) && d.space.loops.note(job, frame.ID(), len(frame)) && !d.space.roomy()
+	if job == markedJob {
+		d.noteMark(len(frame))
+	}
 	d.space.queued.Add(int64(len(frame)))
 	d.queue(write{frame: frame, use: Use{Job: job}, done: func(err error) {
 		d.space.queued.Add(-int64(len(frame)))

@@ -30,6 +30,8 @@ type Service struct {
 	pb.UnimplementedWitnessServer
 	// Catalogs returns the addresses of the catalog nodes that the store follows. It is set before the server is in use.
 	Catalogs func() []string
+	// Changed is called after each change of the copy, and mustn't wait. It is set likewise.
+	Changed func()
 
 	dir, name string
 
@@ -46,7 +48,7 @@ func Open(dir, name string) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{Catalogs: func() []string { return nil }, dir: dir, name: name, stored: stored, all: all}, nil
+	return &Service{Catalogs: func() []string { return nil }, Changed: func() {}, dir: dir, name: name, stored: stored, all: all}, nil
 }
 
 // Register adds the service to a server.
@@ -118,6 +120,7 @@ func (s *Service) Write(stream grpc.ClientStreamingServer[pb.WitnessPart, pb.Emp
 	if err := s.change(first.Replaces, first.Header, changed); err != nil {
 		return err
 	}
+	s.Changed()
 	return stream.SendAndClose(&pb.Empty{})
 }
 

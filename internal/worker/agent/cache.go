@@ -25,7 +25,8 @@ const poolAfter = 30 * time.Second
 // openCache gives the views their cache on disk, if the config has one.
 func (a *agent) openCache(cfg *config.Agent) {
 	id := a.site.Identity()
-	a.cache = disk.Open(disk.Options{Dirs: cfg.Disk.Dirs, Capacity: int64(cfg.Disk.Capacity), Deployment: id.Deployment(), Porter: porter.Command})
+	mended := func() uint64 { return a.site.Latest().GetMended() }
+	a.cache = disk.Open(disk.Options{Dirs: cfg.Disk.Dirs, Capacity: int64(cfg.Disk.Capacity), Deployment: id.Deployment(), Mended: mended, Porter: porter.Command})
 	if a.cache != nil && cfg.PeerListen != "" {
 		a.pool = pool.New(a.cache, a.site.HomeLists(), id)
 	}
