@@ -8,4 +8,6 @@ With the `directory` driver, `free_floor` breaks a job's hold although a snapsho
 
 **Cause.** `MustBreak` in `internal/source/retain/meter.go` waits only after the floor's own breaks, not after a job's end, an evacuation or `holds break`. The driver sets no `Space.Freeing`.
 
-Open.
+**Fix.** The floor waits two minutes after any release. A busy source always has a fresh one, so that ends four minutes after the last break, or after space fell short.
+
+**Test.** `TestTheFloorWaitsForThePruningOfAnyRelease`.

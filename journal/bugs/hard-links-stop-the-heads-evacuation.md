@@ -8,4 +8,6 @@ With `kept_for`, a pin on the head whose files have many hard links is not evacu
 
 **Cause.** `eachFileIfAllFit` in `internal/meta/evacuate/whole.go` counts a file once for each of its names.
 
-Open.
+**Fix.** A file counts and is sent once, among up to a million with several names.
+
+**Test.** `TestAFileWithManyNamesTakesRoomOnce`.

@@ -8,4 +8,6 @@ With `kept_for`, one late snapshot makes the stores keep all of a job's files un
 
 **Cause.** Nothing frees what `MoveWhole` in `internal/meta/evacuate/whole.go` has kept, though the pin has since moved to a hold that has those files unchanged.
 
-Open.
+**Fix.** The pin records its whole move. The next move has a number of its own, and on arrival abandons the earlier, so that the stores free the rest.
+
+**Test.** `TestAWholeMoveIsGivenUpOnceItsPinHasALaterHold`.

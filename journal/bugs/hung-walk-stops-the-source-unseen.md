@@ -11,4 +11,4 @@ In a comparison the file counts as changed. `holds` no longer waits for a walk.
 
 **Test.** `TestAFileThatHangsStopsOnlyItsOwnAdoption`.
 
-**Cost.** A goroutine for each call; that wasn't measured. A file that takes over a minute to recall starts the walk again. Releases still wait for a walk that is making progress.
+**Cost.** A goroutine for each call. Publishing 10,000 directories of ten files took 5.3 s of CPU in place of 4.1 s, before the calls for a directory were cut from eight to five. A file that takes over a minute to recall starts the walk again. Releases still wait for a walk that is making progress.

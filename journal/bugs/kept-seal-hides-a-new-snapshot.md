@@ -8,4 +8,6 @@ A new block snapshot is refused as older if an earlier one had its mount point's
 
 **Cause.** `sealsIn` in `internal/source/driver/directory/publish.go` now keeps the seals of mounts, and `isUnchanged` ignores the top's own ctime, which no rename changes in a mount.
 
-Open.
+**Fix.** A mount's seal has its top's ctime too.
+
+**Test.** `TestAMountWhoseTopHasChangedIsPublishedAnew`.

@@ -8,4 +8,6 @@ If the last adopted ext4 or XFS block snapshot, other than LVM's, is pruned or u
 
 **Cause.** `compare` in `internal/source/driver/directory/changes.go` no longer trusts their times, and has no checksums to compare once the older is out of sight.
 
-Open.
+**Fix.** Such snapshots get checksums, as images do. That also halves the reading. A hold of an earlier release is still known by its digest without them, but its files go cold once if it is pruned before the next adoption.
+
+**Test.** `TestABlockSnapshotsFilesAreKnownAfterItHasGone`.

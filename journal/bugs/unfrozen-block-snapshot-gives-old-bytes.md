@@ -6,9 +6,9 @@ An old file was overwritten and synced with `fdatasync` just before a block snap
 
 **Cause.** An equal ctime was trusted, but without a freeze the data may be on disk before the journal has the times.
 
-**Fix.** On ext4, XFS and F2FS the bytes are compared, unless sysfs shows the device to be LVM's own snapshot, for which it freezes. Nothing in a mounted file system shows whether it was frozen.
+**Fix.** On ext4, XFS and F2FS each snapshot is read into checksums, which are compared, unless sysfs shows the device to be LVM's own snapshot, for which it freezes. Nothing in a mounted file system shows whether it was frozen.
 The LVM test runs on a made-up sysfs. An array's snapshot of a whole thin pool would pass for LVM's.
 
 **Test.** `TestABlockSnapshotMayHaveAWriteWithoutItsTime`.
 
-**Cost.** Each diff of other block snapshots reads all seemingly unchanged files of both. If the older is unmounted, they all count as changed.
+**Cost.** Each adoption of another block snapshot reads all of it.

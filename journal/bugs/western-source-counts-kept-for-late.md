@@ -8,4 +8,6 @@ A source west of UTC that adopts a snapshot some hours after its making reads it
 
 **Cause.** `dateIn` in `internal/source/driver/directory/dates.go` takes the later of the UTC and the local reading unless that is in the future, and ignores a `Z`.
 
-Open.
+**Fix.** A name that says UTC is read so. Another counts from its earliest reading, but no earlier than the snapshot's last write. With western local names and a quiet tree, evacuation starts early by the offset.
+
+**Test.** `TestKeptForBeginsAtTheEarliestTimeThatANameMayMean`.

@@ -40,7 +40,7 @@ func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, route func(hold, h
 				if superseded(tx, pin) {
 					end(tx, pin, false)
 				} else if next, moves := route(pin.Hold, head); moves {
-					pin.NextHold, pin.Move = next, cmp.Or(pin.Move, revision(tx))
+					setRoute(pin, next, revision(tx))
 					tx.Put(pinPrefix+pin.Id, pin)
 					moving = append(moving, pin)
 				}
@@ -54,14 +54,27 @@ func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, route func(hold, h
 	return moving, nil
 }
 
+// setRoute gives a move that follows a whole one a number of its own, so that the rest of that can be freed.
+func setRoute(pin *pb.Pin, next uint64, now int64) {
+	pin.NextHold, pin.Move = next, cmp.Or(pin.Move, now)
+	if next == 0 {
+		pin.WholeMove = pin.Move
+	} else if pin.Move == pin.WholeMove {
+		pin.Move = now
+	}
+}
+
 // EndMove takes what BeginMove returned. If the pins have arrived they get their next
 // hold as their hold, and otherwise they give it up.
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		if arrived {
+		if arrived && pin.NextHold != 0 {
+			if pin.WholeMove != 0 {
+				pin.WholeMove, pin.Abandoned = 0, &pb.Moves{After: pin.Moved, Last: pin.Move - 1}
+			}
 			// A pin that leaves its own snapshot with all of its files has lost none after all.
 			pin.LostFiles = lostFiles || pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber()
-			pin.Hold, pin.Move, pin.Moved = cmp.Or(pin.NextHold, pin.Hold), 0, revision(tx)
+			pin.Hold, pin.Move, pin.Moved = pin.NextHold, 0, revision(tx)
 		}
 	})
 }

@@ -44,10 +44,19 @@ func (e *Evacuator) eachReachable(ctx context.Context, r route, fn func(file) er
 		return err
 	}
 	defer reader.Close()
+	linked := map[tree.Ino]bool{}
+	once := func(a *tree.Attr) error {
+		if linked[a.Ino] {
+			return nil
+		} else if a.Nlink > 1 && len(linked) < maxListed {
+			linked[a.Ino] = true
+		}
+		return fn(file{a.Stub(), a.Holes, a.Blocks * 512})
+	}
 	for _, subtree := range subtrees {
 		top, err := reader.Stat(subtree.Top)
 		if err == nil {
-			err = eachBelow(ctx, reader, top.Attr, fn)
+			err = eachBelow(ctx, reader, top.Attr, once)
 		}
 		if err != nil {
 			return err
@@ -57,9 +66,9 @@ func (e *Evacuator) eachReachable(ctx context.Context, r route, fn func(file) er
 }
 
 // eachBelow gives fn a file, or those under a directory.
-func eachBelow(ctx context.Context, reader *catalog.Reader, top tree.Attr, fn func(file) error) error {
+func eachBelow(ctx context.Context, reader *catalog.Reader, top tree.Attr, fn func(*tree.Attr) error) error {
 	if top.IsRegular() {
-		return fn(file{top.Stub(), top.Holes, top.Blocks * 512})
+		return fn(&top)
 	}
 	for after, more := "", top.IsDir(); more; {
 		var page []tree.Attr

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/catalog"
@@ -38,4 +39,19 @@ func TestAWholeMoveKeepsAllThatAPinReachesOrNothing(t *testing.T) {
 	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
 	top := head.Entries()[slices.IndexFunc(head.Entries(), func(e tree.Entry) bool { return e.Name == "data" })]
 	require.Equal(t, lostByMove(top.Ino, head, head, empty), stores.kept["job"])
+}
+
+func TestAFileWithManyNamesTakesRoomOnce(t *testing.T) {
+	e, stores := newEvacuator(t)
+	head, err := e.Catalog.Fold(t.Context(), tree.Snapshot{Number: 1, UUID: uuid.New()}, catalog.Full, func(emit tree.Emit) error {
+		return emit([]tree.File{
+			{Attr: tree.Attr{FileID: tree.FileID{Ino: tree.Root}, Mode: 0o40755}, Links: []tree.Link{{}}},
+			{Attr: tree.Attr{FileID: tree.FileID{Ino: 7}, Mode: 0o100644, Nlink: 2, Size: 512, Blocks: 1}, Links: []tree.Link{{Parent: tree.Root, Name: "a"}, {Parent: tree.Root, Name: "b"}}},
+		})
+	})
+	require.NoError(t, err)
+	stores.capacity = 512
+	pin := &pb.Pin{Id: "job", Snapshot: pb.FromSnapshot(head), Hold: 1}
+	e.MoveWhole(t.Context(), []*pb.Pin{pin})
+	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
 }

@@ -32,6 +32,8 @@ type Meter struct {
 	coming   int64
 	// When a hold was last broken for the floor.
 	broke time.Time
+	// When the last hold went, and when free space was last seen above the floor.
+	lastRelease, lastAbove time.Time
 
 	trend               []freeSample // one for each MeasureInterval of the trendWindow at most
 	SecondsLeft         int64        // until the file system is full, or -1
@@ -54,7 +56,7 @@ type release struct {
 // LoadMeter returns the one with which the source starts. It changes nothing in dir.
 func LoadMeter(dir string) (Meter, error) {
 	mostFree, err := loadMostFree(dir)
-	return Meter{Last: driver.Space{Held: -1}, Stale: true, accounted: time.Now(), SecondsLeft: -1, MostFree: mostFree}, err
+	return Meter{Last: driver.Space{Held: -1}, Stale: true, accounted: time.Now(), lastAbove: time.Now(), SecondsLeft: -1, MostFree: mostFree}, err
 }
 
 // Releasing comes before holds go that can free that much at most.
@@ -64,7 +66,10 @@ func (st *Meter) Releasing(bytes int64) {
 }
 
 // Released follows, if they have gone.
-func (st *Meter) Released(bytes int64) { st.released = append(st.released, release{time.Now(), bytes}) }
+func (st *Meter) Released(bytes int64) {
+	st.lastRelease = time.Now()
+	st.released = append(st.released, release{st.lastRelease, bytes})
+}
 
 // Probing follows each measurement, and says whether the link is being probed.
 func (st *Meter) Probing(probing bool) {
@@ -113,11 +118,11 @@ func (st *Meter) MustBreak(floor int64) bool {
 	space := st.Last
 	switch {
 	case space.Free >= floor:
-		st.lowSince = time.Time{}
+		st.lowSince, st.lastAbove = time.Time{}, time.Now()
 		return false
 	case space.Held == 0 || st.Stale:
 		return false
-	case !st.Accounts && time.Since(st.broke) < freeingTime:
+	case !st.Accounts && st.awaitsPruning():
 		return false // The space comes back only when the site's tool has pruned, and no rise shows that it has finished.
 	case space.Freeing.IsZero() || time.Since(space.Freeing) > longestFreeing:
 		return true
@@ -128,6 +133,12 @@ func (st *Meter) MustBreak(floor int64) bool {
 	}
 	st.lowSince, st.coming = time.Now(), 0
 	return false
+}
+
+// awaitsPruning gives each release its time, but not for ever, since a busy source always has a fresh one.
+func (st *Meter) awaitsPruning() bool {
+	waited := min(time.Since(st.broke), time.Since(st.lastAbove))
+	return time.Since(st.broke) < freeingTime || time.Since(st.lastRelease) < freeingTime && waited < 2*freeingTime
 }
 
 // Breaking comes before a hold is broken for the floor. The next wait takes in that release.

@@ -52,3 +52,12 @@ func TestTheFloorWaitsForTheSitesToolButNotForABusySnapshot(t *testing.T) {
 	st = Meter{Last: driver.Space{Free: 40, Held: 500, Freeing: time.Now().Add(-2 * longestFreeing)}, lowSince: time.Now()}
 	assert.True(t, st.MustBreak(floor))
 }
+
+func TestTheFloorWaitsForThePruningOfAnyRelease(t *testing.T) {
+	st := Meter{Last: driver.Space{Free: 40, Held: -1}}
+	st.Released(0)
+	assert.False(t, st.MustBreak(10))
+	assert.False(t, st.MustBreak(100))
+	st.lastAbove = st.lastAbove.Add(-2 * freeingTime)
+	assert.True(t, st.MustBreak(100))
+}

@@ -152,7 +152,7 @@ func (d *Driver) compare(ctx context.Context, older, newer side, emit driver.Emi
 	if err != nil {
 		return err
 	}
-	timed := !older.hold.Summed && !newer.hold.Summed && newer.top.hasAllTimes()
+	timed := !older.hold.Summed && !newer.hold.Summed
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	err = d.merge(older, newer, func(was, is held) error {

@@ -24,6 +24,7 @@ var (
 	unixTime = regexp.MustCompile(`(?:^|\D)([12]\d{9})(?:\D|$)`)
 	day      = regexp.MustCompile(`^(20\d\d)(?:(\d\d)(\d\d)|\D(\d\d?)\D(\d\d?))`)
 	western  = regexp.MustCompile(`^-(0[1-9]00|1[01]00|0[239]30)$`)
+	saysUTC  = regexp.MustCompile(`\dZ(?:[^a-zA-Z]|$)|UTC|@GMT-`)
 	// What follows the year of a date that begins like yearLast is a time, though it may look like a month and a day.
 	yearLast = regexp.MustCompile(`(?i)((^|\D)\d\d?\D\d\d?\D|(^|[^a-z])(` + months + `)(\D?\d\d?)?[\W_]{0,2})$`)
 	// clock has a time with separators or one without, then AM or PM, and then an offset from UTC.
@@ -37,7 +38,7 @@ func dateIn(name string, now time.Time) (series, rank string, at time.Time) {
 	stamp := stampIn(name)
 	text := (stamp.digits + strings.Repeat("0", len(dateForm)))[:len(dateForm)]
 	if utc, err := time.Parse(dateForm+"-0700", text+cmp.Or(stamp.offset, "+0000")); err == nil && utc.Before(now.Add(zoneSkew)) {
-		if at = utc; stamp.offset == "" {
+		if at = utc; stamp.offset == "" && !saysUTC.MatchString(name) {
 			local, _ := time.ParseInLocation(dateForm, text, time.Local) // It has just been parsed.
 			if at = later(utc, local); at.After(now) {
 				at = earlier(utc, local)

@@ -77,3 +77,11 @@ func (r *round) checkName(s *subject) (err error) {
 	}
 	return err
 }
+
+// earliestMade returns when kept_for begins. A name that may be in local time counts as UTC, unless the snapshot was written to later.
+func (p pattern) earliestMade(m match, written time.Time) time.Time {
+	if name := p.datedBy(m.age, m.path); name != nil && name.west == 0 {
+		return earlier(m.made, later(name.at, written))
+	}
+	return m.made
+}

@@ -3,6 +3,7 @@ package directory
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +63,14 @@ func TestALookThatAdoptsNothingTellsWhetherTheSiteHasMovedOn(t *testing.T) {
 	h.Advance()
 	require.False(t, h.Driver.(driver.Previewer).IsCurrent(a.UUID))
 	h.RequireHeld(a)
+}
+
+func TestKeptForBeginsAtTheEarliestTimeThatANameMayMean(t *testing.T) {
+	t.Parallel()
+	p, m := parsePattern("/snaps/*"), match{path: "/snaps/2026-03-02_1200"}
+	noon := time.Date(2026, 3, 2, 12, 0, 0, 0, time.UTC)
+	p.date(&m)
+	m.made = noon.Add(8 * time.Hour) // as in Los Angeles
+	require.Equal(t, noon, p.earliestMade(m, noon.Add(-time.Hour)))
+	require.Equal(t, noon.Add(7*time.Hour), p.earliestMade(m, noon.Add(7*time.Hour)))
 }

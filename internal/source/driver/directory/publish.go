@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,15 +68,19 @@ func publishAt(ctx context.Context, dir string) (Publication, error) {
 	if err != nil {
 		return Publication{}, err
 	}
+	var topChanged int64
+	if t.mount != around.Mnt_id && t.Subvolume == none && k != plainCopy {
+		topChanged = t.ctime.Time().UnixNano()
+	}
 	// A repeated call mustn't move an old copy ahead of newer ones. Images that differ can have one fingerprint.
-	if old, _ := sealOf(dir, around.Uid); old != nil && old.isOf(t.identity) && old.isUnchanged(found) && k != image {
+	if old, _ := sealOf(dir, around.Uid); old != nil && old.isOf(t.identity) && old.isUnchanged(found) && cmp.Or(old.TopChanged, topChanged) == cmp.Or(topChanged, old.TopChanged) && k != image {
 		return Publication{dir, old.Published, true}, durable.SyncDir(folder)
 	}
 	last, orphans, err := sealsIn(folder, around.Uid)
 	if err != nil {
 		return Publication{}, err
 	}
-	next := seal{later(time.Now().UTC(), last.Add(time.Nanosecond)), t.Birth, t.Subvolume, found}
+	next := seal{later(time.Now().UTC(), last.Add(time.Nanosecond)), t.Birth, t.Subvolume, topChanged, found}
 	path, err := sealPath(dir)
 	if err == nil {
 		err = durable.SaveForAll(path, sealFormat, next)

@@ -200,7 +200,7 @@ func TestFrozenSeal(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, text, 0o644))
 		got, err := loadSeal(path, 0)
 		require.NoError(t, err)
-		require.Equal(t, &seal{time.Unix(1e9, 1).UTC(), 2, uuid.UUID{3}, fingerprint{tree.Digest{Hi: 4, Lo: 1 << 63}, top, true, 5}}, got)
+		require.Equal(t, &seal{time.Unix(1e9, 1).UTC(), 2, uuid.UUID{3}, 0, fingerprint{tree.Digest{Hi: 4, Lo: 1 << 63}, top, true, 5}}, got)
 	}
 }
 
@@ -236,4 +236,13 @@ func TestAnUnmountedSnapshotKeepsItsSeal(t *testing.T) {
 	done, err := Publish(t.Context(), s.dir+"/snaps/1")
 	require.NoError(t, err)
 	require.True(t, done.Already)
+}
+
+func TestAMountWhoseTopHasChangedIsPublishedAnew(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.shell("n=snaps/a; mkdir $n; mount -t tmpfs -o ro none $n; publish $n; mount -o remount,rw $n; sleep 0.02; touch $n/f; rm $n/f; mount -o remount,ro $n")
+	done, err := Publish(t.Context(), s.dir+"/snaps/a")
+	require.NoError(t, err)
+	require.False(t, done.Already)
 }

@@ -57,6 +57,8 @@ type recorder struct {
 type findings struct {
 	lastIno tree.Ino
 	digest  tree.Digest // of the names, numbers, sizes, times and checksums
+	// unsummed is the digest before the checksums, which earlier releases didn't make of any true snapshot.
+	unsummed tree.Digest
 	// marks is a digest of what shows any change to a file.
 	marks    tree.Digest
 	asListed bool
@@ -69,7 +71,7 @@ type findings struct {
 
 // describe gives h all that it takes to find a subject again, under any name.
 func (d *Driver) describe(s *subject, h *hold) (err error) {
-	h.Trust, h.Summed = s.kind, s.kind != snapshot
+	h.Trust, h.Summed = s.kind, s.kind != snapshot || !s.top.hasAllTimes()
 	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
 	h.Age, h.LastMount = s.age, s.top.mountID().lasting()
 	h.Way, err = d.pattern.wayTo(s.path)
@@ -107,7 +109,7 @@ func (d *Driver) record(ctx context.Context, s *subject, h, previous *hold, guar
 		}
 		s.age = driver.Age{} // That seal is another snapshot's.
 	}
-	h.Age, h.Made = s.ageAfter(guard, found.written), earlier(cmp.Or(s.made, h.Taken), h.Taken)
+	h.Age, h.Made = s.ageAfter(guard, found.written), earlier(cmp.Or(d.pattern.earliestMade(s.match, found.written), h.Taken), h.Taken)
 	if s.age == (driver.Age{}) { // It is held again, and nothing says how old it is.
 		h.Age.Time = h.Taken
 	}
@@ -224,6 +226,9 @@ func (d *Driver) confirm(ctx context.Context, s *subject, h, previous *hold, fou
 	})
 	if err = cmp.Or(sums.wait(), err); err == nil && marks != (tree.Digest{}) {
 		err = errChanging
+	}
+	if s.kind == snapshot {
+		found.unsummed = found.digest
 	}
 	found.digest, found.unread = found.digest.Add(sums.all), sums.unread
 	return err

@@ -198,7 +198,7 @@ func (d *Driver) regain(s *state, h hold, lastIno tree.Ino) {
 // isOf reports whether a walk found what the one that made a UUID did. For format 1, whose UUIDs
 // have no digest, the listing's ctimes must do.
 func (f *findings) isOf(id uuid.UUID) bool {
-	return bytes.HasPrefix(id[placeBytes:], f.uuidPart())
+	return bytes.HasPrefix(id[placeBytes:], f.uuidPart()) || bytes.HasPrefix(id[placeBytes:], (&findings{digest: f.unsummed}).uuidPart())
 }
 
 // reholdNewest keeps a damaged manifest from costing the next snapshot its inode numbers.

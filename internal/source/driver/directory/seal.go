@@ -37,6 +37,8 @@ type seal struct {
 	Published time.Time `json:"published"`
 	Birth     int64     `json:"birth,omitempty"`
 	Subvolume uuid.UUID `json:"subvolume,omitzero"`
+	// TopChanged is the ctime of a file system's own top, which no rename changes. Other seals lack it.
+	TopChanged int64 `json:"top_changed,omitempty"`
 	fingerprint
 }
 

@@ -288,3 +288,13 @@ func TestOnlyLVMsOwnSnapshotsAreKnownToBeFrozen(t *testing.T) {
 		require.Equal(t, want, isLVMSnapshot(s.dir), id)
 	}
 }
+
+func TestABlockSnapshotsFilesAreKnownAfterItHasGone(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.shell("echo same >data/g")
+	h, a := twoImages(t, s)
+	s.shell(unmount + "snaps/1; rmdir snaps/1; mkdir snaps/2; mount -o loop,ro new snaps/2")
+	b := h.Take()
+	require.NotContains(t, h.Changes(a, b), b.Inos["g"])
+}

@@ -46,23 +46,20 @@ func (e entry) isInTop() bool { return len(e.walker.way) == 1 }
 
 // open opens a regular file for reading. It is good only during the visit.
 func (e entry) open() (*os.File, error) {
-	file, err := e.walker.open(e.Name, e.path(), unix.O_NONBLOCK)
+	dir, shown := int(e.walker.dir.Fd()), e.path()
+	file, err := get(e.walker.calls, func() (*os.File, error) { return openIn(dir, e.Name, shown, unix.O_NONBLOCK) })
 	if err != nil {
-		return nil, &fs.PathError{Op: "open", Path: e.path(), Err: err}
+		return nil, &fs.PathError{Op: "open", Path: shown, Err: err}
 	}
 	return file, nil
 }
 
-// open opens a name in the directory that is open.
-func (w *walker) open(name, shown string, flag int) (*os.File, error) {
-	dir := int(w.dir.Fd())
-	return get(w.calls, func() (*os.File, error) {
-		fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC|flag, 0)
-		if err != nil {
-			return nil, err
-		}
-		return os.NewFile(uintptr(fd), shown), nil
-	})
+func openIn(dir int, name, shown string, flag int) (*os.File, error) {
+	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC|flag, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), shown), nil
 }
 
 // visit takes one name of a file. For a directory, it sets the record's Ino, and may
@@ -168,21 +165,27 @@ func (w *walker) enter(u subdir) error {
 
 // step opens a directory that has that name in the one that is open.
 func (w *walker) step(name string, want subdir) error {
-	dir, err := w.open(name, name, unix.O_DIRECTORY)
-	if err != nil {
-		return err
+	parent := int(w.dir.Fd())
+	dir, err := get(w.calls, func() (*os.File, error) {
+		dir, err := openIn(parent, name, name, unix.O_DIRECTORY)
+		if err == nil {
+			if err = w.checkDir(dir, want); err != nil {
+				dir.Close()
+			}
+		}
+		return dir, err
+	})
+	if err == nil {
+		w.dir.Close()
+		w.dir = dir
 	}
-	if err = w.checkDir(dir, want); err == nil {
-		w.dir, dir = dir, w.dir
-	}
-	dir.Close()
 	return err
 }
 
 // checkDir needs leave to search the directory, as the way back up does.
 func (w *walker) checkDir(dir *os.File, want subdir) error {
-	fd := int(dir.Fd())
-	st, err := get(w.calls, func() (st unix.Stat_t, err error) { err = unix.Fstatat(fd, ".", &st, 0); return st, err })
+	var st unix.Stat_t
+	err := unix.Fstatat(int(dir.Fd()), ".", &st, 0)
 	if err == nil && (st.Dev != w.device || w.top.steady(st.Ino) != want.inode || driver.TimeOf(st.Ctim) != want.ctime) {
 		return errChanging
 	}
@@ -191,11 +194,15 @@ func (w *walker) checkDir(dir *os.File, want subdir) error {
 
 func (w *walker) read(ctx context.Context) error {
 	for {
-		names, err := get(w.calls, func() ([]string, error) { return w.dir.Readdirnames(namesAtOnce) })
-		if errors.Is(err, io.EOF) {
-			return w.checkDir(w.dir, w.way[len(w.way)-1])
-		} else if err != nil {
-			return unlistable(err)
+		names, err := get(w.calls, func() ([]string, error) {
+			names, err := w.dir.Readdirnames(namesAtOnce)
+			if errors.Is(err, io.EOF) {
+				return nil, w.checkDir(w.dir, w.way[len(w.way)-1])
+			}
+			return names, unlistable(err)
+		})
+		if err != nil || len(names) == 0 {
+			return err
 		}
 		if err := cmp.Or(ctx.Err(), w.visitAll(names)); err != nil {
 			return err
