@@ -39,6 +39,7 @@ func newOddWritableRig(t *testing.T) writableRig {
 		write(t, top+"/log", 0o644, alice, noise(1, 40<<20))
 		write(t, top+"/alice/linked", 0o644, alice, []byte("source\n"))
 		require.NoError(t, os.Link(top+"/alice/linked", top+"/alice/twin"))
+		require.NoError(t, os.Link(top+"/alice/linked", top+"/third"))
 		write(t, top+"/bob/notes", 0o600, bob, nil)
 		require.NoError(t, os.Chown(top+"/bob/notes", bob, alice))
 		setACL(t, top+"/bob/notes", 2, alice, 6, 0)
@@ -51,21 +52,23 @@ func TestOnlyChangesAreKept(t *testing.T) {
 	r := newOddWritableRig(t)
 	// The slow job starts after the first, and ends after the quick one.
 	for name, c := range map[string]struct{ first, slow, quick, check, want string }{
-		"a copy-up":                       {"", "exec 5<>f", "echo row >f", "cat f", "row"},
-		"a copy-up of a directory":        {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
-		"a new ctime":                     {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
-		"a write that keeps the time":     {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
-		"likewise to a kept file":         {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
-		"a later removal":                 {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
-		"a later removal of a directory":  {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
-		"a file that the remover lacked":  {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
-		"a later file for a directory":    {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
-		"a later file in a removed one":   {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
-		"a late year":                     {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
-		"a deep path":                     {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
-		"a colleague's directory":         {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
-		"a link in its place":             {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
-		"a large file that can't be made": {"", "echo short >../log", "", "cat ../log", "short"},
+		"a copy-up":                            {"", "exec 5<>f", "echo row >f", "cat f", "row"},
+		"a copy-up of a directory":             {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
+		"a new ctime":                          {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
+		"a write that keeps the time":          {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
+		"likewise to a kept file":              {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
+		"a later removal":                      {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
+		"a later removal of a directory":       {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
+		"a file that the remover lacked":       {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
+		"a later file for a directory":         {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
+		"a later file in a removed one":        {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
+		"an empty directory that moves back":   {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
+		"a parted name that can't be replaced": {"", "touch ../third; echo job >../third", "", "cat ../third", "job"},
+		"a late year":                          {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
+		"a deep path":                          {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
+		"a colleague's directory":              {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
+		"a link in its place":                  {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
+		"a large file that can't be made":      {"", "echo short >../log", "", "cat ../log", "short"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keep := "--writable=" + smallDir(t, "8m")

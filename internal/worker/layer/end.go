@@ -10,11 +10,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/worker/local"
@@ -58,7 +57,7 @@ func (s *Set) hasEnded(l *layer) bool { return s.stateOf(l).Stage != running }
 
 // markEnded records the end of a layer's job, once. The time is zero if nobody saw it.
 func (s *Set) markEnded(l *layer, at time.Time) {
-	ended := cmp.Or(at, l.lastSeenRunning())
+	ended := slices.MaxFunc([]time.Time{at, l.lastSeenRunning()}, time.Time.Compare)
 	s.update(l, func(now *state) {
 		if now.Stage == running {
 			now.Stage, now.Ended, now.Late = ending, ended, at.IsZero()
@@ -146,7 +145,7 @@ func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, e
 			defer disk.Close()
 		}
 		checkDisk = func() bool {
-			lost := disk != nil && unix.Syncfs(int(disk.Fd())) != nil
+			lost := disk != nil && l.flush(disk) != nil
 			s.update(l, func(now *state) { now.Torn = now.Torn || lost })
 			return s.stateOf(l).Torn
 		}

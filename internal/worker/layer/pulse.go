@@ -1,9 +1,16 @@
 package layer
 
 import (
+	"context"
+	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/monitor"
 )
 
 // beatInterval is the least time between two signs that a copy is getting on.
@@ -30,23 +37,44 @@ func beat() {
 	}
 }
 
-// beatWhileOthersDo passes on the progress of those who hold a lock, until stop is called.
-func beatWhileOthersDo(lock *os.File) (stop func()) {
-	done := make(chan struct{})
+// whileChanging calls progress whenever a sign has changed, until stop is called.
+func whileChanging(sign func() string, progress func()) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for last := (time.Time{}); ; {
-			select {
-			case <-done:
-				return
-			case <-time.After(beatInterval):
-			}
-			if info, err := lock.Stat(); err == nil && !info.ModTime().Equal(last) {
-				last = info.ModTime()
-				beat()
+		for last := ""; monitor.Sleep(ctx, beatInterval); {
+			if now := sign(); now != last {
+				last = now
+				progress()
 			}
 		}
 	}()
-	return func() { close(done) }
+	return stop
+}
+
+// beatWhileOthersDo passes on the progress of those who hold a lock.
+func beatWhileOthersDo(lock *os.File) (stop func()) {
+	return whileChanging(func() string {
+		info, err := lock.Stat()
+		if err != nil {
+			return ""
+		}
+		return info.ModTime().String()
+	}, beat)
+}
+
+// flush syncs the layer's image, which counts as progress for as long as its device completes writes.
+func (l *layer) flush(disk *os.File) error {
+	var stat unix.Stat_t
+	_ = unix.Fstat(int(disk.Fd()), &stat) // Without a device, no progress shows.
+	defer whileChanging(func() string {
+		const sectorsWritten = 6
+		counts, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+		if fields := strings.Fields(string(counts)); len(fields) > sectorsWritten {
+			return fields[sectorsWritten]
+		}
+		return ""
+	}, l.noteProgress)()
+	return unix.Syncfs(int(disk.Fd()))
 }
 
 // listen returns the pipe on which a task's beats reach the layer.

@@ -247,6 +247,9 @@ func (a *applier) clear(dir string) error {
 	defer file.Close()
 	var doomed []string
 	consider := func(e entry) error {
+		if _, passed := a.passed[string(e.Path)]; passed || a.w.made[keptPath(string(e.Path))] { // The job has it.
+			return nil
+		}
 		m := a.get(string(e.Path), itself)
 		if others := a.rivalsOf(m); others.any && !others.later && m.Covers || e.Mode.IsDir() && m.Save <= a.start {
 			doomed = append(doomed, keptPath(string(e.Path)))

@@ -154,7 +154,7 @@ func (s *step) retireAbandoned(ctx context.Context, cfg *config.Config) {
 func hasRunAgain(cfg *config.Config, id string, job queued) bool {
 	var r record
 	err := durable.LoadSince(recordPath(cfg, id, live), 1, recordFormat, &r)
-	return err == nil && r.Run != "" && job.state == "RUNNING" && !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
+	return err == nil && r.Run != "" && job.state != "COMPLETING" && !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
 }
 
 // layerRequest waits for a copy only while that makes progress, so that no file server holds the node.
@@ -178,12 +178,53 @@ func (s *step) untilOver(ctx context.Context) (context.Context, context.CancelCa
 
 var errJobOver = errors.New("the job is over")
 
+// endOfRun asks the controller, since the hooks of a node that was paused or cut off come after later jobs have ended.
+// If the run isn't long over, or the controller doesn't answer, it returns the time now. It returns none if Slurm has forgotten the run.
+func (s *step) endOfRun(ctx context.Context, cfg *config.Config) (_ time.Time, over bool) {
+	const slack = 2 * time.Second // Slurm's times have whole seconds.
+	now := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	text, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--jobs="+s.job, "--Format=JobID: ,RestartCnt: ,State: ,EndTime: ")
+	if err != nil && strings.Contains(err.Error(), "Invalid job id") {
+		return time.Time{}, true
+	}
+	for line := range strings.Lines(text) {
+		var job queued
+		var seconds int64
+		switch fields, _ := fmt.Sscanf(line, s.job+" %d %s %d", &job.restarts, &job.state, &seconds); {
+		case fields < 2:
+		case hasRunAgain(cfg, s.job, job):
+			return time.Time{}, true
+		case seconds > 0 && now.Sub(time.Unix(seconds, 0)) > slack && job.state != "RUNNING" && job.state != "SUSPENDED":
+			return time.Unix(seconds, 0), true
+		}
+	}
+	return now, false
+}
+
+// findCommands is for the epilog, which has no PATH. Its parent is Slurm's slurmstepd.
+func findCommands() {
+	if stepd, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid())); err == nil && os.Getenv("PATH") == "" {
+		_ = os.Setenv("PATH", filepath.Join(stepd, "../../bin")+":/usr/local/bin:/usr/bin") // It fails only for a bad name.
+	}
+}
+
 // endLayer is for the epilog. It waits for the last copy, so that the job is complete only after that.
 func (s *step) endLayer(ctx context.Context, cfg *config.Config, startTimeout time.Duration) error {
 	if len(s.submitted.Writable.Dir) == 0 {
 		return nil
 	}
-	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.End, s.layerRequest(cfg, startTimeout))
+	request := s.layerRequest(cfg, startTimeout)
+	if string(s.submitted.Writable.Dir) != os.DevNull {
+		findCommands()
+		ended, _ := s.endOfRun(ctx, cfg)
+		if ended.IsZero() { // Once the record has gone, the agent ends the layer as one whose end nobody saw.
+			return nil
+		}
+		request.EndedUnixNanos = ended.UnixNano()
+	}
+	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.End, request)
 	if err == nil && report.Failure != "" {
 		err = errors.New(report.Failure)
 	}
@@ -192,9 +233,14 @@ func (s *step) endLayer(ctx context.Context, cfg *config.Config, startTimeout ti
 
 // saveLayer is for the end of a step's last task on this node. The epilog would be too late to fail the job.
 func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout time.Duration) error {
+	request := s.layerRequest(cfg, agentTimeout)
+	if ended, over := s.endOfRun(ctx, cfg); ended.IsZero() {
+		return retire(cfg, s.job)
+	} else if over { // The epilog makes the copy.
+		return nil
+	}
 	saving, stop := s.untilOver(ctx)
 	defer stop(nil)
-	request := s.layerRequest(cfg, agentTimeout)
 	report, err := agent.CallLayers(saving, cfg, pb.LayersClient.Save, request)
 	for began := time.Now(); errors.Is(err, unix.ECONNREFUSED) && saving.Err() == nil && time.Since(began) < agentTimeout; {
 		report, err = agent.CallLayers(saving, cfg, pb.LayersClient.Save, request)

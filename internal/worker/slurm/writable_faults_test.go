@@ -46,6 +46,19 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		left, _ := filepath.Glob(home + "/kept/.farsnap-layer/starts/*")
 		assert.Empty(t, left)
 	})
+	t.Run("a late epilog replaces no newer result", func(t *testing.T) {
+		keep := "--farsnap-writable=" + home + "/late"
+		j := r.submit(t, "echo older >$DATA/mine/a; echo ready; exec sleep 600", smallLayer, keep, "--nodelist=worker-0")
+		j.awaitLines("ready")
+		slurmd, err := strconv.Atoi(strings.TrimSpace(read(r.dir + "/worker-0.pid")))
+		require.NoError(t, err)
+		require.NoError(t, unix.Kill(slurmd, unix.SIGSTOP))
+		ok(t, r.as(t, alice, "scancel", j.id))
+		r.submit(t, "sleep 2; echo newer >$DATA/mine/a", smallLayer, keep, "--nodelist=worker-1").awaitState("COMPLETED")
+		require.NoError(t, unix.Kill(slurmd, unix.SIGCONT))
+		r.awaitIdle(t)
+		assert.Equal(t, "newer\n", read(home+"/late/mine/a"))
+	})
 	t.Run("no step gets an empty layer in place of one that has ended", func(t *testing.T) {
 		j := r.submit(t, "set -e; srun touch $DATA/mine/a; echo ready; GATE; srun true", smallLayer, "--farsnap-writable", "--nodes=2")
 		j.awaitLines("ready")
