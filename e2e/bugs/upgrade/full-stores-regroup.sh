@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../wrong/common.bash"
 FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"
-[ -n "${EVACUATED:-}" ] || said=$(EVACUATED=1 FARSNAP_OLD=$FARSNAP FARSNAP=$TESTED "$0") || verdict $? "${said##*$'\n'}"
+[ -n "${EVACUATED:-}" ] || said=$(env EVACUATED=1 FARSNAP_OLD=$FARSNAP FARSNAP=$TESTED "$0") || verdict $? "${said##*$'\n'}"
 btrfs_source 2G
 for dir in evacuated hydrated cold{1..5}; do fill "$DATA/$dir" 20 1M && sums "$DATA/$dir" >"$W/$dir"; done
 fill "$DATA/filler" 100 10M
