@@ -104,13 +104,14 @@ func TestACopyCrossesOnlyIfItIsAnothersSecret(t *testing.T) {
 	s := newSite(t)
 	want := s.write("first", size)
 	shell(t, `cd "$1" && chmod 644 first && mkdir -m 755 open own && mkdir -m 750 closed && mkdir -m 755 closed/open &&
-		for copy in open/public open/private closed/open/public own/private; do cp -p first $copy; done &&
-		chmod 600 */private && chown -R 1001 open closed && chown 1002 open/private && chown 1003 open/public`, s.live(""))
+		for copy in open/public open/private closed/open/public own/private own/second; do cp -p first $copy; done &&
+		chmod 600 */private own/second && chown -R 1001 open closed && chown 1002 open/private && chown 1003 open/public`, s.live(""))
 	s.up()
 	view := s.mount("worker-0")
 	crossing := func(name string) int64 { return s.Moved(func() { s.requireFile(view+"/"+name, want) }) }
 	assert.Greater(t, crossing("first"), int64(size))
-	assert.Less(t, crossing("own/private"), int64(size/2), "the same owner's")
+	assert.Greater(t, crossing("own/private"), int64(size), "a private copy of a public file")
+	assert.Less(t, crossing("own/second"), int64(size/2), "the same owner's")
 	assert.Less(t, crossing("open/public"), int64(size/2), "one that all may read")
 	assert.Greater(t, crossing("open/private"), int64(size))
 	assert.Greater(t, crossing("closed/open/public"), int64(size))

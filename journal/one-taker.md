@@ -23,7 +23,7 @@ The token barred the snapshot whose release was under way. That was the wrong th
 - A rotation can still bring a held snapshot under it. Holding that name again once [was too little](bugs/dead-takers-release-is-never-mended.md), so the taker keeps renewing all holds until an hour after the mark has ended.
 - A deposed taker no longer kills its command. That only hid the end of work behind `ssh`.
 
-A single source has no marks, so its killed command's work behind `ssh` isn't covered. Nor is work that outlives that hour, or the command's five minutes.
+The driver does the same after a release of its own that failed or was cut short. Work that outlives that hour isn't covered.
 
 ## Offers
 

@@ -43,7 +43,7 @@ func (s *daemon) backupDueLocked(evacuations []retain.Evacuation) bool {
 }
 
 func (s *daemon) awaitsBackupLocked() bool {
-	return s.backsUpEvacuations() && (!s.backup.Failing || !s.space.IsShort(int64(s.cfg.FreeFloor)))
+	return s.backsUpEvacuations() && (!s.backup.Failing || !s.backup.Cramped() && !s.space.IsShort(int64(s.cfg.FreeFloor)))
 }
 
 func (s *daemon) backupUselessLocked() bool {

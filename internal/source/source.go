@@ -223,6 +223,9 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	tasks.Go(func() { s.publisher.WatchMounts(ctx) })
 	tasks.Go(func() { s.backupLoop(ctx) })
 	tasks.Go(func() { s.backup.Watch(ctx) })
+	if sharer, ok := s.driver.(driver.Sharer); ok {
+		tasks.Go(func() { sharer.RenewHolds(ctx) })
+	}
 	slog.Info("the source is serving", "listen", s.cfg.Listen, "newest", s.catalog.Newest().Number)
 	err = server.Serve(ctx, listener)
 	if refusal := context.Cause(ctx); errors.Is(refusal, driver.ErrNoShelter) {

@@ -1,11 +1,9 @@
 # A failed release goes on and ends a hold
 
-Found by the tester of the source's machines. The `ssh` of a stalled `release` failed, and its remote part went on. After a rotation that hit a pinned copy. The site pruned it, and the job got `EIO`. The limit of five minutes takes the same way through the code.
+Found by the tester of the fixes for source machines. `ssh` lost its connection, its remote release went on, and unheld a pinned copy after a rotation.
 
-**Promise.** A pin keeps its hold through rotations.
+**Cause.** [Renewals](dead-takers-release-is-never-mended.md) followed only the releases of earlier takers.
 
-**Cause.** `Reign.release` removes the mark whatever the command returned, so nothing is renewed.
+**Fix.** The driver renews by itself, also for an hour after a release has failed or was found unfinished at a start.
 
-**Test.** `e2e/bugs/machines/failed-release-goes-on-and-ends-a-hold.sh`.
-
-Open.
+**Test.** The script.

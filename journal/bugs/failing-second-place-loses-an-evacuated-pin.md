@@ -4,7 +4,7 @@ Found by the tester of suspected bugs. The place turned read-only, the hold went
 
 **Cause.** A hold waited only for a copy that had not failed.
 
-**Fix.** It waits until the file system or a quota is within 5% or ten minutes of being full, or of the floor.
+**Fix.** It waits until the file system or a quota is within 5% or ten minutes of being full, or of the floor, or btrfs has too little unallocated space for the copy.
 
 **Test.** `TestAHoldAwaitsAFailingBackupUntilSpaceIsShort`. `put-off-rescue-without-a-copy.sh` needs such a release, so it now fills its source first.
 

@@ -1,11 +1,9 @@
 # A lone source's late release ends a hold
 
-Found by the tester of the source's machines. A source of one machine was restarted while its `release` was stalled behind `ssh`. After a rotation that hit a pinned copy. The site pruned it, and the job got `EIO`.
+Found by the tester of the fixes for source machines. The same followed a restart of a single source.
 
-**Promise.** A pin keeps its hold through rotations.
+**Cause.** It has no marks.
 
-**Cause.** Only a reign has marks for releases, and renews holds after a late one.
+**Fix.** That of [failed-release-goes-on-and-ends-a-hold](failed-release-goes-on-and-ends-a-hold.md).
 
-**Test.** `e2e/bugs/machines/lone-sources-late-release-ends-a-hold.sh`.
-
-Open.
+**Test.** The script.

@@ -6,6 +6,6 @@ Found by the tester of suspected bugs. A public file read faster if its owner ha
 
 **Fix.** Two files match only if the same users can read both.
 
-**Test.** `TestAudiences` and `TestPrivateAndPublicFilesNeverMatch`. Both used to require this match, the latter as `TestOnlyTheOwnersPrivateAndPublicFilesMatch`.
+**Test.** `TestAudiences` and `TestPrivateAndPublicFilesNeverMatch`. They and `TestACopyCrossesOnlyIfItIsAnothersSecret` used to require this match, the second as `TestOnlyTheOwnersPrivateAndPublicFilesMatch`.
 
 **Cost.** A private copy of a public file crosses again. Below a closed directory, so does each copy that has several hard links, as in a conda environment.

@@ -9,3 +9,5 @@ Found by the tester of the source's machines. The site rotated while a renewing 
 **Test.** `e2e/bugs/machines/renewal-during-a-rotation-leaks-a-hold.sh`.
 
 Open.
+
+The renewals stay, since they prevent a loss. Releasing whatever such a `hold` has hit could end the hold of a snapshot that is just being adopted.

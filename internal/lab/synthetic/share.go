@@ -51,8 +51,8 @@ func (d *Driver) Mirror(_ context.Context, shared []byte, _ func(uuid.UUID, func
 	return d.update(func(s *state) { *s = theirs })
 }
 
-// HoldAgain implements driver.Sharer. No release here goes by a name.
-func (d *Driver) HoldAgain(context.Context) {}
+// RenewHolds implements driver.Sharer. No release here goes by a name.
+func (d *Driver) RenewHolds(context.Context) {}
 
 // Recheck implements driver.Sharer. No hold here is ever in doubt.
 func (d *Driver) Recheck(context.Context) {}

@@ -51,6 +51,9 @@ func (c *Copy) mayGrow(dir string) (int64, error) {
 	return max(min((space.Free+has)/freeShare, (space.Free+has-c.floor())/floorShare)-has, 0), nil
 }
 
+// Cramped reports whether the file system of the holds has too little unallocated space for the copy.
+func (c *Copy) Cramped() bool { return c.cramped.Load() }
+
 // Notes says so if no room is set aside for the site's sake.
 func (c *Copy) Notes() []string {
 	if c.cramped.Load() {

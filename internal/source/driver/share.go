@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/google/uuid"
 )
@@ -12,8 +13,8 @@ import (
 type Sharer interface {
 	// UseFence comes before the taker's first Take.
 	UseFence(Fence)
-	// HoldAgain tries to renew the site's hold on each held snapshot, since a late release may have ended it.
-	HoldAgain(ctx context.Context)
+	// RenewHolds runs until ctx ends, also at a single source. It mends what a late release may do to the site's holds.
+	RenewHolds(ctx context.Context)
 	// Share returns the taker's list of its holds. It is small, and doesn't wait for the file system.
 	Share() ([]byte, error)
 	// Export sends, in parts of a few megabytes at most, whatever else it takes to read one hold.
@@ -24,6 +25,9 @@ type Sharer interface {
 	// Recheck looks into the holds that are in doubt, as after a restart. It may take a walk of each.
 	Recheck(ctx context.Context)
 }
+
+// Lingering is how long a release may go on behind ssh, once its command has been killed or has failed.
+const Lingering = time.Hour
 
 var (
 	// ErrFenced reports a command that the fence didn't let run.
@@ -40,6 +44,9 @@ type Fence interface {
 	CheckName(ctx context.Context, name uint64) error
 	// Release calls release if this machine is the taker, and otherwise answers ErrFenced. If ctx ends, release goes on alone.
 	Release(ctx context.Context, name uint64, release func() error) error
+	// LateReleases describes those of earlier takers that may hit a held snapshot, or may just have, and is
+	// empty if there are none. The answer changes when they do. Calls don't overlap.
+	LateReleases(ctx context.Context) (string, error)
 	// Folder returns a directory whose subdirectories the next taker inherits. Their files are few and small, and are replaced whole.
 	Folder() string
 }

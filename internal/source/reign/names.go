@@ -130,11 +130,7 @@ func (r *Reign) CheckName(ctx context.Context, name uint64) error {
 	return cmp.Or(err, r.Confirm(ctx))
 }
 
-// lingering is how long a mark stays once it has ended outside its reign. What a killed command had begun behind ssh may go on.
-const lingering = time.Hour
-
-// LateReleases describes the releases that may hit a held snapshot, or may just have, and is empty if there are none.
-// The answer changes when they do. Calls don't overlap.
+// LateReleases implements driver.Fence.
 func (r *Reign) LateReleases(ctx context.Context) (string, error) {
 	marks, err := r.marks(ctx)
 	if err != nil {
@@ -144,7 +140,7 @@ func (r *Reign) LateReleases(ctx context.Context) (string, error) {
 	seen := map[mark]time.Time{}
 	for _, m := range marks {
 		seen[m] = cmp.Or(r.seen[m], time.Now())
-		if m.ended && time.Since(seen[m]) > lingering {
+		if m.ended && time.Since(seen[m]) > driver.Lingering {
 			err = cmp.Or(err, r.calls.Do(ctx, func() error { return r.Gate().Remove(m.in(r.place)) }))
 		} else if reign, live := running.Load(m.id); m.ended || m.machine != r.Machine.GetAddress() || live && reign != r {
 			late.WriteString(m.in(""))

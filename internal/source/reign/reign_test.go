@@ -92,7 +92,7 @@ func TestALateReleaseCountsForLongAfterItsEnd(t *testing.T) {
 		place, a := found(t, t.TempDir())
 		require.NoError(t, os.WriteFile(mark{name: 1, id: 1, machine: "a"}.in(place), nil, 0o600))
 		require.NotEmpty(t, late(t, a))
-		time.Sleep(lingering)
+		time.Sleep(driver.Lingering)
 		require.NotEmpty(t, late(t, a))
 		time.Sleep(time.Second)
 		require.Empty(t, late(t, a))

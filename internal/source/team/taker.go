@@ -30,9 +30,6 @@ import (
 // followWait is how long a reader waits for news of anything but a new snapshot.
 const followWait = time.Second
 
-// slowestRenewal is the most time between two renewals of the holds, while a late release may hit them.
-const slowestRenewal = time.Minute
-
 // PlaceRemedy is for a machine that can't tell who reigns.
 const PlaceRemedy = "mount or mend source.catalog_copy, which must be the same directory on all of the source's machines; " +
 	"if it is, run `farsnap handover` on one of them, or `farsnap handover --first` if the source is new or that directory was lost"
@@ -98,7 +95,6 @@ func (t *Taker) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	sharing.Go(func() { t.share(ctx) })
-	sharing.Go(func() { t.mendLateReleases(ctx) })
 	for monitor.Sleep(ctx, lookInterval) {
 		// Its own source.catalog_copy may hang, or not be the others'.
 		if later, deposed := t.laterTaker(t.reign.Number); deposed {
@@ -119,26 +115,6 @@ func (t *Taker) Run(ctx context.Context) error {
 		return ErrDeposed // If the place is only unmounted, it takes a new reign once that is back.
 	}
 	return nil
-}
-
-// mendLateReleases renews the holds again and again, since a command's failure can't be told from "held already".
-func (t *Taker) mendLateReleases(ctx context.Context) {
-	var known string
-	var since, due time.Time
-	for monitor.Sleep(ctx, lookInterval) {
-		late, err := t.reign.LateReleases(ctx)
-		if err != nil { // Run reports that.
-			continue
-		}
-		began := time.Now()
-		if late != known {
-			known, since, due = late, began, began
-		}
-		if late != "" && !began.Before(due) {
-			t.driver.HoldAgain(ctx)
-			due = time.Now().Add(max(min(began.Sub(since)/4, slowestRenewal), time.Since(began)))
-		}
-	}
 }
 
 // AwaitReader returns once another machine has the newest snapshot, or none that has the last is on its way to it.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,7 +45,8 @@ type Driver struct {
 	kept       keeper
 	knownUntil time.Time // when the newest hold of the state that this run found was taken
 
-	releasing sync.Mutex // so that a hold's release command runs once
+	releasing sync.Mutex                // so that a hold's release command runs once
+	cutShort  atomic.Pointer[time.Time] // when one last failed, or was found unfinished
 
 	// This belongs to Take, Rehold and ReleaseStrays, which don't overlap.
 	hangs      map[uint64]givenUp // by their matches' turns
@@ -83,6 +85,9 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 		return nil, err
 	}
 	d.state.keeper, d.knownUntil = &d.kept, lastTaken(d.state.get().Holds)
+	if slices.ContainsFunc(d.state.get().Holds, isAbandoned) {
+		d.cutShort.Store(&d.opened)
+	}
 	d.manifests = &manifests{dir: filepath.Join(stateDir, "manifests"), state: d.state}
 	if err := d.manifests.mend(); err != nil {
 		return nil, err

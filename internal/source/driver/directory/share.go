@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/uuid"
@@ -32,23 +33,17 @@ func (d *Driver) holdCommand(ctx context.Context, path string) error {
 	return run(ctx, d.config.Hold, path)
 }
 
-func (d *Driver) releaseCommand(ctx context.Context, path string) error {
+func (d *Driver) releaseCommand(ctx context.Context, path string) (err error) {
+	defer func() {
+		if err != nil {
+			d.cutShort.Store(new(time.Now()))
+		}
+	}()
 	if d.fence == nil || len(d.config.Release) == 0 {
 		return run(ctx, d.config.Release, path)
 	}
 	// Killing the command wouldn't stop what it has begun behind ssh or sudo, so only its own end frees the name.
 	return d.fence.Release(ctx, hash(path), func() error { return run(context.WithoutCancel(ctx), d.config.Release, path) })
-}
-
-// HoldAgain implements driver.Sharer.
-func (d *Driver) HoldAgain(ctx context.Context) {
-	for _, listed := range d.state.get().Holds {
-		d.releasing.Lock()
-		if h, err := d.find(listed.UUID); err == nil && d.fence.Confirm(ctx) == nil && d.check(h) == nil { // This finds its present name.
-			_ = run(ctx, d.config.Hold, string(h.Path)) // It may fail since the snapshot is still held.
-		}
-		d.releasing.Unlock()
-	}
 }
 
 // Recheck implements driver.Sharer.

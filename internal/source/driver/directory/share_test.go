@@ -40,9 +40,9 @@ func TestADeposedTakerRunsNoCommand(t *testing.T) {
 	assert.FileExists(t, marker)
 	assert.ErrorIs(t, d.holdCommand(t.Context(), top), reign.ErrLost)
 	require.NoError(t, os.Remove(marker)) // The late release has hit a held snapshot.
-	d.HoldAgain(t.Context())
+	d.renew(t.Context())
 	assert.NoFileExists(t, marker)
 	d.UseFence(second)
-	d.HoldAgain(t.Context())
+	d.renew(t.Context())
 	assert.FileExists(t, marker)
 }

@@ -1,0 +1,55 @@
+package directory
+
+import (
+	"context"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/source/driver"
+)
+
+// A release that was killed or has failed may go on behind ssh, and hit whichever snapshot has its name by then.
+// The holds are renewed again and again meanwhile, since a command's failure can't be told from "held already".
+
+const fastestRenewal, slowestRenewal = 500 * time.Millisecond, time.Minute
+
+// RenewHolds implements driver.Sharer.
+func (d *Driver) RenewHolds(ctx context.Context) {
+	var known string
+	var since, due time.Time
+	for len(d.config.Hold) > 0 && monitor.Sleep(ctx, fastestRenewal) {
+		late, err := d.lateReleases(ctx)
+		if err != nil { // The taker reports that.
+			continue
+		}
+		began := time.Now()
+		if late != known {
+			known, since, due = late, began, began
+		}
+		if late != "" && !began.Before(due) {
+			d.renew(ctx)
+			due = time.Now().Add(max(min(began.Sub(since)/4, slowestRenewal), time.Since(began)))
+		}
+	}
+}
+
+// lateReleases is the fence's, with this driver's own.
+func (d *Driver) lateReleases(ctx context.Context) (late string, err error) {
+	if d.fence != nil {
+		late, err = d.fence.LateReleases(ctx)
+	}
+	if at := d.cutShort.Load(); at != nil && time.Since(*at) < driver.Lingering {
+		late += "own"
+	}
+	return late, err
+}
+
+func (d *Driver) renew(ctx context.Context) {
+	for _, listed := range d.state.get().Holds {
+		d.releasing.Lock()
+		if h, err := d.find(listed.UUID); err == nil && (d.fence == nil || d.fence.Confirm(ctx) == nil) && d.check(h) == nil { // This finds its present name.
+			_ = run(ctx, d.config.Hold, string(h.Path))
+		}
+		d.releasing.Unlock()
+	}
+}
