@@ -34,7 +34,7 @@ import (
 // So a store that replaces any has all the others recheck that stretch of ids.
 const (
 	recheckFile   = "recheck.json"
-	recheckFormat = 1
+	recheckFormat = 2
 
 	// recheckPatience bounds the wait for one page, whose blocks may take 1 GiB at a capped rate.
 	recheckPatience = time.Hour
@@ -93,7 +93,11 @@ func loadRecheck(node *config.Node) (r *recheck, found bool, err error) {
 	r = &recheck{path: filepath.Join(node.Dir, recheckFile)}
 	r.state.Store(&recheckState{})
 	r.taken.settled = map[block.ID]*atomic.Bool{}
-	err = durable.Load(r.path, recheckFormat, r.state.Load())
+	if err = durable.Load(r.path, 1, r.state.Load()); err == nil {
+		r.state.Load().Due = allBlocks // That release missed writes in block snapshots that were taken without a freeze.
+	} else {
+		err = durable.Load(r.path, recheckFormat, r.state.Load())
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
 		return r, false, nil
 	}

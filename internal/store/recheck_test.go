@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 )
@@ -68,10 +69,20 @@ func TestARecheckOutlastsDoubtAndReachesCopiesOnOtherStores(t *testing.T) {
 }
 
 func TestFrozenRecheck(t *testing.T) {
-	r, found, err := loadRecheck(&config.Node{Dir: "testdata/recheck-1"})
-	require.NoError(t, err)
-	require.True(t, found)
-	require.Equal(t, &recheckState{Left: allBlocks, Due: allBlocks, Tell: allBlocks}, r.state.Load())
+	for _, dir := range []string{"testdata/recheck-1", "testdata/recheck-2"} {
+		r, found, err := loadRecheck(&config.Node{Dir: dir})
+		require.NoError(t, err)
+		require.True(t, found)
+		require.Equal(t, &recheckState{Left: allBlocks, Due: allBlocks, Tell: allBlocks}, r.state.Load())
+	}
+}
+
+func TestARecheckThatAnEarlierReleaseEndedIsDueAgain(t *testing.T) {
+	node := &config.Node{Dir: t.TempDir(), Store: &config.Store{}}
+	for format, due := range map[int]bool{1: true, recheckFormat: false} {
+		require.NoError(t, durable.Save(filepath.Join(node.Dir, recheckFile), format, recheckState{}))
+		require.Equal(t, due, RecheckIsDue(node))
+	}
 }
 
 func (r *rig) awaitRightBytes(ids []block.ID) {

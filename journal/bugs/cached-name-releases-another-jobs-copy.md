@@ -8,4 +8,6 @@ If copies rotate at a file server whose client caches names, a job's end can run
 
 **Cause.** `identify`, which `openTop` in `internal/source/driver/directory` calls, accepts cached attributes. So `runRelease` sees no rotation before or after its command.
 
-Open.
+**Fix.** Each look at a hold has the client ask its server about the folder and the snapshot. That costs a few round trips for each hold every two seconds.
+
+**Test.** `TestACachedNameHidesNoRotation`.

@@ -8,4 +8,6 @@ If the catalog nodes have been down for over a minute and the head has had half 
 
 **Cause.** `onExpiringHeadLocked` in `internal/meta/replica/evacuate.go` includes the pins of `pinInDoubt`, which have no subtree and last a lifetime.
 
-Open.
+**Fix.** Those pins get no whole move. A job whose pin was lost gets one when its agent hands that back.
+
+**Test.** The script.

@@ -8,4 +8,6 @@ If copies rotate at a file server whose client caches names, a job's cold read i
 
 **Cause.** `reach` in `internal/source/driver/directory/presence.go` finds the top by its cached attributes. `openFile` then meets the next copy's file, and answers `ErrGone` without a fresh look at the top.
 
-Open.
+**Fix.** A file counts as gone only after a fresh look at its snapshot and its own path.
+
+**Test.** `TestACachedNameHidesNoRotation`.

@@ -8,4 +8,6 @@ Publishing an unchanged block snapshot again after its mount point has rotated m
 
 **Cause.** `mountSealPath` in `internal/source/driver/directory/seal.go` goes by name, and `publishAt` does not look for its fingerprint among the other seals of mounts.
 
-Open.
+**Fix.** A mount's seal has a copy that outlasts the next use of its name. A mount that matches an earlier seal gets that one's place in the order.
+
+**Test.** `TestARotatedMountKeepsItsPlace`.

@@ -8,4 +8,6 @@ If names rotate during a `hold` command and again before the next round, the sit
 
 **Cause.** After `errMoved` from `runHold` in `internal/source/driver/directory/holds.go`, only the intended snapshot is released, and not the one that the command may have hit.
 
-Open.
+**Fix.** What has the name after the command is recorded too, and so is released.
+
+**Test.** `TestARotationBeforeAHoldCommandLeaksNoHold`.

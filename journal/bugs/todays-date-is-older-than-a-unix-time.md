@@ -8,4 +8,6 @@ After a copy that is named by Unix time, a later published one that is named by 
 
 **Cause.** `follows` in `internal/source/driver/directory/order.go` takes a bare date for midnight in UTC, and answers `ErrOlder` before it allows for the rest of the day or an unknown zone.
 
-Open.
+**Fix.** A bare date is older than an exact time only once that day has ended in every zone. Until then the seal decides.
+
+**Test.** `TestOnlyANameThatIsKnownToBeNewerFollowsAnother`.

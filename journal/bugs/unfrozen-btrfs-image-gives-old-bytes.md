@@ -8,4 +8,6 @@ In a block snapshot of btrfs that was taken without a freeze, a direct write to 
 
 **Cause.** `hasAllTimes` in `internal/source/driver/directory/kind.go` doubts only ext4, XFS and F2FS, and trusts a whole btrfs that is mounted read-only.
 
-Open.
+**Fix.** A btrfs match gets checksums too, unless it is in a read-only subvolume or on LVM's snapshot.
+
+**Test.** `TestABlockSnapshotOfBtrfsGetsChecksums`.

@@ -8,4 +8,7 @@ If ca881442 has missed an overwrite in a block snapshot that was taken without a
 
 **Cause.** The file keeps its version, and a store that ca881442 made counts as rechecked (`internal/store/recheck.go`).
 
-Open.
+**Fix.** The record of the recheck has format 2, and one of format 1 makes all blocks due. So every upgraded site rechecks once, since a store doesn't know the source's driver.
+New versions for those files would have been narrower, but pins would then have had to evacuate all that they reach.
+
+**Test.** `TestARecheckThatAnEarlierReleaseEndedIsDueAgain`.

@@ -119,7 +119,7 @@ func TestADirectorySourceThatNeedsAnUpgradeStepIsFound(t *testing.T) {
 
 	_, err := directory.Publish(t.Context(), dir+"/1")
 	require.NoError(t, err)
-	cfg.Hold, r = []string{"true"}, &Report{}
+	cfg.Hold, cfg.Release, r = []string{"true"}, []string{"true"}, &Report{}
 	r.adoption("file system", cfg)
 	require.Equal(t, &Report{}, r)
 }

@@ -68,6 +68,9 @@ func pinInDoubt(tx *quorum.Tx, s tree.Snapshot) {
 	}, false)
 }
 
+// IsInDoubt reports whether pinInDoubt made a pin, for jobs that may not exist.
+func IsInDoubt(pin *pb.Pin) bool { return strings.HasPrefix(pin.Id, restartPrefix) }
+
 func restartID(tx *quorum.Tx, number uint64) string {
 	return fmt.Sprintf("%s%d-%d", restartPrefix, tx.Founded().Unix(), number)
 }
@@ -76,5 +79,5 @@ func restartID(tx *quorum.Tx, number uint64) string {
 // then keep all that they have for as long as the pin would last. Once a move has begun, the stores may keep files for it.
 func superseded(tx *quorum.Tx, pin *pb.Pin) bool {
 	unmoved := pin.Hold == pin.Snapshot.GetNumber() && pin.Move == 0
-	return strings.HasPrefix(pin.Id, restartPrefix) && unmoved && getRestore(tx).UntilUptimeNanos != 0
+	return IsInDoubt(pin) && unmoved && getRestore(tx).UntilUptimeNanos != 0
 }

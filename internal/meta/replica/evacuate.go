@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/evacuate"
 	"farsnap/internal/meta/pinset"
 	"farsnap/internal/rpc/pb"
@@ -123,7 +124,7 @@ func (v *evacuation) onExpiringHeadLocked() (pins []*pb.Pin) {
 	maps.DeleteFunc(v.whole, func(id string, _ bool) bool { return v.state.Pins.Get(id) == nil })
 	for _, group := range v.state.Pins.Groups() {
 		for pin := range group.Pins() {
-			if pin.Hold == v.head && !v.whole[pin.Id] && v.began[pin.Id].IsZero() {
+			if pin.Hold == v.head && !control.IsInDoubt(pin) && !v.whole[pin.Id] && v.began[pin.Id].IsZero() {
 				pins = append(pins, pin)
 			}
 		}

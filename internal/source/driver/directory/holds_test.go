@@ -126,3 +126,31 @@ func TestAReleaseThatTheFenceStoppedIsStillDue(t *testing.T) {
 	requireAdopts(t, h, "f")
 	require.Equal(t, "hold 1|release 1|hold h.0|", commands())
 }
+
+func TestARotationBeforeAHoldCommandLeaksNoHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(publish))
+	h.Take()
+	s.shell(nextHourly + "; echo '" + rotate + "mkdir snaps/h.0' >before-hold")
+	requireRefused(t, h, "h.0", errMoved)
+	s.requireMarked("1")
+}
+
+func TestACachedNameHidesNoRotation(t *testing.T) {
+	t.Parallel()
+	testenv.NeedFUSE(t)
+	testenv.NeedPrograms(t, "bindfs")
+	s := mounting(t)
+	commands := s.logCommands()
+	s.shell("echo one >data/f; mkdir client; bindfs -o attr_timeout=600,entry_timeout=600 snaps client")
+	s.config.Follow = s.dir + "/client/*"
+	h := drivertest.New(t, s.subject(publish))
+	a := h.Take()
+	s.shell("stat client/1; mv snaps/1 snaps/old; mkdir snaps/1")
+	require.NoError(t, h.Read(a, "f"))
+	s.shell("stat client/old; mv snaps/old snaps/older; mkdir snaps/old")
+	require.NoError(t, h.Driver.Release(t.Context(), a.UUID))
+	require.Equal(t, "hold 1|release older|", commands())
+}

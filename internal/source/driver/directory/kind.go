@@ -90,10 +90,10 @@ func (p pattern) kindOf(path string, t *top) (kind, error) {
 
 // hasAllTimes reports whether each write that is in a snapshot has left its ctime there. A block snapshot
 // of a file system that wasn't frozen may have an overwrite, and lack the journal's record of it.
-func (t *top) hasAllTimes() bool {
+func (p pattern) hasAllTimes(path string, t *top) bool {
 	switch uint32(t.fs.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC:
-		return isLVMSnapshot(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(t.device), unix.Minor(t.device)))
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
+		return p.inReadOnlySubvolume(path) || isLVMSnapshot(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(t.device), unix.Minor(t.device)))
 	}
 	return true
 }

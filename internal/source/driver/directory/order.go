@@ -47,6 +47,8 @@ func (d *dated) follows(last *dated) (proven bool, _ error) {
 	}
 	sameDay := d.digits != "" && strings.HasPrefix(last.digits, d.digits[:len(dayForm)])
 	switch {
+	case gap < 0 && last.exact && len(d.digits) == len(dayForm) && -gap < zoneSkew+widestZone:
+		return false, errOtherForm // That day may not have ended.
 	case gap < 0:
 		return false, driver.ErrOlder
 	case zoned != lastZoned && gap <= widestZone && (d.exact || last.exact), gap == 0 && (d.west != last.west || d.exact != last.exact):

@@ -24,6 +24,8 @@ func TestOnlyANameThatIsKnownToBeNewerFollowsAnother(t *testing.T) {
 		{publish, noon + ".5", "2025-03-02_1200", driver.ErrOlder},
 		{publish, "2026-03-02_1300", noon, driver.ErrOlder},
 		{publish, noon, "2026-03-02_1300", nil},
+		{publish, noon, "2026-03-02", nil},
+		{mounted, noon, "2026-03-02", errUnordered},
 		{mounted, noon, "2026-03-02_0800+0000", driver.ErrOlder},
 		{mounted, noon, "2026-03-02_1201+0000", nil},
 		{mounted, noon, "2026-03-02_1300", errUnordered},

@@ -186,11 +186,18 @@ func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 
 // hasSealOf reports whether a directory has the seal under which h was adopted.
 func (d *Driver) hasSealOf(h *hold, path string) bool {
-	var st unix.Statx_t // A client's cache may have what had that name before a rotation.
-	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_FORCE_SYNC, statxMask, &st)
+	refresh(path)
 	base, _ := lstat(d.pattern.base() + "/.") // Without it, only fewer seals count.
 	s, _ := sealOf(path, base.Uid)
 	return match{seal: s}.hasSealOf(h.Age.Time)
+}
+
+// refresh has a network file system's client ask its server, since its cache may be from before a rotation.
+func refresh(paths ...string) {
+	for _, path := range paths {
+		var st unix.Statx_t // The look that follows meets any error again.
+		_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_FORCE_SYNC, statxMask, &st)
+	}
 }
 
 func isShortage(err error) bool {
@@ -271,6 +278,7 @@ func (d *Driver) follow(h *hold, path string) (*top, error) {
 func (d *Driver) check(h *hold) error {
 	seen := *h
 	found, err := probe(&d.probes, h.Manifest.String(), func() (*hold, error) {
+		refresh(append([]string{d.pattern.base()}, d.pattern.own(string(seen.Path))...)...)
 		t, err := d.reach(&seen)
 		if err != nil {
 			return &seen, err

@@ -76,12 +76,23 @@ func publishAt(ctx context.Context, dir string) (Publication, error) {
 	if old, _ := sealOf(dir, around.Uid); old != nil && old.isOf(t.identity) && old.isUnchanged(found) && cmp.Or(old.TopChanged, topChanged) == cmp.Or(topChanged, old.TopChanged) && k != image {
 		return Publication{dir, old.Published, true}, durable.SyncDir(folder)
 	}
-	last, orphans, err := sealsIn(folder, around.Uid)
+	last, ofMounts, orphans, err := sealsIn(folder, around.Uid)
 	if err != nil {
 		return Publication{}, err
 	}
 	next := seal{later(time.Now().UTC(), last.Add(time.Nanosecond)), t.Birth, t.Subvolume, topChanged, found}
+	// A mount's seal goes by name, so one that has rotated has left it behind. The last one's tree may just be unchanged.
+	i := slices.IndexFunc(ofMounts, func(old *seal) bool {
+		return old.TopChanged == topChanged && old.isOf(t.identity) && old.isUnchanged(found)
+	})
+	rotated := i >= 0 && topChanged != 0 && k != image && ofMounts[i].Published.Before(last)
+	if rotated {
+		next.Published = ofMounts[i].Published
+	}
 	path, err := sealPath(dir)
+	if err == nil && topChanged != 0 { // This copy outlasts the next use of the name.
+		err = durable.SaveForAll(fmt.Sprint(path, "-", next.Published.UnixNano()), sealFormat, next)
+	}
 	if err == nil {
 		err = durable.SaveForAll(path, sealFormat, next)
 	}
@@ -91,7 +102,7 @@ func publishAt(ctx context.Context, dir string) (Publication, error) {
 	for orphan := range orphans {
 		_ = os.Remove(orphan) // It does no harm, and the next call tries again.
 	}
-	return Publication{Path: dir, Published: next.Published}, nil
+	return Publication{dir, next.Published, rotated}, nil
 }
 
 // settle syncs a tree between two walks, which must agree.
@@ -126,21 +137,21 @@ func (t *top) fingerprint(ctx context.Context) (f fingerprint, err error) {
 // keptMountSeals is how many seals of mounts outlast their mount points. Nothing shows whether a device is gone.
 const keptMountSeals = 1024
 
-// sealsIn returns the time of the last publication in a folder, and the seals there whose directories are gone.
-func sealsIn(folder string, owner uint32) (last time.Time, orphans map[string]bool, err error) {
+// sealsIn returns the time of the last publication in a folder, the seals of mounts there, latest first, and the seals whose directories are gone.
+func sealsIn(folder string, owner uint32) (last time.Time, ofMounts []*seal, orphans map[string]bool, err error) {
 	before, err := lstat(folder)
 	if err != nil {
-		return last, nil, err
+		return last, nil, nil, err
 	}
 	entries, err := os.ReadDir(folder)
 	orphans = map[string]bool{}
-	ofMounts := map[string]time.Time{}
+	named := map[string]*seal{}
 	for _, e := range entries {
 		if path := filepath.Join(folder, e.Name()); isSeal(e.Name()) {
 			if s, err := loadSeal(path, owner); err == nil {
 				last, orphans[path] = later(last, s.Published), true
 				if strings.HasPrefix(e.Name(), namedSeal) {
-					ofMounts[path] = s.Published
+					named[path] = s
 				}
 			}
 		}
@@ -156,12 +167,13 @@ func sealsIn(folder string, owner uint32) (last time.Time, orphans map[string]bo
 			clear(orphans)
 		}
 	}
-	latest := slices.SortedFunc(maps.Keys(ofMounts), func(a, b string) int { return ofMounts[b].Compare(ofMounts[a]) })
+	latest := slices.SortedFunc(maps.Keys(named), func(a, b string) int { return named[b].Published.Compare(named[a].Published) })
 	for _, path := range latest[:min(len(latest), keptMountSeals)] {
+		ofMounts = append(ofMounts, named[path])
 		delete(orphans, path)
 	}
 	if after, unknown := lstat(folder); unknown != nil || after.Ctime != before.Ctime { // A rotation may have hidden one.
 		clear(orphans)
 	}
-	return last, orphans, err
+	return last, ofMounts, orphans, err
 }

@@ -246,3 +246,13 @@ func TestAMountWhoseTopHasChangedIsPublishedAnew(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, done.Already)
 }
+
+func TestARotatedMountKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	twoImages(t, s)
+	s.shell(unmount + "snaps/1; mkdir snaps/2; mount -o loop,ro old snaps/2; mount -o loop,ro new snaps/1; publish snaps/1")
+	done, err := Publish(t.Context(), s.dir+"/snaps/2")
+	require.NoError(t, err)
+	require.True(t, done.Already)
+}

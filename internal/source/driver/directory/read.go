@@ -37,6 +37,17 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	if err != nil {
 		return nil, err
 	}
+	reader, err := d.open(h, ref, false)
+	if !driver.IsGone(err) || errors.Is(err, driver.ErrDeleted) {
+		return reader, err
+	} else if err := d.check(h); err != nil {
+		return nil, err
+	}
+	return d.open(h, ref, true)
+}
+
+// open may go by cached names unless it is fresh, so only then is its ErrGone a proof.
+func (d *Driver) open(h *hold, ref driver.Ref, fresh bool) (driver.Reader, error) {
 	t, err := d.reach(h)
 	if err != nil {
 		return nil, err
@@ -45,6 +56,9 @@ func (d *Driver) Open(_ context.Context, id uuid.UUID, ref driver.Ref) (driver.R
 	path, r, err := d.recordOf(h, ref)
 	if err != nil {
 		return nil, err
+	}
+	if fresh {
+		refresh(d.pattern.own(filepath.Join(string(h.Path), path))...)
 	}
 	_, reader, err := d.openRecorded(h, t, path, r)
 	return reader, err

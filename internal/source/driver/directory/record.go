@@ -71,7 +71,7 @@ type findings struct {
 
 // describe gives h all that it takes to find a subject again, under any name.
 func (d *Driver) describe(s *subject, h *hold) (err error) {
-	h.Trust, h.Summed = s.kind, s.kind != snapshot || !s.top.hasAllTimes()
+	h.Trust, h.Summed = s.kind, s.kind != snapshot || !d.pattern.hasAllTimes(s.path, s.top)
 	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
 	h.Age, h.LastMount = s.age, s.top.mountID().lasting()
 	h.Way, err = d.pattern.wayTo(s.path)

@@ -298,3 +298,11 @@ func TestABlockSnapshotsFilesAreKnownAfterItHasGone(t *testing.T) {
 	b := h.Take()
 	require.NotContains(t, h.Changes(a, b), b.Inos["g"])
 }
+
+func TestABlockSnapshotOfBtrfsGetsChecksums(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	h := drivertest.New(t, s.subject("n=%s; mkdir $n; truncate -s 128M img; mkfs.btrfs -q img; mount -o loop,ro img $n; publish $n"))
+	h.Take()
+	require.True(t, h.Driver.(*Driver).state.get().newestHold().Summed)
+}
