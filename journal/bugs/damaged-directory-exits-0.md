@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/damaged-directory-exits-0.sh`.
 
-Open.
+**Fix.** Only a nested subvolume or a mount can be a user's gap. A directory that the source couldn't list fails the job again.
+
+**Test.** `TestAMountsGapGoesByItsMountPointAndASubvolumesByItsDirectory`.
+
+**Cost.** Nothing.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/failed-image-kills-another-job.sh`.
 
-Open.
+**Fix.** A kernel thread's failure counts for the jobs that have a loop device on a file of the view. It counts for all only if none is found.
+
+**Test.** Only the script.
+
+**Cost.** Two jobs that each have such a device still fail together. One whose device isn't found, since it shows both another path and another of the file's names, goes unfailed if another job's is found.

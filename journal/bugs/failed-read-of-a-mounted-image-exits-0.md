@@ -8,4 +8,4 @@ The tester of the read path found it. A job mounted a SquashFS image of which pa
 
 **Test.** `TestAFailedReadOfNoProgramCountsForTheViewsJobs`. EROFS was not tried.
 
-**Cost.** It also fails that user's other jobs on the same pin and worker.
+**Cost.** It also failed that user's other jobs on the same pin and worker, [at first](failed-image-kills-another-job.md).

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/list-measures-a-closed-file.sh`.
 
-Open.
+**Fix.** In what an ordinary user is told, a list has brought only what the job has read of it.
+
+**Test.** `TestAUsersCountersDoNotDependOnWhatAListHasBroughtInVain`.
+
+**Cost.** Only root sees what lists waste.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/stop-during-an-unmount-cuts-a-read-short.sh`.
 
-Open.
+**Fix.** A stop waits for every view that is ending, whatever ended it.
+
+**Test.** Only the script, since it takes a drain that lasts.
+
+**Cost.** Nothing.

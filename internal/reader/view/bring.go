@@ -83,6 +83,7 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 	}
 	if segment.List != 0 {
 		v.notePack(pack.Frames)
+		v.stats.listBytes.Add(pack.Size())
 	}
 	v.land(w, memory.Arrival{Frames: pack.Frames, Size: pack.Size(), Joint: pack.Joint, Segment: segment})
 	return pack.Frames, nil

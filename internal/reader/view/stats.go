@@ -42,6 +42,14 @@ type Stats struct {
 	Waited Waited `json:"waited"`
 	// Prefetch has what each kind of prefetch brought into memory.
 	Prefetch PrefetchStats `json:"prefetch"`
+
+	listBytes int64 // the part of SiteBytes in lists' packs
+}
+
+// Redact leaves out what lists have brought unasked, which would tell the sizes of other users' files.
+func Redact(s Stats) Stats {
+	s.SiteBytes, s.Prefetch.List.FetchedBytes = max(s.SiteBytes-s.listBytes, 0)+s.Prefetch.List.ReadBytes, s.Prefetch.List.ReadBytes
+	return s
 }
 
 // PrefetchStats has the kinds of prefetch.
@@ -88,7 +96,7 @@ func (s *supplied) add(all *atomic.Int64, bytes int64) {
 }
 
 type counters struct {
-	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos, runnerOpened atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos, listBytes, runnerOpened atomic.Int64
 
 	site, disk, pool supplied
 	clock            waitClock
@@ -113,7 +121,7 @@ func (v *View) Stats() Stats {
 		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
 		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
 		Waited:   v.stats.clock.read(time.Duration(v.stats.coldNanos.Load())),
-		ListWait: time.Duration(v.stats.listNanos.Load()),
+		ListWait: time.Duration(v.stats.listNanos.Load()), listBytes: v.stats.listBytes.Load(),
 		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.runner)},
 	}
 }

@@ -98,6 +98,7 @@ type agent struct {
 	dead     map[string]deadView
 	starting map[*use]string // those that wait for a view, and the names of their pins
 	stopping bool
+	ending   sync.WaitGroup // the views that have been dropped, and are yet to be unmounted and released
 }
 
 // Run serves until ctx ends or Stop is called. The process must then exit: the

@@ -28,18 +28,18 @@ func (a *agent) buryLocked(m *mounted, device *os.File) {
 	dead := deadView{m, m.Uses}
 	a.dropLocked(m)
 	if table, err := mounts.Read(); err == nil && !table.ShowsDir(m.id, fusefs.Top) {
-		go func() { drain(); m.unmount(); m.release() }()
+		a.ending.Go(func() { drain(); m.unmount(); m.release() })
 		return
 	}
 	a.dead[m.id] = dead
-	go func() {
+	a.ending.Go(func() {
 		slog.Warn("a mount has died, and fails all calls; unmount it, and mount it again", "view", m.id)
 		drain()
 		if err := mounts.Abort(m.id); err != nil {
 			slog.Warn("calls on a dead mount may wait", "view", m.id, "error", err)
 		}
 		m.releasePin()
-	}()
+	})
 }
 
 func drainOrphan(survey *fusefs.Survey, id string, device *os.File, ended func()) {

@@ -44,8 +44,11 @@ type failedReads struct {
 func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 	reader, changed, why := local.Ancestry(failure.Thread), false, explain(failure)
 	table, _ := mounts.ReadOf(failure.Thread) // Without it, ancestry must do.
+	var uses []*use
+	if failure.Thread == 0 {
+		uses = a.suspects(m, failure.File)
+	}
 	a.mu.Lock()
-	uses := m.Uses
 	if failure.Thread != 0 {
 		uses = m.usesOfLocked(reader, table)
 	}
@@ -103,7 +106,7 @@ func (m *mounted) usesOfLocked(reader []local.Process, table mounts.Table) []*us
 	}
 	for _, p := range reader {
 		// A Slurm step has several uses. A layer's hold has the first process, from which every other descends.
-		other := func(u *use) bool { return u.Process != p || u.ForJob && p.PID == 1 }
+		other := func(u *use) bool { return u.Process != p || u.isHold() }
 		if uses := slices.DeleteFunc(slices.Clone(m.Uses), other); len(uses) > 0 {
 			return uses
 		}

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync"
 
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
@@ -175,18 +174,17 @@ func (s service) Stop(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 	if local.CallerOf(ctx).UID != 0 {
 		return nil, errNotRoot
 	}
-	var ending sync.WaitGroup
 	survey, turns := fusefs.NewSurvey(), make(chan struct{}, endingAtOnce)
 	s.mu.Lock()
 	s.stopping = true
 	for _, m := range s.views {
-		ending.Go(func() { s.endView(m, survey, turns) })
+		s.ending.Go(func() { s.endView(m, survey, turns) })
 	}
 	for _, dead := range s.dead {
-		ending.Go(dead.clear)
+		s.ending.Go(dead.clear)
 	}
 	s.mu.Unlock()
-	ending.Wait()
+	s.ending.Wait()
 	s.exit()
 	return &pb.Empty{}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -54,6 +55,8 @@ type use struct {
 	news chan struct{}
 	idle bool // it is about to be ended for that, which is news too
 
+	hadLoop atomic.Bool // see suspects
+
 	behind  string   // as Lease.Behind
 	records bool     // it asks for a recorder
 	layer   string   // the id of its writable layer, for the grant
@@ -65,6 +68,9 @@ type use struct {
 }
 
 func (u *use) isMount() bool { return u.Process.PID == 0 }
+
+// isHold reports whether the use keeps the view for a layer, between a job's steps.
+func (u *use) isHold() bool { return u.ForJob && u.Process.PID == 1 }
 
 func (u *use) end() {
 	u.tell()
@@ -211,7 +217,10 @@ func (a *agent) endUse(m *mounted, u *use) {
 	a.mu.Lock()
 	at := slices.Index(m.Uses, u)
 	last := at >= 0 && len(m.Uses) == 1 && a.dropLocked(m)
-	if at >= 0 && !last {
+	if last {
+		a.ending.Add(1)
+		defer a.ending.Done()
+	} else if at >= 0 {
 		u.end()
 		m.Uses = slices.Delete(m.Uses, at, at+1)
 	}

@@ -258,7 +258,11 @@ func removeFromMemory(view string) {
 // reportLocked describes the view to a user.
 func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
 	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout), Stall: m.lease.Stall(), FailedReads: m.problemLocked(uid)}
-	report.Stats, _ = json.Marshal(m.view.Stats())
+	stats := m.view.Stats()
+	if uid != 0 {
+		stats = view.Redact(stats)
+	}
+	report.Stats, _ = json.Marshal(stats)
 	for _, u := range m.Uses {
 		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})
 	}

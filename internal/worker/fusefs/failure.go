@@ -85,7 +85,7 @@ func (f *FS) fail(c *call, request []byte, err error) {
 func (f *FS) gapAt(c *call) *tree.Attr {
 	gap := c.entry
 	if !gap.IsCovered() || c.in.Opcode != opLookup {
-		if f.find(c, c.in.NodeId, &gap) != nil || !gap.IsGap() && !gap.IsUnlisted() {
+		if f.find(c, c.in.NodeId, &gap) != nil || !gap.IsGap() {
 			return nil
 		}
 	}

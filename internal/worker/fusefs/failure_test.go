@@ -150,5 +150,8 @@ func TestAMountsGapGoesByItsMountPointAndASubvolumesByItsDirectory(t *testing.T)
 		c := &call{}
 		c.in.NodeId = uint64(ino)
 		assert.Equal(t, want, f.gapAt(c).Ino)
+		gap.SetUnlisted()
+		f.entries.put(&gap)
+		assert.Nil(t, f.gapAt(c), "damage is no user's doing")
 	}
 }
