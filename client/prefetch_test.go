@@ -41,8 +41,9 @@ func (s *site) longestSavedList() (most int64) {
 			User          uint32
 			Created       time.Time
 			Blocks, Names []byte
+			Authors       []uint64
 		}
-		assert.NoError(s.t, durable.Load(file, 2, &saved))
+		assert.NoError(s.t, durable.Load(file, 3, &saved))
 		ids, err := block.UnpackIDs(saved.Blocks)
 		assert.NoError(s.t, err)
 		var bytes int64

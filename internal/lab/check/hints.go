@@ -79,12 +79,13 @@ func (r *rig) falsifyLists(ctx context.Context, _ string) (func() error, error) 
 // falsifyList leaves a list's start, by which views find it. Of the rest, it swaps a third with
 // others, and makes a third name contents that never were, under wrong names.
 func (r *rig) falsifyList(path string) error {
-	const format, kept = 2, 2 * headStart
+	const format, kept = 3, 2 * headStart
 	var saved struct {
 		User    uint32    `json:"user"`
 		Created time.Time `json:"created"`
 		Blocks  []byte    `json:"blocks"`
 		Names   []byte    `json:"names"`
+		Authors []uint64  `json:"authors"`
 	}
 	if err := durable.Load(path, format, &saved); err != nil {
 		return err
