@@ -8,4 +8,6 @@ If snapshots are named in a local time east of the source's, a nested mount that
 
 **Cause.** `missedGaps` in `internal/source/publish/mounts.go` takes `Made` for the instant of the snapshot, though a name without a zone, or a publication, can be later.
 
-Open.
+**Fix.** Where only a name or a seal dates a snapshot, a gap ends once the tree has a write from after its mount went.
+
+**Test.** `TestAPublicationDoesNotSayWhenASnapshotWasTaken`.

@@ -55,6 +55,8 @@ type Snapshot struct {
 	Age   Age
 	// Made is when the site took a snapshot that was adopted, if the site may delete it though it is held.
 	Made time.Time
+	// Earliest is a time before which the site can't have taken it, where Age.Time may be later than it did.
+	Earliest time.Time
 	// Repeats names, in Take, an earlier snapshot that has the very same files, even if both are gone.
 	Repeats uuid.UUID
 	// Doubt says, in Held, why the snapshot can't be seen just now. Without one, it just was.

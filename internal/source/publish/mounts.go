@@ -114,7 +114,7 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 	for _, e := range former {
 		m := cmp.Or(l.byGap[e.Ino], &gapMount{})
 		byGap[e.Ino], m.missed = m, cmp.Or(m.missed, time.Now())
-		if m.mayCover(cmp.Or(next.Held[i].Made, next.Held[i].Age.Time), bare[e.Ino]) {
+		if m.mayCover(cmp.Or(next.Held[i].Earliest, next.Held[i].Age.Time), bare[e.Ino]) {
 			missed[e.Ino] = missedGap{cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), e.Ctime}
 		}
 	}

@@ -80,7 +80,11 @@ func (h *hold) isMount() bool {
 func (h *hold) needsSeal() bool { return h.kind() == plainCopy && !h.Identity.isUnique() }
 
 func (h *hold) snapshot() driver.Snapshot {
-	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age, Made: cmp.Or(h.Made, h.Taken)}
+	earliest := h.NewestCtime
+	if h.Age.FileSystem != "" { // btrfs says when it took it.
+		earliest = h.Made
+	}
+	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age, Made: cmp.Or(h.Made, h.Taken), Earliest: earliest}
 }
 
 func (s *state) newestHold() (newest hold) {

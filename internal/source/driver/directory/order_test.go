@@ -76,3 +76,14 @@ func TestKeptForBeginsAtTheEarliestTimeThatANameMayMean(t *testing.T) {
 	require.Equal(t, noon, p.earliestMade(m, noon.Add(-time.Hour)))
 	require.Equal(t, noon.Add(7*time.Hour), p.earliestMade(m, noon.Add(7*time.Hour)))
 }
+
+func TestAPublicationDoesNotSayWhenASnapshotWasTaken(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("touch data/f; cp -a data snaps/1")
+	copied := time.Now()
+	s.shell("publish snaps/1")
+	taken, err := h.Driver.Take(t.Context())
+	require.NoError(t, err)
+	require.WithinRange(t, taken.Earliest, copied.Add(-time.Hour), copied)
+}
