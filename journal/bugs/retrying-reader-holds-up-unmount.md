@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/retrying-reader-holds-up-unmount.sh`.
 
-Open.
+**Fix.** The pages of up to 256 files are dropped at once.
+
+**Test.** Only the script.
+
+**Cost.** Nothing.

@@ -8,4 +8,8 @@
 
 **Script.** `e2e/bugs/reads/upgrade-ends-a-groups-look-ahead.sh`.
 
-Open.
+**Fix.** A view whose record has no groups looks ahead as it did before the upgrade.
+
+**Test.** Only the script.
+
+**Cost.** Such a view can still measure closed files, until it ends.

@@ -109,7 +109,9 @@ func (a *agent) newMounted(id string, r record) *mounted {
 }
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
-	m.view.Restrict(access.User{UID: m.Uses[0].Owner.GetUid(), GIDs: m.Uses[0].Groups})
+	if u := m.Uses[0]; len(u.Groups) > 0 { // An earlier release has recorded none.
+		m.view.Restrict(access.User{UID: u.Owner.GetUid(), GIDs: u.Groups})
+	}
 	var served fusefs.View = m.view
 	if m.recorder != nil {
 		m.recorder.View, served = m.view, m.recorder

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/worker/helper"
@@ -22,6 +23,8 @@ const (
 	quietTime = 100 * time.Millisecond
 	// drainTime bounds the wait for readers to go quiet, since a program can try again for ever.
 	drainTime = 1500 * time.Millisecond
+	// dropsAtOnce is how many files' pages are dropped together. Each may wait for a reader that tries again.
+	dropsAtOnce = 256
 )
 
 // Drain comes before the end of the mount. Once the connection has ended, the kernel
@@ -122,10 +125,14 @@ func DrainProgress(processes []int) (ticks int64) {
 // evictor has the kernel drop the pages of the nodes on its input, through the device on descriptor 3. That
 // waits for the pages that requests have locked, so an agent that was killed while doing it would never exit.
 var evictor = helper.Define("farsnap-evict", func([]string) error {
-	f := &FS{}
-	f.device.Store(os.NewFile(3, "device"))
+	var dropping errgroup.Group
+	dropping.SetLimit(dropsAtOnce)
 	for list, node := bufio.NewReader(os.Stdin), uint64(0); binary.Read(list, binary.NativeEndian, &node) == nil; {
-		f.invalidate(fuse.NotifyInvalInodeOut{Ino: node})
+		pages := noticeOf(fuse.NotifyInvalInodeOut{Ino: node})
+		dropping.Go(func() error {
+			send(3, pages) // An os.File would write one at a time.
+			return nil
+		})
 	}
-	return nil
+	return dropping.Wait()
 })

@@ -138,10 +138,16 @@ func (f *FS) invalidate(what fuse.NotifyInvalInodeOut) { _ = f.notify(what) }
 
 // notify is invalidate, and fails with ENOENT if the kernel has forgotten the node.
 func (f *FS) notify(what fuse.NotifyInvalInodeOut) error {
+	_, err := f.device.Load().Write(noticeOf(what))
+	return err
+}
+
+func noticeOf(what fuse.NotifyInvalInodeOut) []byte {
 	notice := struct {
 		fuse.OutHeader
 		fuse.NotifyInvalInodeOut
 	}{NotifyInvalInodeOut: what}
 	notice.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(notice)), Status: -fuse.NOTIFY_INVAL_INODE}
-	return binary.Write(f.device.Load(), binary.NativeEndian, &notice)
+	message, _ := binary.Append(nil, binary.NativeEndian, &notice) // Numbers always encode.
+	return message
 }
