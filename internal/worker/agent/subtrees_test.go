@@ -22,7 +22,7 @@ func TestSeveralSubtreesKeepTheirPathsAndHideTheRest(t *testing.T) {
 	})
 	both := []string{"--subtree", "sets/a,b", "--subtree", "/envs/torch/"}
 	run := func(uid uint32, script string, flags ...string) *exec.Cmd {
-		return r.farsnap(alice, slices.Concat([]string{"run", "--at", emptyDir(t, root)}, flags, []string{"sh", "-c", "cd $FARSNAP_ROOT; " + script})...)
+		return r.farsnap(uid, slices.Concat([]string{"run", "--at", emptyDir(t, root)}, flags, []string{"sh", "-c", "cd $FARSNAP_ROOT; " + script})...)
 	}
 	const list, shown = "find . | LC_ALL=C sort | xargs", ". ./envs ./envs/torch ./envs/torch/lib ./envs/torch/lib/f ./envs/torch/link ./sets ./sets/a,b ./sets/a,b/f"
 
