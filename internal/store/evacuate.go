@@ -149,15 +149,16 @@ func (k Keeper) Capacity(ctx context.Context) int64 {
 // placer makes one attempt to place kept blocks, each on its holders among the
 // stores that will take it.
 type placer struct {
-	site    *site.Site
-	pins    []string
-	marking string // unless empty, the account for which the blocks are only marked
-	wanted  int    // copies
-	repair  bool   // see pb.KeepRequest
-	self    string // the store that repairs
-	holder  string // its address
-	stores  []*pb.Member
-	ring    place.Ring
+	site         *site.Site
+	pins         []string
+	marking      string // unless empty, the account for which the blocks are only marked
+	hydratedOnly bool   // see Keeper.Mark
+	wanted       int    // copies
+	repair       bool   // see pb.KeepRequest
+	self         string // the store that repairs
+	holder       string // its address
+	stores       []*pb.Member
+	ring         place.Ring
 	// revision is that of the site which lists those stores.
 	revision int64
 
@@ -396,7 +397,7 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 
 func (k *placer) open(ctx context.Context, store int, ids []block.ID, trusting bool) (pb.Store_KeepClient, error) {
 	if m := k.stores[store]; k.marking != "" {
-		return k.site.Marks(m.Address).Mark(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Job: k.marking, Store: m.Name})
+		return k.site.Marks(m.Address).Mark(ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Job: k.marking, HydratedOnly: k.hydratedOnly, Store: m.Name})
 	}
 	request := &pb.KeepRequest{
 		Ids: block.PackIDs(ids), Pins: k.pins, Repair: k.repair, Holder: k.holder, Trusting: trusting, Store: k.stores[store].Name,

@@ -28,7 +28,7 @@ func (m marksService) Mark(request *pb.BlockRequest, stream pb.Marks_MarkServer)
 	ids, err := pb.RequestedIDs(request.Ids)
 	outage := false // What a full store would evict can't be fetched again.
 	for err = cmp.Or(err, service{s: m.s}.isMeant(request.Store), m.s.hung(request)); err == nil; {
-		if ids = m.s.disk.Mark(ids); len(ids) == 0 {
+		if ids = m.s.disk.Mark(ids); len(ids) == 0 || request.HydratedOnly {
 			break
 		} else if outage {
 			return status.Errorf(codes.Unavailable, "store %q is full, and evicts nothing until the source answers", m.s.name)
@@ -125,13 +125,14 @@ func (s *Store) uncovered(ids []block.ID) []block.ID {
 }
 
 // Mark hydrates the blocks at an account's cost, and marks them on as many stores as the site has copies, or as answer.
-func (k Keeper) Mark(ctx context.Context, account string, ids []block.ID) (Shortfall, error) {
+// With hydratedOnly it fetches nothing, and marks what those stores have.
+func (k Keeper) Mark(ctx context.Context, account string, ids []block.ID, hydratedOnly bool) (Shortfall, error) {
 	current, err := k.Site.Current(ctx)
 	if err != nil {
 		return Shortfall{}, err
 	}
 	p := newPlacer(k.Site, current, nil)
-	p.marking, p.wanted = account, int(max(current.Copies, 1))
+	p.marking, p.hydratedOnly, p.wanted = account, hydratedOnly, int(max(current.Copies, 1))
 	placed, err := p.keep(ctx, ids, false)
 	return Shortfall{Lost: placed.gone, Unreadable: placed.failed, Astray: placed.astray}, err
 }

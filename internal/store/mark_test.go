@@ -14,7 +14,7 @@ import (
 // mark repeats itself, as the leader does, if a store was passed over.
 func (r *rig) mark(ids []block.ID, astray bool) {
 	r.eventually("the blocks are marked", func() bool {
-		short, err := Keeper{r.worker}.Mark(r.ctx, "7:(keep)", ids)
+		short, err := Keeper{r.worker}.Mark(r.ctx, "7:(keep)", ids, false)
 		return err == nil && short.Astray == astray
 	})
 }

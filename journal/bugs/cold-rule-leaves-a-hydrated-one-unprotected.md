@@ -1,11 +1,13 @@
-# While 384 MiB of a user's kept files wait for the link, their new rule for hydrated files stays `fetching`, and protects nothing
+# A cold rule left a hydrated one unprotected
 
-**Found by** the tester of the clients. With the link cut, such a rule was still `fetching` after 20 s, and `evict` dropped its files.
+Found by the tester of the clients. Script: `e2e/bugs/keep/cold-rule-leaves-a-hydrated-one-unprotected.sh`.
 
-**Promise.** A rule's files are never evicted. Hydrated contents never wait behind cold ones.
+While 384 MiB of a user's kept files waited for the link, their next rule's hydrated files could be evicted.
 
-**Cause.** Blocks are marked only by the call that also fetches them. `flush` in `internal/meta/keep/fetch.go` needs one of the user's 48 turns, and cold batches hold them all.
+**The cause.** Blocks were marked only by the call that also fetches them, and cold batches held all of the user's turns.
 
-**Script.** `e2e/bugs/keep/cold-rule-leaves-a-hydrated-one-unprotected.sh`.
+**The fix.** A rule's first pass only marks what is hydrated, with turns of its own. The rule still shows as `fetching` until its second pass has had a turn.
 
-Open.
+**The test.** `TestHydratedFilesAreMarkedBeforeColdOnesAreFetched`.
+
+**The cost.** A new rule, and each rule under a new leader, goes through its files twice.

@@ -29,6 +29,12 @@ var (
 	errGone       = errors.New("the source no longer has some of its files in the newest snapshot")
 )
 
+// queue is where batches take turns. A rule's first pass only marks what is hydrated, and so waits behind nothing cold.
+type queue struct {
+	uid          uint32
+	hydratedOnly bool
+}
+
 // fetchLocked starts a goroutine for each rule that has room and something to fetch.
 func (t *term) fetchLocked() {
 	for _, r := range t.ordered {
@@ -38,14 +44,14 @@ func (t *term) fetchLocked() {
 		if r.feeding || !r.mayFetch() {
 			continue
 		}
-		uid, ctx, account := r.Owner.GetUid(), r.ctx, r.Account()
-		if t.turns[uid] == nil {
-			t.turns[uid] = semaphore.NewWeighted(batchesOut)
+		q, ctx, account := queue{r.Owner.GetUid(), !r.secured}, r.ctx, r.Account()
+		if t.turns[q] == nil {
+			t.turns[q] = semaphore.NewWeighted(batchesOut)
 		}
 		if r.feeding = true; r.flying == 0 {
 			r.fetched = 0
 		}
-		f := &feeder{term: t, rule: r, account: account, turns: t.turns[uid]}
+		f := &feeder{term: t, queue: q, rule: r, account: account, turns: t.turns[q]}
 		t.running.Go(func() { f.run(ctx) })
 	}
 }
@@ -55,6 +61,7 @@ func (r *rule) mayFetch() bool { return r.ctx != nil && r.counted() && len(r.unf
 // feeder cuts a rule's files into batches. A user's rules take turns, batch by batch.
 type feeder struct {
 	*term
+	queue
 	rule    *rule
 	account string
 	turns   *semaphore.Weighted
@@ -77,7 +84,13 @@ func (f *feeder) run(ctx context.Context) {
 		}
 	}
 	f.flush(ctx)
-	f.mu.Update(func() { f.rule.feeding = false })
+	f.mu.Update(func() {
+		r := f.rule
+		if r.feeding = false; f.hydratedOnly && ctx.Err() == nil && len(r.unfetched) == 0 {
+			r.secured = true
+			r.wantAll()
+		}
+	})
 	monitor.Signal(f.wake)
 }
 
@@ -99,7 +112,14 @@ func (f *feeder) flush(ctx context.Context) (sent bool) {
 	f.mu.Update(func() { f.rule.flying++ })
 	f.running.Go(func() {
 		defer f.turns.Release(1)
-		f.mark(ctx, ids)
+		if f.hydratedOnly {
+			bytes = 0
+			attempt, cancel := context.WithTimeout(ctx, pollTimeout)
+			defer cancel()
+			_, _ = f.Stores.Mark(attempt, f.account, ids, true) // The next pass repeats it.
+		} else {
+			f.mark(ctx, ids)
+		}
 		f.mu.Update(func() { f.rule.flying, f.rule.fetched, f.rule.stalled = f.rule.flying-1, f.rule.fetched+bytes, nil })
 	})
 	return true
@@ -111,7 +131,7 @@ func (f *feeder) mark(ctx context.Context, ids []block.ID) {
 	const quietTries = 4
 	for try, r := 0, f.rule; len(ids) > 0; try++ {
 		attempt, cancel := context.WithTimeout(ctx, batchTimeout)
-		short, err := f.Stores.Mark(attempt, f.account, ids)
+		short, err := f.Stores.Mark(attempt, f.account, ids, false)
 		slow := attempt.Err() != nil
 		if cancel(); err == nil {
 			ids = short.Lost

@@ -112,5 +112,5 @@ func (r *rule) stopFetching() {
 	for _, p := range r.unfetched {
 		p.step.unfetched = false
 	}
-	r.ctx, r.failure, r.stalled, r.unfetched = nil, nil, nil, nil
+	r.ctx, r.failure, r.stalled, r.unfetched, r.secured = nil, nil, nil, nil, false
 }

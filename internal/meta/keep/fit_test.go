@@ -1,19 +1,24 @@
 package keep
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/meta/control"
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
 )
 
 // twoUsers is a site of 100 MiB, where uid 1 keeps the directory /1, and uid 2 has kept /2 since.
@@ -120,4 +125,34 @@ func TestAReplacementThatDoesNotFitChangesNothing(t *testing.T) {
 	assert.True(t, s.covers("1a"))
 	assert.Empty(t, s.trials)
 	require.NoError(t, replace("/3/a"), "it may have the room of the rule that it replaces")
+}
+
+// coldStores have some blocks, and wait for the source whenever they are to fetch.
+type coldStores struct {
+	Stores
+	marked sync.Map
+}
+
+func (s *coldStores) Mark(ctx context.Context, _ string, ids []block.ID, hydratedOnly bool) (store.Shortfall, error) {
+	for _, id := range ids {
+		s.marked.Store(id.Stub.Ino, true)
+	}
+	if !hydratedOnly {
+		<-ctx.Done()
+	}
+	return store.Shortfall{}, ctx.Err()
+}
+
+func TestHydratedFilesAreMarkedBeforeColdOnesAreFetched(t *testing.T) {
+	s, stores := newTwoUsers(t), &coldStores{}
+	s.Keeper, s.turns, s.stores = &Keeper{Stores: stores}, map[queue]*semaphore.Weighted{}, fleet{known: true, room: 1 << 40}
+	s.resize("1a", 1000)
+	s.resize("1b", 1)
+	s.fit()
+	t.Cleanup(s.running.Wait)
+	require.Eventually(t, func() (done bool) {
+		s.mu.Update(func() { s.workLocked(t.Context()); done = s.ordered[0].flying == batchesOut })
+		_, marked := stores.marked.Load(s.files["1b"])
+		return done && marked
+	}, time.Minute, time.Millisecond)
 }

@@ -47,7 +47,7 @@ type Control interface {
 
 // Stores is what store.Keeper does.
 type Stores interface {
-	Mark(ctx context.Context, account string, ids []block.ID) (store.Shortfall, error)
+	Mark(ctx context.Context, account string, ids []block.ID, hydratedOnly bool) (store.Shortfall, error)
 	MarkState(ctx context.Context, address string) (*pb.MarkState, error)
 }
 
@@ -78,13 +78,13 @@ type term struct {
 	resting time.Time // until when, after the catalog has failed
 	stores  fleet
 	taken   int64
-	asked   time.Time                      // when somebody last listed or tried rules
-	turns   map[uint32]*semaphore.Weighted // by user
+	asked   time.Time // when somebody last listed or tried rules
+	turns   map[queue]*semaphore.Weighted
 }
 
 // Lead keeps the rules until ctx ends.
 func (k *Keeper) Lead(ctx context.Context) {
-	t := &term{Keeper: k, wake: make(chan struct{}, 1), index: index{catalog: k.Catalog, watchers: watchers{}}, turns: map[uint32]*semaphore.Weighted{}}
+	t := &term{Keeper: k, wake: make(chan struct{}, 1), index: index{catalog: k.Catalog, watchers: watchers{}}, turns: map[queue]*semaphore.Weighted{}}
 	t.problems.Store(new([]*pb.Problem))
 	defer t.running.Wait()
 	k.current.Store(t)

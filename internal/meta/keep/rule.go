@@ -32,6 +32,7 @@ type rule struct {
 
 	ctx      context.Context // of its fetches; nil while it has no room
 	stop     context.CancelFunc
+	secured  bool // what was hydrated when it got its room has been marked
 	feeding  bool // a goroutine is taking from unfetched
 	flying   int  // batches
 	fetched  int64
