@@ -68,21 +68,17 @@ func (c *Catalog) upgrade() error {
 }
 
 // closeToOthers hides the tree from the machine's users, since Pebble leaves its files' modes to the umask.
-func (c *Catalog) closeToOthers() error {
-	info, err := c.fs.Stat(c.dir)
-	if err != nil {
-		return c.fs.MkdirAll(c.dir, 0o700)
-	} else if vfs.Root(c.fs) != vfs.Default || info.Mode()&0o077 == 0 {
-		return nil
+func (c *Catalog) closeToOthers() {
+	if info, err := os.Stat(c.dir); vfs.Root(c.fs) != vfs.Default || err == nil && info.Mode()&0o077 == 0 {
+		return
 	}
 	if err := os.Chmod(c.dir, 0o700); err != nil { // A full or read-only disk must still serve.
 		slog.Warn("other users of this machine may be able to read the catalog", "error", err)
 	}
-	return nil
 }
 
 func (c *Catalog) openDatabase() (*database, error) {
-	if err := cmp.Or(c.closeToOthers(), c.upgrade()); err != nil {
+	if err := c.upgrade(); err != nil {
 		return nil, err
 	}
 	if err := c.emptyScratch(); err != nil {
@@ -99,6 +95,7 @@ func (c *Catalog) openDatabase() (*database, error) {
 	if err != nil {
 		return nil, c.check(err)
 	}
+	c.closeToOthers() // Only if Pebble makes the directory does it sync those above.
 	if err := c.fs.MkdirAll(c.fs.PathJoin(c.dir, scratchDir), 0o700); err != nil && db.Halted() == nil {
 		_ = db.Close()
 		return nil, err
