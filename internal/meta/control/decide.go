@@ -93,6 +93,11 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 			k.n.beginAmnesia(tx)
 		}
 	case getNext(tx).Number != 0:
+	case !answered && slices.ContainsFunc(silent, func(name string) bool { return stores[name].answered }):
+		return &pb.Problem{
+			What:   "the catalog nodes are taking in the stores' copies of the pins and rules; new jobs wait",
+			Remedy: "wait, which can take a minute with very many pins",
+		}
 	case !answered && len(silent) > 0:
 		return &pb.Problem{
 			What:   fmt.Sprintf(doubt, "answer") + " for " + some(silent),

@@ -9,6 +9,7 @@ import (
 // standing is what the leader knows of a store's copy.
 type standing struct {
 	heard     bool        // the state has taken it in
+	answered  bool        // the state is taking it in
 	intact    bool        // it is this site's, and the last that the store synced
 	restored  bool        // it came from a backup
 	kept      bool        // it is the last that the store synced, whichever site's

@@ -74,7 +74,7 @@ func (k *keeper) note(s *witness, change func(*standing)) {
 	}
 }
 
-func failing(s *standing) { s.failing = true }
+func failing(s *standing) { s.failing, s.answered = true, false }
 
 // tend keeps one store's copy current until ctx ends.
 func (k *keeper) tend(ctx context.Context, name string, s *witness) {
@@ -128,6 +128,7 @@ func (k *keeper) update(ctx context.Context, conn *grpc.ClientConn, name string,
 	defer cancel()
 	go func() { conn.WaitForStateChange(ctx, connectivity.Ready); cancel() }()
 	brief := isBrief(summary)
+	k.note(s, func(s *standing) { s.answered = true })
 	ours, err := k.recall(ctx, client, &testimony{who: fmt.Sprintf("store %q", name), header: summary.Header, brief: brief})
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type testStore struct {
 	dir           string
 	service       atomic.Pointer[storewitness.Service] // nil while it is down
 	stalled       atomic.Bool                          // its writes hang until the caller gives up
+	slow          atomic.Bool                          // its reads go on, but never end
 	outdated      atomic.Bool                          // it lacks the protocol
 	catalogs      []string                             // those that it follows from its next start
 	client        pb.WitnessClient
@@ -50,6 +51,9 @@ func (s *testStore) Describe(ctx context.Context, request *pb.Empty) (*pb.Witnes
 }
 
 func (s *testStore) Read(request *pb.WitnessRevision, stream grpc.ServerStreamingServer[pb.WitnessPart]) error {
+	for s.slow.Load() && stream.Send(&pb.WitnessPart{}) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
 	if service := s.service.Load(); service != nil {
 		return service.Read(request, stream)
 	}
@@ -752,4 +756,14 @@ func BenchmarkAllNames(b *testing.B) {
 		n.pin("next")
 	}
 	b.ReportMetric(changed.Seconds(), "change-s")
+}
+
+func TestAStoreWhoseCopyIsBeingTakenInIsNotCalledSilent(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	restore := n.backUpRunning()
+	n.pin("job")
+	stores[0].slow.Store(true)
+	restore()
+	n.awaitProblem("taking in")
 }

@@ -49,12 +49,20 @@ func (r *Replica) noteSupply(s step, silence time.Duration, arriving bool) {
 
 // watchDisk looks for a hang under the catalog, its transfers or the control state.
 func (r *Replica) watchDisk(ctx context.Context) {
-	for monitor.Sleep(ctx, heartbeat) {
-		stuck := r.files.StuckFor()
-		if r.mirrored == nil {
-			stuck = max(stuck, r.control.StuckFor())
+	watchStuck(ctx, r.noteDisk, func() time.Duration {
+		if r.mirrored != nil {
+			return r.files.StuckFor()
 		}
-		r.noteDisk(stuck)
+		return max(r.files.StuckFor(), r.control.StuckFor())
+	})
+}
+
+// watchStuck notes the lesser of two looks in a row, since a pause of the whole process looks like a hang to the first after it.
+func watchStuck(ctx context.Context, note func(time.Duration), look func() time.Duration) {
+	for last := time.Duration(0); monitor.Sleep(ctx, heartbeat); {
+		stuck := look()
+		note(min(stuck, last+heartbeat))
+		last = stuck
 	}
 }
 

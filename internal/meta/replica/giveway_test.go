@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -50,4 +52,14 @@ func TestALeaderWhoseSnapshotsReachNobodyGivesWay(t *testing.T) {
 	assert.Empty(t, r.successorsLocked(), "it still feeds a majority")
 	r.neighbours["b"].starvedBy = r.cfg.Node.Name
 	assert.Equal(t, []string{"c"}, r.successorsLocked())
+}
+
+func TestAPauseOfTheProcessIsNoHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		looks, noted := []time.Duration{0, 12, 0, 8, 9}, []time.Duration(nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*heartbeat+heartbeat/2)
+		defer cancel()
+		watchStuck(ctx, func(d time.Duration) { noted = append(noted, d/time.Second) }, func() time.Duration { return looks[len(noted)] * time.Second })
+		assert.Equal(t, []time.Duration{0, 1, 0, 1, 9}, noted)
+	})
 }
