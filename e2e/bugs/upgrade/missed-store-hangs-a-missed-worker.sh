@@ -1,0 +1,22 @@
+#!/bin/bash
+# One store of three and one agent miss the upgrade from ca881442. `status` says that the other stores serve the store's share. But that
+# worker still asks it, and the source refuses it, so the worker's cold reads wait for good. In the control the store is stopped instead.
+#   FARSNAP_OLD=PATH   ca881442, already built
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../operator/common.bash"
+use_release ca881442
+btrfs_source 500M
+mkdir "$DATA/d" && apart "$DATA/d" 60 && files "$DATA/d" 60 300000
+describe "$DATA" && node c1 11 "$CATALOG" && node s1 21 "$STORE" && node s2 22 "$STORE" && node s3 23 "$STORE" && worker w1
+init && deploy source c1 s1 s2 s3 w1
+must at w1 wait >/dev/null
+must settle c1
+must mount_at job w1
+
+FARSNAP=$TESTED
+stop source && start source
+stop c1 s1 s2 && start c1 s1 s2
+! control || stop s3
+must snapshot
+timeout -s KILL 35 diff -r "$W/job/d" "$DATA/d" || bug "with the source and two stores of three serving, cold reads gave status $?; $(problems c1 | grep -o 'meanwhile the other stores serve its share')"
+held "the worker read every file"
