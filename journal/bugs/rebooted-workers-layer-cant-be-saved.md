@@ -1,9 +1,8 @@
-# A rebooted worker's layer can't be saved
+# A rebooted worker's layer couldn't be saved
 
-- **Found by** the tester of the fixes to writable layers.
-- **How it shows.** `farsnap layers save` fails with "not a directory", also with `--to`. The user can only discard the writes. ca881442 saved them.
-- **Promise.** The layer of a job whose worker went down stays, for `layers save` (docs/writable.md).
-- **Cause.** `hideDisk` leaves a regular file at `disk`, and `mountDisk` wants a directory there.
-- **Test.** `e2e/bugs/layers/rebooted-workers-layer-cant-be-saved.sh`.
-
-Open.
+- **Found by** the tester of the fixes to writable layers. It was never released.
+- **How it showed.** `layers save` failed with "not a directory".
+- **Cause.** [The fix for trims](trim-takes-a-layers-room.md) left a file where the image is mounted.
+- **Fix.** That is removed first.
+- **Test.** `TestALayerCanBeSavedAfterAReboot` and `e2e/bugs/layers/rebooted-workers-layer-cant-be-saved.sh`.
+- **Cost.** None.

@@ -242,11 +242,16 @@ func TestKeptWrites(t *testing.T) {
 		require.NoError(t, os.Symlink("newer", live+"/passage/alice/latest"))
 		manual, err := os.ReadFile("../../../docs/writable.md")
 		require.NoError(t, err)
-		recipe := strings.NewReplacer("~", r.home, "ashford:/tank/data", live).Replace(string(regexp.MustCompile(`(?m)(^.*rsync .* ashford:.*\n)+`).Find(manual)))
+		recipe := strings.NewReplacer("~", r.home, "ashford:/tank/data", live).Replace(strings.Join(regexp.MustCompile(`(?m)^.*rsync .* ashford:.*`).FindAllString(string(manual), -1), "\n"))
 		assert.Contains(t, ok(t, as(alice, exec.Command("bash", "-ec", "cd /;"+recipe))), "latest -> older")
 		assert.Equal(t, "result\nresult\nsource\nresult\nsource", ok(t, exec.Command("env", "-C", live, "cat", "alice/out/a", "passage/alice/a", "alice/f", "alice/old/f")))
 		assert.Equal(t, "755\n600\n750\n700\nsecond\nnewer\na",
 			ok(t, exec.Command("env", "-C", live, "sh", "-c", "stat -c %a . alice/f alice/out alice/frozen; cd passage/alice; cat f; readlink latest new")))
+
+		ok(t, r.job("mkdir -p alice/input/d; ln -s f alice/input/link; echo job >alice/input/f", "--writable="+r.home+"/trial"))
+		require.NoError(t, os.Symlink("old", live+"/alice/input"))
+		assert.Contains(t, ok(t, as(alice, exec.Command("bash", "-c", "cd /;"+recipe+" || true"))), "no directory at the source: alice/input/")
+		assert.Equal(t, "f\nsource", ok(t, exec.Command("env", "-C", live+"/alice/old", "sh", "-c", "ls; cat f")))
 	})
 	t.Run("no directory is named ~", func(t *testing.T) {
 		refused(t, r.job("true", "--writable=~/kept"), "write $HOME")

@@ -70,7 +70,7 @@ func (l *layer) mountDisk() error {
 		return err
 	}
 	defer device.Close()
-	if err := os.MkdirAll(at, 0o700); err != nil {
+	if err := cmp.Or(unmount(at), os.Mkdir(at, 0o700)); err != nil { // A reboot leaves hideDisk's file there.
 		return err
 	}
 	options := "noinit_itable" // A new image reads as zeros already.

@@ -33,6 +33,7 @@ type mark struct {
 	IsFile  bool   `json:"f,omitzero"`
 	Covers  bool   `json:"c,omitzero"`
 	Doubted bool   `json:"d,omitzero"` // Its job may not have changed the path.
+	Ctime   int64  `json:"t,omitzero"` // in its layer, or 0 for a removal
 }
 
 // author describes one copy to a kept directory.
@@ -118,7 +119,9 @@ func (r *referee) inherited(dir string) [2]rivals {
 		if m := r.get(dir, itself); m.IsFile {
 			found[0] = found[0].and(r.rivalsOf(m))
 		}
-		found[1] = found[1].and(r.rivalsOf(r.get(dir, cleared)))
+		clearers := r.rivalsOf(r.get(dir, cleared))
+		clearers.later = clearers.later && clearers.otherJob
+		found[1] = found[1].and(clearers)
 		r.above[dir] = found
 	}
 	return found
@@ -128,7 +131,13 @@ func (r *referee) inherited(dir string) [2]rivals {
 func (r *referee) rivalsFor(p packet) rivals {
 	name := string(p.Path)
 	above := r.inherited(path.Dir(name))
-	found := r.rivalsOf(r.get(name, itself)).and(above[0])
+	m := r.get(name, itself)
+	found := r.rivalsOf(m)
+	// A job's nodes end together, so there the later write wins. A removal has no time, and takes no file that its node never saw.
+	if found.any && !found.otherJob && !m.Doubted {
+		found.later = m.Ctime > p.Stat.Ctim.Nano()
+	}
+	found = found.and(above[0])
 	if p.Stamp.Covers {
 		found = found.and(above[1])
 	}

@@ -92,6 +92,9 @@ func (a *applier) receive(conn *local.Conn) error {
 		if err = cmp.Or(err, json.Unmarshal(text[:size], &p)); err != nil || len(p.Path) == 0 {
 			return cmp.Or(err, a.finish(err == nil && p.Stamp.Due == notDue))
 		}
+		if p.Stamp.Absent && a.failed.count > 0 { // It may be the old name of a file that has failed.
+			continue
+		}
 		if p.file = conn.Take(); a.isWanted(&p) {
 			if err := a.begin(); err != nil {
 				return err
@@ -190,7 +193,7 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed})
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.Stat.Ctim.Nano()})
 	}
 	return err
 }
@@ -251,7 +254,7 @@ func (a *applier) clear(dir string) error {
 			return nil
 		}
 		m := a.get(string(e.Path), itself)
-		if others := a.rivalsOf(m); others.any && !others.later && m.Covers || e.Mode.IsDir() && m.Save <= a.start {
+		if others := a.rivalsOf(m); others.otherJob && !others.later && m.Covers || e.Mode.IsDir() && m.Save <= a.start {
 			doomed = append(doomed, keptPath(string(e.Path)))
 		}
 		return nil
@@ -270,7 +273,9 @@ func (a *applier) clear(dir string) error {
 func (a *applier) finish(gotAll bool) error {
 	if a.begun {
 		for _, dir := range a.clears {
-			a.failed.add([]byte(dir), a.clear(dir))
+			if gotAll && a.failed.count == 0 {
+				a.failed.add([]byte(dir), a.clear(dir))
+			}
 		}
 		// syncfs reports the failed writes since its descriptor was opened.
 		err := cmp.Or(a.w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(a.w.top.Fd()))))

@@ -157,7 +157,7 @@ func (s *sender) sendAll(left *failures) error {
 		left.add(f.Path, err)
 	}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.stamps))) {
-		if s.stamps[name].Absent && (!s.restless || s.final) {
+		if s.stamps[name].Absent && (!s.restless || s.final) && left.count == 0 {
 			left.add([]byte(name), s.send(entry{Path: []byte(name), Mode: fs.ModeIrregular}))
 		}
 	}

@@ -216,3 +216,44 @@ func TestAnUnsavedLayerWaitsForItsUser(t *testing.T) {
 	require.NoError(t, err)
 	assert.FileExists(t, keep+"/result")
 }
+
+func TestALayerCanBeSavedAfterAReboot(t *testing.T) {
+	s, keep, join := plainSet(t)
+	id, top, err := join(Spec{JobFile: t.TempDir()})
+	require.NoError(t, err)
+	shell(t, filepath.Dir(top), "echo result >top/a; umount top disk; flock image true")
+	s, err = Open(filepath.Dir(s.dir), 0, func(string) {})
+	require.NoError(t, err)
+	report, err := s.Rescue(0, &pb.LayerRequest{Id: id}, nil)
+	require.NoError(t, err)
+	assert.Empty(t, report.Failure)
+	assert.FileExists(t, keep+"/a")
+}
+
+func TestAFailedCopyRemovesNothing(t *testing.T) {
+	order, upper, keep := emptyLayer(t)
+	require.NoError(t, unix.Mount("small", keep, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(keep, unix.MNT_DETACH)) })
+	shell(t, upper, "seq 100000 >result")
+	require.NoError(t, copyOut(t, order))
+	shell(t, upper, "mv result best")
+	require.ErrorContains(t, copyOut(t, order), "no space")
+	assert.FileExists(t, keep+"/result")
+}
+
+// The script clears the last run's results on its node, and a step then writes them on another.
+func TestAScriptsCleanUpTakesNoOtherNodesResult(t *testing.T) {
+	for first := range 2 {
+		s, keep, join := plainSet(t)
+		node := func(run, script string) *pb.LayerRequest {
+			id, top, err := join(Spec{JobFile: t.TempDir(), Run: run})
+			require.NoError(t, err)
+			shell(t, top, script)
+			return &pb.LayerRequest{Id: id}
+		}
+		require.Empty(t, s.End(0, node("1", "echo old | tee a >b")).Failure)
+		nodes := []*pb.LayerRequest{node("2", "rm a; : >b"), node("2", "echo new | tee a >b")}
+		require.Empty(t, s.End(0, nodes[first]).Failure+s.End(0, nodes[1-first]).Failure)
+		assert.Equal(t, "a:new\nb:new", shell(t, keep, "grep . * || true"))
+	}
+}
