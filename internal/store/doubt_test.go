@@ -69,6 +69,10 @@ func TestAReturnedDiskIsCopiedAndOnlyThenVerified(t *testing.T) {
 		return n.verifyAll(r.ctx, &pb.StoreAuditRequest{}, func(*pb.StoreAudit) error { return nil })
 	}
 	assert.Equal(t, codes.Aborted, status.Code(verify()))
+	stream, err := n.rpc.Holdings(r.ctx, &pb.HoldingsRequest{Whole: true})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	assert.Equal(t, codes.Aborted, status.Code(err))
 	assert.Error(t, n.disk.Walk(func([]block.ID) error { mount(); return nil }), "a walk during which it returns has missed it")
 	r.awaitTwoCopies(ids)
 	assert.NoError(t, verify())

@@ -116,10 +116,14 @@ func (s *Store) copyFresh(ctx context.Context) {
 			ids[i] = fresh.id
 		}
 		r := s.roster.Load()
+		// In an outage, what a full store would evict for them can't be fetched again.
+		terms := func() *pb.StoreFrames {
+			return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring, Fresh: true}
+		}
 		var offers sync.WaitGroup
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			offers.Go(func() {
-				if err := s.give(ctx, p, share, noRest, s.copyTerms(ctx, r, true)); err != nil && status.Code(err) != codes.ResourceExhausted {
+				if err := s.give(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
 					p.owed.Store(true)
 				}
 			})
@@ -128,12 +132,5 @@ func (s *Store) copyFresh(ctx context.Context) {
 		for _, fresh := range batch {
 			fresh.offered()
 		}
-	}
-}
-
-// copyTerms have a full store evict, but not in an outage, when what it evicts can't be fetched again.
-func (s *Store) copyTerms(ctx context.Context, r *roster, fresh bool) func() *pb.StoreFrames {
-	return func() *pb.StoreFrames {
-		return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring, Fresh: fresh}
 	}
 }

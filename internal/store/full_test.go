@@ -252,3 +252,13 @@ func TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit(t *testing.T) {
 	r.wan.Heal()
 	r.eventually("it to leave", func() bool { return len(r.control.Site().GetStores()) == 1 })
 }
+
+func TestASecondReaderCostsFullStoresNoBlock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2, func(r *rig) { r.capacity = 16 << 20 })
+	n := r.nodes[0]
+	shared, others := plantUntilFull(1000, n), plantUntilFull(1000, r.nodes[1])
+	roster := n.roster.Load()
+	_ = n.tellShared(r.ctx, roster.others()[0], shared)
+	assert.True(t, hydratedOn(others, r.nodes[1]))
+}

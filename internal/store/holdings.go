@@ -21,12 +21,17 @@ func (v service) Holdings(request *pb.HoldingsRequest, stream pb.Store_HoldingsS
 	if err != nil {
 		return err
 	}
-	return v.s.disk.Holdings(inodes, func(ids []block.ID) error {
+	unseen := v.s.disk.Unseen()
+	err = v.s.disk.Holdings(inodes, func(ids []block.ID) error {
 		if ids = slices.DeleteFunc(ids, block.ID.IsMap); len(ids) == 0 {
 			return nil
 		}
 		return stream.Send(&pb.HoldingsReply{Ids: block.PackIDs(ids)})
 	})
+	if err == nil && unseen != nil && request.Whole {
+		return status.Error(codes.Aborted, unseen.Error())
+	}
+	return err
 }
 
 // inodesOf takes each inode less the one before.

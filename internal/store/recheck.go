@@ -54,7 +54,11 @@ func (s stretch) empty() bool { return len(s.First) == 0 }
 
 func (s stretch) has(id block.ID) bool {
 	key := id.Append(nil)
-	return bytes.Compare(s.First, key) <= 0 && bytes.Compare(key, s.Last) <= 0
+	return s.covers(stretch{key, key})
+}
+
+func (s stretch) covers(other stretch) bool {
+	return bytes.Compare(s.First, other.First) <= 0 && bytes.Compare(other.Last, s.Last) <= 0
 }
 
 // add widens s to cover another.
@@ -83,6 +87,7 @@ type recheck struct {
 	replaced atomic.Int64 // the Unix time at which it last found a wrong block
 
 	taken    taken
+	partPass partPass    // the last; recheckBlocks has it to itself
 	allSaved atomic.Bool // the file says that all blocks are due, for the sake of those taken
 }
 
@@ -206,24 +211,36 @@ func (s *Store) recheckPass(ctx context.Context) error {
 	return errors.Join(err, r.update(func(state *recheckState) { state.Left = stretch{} }))
 }
 
-// recheckStretch waits while a disk is out of use, since its progress stands for all of them.
+// partPass is one that couldn't see every disk.
+type partPass struct {
+	stretch
+	doubts int64 // the disk's count then
+}
+
+// recheckStretch goes through the disks that it can see. If those aren't all, the stretch stays due, and waits for a change.
 func (s *Store) recheckStretch(ctx context.Context, source pb.ComparerClient, left stretch, audit *pb.StoreAudit) error {
-	changes := s.disk.Stats().Changes
-	if err := s.disk.Unseen(); err != nil {
-		return err
+	r, stats, unseen := s.recheck, s.disk.Stats(), s.disk.Unseen()
+	if unseen != nil {
+		if last := r.partPass; last.doubts == stats.Doubts && last.covers(left) && r.state.Load().Due.empty() {
+			return unseen
+		}
+		_ = r.update(func(state *recheckState) { state.Due.add(left) })
 	}
 	err := s.disk.Walk(func(ids []block.ID) error {
 		if ids = slices.DeleteFunc(ids, func(id block.ID) bool { return !left.has(id) }); len(ids) == 0 {
 			return ctx.Err()
 		} else if err := s.recheckPage(ctx, source, ids, audit); err != nil {
 			return err
-		} else if s.disk.Stats().Changes != changes {
+		} else if s.disk.Stats().Changes != stats.Changes {
 			return disk.ErrUnseen
 		}
 		_ = s.recheck.update(func(state *recheckState) { state.Left.First = ids[len(ids)-1].Append(nil) })
 		return s.recheckTaken(ctx, source, audit)
 	})
-	if err == nil {
+	if unseen != nil && errors.Is(err, disk.ErrUnseen) {
+		r.partPass = partPass{left, stats.Doubts}
+		_ = r.update(func(state *recheckState) { state.Left = stretch{} })
+	} else if err == nil {
 		slog.Info("rechecked the blocks that an earlier release stored", "blocks", audit.Blocks, "replaced", audit.RepairedBlocks,
 			"no_longer_at_the_source", audit.NotHeldBlocks, "to_try_again", audit.UnreadableBlocks)
 	}

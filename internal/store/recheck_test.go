@@ -150,7 +150,12 @@ func TestARecheckWaitsForALateDisk(t *testing.T) {
 	require.NoError(t, os.RemoveAll(diskDir(n.cfg.Node)))
 	assert.True(t, RecheckIsDue(n.cfg.Node))
 	mount := n.startWithout(0)
-	n.awaitProblem("recheck")
+	n.awaitProblem("can't read all of its disks")
+	for _, id := range ids {
+		if frame, _ := n.disk.Check(id); frame != nil {
+			require.NoError(t, checkFrame(frame), "the other disk doesn't wait")
+		}
+	}
 	mount()
 	r.awaitRightBytes(ids)
 }

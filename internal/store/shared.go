@@ -37,7 +37,7 @@ func (s *Store) noteReader(id block.ID, job uint32) disk.Use {
 	return use
 }
 
-// spreadShared also makes again the copies that were evicted before the second job came.
+// spreadShared also makes again the copies that were evicted before the second job came, where there is room.
 func (s *Store) spreadShared(ctx context.Context) {
 	for monitor.Sleep(ctx, s.timing.tick/4) {
 		r, ids := s.roster.Load(), make([]block.ID, len(s.shared))
@@ -51,14 +51,14 @@ func (s *Store) spreadShared(ctx context.Context) {
 		calls.SetLimit(tellAtOnce)
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			if !p.lost(0) && p.regrouped.Load() && s.disk.Grouped() { // Nothing is evicted for blocks that have yet to move.
-				calls.Go(func() error { return s.tellShared(ctx, r, p, share) })
+				calls.Go(func() error { return s.tellShared(ctx, p, share) })
 			}
 		}
 		_ = calls.Wait() // What a store has missed, it gets from repair.
 	}
 }
 
-func (s *Store) tellShared(ctx context.Context, r *roster, p *peer, ids []block.ID) error {
+func (s *Store) tellShared(ctx context.Context, p *peer, ids []block.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var lacking []block.ID
@@ -69,5 +69,5 @@ func (s *Store) tellShared(ctx context.Context, r *roster, p *peer, ids []block.
 		}
 		lacking = append(lacking, missing...)
 	}
-	return s.give(ctx, p, lacking, noRest, s.copyTerms(ctx, r, false))
+	return s.give(ctx, p, lacking, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
 }

@@ -1,11 +1,11 @@
-# A failed disk stops the other disks' recheck
+# A failed disk stops the others' recheck
 
-**Found by** the tester of the stores' fixes. With one empty disk out, a store rechecked nothing on its sound one, and jobs kept reading a wrong block from there. Release ca881442 mends it.
+**Found by** the tester of the stores' fixes. With one dead disk, jobs read a wrong block of a sound one until it was replaced.
 
-**Promise.** One recheck mends wrong blocks, and a store goes on without a failed disk.
+**Cause.** The [fix for a late disk](late-disk-skips-the-recheck.md) had the whole pass wait.
 
-**Cause.** `recheckStretch` returns at once on `Unseen`. It could go through the disks in use, and leave the stretch due.
+**Fix.** The pass goes through the other disks once, and stays due until something changes.
 
-**Test.** `e2e/bugs/stores/failed-disk-stops-the-others-recheck.sh`.
+**Tests.** `TestARecheckWaitsForALateDisk`, and the script.
 
-Open.
+**Cost.** The sound disks are checked again when the other is back.

@@ -4,8 +4,8 @@
 
 **Cause.** A walk of the disks in use passed for the whole store. So did blocks that couldn't be read or replaced.
 
-**Fix.** The pass waits for every disk, and such blocks are due again. See [unseen disks](../unseen-disks.md).
+**Fix.** A pass that lacks a disk stays due, and so do such blocks. See [unseen disks](../unseen-disks.md).
 
 **Tests.** `TestARecheckWaitsForALateDisk`, and the script.
 
-**Cost.** A failed disk holds up its store's recheck until it is replaced or taken out of `dirs`, as `status` says.
+**Cost.** A failed disk keeps its store `rechecking` until it is replaced or taken out of `dirs`, as `status` says.

@@ -1,11 +1,11 @@
 # A reinstalled store forgets its disks
 
-**Found by** the tester of the stores' fixes. A store lost `node.dir`, and served again from its two disks. At a later start without them, it wrote to the bare mount points. Release ca881442 does not.
+**Found by** the tester of the stores' fixes. After `node.dir` was lost, it never got `disks.json` again.
 
-**Promise.** A store never writes to a mount point whose disk isn't mounted.
+**Cause.** The record was [taken from the disks' copies](unmounted-node-dir-is-written-below.md), so no disk changed it, and nothing saved it.
 
-**Cause.** `adoptCopies` fills the record only in memory. `note` then sees no change, so `node.dir` never gets a `disks.json` again. `CheckNoneLeftOut` and `CheckDir` read only that file too.
+**Fix.** It is saved at once. The check for disks that `dirs` leaves out uses the copies too.
 
-**Test.** `e2e/bugs/stores/reinstalled-store-forgets-its-disks.sh`.
+**Tests.** `TestALostRecordOfTheDisksIsMadeAgainFromTheirCopies`, and the script.
 
-Open.
+**Cost.** None.

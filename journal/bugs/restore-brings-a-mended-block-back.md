@@ -1,11 +1,11 @@
 # A restore brings a mended block back
 
-**Found by** the tester of the stores' fixes. A worker read right after a mending. Once the catalog node had lost its disk, it read the wrong block from its disk cache again.
+**Found by** the tester of the stores' fixes. After the catalog nodes were wiped, a worker found its old wrong block again.
 
-**Promise.** A read gives its snapshot's bytes.
+**Cause.** A [mending](worker-cache-keeps-a-mended-block.md) only changed the names of cached blocks, and the wipe changed them back.
 
-**Cause.** `Site.mended` goes back with the catalog nodes, and a store has its own value only in memory. The cache only changes its seed, so the old seed finds the old blocks again.
+**Fix.** The cache's label has the value, and a new one erases the cache.
 
-**Test.** `e2e/bugs/reads/restore-brings-a-mended-block-back.sh`.
+**Tests.** `TestNothingThatWasCachedBeforeAMendingIsFound`, and the script.
 
-Open.
+**Cost.** None. A worker that is off from before the mending until after the wipe still isn't told.

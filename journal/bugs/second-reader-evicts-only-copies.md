@@ -1,11 +1,11 @@
 # A second reader evicts only copies
 
-**Found by** the tester of the stores' fixes. After a retirement, two full stores had part of a data set only once. A second job read half of it, and 20 MB of the rest was then on no store. Release ca881442 evicts nothing.
+**Found by** the tester of the stores' fixes. On full stores with single copies, a second job's reads evicted 20 MB that no other store had.
 
-**Promise.** A full store evicts no only copy for a second one.
+**Cause.** The [fix for shared files](shared-files-lose-their-second-copy.md) made their second copies as it does fresh ones, which evict.
 
-**Cause.** `tellShared` gives the other holder what it lacks on `copyTerms`, which have it evict whenever the source answers.
+**Fix.** They are made only where there is room.
 
-**Test.** `e2e/bugs/stores/second-reader-evicts-only-copies.sh`.
+**Tests.** `TestASecondReaderCostsFullStoresNoBlock`, and the script.
 
-Open.
+**Cost.** On full stores, a second copy that went before the second job came stays lost.

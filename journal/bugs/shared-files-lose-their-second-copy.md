@@ -4,7 +4,7 @@
 
 **Cause.** Readers ask the owner, so only that knew of a second job.
 
-**Fix.** The owner tells the other holder, and gives it the block again if it has evicted it. [Second copies](second-copies-evict-a-small-jobs-files.md) had a related fault.
+**Fix.** The owner tells the other holder, and gives it the block again if it has evicted it and has room. [Second copies](second-copies-evict-a-small-jobs-files.md) had a related fault.
 
 **Tests.** `TestBothCopiesKnowTheirReaders`, and the script.
 

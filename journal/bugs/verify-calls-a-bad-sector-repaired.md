@@ -1,11 +1,11 @@
 # `verify` calls a bad sector repaired
 
-**Found by** the tester of the stores' fixes. A segment gave I/O errors on the device, and was in the page cache. `verify` said "damaged and replaced", but wrote nothing.
+**Found by** the tester of the stores' fixes. It said that it had replaced a block that the device couldn't read, and wrote nothing.
 
-**Promise.** `verify` repairs damaged blocks, or exits 3.
+**Cause.** The [audit read the device](verify-trusts-the-page-cache.md), and the repair then found the page cache's copy sound.
 
-**Cause.** `Check` reads the device, but `obtain` and the count of repairs use `Store.reads`, which reads the page cache. An unreadable frame stays listed, so it passes. `retryReads` reads the cache too.
+**Fix.** A read error of the device drops that file from the page cache.
 
-**Test.** `e2e/bugs/operator/verify-calls-a-bad-sector-repaired.sh`.
+**Tests.** The script.
 
-Open.
+**Cost.** None.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestNothingThatWasCachedBeforeAMendingIsFound`, `TestARecheckOutlastsDoubtAndReachesCopiesOnOtherStores`, and the script.
 
-**Cost.** All workers' caches fill again. Memory still needs a restart. The old names are in force again while a restarted agent has heard from no catalog node, or after those are restored from before the mending.
+**Cost.** All workers' caches fill again. Memory still needs a restart. The cache is [also erased](restore-brings-a-mended-block-back.md).

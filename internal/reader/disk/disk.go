@@ -34,7 +34,7 @@ type Options struct {
 	Capacity int64
 	// Deployment tells this farsnap from any other that has used the disks.
 	Deployment [32]byte
-	// Mended, unless nil, returns pb.Site.Mended. What was cached under another value is never found again.
+	// Mended, unless nil, returns pb.Site.Mended. What was cached under another value isn't found, and is soon erased.
 	Mended func() uint64
 	// Porter returns a command that calls Porter. Its arguments only show in lists of processes.
 	Porter func(args ...string) *exec.Cmd
@@ -130,12 +130,15 @@ type name struct {
 
 func (c *Cache) nameOf(id block.ID) name {
 	text := make([]byte, 0, len(c.options.Deployment)+block.IDSize)
-	var mended uint64
-	if c.options.Mended != nil {
-		mended = c.options.Mended()
-	}
-	hash := xxh3.Hash128Seed(id.Append(append(text, c.options.Deployment[:]...)), mended)
+	hash := xxh3.Hash128Seed(id.Append(append(text, c.options.Deployment[:]...)), c.mended())
 	return name{hash.Hi, hash.Lo}
+}
+
+func (c *Cache) mended() uint64 {
+	if c.options.Mended == nil {
+		return 0
+	}
+	return c.options.Mended()
 }
 
 // find leaves out a disk that has stalled.

@@ -91,7 +91,7 @@ func (d *drive) upkeep() {
 // attach returns the folder that the directory has now.
 func (d *drive) attach() (f *folder, err error) {
 	if f = d.folder.Load(); f != nil {
-		looked, err := d.porter.do(lookOrder{})
+		looked, err := d.porter.do(lookOrder{d.cache.mended()})
 		if err != nil {
 			return nil, err
 		} else if !looked.Replaced {

@@ -23,6 +23,7 @@ type files struct {
 	lock     *os.File
 	self     fs.FileInfo
 	label    fs.FileInfo
+	mended   uint64   // as in the label
 	segments sync.Map // of a serial number to the *os.File with its pages
 }
 

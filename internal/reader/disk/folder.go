@@ -28,7 +28,7 @@ type folder struct {
 
 // openFolder locks a drive's folder, and lists its blocks in the index.
 func openFolder(d *drive) (*folder, error) {
-	opened, err := d.porter.do(openOrder{d.dir, d.cache.options.Deployment[:]})
+	opened, err := d.porter.do(openOrder{d.dir, d.cache.options.Deployment[:], d.cache.mended()})
 	if err != nil {
 		return nil, err
 	}

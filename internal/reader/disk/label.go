@@ -31,7 +31,13 @@ type label struct {
 	Deployment []byte `json:"deployment"`
 	// Secret is in every sum. So no user can write a file whose bytes would pass for another's pages.
 	Secret uint64 `json:"secret,string"`
+	// Mended is Options.Mended when the folder was begun.
+	Mended uint64 `json:"mended,string,omitzero"`
 }
+
+// outdates reports whether stores have replaced wrong blocks since a folder was begun. It is then
+// emptied, since restored catalog nodes could bring its blocks' names back. Zero is a site that hasn't said.
+func outdates(mended, begun uint64) bool { return mended != 0 && mended != begun }
 
 // ownName matches the segments' files, the label, and a label that was being written.
 var ownName = regexp.MustCompile(`^([0-9a-f]{16}\.(pages|rows)|cache\.json|\.cache\.json\d+)$`)
@@ -67,21 +73,22 @@ func checkIsCache(root *os.Root) error {
 	return err
 }
 
-// readLabel empties a folder whose label is missing, damaged or another deployment's, and gives it a new one.
-func (f *files) readLabel(deployment []byte) (secret uint64, _ error) {
+// readLabel empties a folder whose label is missing, damaged, outdated or another deployment's, and gives it a new one.
+func (f *files) readLabel(deployment []byte, mended uint64) (secret uint64, _ error) {
 	// The folder's own path may lead elsewhere by now.
 	path := fmt.Sprintf("/proc/self/fd/%d/%s", f.lock.Fd(), labelName)
 	var l label
 	err := durable.Load(path, format, &l)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) || err == nil && !bytes.Equal(l.Deployment, deployment) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) || err == nil && (!bytes.Equal(l.Deployment, deployment) || outdates(mended, l.Mended)) {
 		if _, err = empty(f.root); err == nil {
-			l = label{deployment, rand.Uint64()}
+			l = label{deployment, rand.Uint64(), mended}
 			err = durable.Save(path, format, l)
 		}
 	}
 	if err != nil {
 		return 0, errors.New(strings.ReplaceAll(err.Error(), filepath.Dir(path), Folder))
 	}
+	f.mended = l.Mended
 	f.label, err = f.root.Stat(labelName)
 	return l.Secret, err
 }

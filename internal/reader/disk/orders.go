@@ -39,6 +39,7 @@ func registerOrders() {
 type openOrder struct {
 	Dir        string
 	Deployment []byte
+	Mended     uint64
 }
 
 func (o openOrder) carryOut(p *porter, a *answer) error {
@@ -46,7 +47,7 @@ func (o openOrder) carryOut(p *porter, a *answer) error {
 	if err != nil {
 		return err
 	}
-	if a.Secret, err = f.readLabel(o.Deployment); err == nil {
+	if a.Secret, err = f.readLabel(o.Deployment, o.Mended); err == nil {
 		a.Segments, err = f.list()
 	}
 	if err = cmp.Or(err, f.space(a)); err != nil {
@@ -69,11 +70,11 @@ func (o loadOrder) carryOut(p *porter, a *answer) (err error) {
 }
 
 // lookOrder gets the free space, or closes a folder that has been replaced.
-type lookOrder struct{}
+type lookOrder struct{ Mended uint64 }
 
-func (lookOrder) carryOut(p *porter, a *answer) error {
+func (o lookOrder) carryOut(p *porter, a *answer) error {
 	f := p.files.Load()
-	if a.Replaced = f.replaced(); !a.Replaced {
+	if a.Replaced = f.replaced() || outdates(o.Mended, f.mended); !a.Replaced {
 		return f.space(a)
 	} else if f.outOfReach() {
 		_, _ = empty(f.root) // Its disk may be gone.

@@ -495,6 +495,7 @@ func (x *BlockReply) GetMarked() bool {
 type HoldingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InodeSteps    []uint64               `protobuf:"varint,1,rep,packed,name=inode_steps,json=inodeSteps,proto3" json:"inode_steps,omitempty"` // each inode less the one before; at most 65,536
+	Whole         bool                   `protobuf:"varint,80,opt,name=whole,proto3" json:"whole,omitempty"`                                   // end with ABORTED if a disk was left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +535,13 @@ func (x *HoldingsRequest) GetInodeSteps() []uint64 {
 		return x.InodeSteps
 	}
 	return nil
+}
+
+func (x *HoldingsRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type HoldingsReply struct {
@@ -1424,10 +1432,11 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x06proofs\x18\x14 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06unsure\x18- \x01(\fR\x06unsure\x12\x1c\n" +
 	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x16\n" +
-	"\x06marked\x18F \x01(\bR\x06marked\"2\n" +
+	"\x06marked\x18F \x01(\bR\x06marked\"H\n" +
 	"\x0fHoldingsRequest\x12\x1f\n" +
 	"\vinode_steps\x18\x01 \x03(\x04R\n" +
-	"inodeSteps\"!\n" +
+	"inodeSteps\x12\x14\n" +
+	"\x05whole\x18P \x01(\bR\x05whole\"!\n" +
 	"\rHoldingsReply\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x85\x02\n" +
 	"\vKeepRequest\x12\x10\n" +

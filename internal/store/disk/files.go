@@ -73,6 +73,8 @@ func readDevice(f vfs.File, buf []byte, offset int64) (int, error) {
 	n, err := f.ReadAt((*pages)[:alignUp(skip+len(buf))], offset-int64(skip))
 	if n%alignment != 0 { // ReadAt has tried on from there, which O_DIRECT may refuse.
 		err = io.EOF
+	} else if durable.IsReadError(err) { // Or repair would find the cached copy sound, and write nothing.
+		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 	return copy(buf, (*pages)[skip:max(n, skip)]), err
 }

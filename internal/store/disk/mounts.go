@@ -162,6 +162,8 @@ func CheckNoneLeftOut(nodeDir string, dirs []string) (err error) {
 	m, _ := loadMounts(nodeDir) // Opening the store reports that.
 	if len(dirs) == 0 {
 		dirs = []string{nodeDir}
+	} else if len(m.byDir) == 0 {
+		m.adoptCopies(dirs)
 	}
 	earlier := slices.DeleteFunc(append(slices.Collect(maps.Keys(m.byDir)), nodeDir), func(dir string) bool { return slices.Contains(dirs, dir) })
 	results, late := make(chan error, len(earlier)), time.After(stallLimit)
@@ -207,6 +209,9 @@ func adoptDirs(nodeDir string, dirs []string) (*mounts, error) {
 			if err := m.check(nodeDir); err != nil {
 				return nil, fmt.Errorf("node.dir: %w", err)
 			}
+		}
+		if len(m.byDir) > 0 && os.MkdirAll(nodeDir, 0o700) == nil {
+			m.saveLocked()
 		}
 	}
 	before := len(m.byDir)

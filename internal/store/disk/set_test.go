@@ -353,8 +353,20 @@ func TestTheDisksRememberWhereNodeDirWasMounted(t *testing.T) {
 	s.node = s.dirs[0]
 	require.NoError(t, durable.Save(filepath.Join(s.node, mountsFile), mountsFormat, map[string]string{s.node: s.node}))
 	s.reopen()
+	s.reopen() // That waits for the other disk's copy.
 	require.NoError(t, os.Remove(filepath.Join(s.node, mountsFile)))
 	_, err := OpenSet(s.node, s.dirs, s.opts)
 	assert.ErrorContains(t, err, "nothing is mounted")
 	assert.NoDirExists(t, filepath.Join(s.node, Subdir))
+}
+
+func TestALostRecordOfTheDisksIsMadeAgainFromTheirCopies(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t, 2, MinCapacity)
+	s.fill(scattered(40, 100))
+	s.reopen()
+	require.NoError(t, os.Remove(filepath.Join(s.node, mountsFile)))
+	eventually(t, "a copy that names both", func() bool { return CheckNoneLeftOut(s.node, s.dirs[:1]) != nil })
+	s.reopen()
+	assert.FileExists(t, filepath.Join(s.node, mountsFile))
 }

@@ -27,6 +27,7 @@ type holder struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	files  []file                  // those that the list has yet to pass
+	whole  bool                    // the store counts as silent if one of its disks is
 	stream pb.Store_HoldingsClient // nil after a failure
 	ids    []byte                  // packed, so that they compare as the store sorts them
 	last   []byte                  // the one that pop last took
@@ -54,7 +55,9 @@ func (h *holder) receive() (err error) {
 	silence := time.AfterFunc(storeTimeout, h.cancel)
 	defer silence.Stop()
 	if h.stream == nil {
-		h.stream, err = h.store.Holdings(h.ctx, holdingsRequest(h.files))
+		request := holdingsRequest(h.files)
+		request.Whole = h.whole
+		h.stream, err = h.store.Holdings(h.ctx, request)
 	}
 	for err == nil && len(h.ids) < block.IDSize {
 		var reply *pb.HoldingsReply
@@ -120,7 +123,7 @@ func (a *auditor) ask(ctx context.Context, files []file, skip []string) (holders
 	var calls sync.WaitGroup
 	for _, store := range stores {
 		ctx, cancel := context.WithCancel(ctx)
-		h := &holder{name: store.Name, store: a.site.Store(store.Address), ctx: ctx, cancel: cancel, files: files}
+		h := &holder{name: store.Name, store: a.site.Store(store.Address), ctx: ctx, cancel: cancel, files: files, whole: a.evicting}
 		holders = append(holders, h)
 		calls.Go(func() { h.head() })
 	}
