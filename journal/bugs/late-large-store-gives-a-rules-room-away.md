@@ -1,11 +1,13 @@
-# A late large store gives a rule's room away
+# A late store cost a rule its promised room
 
 Found by the tester of the fixes to pins. Script: `e2e/bugs/keep/late-large-store-gives-a-rules-room-away.sh`.
 
-After a restart of a site with unequal stores, the largest comes up seconds late. An older rule that had outgrown its room now has a newer rule's, which stays unfit and can be evicted.
+After a restart the largest store was 5 s late. A rule lost its room for good to an older one that had outgrown its own.
 
-**The promise.** No rule takes the room that another has, and kept files aren't evicted.
+**The cause.** A store that hasn't answered counts like the others, and that guess passed for stores that had shrunk.
 
-**The cause.** `fleet.measure` counts an unheard store as the mean of the others. `fitLocked` takes that for shrunken stores and drops the newer rule's whole promise. The older rule then grows into it, and keeps it when the store is back.
+**The fix.** A promise is given up only once every store has said what it has.
 
-Open.
+**The test.** `TestNeitherAGuessAtTheRoomNorItsUsersOlderRuleCostsAPromise`.
+
+**The cost.** None.

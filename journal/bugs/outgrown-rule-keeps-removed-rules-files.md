@@ -1,11 +1,13 @@
-# An outgrown rule keeps the files of removed rules
+# An outgrown rule protected more than its room
 
 Found by the tester of the fixes to pins. Script: `e2e/bugs/keep/outgrown-rule-keeps-removed-rules-files.sh`.
 
-A user's rule on a data set is unfit, so they keep one part at a time under one name. With room for 97 MiB, 229 MiB of theirs end up protected, and the store drops nearly all files of root's rule. ca881442 doesn't do that.
+Parts of its directory were kept and dropped in turn. All stayed protected, and the store shed root's kept files.
 
-**The promise.** Rules fill at most 40% of the stores, and kept files aren't evicted.
+**The cause.** The first fix for outgrown rules left all of one in the index, so it covered any marked block that it matched. I had seen that, and wrongly judged it harmless.
 
-**The cause.** An outgrown rule stays in the index, and so covers every marked block that it matches, not only those that it had. Nothing bounds that by its promise.
+**The fix.** Such a rule is counted again without the contents that are newer than the last snapshot in which it fitted. It covers only those, and only if they fit. The state records that snapshot for the next leader.
 
-Open.
+**The test.** `TestARuleThatOutgrowsItsRoomKeepsWhatItHadAndTakesNoOthers`.
+
+**The cost.** A rule that outgrows its room by old files, as after a large move or a changed link, keeps nothing. Telling those from its own would need a record of each file.

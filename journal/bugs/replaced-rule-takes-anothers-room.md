@@ -6,8 +6,8 @@ A large rule was refused under a new name, but taken under that of an older, tin
 
 **The cause.** Room was dealt out anew, oldest rule first, and a rule without enough was dropped from the index.
 
-**The fix.** Each rule is promised the room that it had when it last fitted, and the state records that to within a sixteenth. Only the rest goes oldest first. A rule that outgrows its room fetches no more, but stays in the index, so the blocks that it has marked stay covered. A margin for growth was rejected, since it would take a ninth of the room that the manual promises.
+**The fix.** Each rule is promised the room that it had when it last fitted, and the state records that to within a sixteenth. Only the rest goes oldest first. A rule that outgrows its room fetches no more, but [covers the files that it had](outgrown-rule-keeps-removed-rules-files.md). A margin for growth was rejected, since it would take a ninth of the room that the manual promises.
 
 **The test.** `TestARuleThatOutgrowsItsRoomKeepsWhatItHadAndTakesNoOthers`, `TestAReplacedRuleKeepsThePromiseThatTheLeaderMade`.
 
-**The cost.** An outgrown rule also covers those of its new files that another rule has once marked, so it can protect more than its room, up to the stores' own limit. It still keeps nothing if it outgrows the index, or if the stores shrink below what is promised.
+**The cost.** An outgrown rule still keeps nothing if it grew by files that the source already had, or if the stores shrink below what is promised.

@@ -1,11 +1,13 @@
-# A job with a reused id joins a kept pin
+# A job with a reused id joined a kept pin
 
 Found by the tester of the fixes to pins. Script: `e2e/bugs/slurm/reused-id-joins-a-kept-pin.sh`.
 
-A Slurm job keeps its own pin with `pin --for`. A later job of that user with the same id joins it, and silently reads the old tree.
+A later job with the id of one that had run `pin --for` got that job's tree.
 
-**The promise.** A reused job id gets a new pin, and no client sees an older snapshot after a newer one.
+**The cause.** The sweep had begun to spare such a pin, but still untied its job. Only the tie tells a later job from that one.
 
-**The cause.** The sweep now spares the kept pin, but still unties its finished job. `dropNamesakes` finds earlier jobs only by their ties, so `findPin` goes on to the live name.
+**The fix.** A job stays tied while its own pin is kept.
 
-Open.
+**The test.** `TestNoClearingUpEndsAKeptPin`.
+
+**The cost.** Such a job counts towards its user's started jobs until the pin ends.

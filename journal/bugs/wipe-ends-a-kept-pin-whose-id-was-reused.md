@@ -1,11 +1,13 @@
-# A wipe ends a kept pin whose job's id was reused
+# A wipe ended a kept pin whose name a later job had
 
 Found by the tester of the fixes to pins. Script: `e2e/bugs/slurm/wipe-ends-a-kept-pin-whose-id-was-reused.sh`.
 
-A later job has taken the name of a pin that `--for` keeps. After a wipe of the catalog nodes about half of such pins are gone.
+The pin didn't come back from the witnesses.
 
-**The promise.** `--like` still reaches the first pin by its id, and pins outlive a wipe.
+**The cause.** A pin was put back only if it could have its name.
 
-**The cause.** `putBack` adds no pin whose name a later live pin has, and leaves it to its agents. A kept pin has none. The order of the witness's pages decides.
+**The fix.** A kept pin of a Slurm job comes back without it.
 
-Open.
+**The test.** `TestNoClearingUpEndsAKeptPin`.
+
+**The cost.** None.

@@ -197,6 +197,8 @@ func (t *testimony) putBack(tx *quorum.Tx, pin *pb.Pin) (lost bool) {
 	if rival == nil || rival.Revision < pin.Revision && t.ours && !isOwn(tx, rival) && !sameOrigin(pin, rival) ||
 		rival.Revision < pin.Revision && sameOrigin(pin, rival) && succeeds(tx, pin, rival) {
 		addPin(tx, atOwnHold(pin), true)
+	} else if pin.Kept() && isSlurmName(pin.Name) && t.prevails(tx) { // A later job has taken its name.
+		addPin(tx, atOwnHold(pin), false)
 	}
 	return true
 }

@@ -118,7 +118,9 @@ func (s service) Untie(ctx context.Context, request *pb.UntieRequest) (*pb.Empty
 	for jobs := range slices.Chunk(request.Jobs, batch) {
 		err := s.n.member.Do(ctx, func(tx *quorum.Tx) error {
 			for _, job := range jobs {
-				if idOfJob(tx, job) != "" {
+				// Only its tie tells a later job with this id that a kept pin isn't its own.
+				own, _ := pb.SplitJob(job)
+				if id := idOfJob(tx, job); id != "" && !isKeptAs(getPin(tx, id), own) {
 					tx.Delete(jobPrefix + job)
 				}
 			}
@@ -130,3 +132,5 @@ func (s service) Untie(ctx context.Context, request *pb.UntieRequest) (*pb.Empty
 	}
 	return &pb.Empty{}, nil
 }
+
+func isKeptAs(pin *pb.Pin, name string) bool { return pin != nil && pin.Kept() && pin.Name == name }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,14 +24,24 @@ func (n *testNode) liveAt(up time.Duration) []string {
 
 func TestNoClearingUpEndsAKeptPin(t *testing.T) {
 	t.Parallel()
-	n := newCluster(t, 1, time.Hour).nodes[0]
+	n, stores := witnessed(t, 1)
 	own := pb.SlurmPrefixOf(alice.Uid) + "kestrel/1"
-	pin := n.granted(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 100), LifetimeNanos: int64(9 * time.Hour)})
+	pin := n.granted(&pb.PinRequest{Id: "kept", Name: own, Job: pb.JobOf(own, 100), LifetimeNanos: int64(9 * time.Hour)})
 	n.setUptime(2 * time.Hour)
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Caller: admin, Ids: ids(pin), Uses: map[string]uint64{pin.Id: n.pins().Pins[0].Use}}))
 	require.NoError(t, n.unpin(&pb.UnpinRequest{Caller: admin, Ids: ids(pin), UnrenewedNanos: 1}))
-	namesake := n.granted(&pb.PinRequest{Name: own, Job: pb.JobOf(own, 200)})
-	require.ElementsMatch(t, ids(pin, namesake), ids(n.pins().Pins...))
+	all := []*pb.Pin{pin}
+	for submitted := uint64(100); submitted < 106; submitted++ { // With several, some come back from the store in the wrong order.
+		_, err := retry(n.c.ctx, n.rpc.Untie, &pb.UntieRequest{Jobs: []string{pb.JobOf(own, submitted)}})
+		require.NoError(t, err)
+		all = append(all, n.granted(&pb.PinRequest{Id: fmt.Sprint(submitted), Name: own, Job: pb.JobOf(own, submitted+1), LifetimeNanos: pin.LifetimeNanos}))
+	}
+	require.ElementsMatch(t, ids(all...), ids(n.pins().Pins...))
+	n.wipe()
+	n.c.start(n)
+	n.enrolAll(stores...)
+	n.hear(true, 1, 1)
+	require.ElementsMatch(t, ids(all...), n.liveAt(time.Hour))
 	require.Empty(t, n.liveAt(10*time.Hour))
 }
 

@@ -113,7 +113,7 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 		var owners []uint32
 		for _, given := range change.Put {
 			rule, key := proto.CloneOf(given), given.Key()
-			rule.Made, rule.Changed, rule.PromisedBytes = cmp.Or(all[key].GetMade(), now), now, all[key].GetPromisedBytes()
+			rule.Made, rule.Changed, rule.PromisedBytes, rule.FittedIn = cmp.Or(all[key].GetMade(), now), now, all[key].GetPromisedBytes(), 0
 			putRule(tx, rule)
 			all[key], owners = rule, append(owners, rule.Owner.GetUid())
 		}
@@ -125,12 +125,12 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 	return n.awaitWitnessed(ctx, rulesKey)
 }
 
-// PromiseRoom sets the pb.Rule.PromisedBytes of those rules that still exist. It wakes nobody, since only a new leader reads them.
-func (n *Node) PromiseRoom(ctx context.Context, bytesByKey map[string]int64) error {
+// PromiseRoom sets the pb.Rule.PromisedBytes and FittedIn of those rules that still exist. It wakes nobody, since only a new leader reads them.
+func (n *Node) PromiseRoom(ctx context.Context, byKey map[string]*pb.Rule) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		for key, bytes := range bytesByKey {
+		for key, promise := range byKey {
 			if rule := (&pb.Rule{}); tx.Get(rulePrefix+key, rule) {
-				rule.PromisedBytes = bytes
+				rule.PromisedBytes, rule.FittedIn = promise.PromisedBytes, promise.FittedIn
 				tx.Put(rulePrefix+key, rule)
 			}
 		}

@@ -54,7 +54,9 @@ func TestAReplacedRuleKeepsThePromiseThatTheLeaderMade(t *testing.T) {
 	for _, want := range []int64{0, 7} {
 		require.NoError(t, n.changeRules(&pb.RuleChange{Put: []*pb.Rule{rule}}))
 		require.Equal(t, want, n.rules().ByKey[rule.Key()].PromisedBytes)
-		require.NoError(t, settle(func() error { return n.PromiseRoom(n.c.ctx, map[string]int64{rule.Key(): 7, "gone": 1}) }))
+		require.NoError(t, settle(func() error {
+			return n.PromiseRoom(n.c.ctx, map[string]*pb.Rule{rule.Key(): {PromisedBytes: 7}, "gone": {}})
+		}))
 	}
 	require.Len(t, n.rules().ByKey, 1)
 }

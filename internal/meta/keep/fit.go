@@ -1,8 +1,11 @@
 package keep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/config"
@@ -28,12 +31,14 @@ func (c claim) within(limit claim) bool { return c.room <= limit.room && c.memor
 
 // fitLocked deals out the room: first what is promised, and then the rest, oldest rule first.
 func (t *term) fitLocked(ctx context.Context) {
-	unpromised := t.stores.room
+	unpromised, owed := t.stores.room, map[uint32]int64{} // to each user's rules that have yet to be dealt with
+	measured := t.stores.room > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.stores.byName)), func(s *standing) bool { return s.MarkState == nil })
 	for _, r := range t.ordered {
-		if r.promised > unpromised && t.stores.room > 0 { // The stores have shrunk.
+		if r.promised > unpromised && measured { // The stores have shrunk.
 			r.promised = 0
 		}
 		unpromised -= r.promised
+		owed[r.Owner.GetUid()] += r.promised
 	}
 	left, byUser := claim{t.stores.room, indexBytes}, map[uint32]claim{}
 	t.taken = 0
@@ -42,6 +47,8 @@ func (t *term) fitLocked(ctx context.Context) {
 		own, limit := byUser[uid], left
 		if both := own.plus(left, 1); uid != 0 {
 			limit = claim{share.Of(both.room), share.Of(both.memory)}.plus(own, -1)
+			owed[uid] -= first.promised
+			limit.room -= owed[uid]
 		}
 		unpromised += first.promised
 		limit.room = max(min(limit.room, unpromised), first.promised)
@@ -57,14 +64,13 @@ func (t *term) fitLocked(ctx context.Context) {
 	}
 }
 
-// fitOne forgets a rule that has never had room as soon as it passes its limit, so that it costs no more than
-// one that fits. One that outgrows its room fetches no more, but stays in the index to cover what it had.
+// fitOne forgets a rule as soon as it passes its limit, so that it costs no more than one that fits. One that has
+// had room is then counted again without the contents that are new since, and covers the rest if that fits.
 func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
-	changed := r.tried != t.index.snapshot.Number && time.Now().After(r.retry)
-	if r.top == nil && (r.unfit == nil || changed || r.lacked.within(limit)) {
-		paths, _ := pb.UnpackPaths(r.packed) // Change has checked them.
-		r.worked = 0
-		t.index.begin(r, paths)
+	head := t.index.snapshot.Number
+	mayFit := r.tried != head && time.Now().After(r.retry) || r.lacked.within(limit)
+	if r.top == nil && (r.unfit == nil || mayFit) || r.upTo != 0 && r.counted() && mayFit {
+		t.recount(r, 0)
 	}
 	need := claim{r.distinct().cost(), r.memory}
 	if r.overflowed {
@@ -72,23 +78,34 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	}
 	switch {
 	case r.top == nil:
-	case need.memory > limit.memory || need.room > limit.room && (r.promised == 0 || r.onTrial() || r.overflowed):
-		t.forget(r)
-		r.indexed, r.promised, r.outgrown = 0, 0, nil
-		r.lacked, r.tried, r.retry = need, t.index.snapshot.Number, time.Now().Add(max(leastRecount, recountRest*r.worked))
-		r.unfit = r.lack(need, limit)
-	case need.room > limit.room:
-		r.stopFetching()
-		r.indexed, r.outgrown = need.memory, r.lack(need, limit)
-	case r.counted():
-		if r.outgrown != nil {
-			r.wantAll()
+	case !need.within(limit):
+		if r.upTo == 0 {
+			r.lacked, r.tried, r.retry = need, head, time.Now().Add(max(leastRecount, recountRest*r.worked))
+			r.outgrown, r.fitted = r.lack(need, limit), cmp.Or(r.fitted, head-1)
 		}
-		r.indexed, r.promised, r.unfit, r.outgrown = need.memory, need.room, nil, nil
+		if r.upTo == 0 && r.promised > 0 && r.fitted > 0 && !r.onTrial() {
+			t.recount(r, r.fitted)
+			return
+		}
+		t.forget(r)
+		r.indexed, r.promised, r.unfit, r.outgrown = 0, 0, r.outgrown, nil
+	case !r.counted():
+	case r.upTo != 0:
+		r.indexed, r.promised = need.memory, need.room
+		r.stopFetching()
+	default:
+		r.indexed, r.promised, r.fitted, r.unfit, r.outgrown = need.memory, need.room, head, nil, nil
 		if r.ctx == nil && !r.onTrial() {
 			r.ctx, r.stop = context.WithCancel(ctx)
 		}
 	}
+}
+
+func (t *term) recount(r *rule, upTo uint64) {
+	t.forget(r)
+	paths, _ := pb.UnpackPaths(r.packed) // Change has checked them.
+	r.worked, r.upTo = 0, upTo
+	t.index.begin(r, paths)
 }
 
 func (r *rule) lack(need, limit claim) *pb.Problem {

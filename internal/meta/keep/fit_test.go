@@ -40,6 +40,7 @@ func newTwoUsers(t *testing.T) *twoUsers {
 	for name := range s.files {
 		s.resize(name, 0)
 	}
+	s.index.snapshot = s.model.Fold(t, s.index.catalog, catalog.Full).Snapshot
 	s.elect(0, 0)
 	return s
 }
@@ -63,7 +64,7 @@ func (s *twoUsers) resize(name string, mebibytes int64) {
 
 // fit takes a snapshot, and returns which rules fit in it.
 func (s *twoUsers) fit() (fit []bool) {
-	require.NoError(s.t, s.index.advance(s.t.Context(), s.model.Fold(s.t, s.index.catalog, catalog.Full).Snapshot, time.Hour))
+	require.NoError(s.t, s.index.advance(s.t.Context(), s.model.Fold(s.t, s.index.catalog, catalog.Changes).Snapshot, time.Hour))
 	for busy := true; busy; {
 		s.growLocked()
 		s.fitLocked(s.t.Context())
@@ -97,8 +98,11 @@ func TestARuleThatOutgrowsItsRoomKeepsWhatItHadAndTakesNoOthers(t *testing.T) {
 	for _, when := range []string{"at first", "under the next leader"} {
 		assert.Equal(t, []bool{false, true}, s.fit(), when)
 		assert.True(t, s.covers("1a"), when)
+		assert.False(t, s.covers("1b"), when)
 		assert.False(t, s.ordered[0].mayFetch(), when)
+		fitted := s.ordered[0].fitted
 		s.elect(s.ordered[0].promised, s.ordered[1].promised)
+		s.ordered[0].fitted = fitted
 	}
 	s.fit()
 	s.resize("2a", 1)
@@ -155,4 +159,27 @@ func TestHydratedFilesAreMarkedBeforeColdOnesAreFetched(t *testing.T) {
 		_, marked := stores.marked.Load(s.files["1b"])
 		return done && marked
 	}, time.Minute, time.Millisecond)
+}
+
+func TestNeitherAGuessAtTheRoomNorItsUsersOlderRuleCostsAPromise(t *testing.T) {
+	s := newTwoUsers(t)
+	s.ordered[1].Owner.Uid = 1
+	s.resize("1a", 10)
+	s.resize("2a", 60)
+	s.fit()
+	s.resize("1b", 20)
+	assert.Equal(t, []bool{false, true}, s.fit(), "together they pass the user's share")
+	s.stores = fleet{room: 50 << 20, byName: map[string]*standing{"late": {}}}
+	assert.Equal(t, []bool{false, true}, s.fit())
+}
+
+func TestAFilesSecondNameCountsNothingWhicheverComesFirst(t *testing.T) {
+	s, alone := &step{rule: &rule{}}, tree.Attr{Size: 1 << 20, Nlink: 1}
+	linked := alone
+	linked.Nlink = 2
+	s.addFile(&alone)
+	s.addFile(&linked)
+	s.removeFile(&alone)
+	s.addFile(&linked)
+	assert.Equal(t, alone.Size, s.rule.distinct().bytes)
 }

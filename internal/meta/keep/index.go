@@ -57,7 +57,9 @@ func (x *index) begin(r *rule, paths []string) {
 	var plainly func(*tree.Entry) error
 	enter := func(a *tree.Attr, w *sweep) *step {
 		if a.IsRegular() && !a.IsCovered() && may(a, access.Read) {
-			x.found(a)
+			if r.upTo == 0 || a.Stub().Version.Number <= r.upTo {
+				x.found(a)
+			}
 		} else if a.IsDir() && glob.CheckList(may, a) == nil {
 			return x.at.add(x.name, &step{dir: a.Ino, each: plainly, sweep: w})
 		}

@@ -42,7 +42,7 @@ type Control interface {
 	AwaitRules(ctx context.Context, last control.Rules, limit time.Duration)
 	RulePaths(ctx context.Context, keys []string) (map[string][]byte, error)
 	ChangeRules(ctx context.Context, change *pb.RuleChange) error
-	PromiseRoom(ctx context.Context, bytesByKey map[string]int64) error
+	PromiseRoom(ctx context.Context, byKey map[string]*pb.Rule) error
 }
 
 // Stores is what store.Keeper does.
@@ -218,11 +218,11 @@ func (t *term) adoptLocked(stored control.Rules, paths map[string][]byte) {
 		case r != nil && !changed:
 			rules[key] = r
 		case tried != nil && tried.counted():
-			tried.Rule, tried.asked, tried.recorded, rules[key] = now, time.Time{}, now.PromisedBytes, tried
+			tried.Rule, tried.asked, tried.recorded, rules[key] = now, time.Time{}, now, tried
 		case r != nil && r.unfit == nil && r.matchesAs(now, packed):
 			r.Rule, rules[key] = now, r // So a script may repeat its `keep` for nothing.
 		case packed != nil:
-			rules[key] = &rule{Rule: now, key: key, packed: packed, promised: now.PromisedBytes, recorded: now.PromisedBytes}
+			rules[key] = &rule{Rule: now, key: key, packed: packed, promised: now.PromisedBytes, fitted: now.FittedIn, recorded: now}
 		}
 	}
 	for key, r := range t.rules {

@@ -49,7 +49,7 @@ func (s *step) addFile(a *tree.Attr) {
 
 // removeFile undoes addFile.
 func (s *step) removeFile(a *tree.Attr) {
-	if s.count(tallyOf(a).negated()); s.linked[a.Stub()] > 0 {
+	if s.count(tallyOf(a).negated()); a.Nlink > 1 && s.linked[a.Stub()] > 0 {
 		s.forgetName(a.Stub())
 	}
 }

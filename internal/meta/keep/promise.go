@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 )
 
 // A rule is promised the room that it had when it last fitted, so that no other can grow over it.
@@ -17,13 +18,26 @@ const (
 	promisesAtOnce = 500
 )
 
+// promiseToRecord returns nil if the state's will do.
+func (r *rule) promiseToRecord() *pb.Rule {
+	var fitted uint64
+	if r.outgrown != nil {
+		fitted = r.fitted
+	}
+	off := r.promised - r.recorded.GetPromisedBytes()
+	if !r.counted() && r.unfit == nil || max(off, -off) <= r.promised/promiseSlack && fitted == r.recorded.GetFittedIn() {
+		return nil
+	}
+	return &pb.Rule{PromisedBytes: r.promised, FittedIn: fitted}
+}
+
 func (t *term) recordPromises(ctx context.Context) {
 	for monitor.Sleep(ctx, pollEvery) {
-		promises, rules := map[string]int64{}, map[string]*rule{}
+		promises, rules := map[string]*pb.Rule{}, map[string]*rule{}
 		t.mu.Lock()
 		for key, r := range t.rules {
-			if off := r.promised - r.recorded; max(off, -off) > r.promised/promiseSlack && len(promises) < promisesAtOnce {
-				promises[key], rules[key] = r.promised, r
+			if promise := r.promiseToRecord(); promise != nil && len(promises) < promisesAtOnce {
+				promises[key], rules[key] = promise, r
 			}
 		}
 		t.mu.Unlock()

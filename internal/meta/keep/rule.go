@@ -20,7 +20,10 @@ type rule struct {
 	asked   time.Time // when a caller last waited for its trial; zero once it is in the state
 	removed bool      // during its trial
 
-	promised, recorded int64 // see promise.go; the state has the latter
+	promised int64    // see promise.go
+	fitted   uint64   // the last snapshot in which all of it had room
+	recorded *pb.Rule // what the state has of those two
+	upTo     uint64   // unless 0, the index leaves out contents that are newer than this snapshot
 
 	indexed  int64       // its memory when it was last counted
 	outgrown *pb.Problem // why it has no room for more than it had

@@ -138,6 +138,7 @@ type Rule struct {
 	Changed       int64                  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                                  // a revision
 	PromisedBytes int64                  `protobuf:"varint,9,opt,name=promised_bytes,json=promisedBytes,proto3" json:"promised_bytes,omitempty"` // of the stores, which no other rule may take; the leader sets it
 	Fixed         bool                   `protobuf:"varint,10,opt,name=fixed,proto3" json:"fixed,omitempty"`                                     // the paths are from glob.Fix; otherwise each snapshot decides which are globs
+	FittedIn      uint64                 `protobuf:"varint,11,opt,name=fitted_in,json=fittedIn,proto3" json:"fitted_in,omitempty"`               // the last snapshot in which it fitted, if it has outgrown its room; the leader sets it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,13 @@ func (x *Rule) GetFixed() bool {
 		return x.Fixed
 	}
 	return false
+}
+
+func (x *Rule) GetFittedIn() uint64 {
+	if x != nil {
+		return x.FittedIn
+	}
+	return 0
 }
 
 type RuleChange struct {
@@ -769,7 +777,7 @@ var File_farsnap_v3_keep_proto protoreflect.FileDescriptor
 const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v3/keep.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\x98\x02\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\xb5\x02\n" +
 	"\x04Rule\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -783,7 +791,8 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\achanged\x18\b \x01(\x03R\achanged\x12%\n" +
 	"\x0epromised_bytes\x18\t \x01(\x03R\rpromisedBytes\x12\x14\n" +
 	"\x05fixed\x18\n" +
-	" \x01(\bR\x05fixed\"n\n" +
+	" \x01(\bR\x05fixed\x12\x1b\n" +
+	"\tfitted_in\x18\v \x01(\x04R\bfittedIn\"n\n" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x03R\x04seen\x12\"\n" +
