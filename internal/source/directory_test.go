@@ -471,10 +471,15 @@ func TestPinsOnAHeadOutliveItsPruning(t *testing.T) {
 	view, err := client.Open(t.Context(), a.WorkerConfig(0), client.Options{Pin: "job", ReadTimeout: hang})
 	require.NoError(t, err)
 	defer view.Close()
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		out, _ := a.Command("worker-0", "status", "--json").Output() // The head's end is a problem.
-		assert.Regexp(t, `"(kept|evacuated)_bytes": ?[1-9]`, string(out))
-	}, hang, 100*time.Millisecond)
+	awaitKept := func() {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			out, _ := a.Command("worker-0", "status", "--json").Output() // The head's end is a problem.
+			assert.Regexp(t, `"kept_bytes": ?[1-9]`, string(out))
+		}, hang, 100*time.Millisecond)
+	}
+	awaitKept()
+	a.restart(a.Wipe, "store-0")
+	awaitKept()
 	a.publish("2020-01-02")
 	a.shell("rm -r copies/2020-01-01")
 	a.Run(lab.Source, "snapshot", "--wait")

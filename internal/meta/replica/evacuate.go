@@ -30,6 +30,8 @@ const (
 	// A try that would go the same way again has the stores read all that it kept. So it rests
 	// for futileRest times as long as it took, up to longestFutileRest.
 	futileRest, longestFutileRest = 4, time.Hour
+	// A whole move that has succeeded rests for wholeRest times as long as it took.
+	wholeRest, shortestWholeRest = 20, 15 * time.Second
 	// Later holds wait for one that rests for less than this. Evacuating them
 	// first would free little, and be for nothing if the failure passes.
 	stubbornRest = 8 * time.Second
@@ -48,7 +50,8 @@ type evacuation struct {
 	failed  map[uint64]map[string]bool // the pins that a hold's problem is about
 	crowded map[uint64]bool            // the holds whose last failure was for lack of room
 	// whole has the pins that the stores are keeping all of, or have, since head may be deleted.
-	whole map[string]bool
+	// Each move is repeated after a rest, as only that replaces what the stores have lost.
+	whole map[string]rest
 	head  uint64
 }
 
@@ -57,7 +60,7 @@ type evacuation struct {
 func (r *Replica) evacuate(ctx context.Context) {
 	v := &evacuation{
 		Replica: r, ctx: ctx, began: map[string]time.Time{}, rests: map[uint64]rest{}, failed: map[uint64]map[string]bool{},
-		crowded: map[uint64]bool{}, whole: map[string]bool{},
+		crowded: map[uint64]bool{}, whole: map[string]rest{},
 	}
 	e := &evacuate.Evacuator{Catalog: r.catalog, Control: r.control, Stores: r.stores, Leader: v}
 	var rounds sync.WaitGroup
@@ -83,7 +86,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 			}
 			for _, pin := range pins {
 				if v.began[pin.Id] = time.Now(); whole {
-					v.whole[pin.Id] = true
+					v.whole[pin.Id] = rest{}
 				}
 			}
 			r.moving = append(r.moving, pins...)
@@ -112,7 +115,7 @@ func (v *evacuation) followHeadLocked() {
 	}
 	delete(v.rests, v.head)
 	delete(v.crowded, v.head)
-	maps.DeleteFunc(v.whole, func(id string, _ bool) bool { return v.began[id].IsZero() })
+	maps.DeleteFunc(v.whole, func(id string, _ rest) bool { return v.began[id].IsZero() })
 	v.head = v.state.Head.Number
 }
 
@@ -121,10 +124,10 @@ func (v *evacuation) onExpiringHeadLocked() (pins []*pb.Pin) {
 	if !v.canEvacuateLocked() || !slices.Contains(v.lastSync.reply.Expiring, v.head) || v.lastSync.reply.Offer != nil || !v.rests[v.head].over() {
 		return nil
 	}
-	maps.DeleteFunc(v.whole, func(id string, _ bool) bool { return v.state.Pins.Get(id) == nil })
+	maps.DeleteFunc(v.whole, func(id string, _ rest) bool { return v.state.Pins.Get(id) == nil })
 	for _, group := range v.state.Pins.Groups() {
 		for pin := range group.Pins() {
-			if pin.Hold == v.head && !control.IsInDoubt(pin) && !v.whole[pin.Id] && v.began[pin.Id].IsZero() {
+			if pin.Hold == v.head && !control.IsInDoubt(pin) && v.whole[pin.Id].over() && v.began[pin.Id].IsZero() {
 				pins = append(pins, pin)
 			}
 		}
@@ -213,9 +216,12 @@ func (v *evacuation) Ended(pins []*pb.Pin, err error) {
 			if err != nil && v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) {
 				v.failLocked(pin, err)
 			}
-			if delete(v.began, pin.Id); err != nil || pin.Hold != v.head {
+			if _, whole := v.whole[pin.Id]; whole && err == nil && pin.Hold == v.head {
+				v.whole[pin.Id] = rest{time.Now(), max(shortestWholeRest, wholeRest*time.Since(v.began[pin.Id]))}
+			} else {
 				delete(v.whole, pin.Id)
 			}
+			delete(v.began, pin.Id)
 		}
 		v.moving = slices.DeleteFunc(v.moving, func(pin *pb.Pin) bool { return ids[pin.Id] != 0 })
 	})
@@ -245,7 +251,8 @@ func (v *evacuation) Live(pinIDs []string) bool {
 	defer v.mu.Unlock()
 	return slices.ContainsFunc(pinIDs, func(id string) bool {
 		pin := v.state.Pins.Get(id)
-		return pin != nil && (!v.whole[id] || pin.Hold == v.state.Head.Number) // With a later head, what has changed must come first.
+		_, whole := v.whole[id]
+		return pin != nil && (!whole || pin.Hold == v.state.Head.Number) // With a later head, what has changed must come first.
 	})
 }
 

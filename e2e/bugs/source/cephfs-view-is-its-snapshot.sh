@@ -1,6 +1,6 @@
 #!/bin/bash
 # Every tree that a client sees is one snapshot, never a mix (B1). A writer on CephFS puts a counter in four files in turn, through two clients, while a third takes snapshots.
-# A view then has counters that the files never had together. In the control the writer is stopped for each snapshot. It needs Ceph's daemons and ceph-fuse.
+# Such a snapshot may have counters that the files never had together, and each view must have just what CephFS shows in it. In the control the writer is stopped for each snapshot. It needs Ceph's daemons and ceph-fuse.
 if [ -z "${ISOLATED:-}" ]; then
 	ISOLATED=1 exec unshare --net --pid --mount-proc --kill-child sh -c '"$@"; exit $?' sh bash "$0" "$@"
 fi
@@ -65,10 +65,13 @@ while [ $SECONDS -lt $end ]; do
 		[ "$try" -lt 10 ] && cat "$DATA/.snap/$name"/f? | of_one_instant || break
 		must rmdir "$DATA/.snap/$name"
 	done
-	snap >/dev/null 2>&1
+	snap >/dev/null 2>&1 || continue
 	got=$(job 0 -- sh -c 'cat "$0"/f?' "$W/at" 2>/dev/null) || continue
 	views=$((${views:-0} + 1))
-	of_one_instant <<<"$got" || bug "a view had the counters $(xargs <<<"$got"), which the files never had together"
+	of_one_instant <<<"$got" || { torn=$((${torn:-0} + 1)) && ! control; } || bug "with the writer stopped, a view had the counters $(xargs <<<"$got")"
+	sleep 2
+	own=$(cat "$DATA/.snap/$name"/f?)
+	[ "$got" = "$own" ] || bug "a view had the counters $(xargs <<<"$got"), and its snapshot has $(xargs <<<"$own")"
 done
 ! control || [ "${views:-0}" -gt 0 ] || broken "no job read the files"
-held "${views:-0} views were each of one instant"
+held "${views:-0} views each equalled its snapshot, of which ${torn:-0} were of no one instant"
