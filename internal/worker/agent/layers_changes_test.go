@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
@@ -118,8 +119,27 @@ func TestALayerAnswersAsTheSourceWould(t *testing.T) {
 	})
 	t.Run("hard links don't part at a write", func(t *testing.T) {
 		const script = "echo job >>alice/linked; cat alice/twin"
-		assert.Equal(t, "source\njob", ok(t, r.job(script, "--writable")))
+		refused(t, r.job(script, "--writable"), "Too many links")
 		refused(t, r.job(script, "--writable="+emptyDir(t, alice)), "Too many links")
+	})
+	t.Run("a mapped name of a linked file can be replaced", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		ok(t, r.job(`cd alice; python3 -c 'import mmap, os; f = open("twin"); m = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ); os.replace("f", "twin")'`, "--writable"))
+	})
+	t.Run("a written file outlasts the kernel's memory of it", func(t *testing.T) {
+		_, finish := r.gated(t, "echo job >>alice/old/f; GATE; cat alice/old/f alice/old/f alice/old/f", "--writable="+emptyDir(t, alice))
+		// A remount drops a file system's unused names.
+		for _, kind := range []struct {
+			name string
+			flag uintptr
+		}{{"overlay", unix.MS_NOATIME}, {"fuse.farsnap", unix.MS_RDONLY}} {
+			for _, m := range mountsBelow(t, r.Data(worker)) {
+				if m.FSType == kind.name {
+					_ = unix.Mount("", m.Mountpoint, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV|kind.flag, "") // An earlier job's may have just gone.
+				}
+			}
+		}
+		finish()
 	})
 	t.Run("no copy is more open than its original", func(t *testing.T) {
 		stranger := func(path string) *exec.Cmd {

@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -54,7 +53,7 @@ func (f *FS) judgeCopyUp(t thread, file *tree.Attr) error {
 	for _, m := range t.overlayMounts() {
 		switch {
 		case !slices.Contains(overView, uint64(m.ID)):
-		case file.Nlink > 1 && !keepsLinks(m) && t.isChangingContents():
+		case file.Nlink > 1 && t.isWithin("ovl_open", "truncate"):
 			return refusal(unix.EMLINK)
 		case file.Size > 0 && isMappedThrough(m, file):
 			return refusal(unix.ETXTBSY)
@@ -69,15 +68,9 @@ func (t thread) overlayMounts() []*mountinfo.Info {
 	return slices.DeleteFunc(table, func(m *mountinfo.Info) bool { return agentsOverlay.MatchString(m.Mountpoint) })
 }
 
-// keepsLinks reports whether an overlay shows a copy under all of the file's names. Its options leave out the kernel's default.
-func keepsLinks(m *mountinfo.Info) bool {
-	byDefault, _ := os.ReadFile("/sys/module/overlay/parameters/index")
-	return strings.Contains(m.VFSOptions, ",index=on") || bytes.HasPrefix(byDefault, []byte("Y")) && !strings.Contains(m.VFSOptions, ",index=off")
-}
-
-func (t thread) isChangingContents() bool {
+func (t thread) isWithin(kernelFunctions ...string) bool {
 	stack, _ := t.read("stack")
-	return strings.Contains(stack, "ovl_open") || strings.Contains(stack, "truncate")
+	return slices.ContainsFunc(kernelFunctions, func(name string) bool { return strings.Contains(stack, name) })
 }
 
 // isMappedThrough reports whether any process has a shared mapping of a file in an overlay, in whichever namespace.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -43,14 +44,28 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	}
 	// Redirects let a job rename the snapshot's directories. A kept directory can't express one, so
 	// there such a rename gives EXDEV, and mv copies. xino gives all files one device and lasting numbers.
-	// The index shows a write under all of a file's names. A copy couldn't find those, so without it the view refuses such a write.
-	features := "redirect_dir=on,index=on"
+	features := "redirect_dir=on"
 	if o.Kept {
-		features = "redirect_dir=nofollow,index=off"
+		features = "redirect_dir=nofollow"
+	}
+	if err := renounceHandles(); err != nil {
+		return none, err
 	}
 	return none, mount(mounts.LayerSource(o.View), topDir, "overlay", fmt.Sprintf(
-		"lowerdir=%s,upperdir=%s,workdir=%s,xino=on,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
+		"lowerdir=%s,upperdir=%s,workdir=%s,xino=on,index=off,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
 })
+
+// renounceHandles takes the right to open file handles from this thread, and so from an overlay that it mounts. That would
+// find a forgotten copy's original by its handle, and FUSE then fails each check of the nameless file with ESTALE.
+func renounceHandles() error {
+	runtime.LockOSThread()
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	if err := unix.Capget(&header, &sets[0]); err != nil {
+		return os.NewSyscallError("capget", err)
+	}
+	sets[0].Effective &^= 1 << unix.CAP_DAC_READ_SEARCH
+	return os.NewSyscallError("capset", unix.Capset(&header, &sets[0]))
+}
 
 // imitate gives the upper directory the owner, mode, ACLs and times of the view's top. The overlay
 // takes those of its own top from there, and copies them by itself only further down.
