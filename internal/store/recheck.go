@@ -241,6 +241,9 @@ func (s *Store) recheckStretch(ctx context.Context, source pb.ComparerClient, le
 		r.partPass = partPass{left, stats.Doubts}
 		_ = r.update(func(state *recheckState) { state.Left = stretch{} })
 	} else if err == nil {
+		if bytes.Equal(left.Last, allBlocks.Last) { // Workers may have wrong blocks that were evicted or mended earlier.
+			s.noteMended()
+		}
 		slog.Info("rechecked the blocks that an earlier release stored", "blocks", audit.Blocks, "replaced", audit.RepairedBlocks,
 			"no_longer_at_the_source", audit.NotHeldBlocks, "to_try_again", audit.UnreadableBlocks)
 	}

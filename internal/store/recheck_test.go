@@ -159,3 +159,13 @@ func TestARecheckWaitsForALateDisk(t *testing.T) {
 	mount()
 	r.awaitRightBytes(ids)
 }
+
+func TestWorkersDropTheirCachesThoughARecheckFindsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.read("job", files(1, 100))
+	require.Zero(t, r.control.Site().GetMended())
+	r.nodes[0].plantWrong(nil)
+	r.nodes[0].start()
+	r.eventually("word for the workers", func() bool { return r.control.Site().GetMended() != 0 })
+}

@@ -85,6 +85,11 @@ func (r *roster) above(id block.ID) *peer {
 	return r.first(id, func(m member) bool { return m.peer == nil || m.active() })
 }
 
+func (s *Store) owns(id block.ID) bool {
+	r := s.roster.Load()
+	return r.site.GetCopies() < 2 || r.above(id) == nil
+}
+
 // first returns the first store in a block's order that is usable, or nil for none or this one.
 func (r *roster) first(id block.ID, usable func(member) bool) *peer {
 	if best := r.ring.Best(id, func(i int) bool { return usable(r.members[i]) }); best >= 0 {

@@ -1,11 +1,11 @@
 # A dead disk's room goes to a new rule
 
-**Found by** the tester of the stores' fixes. With one of two disks out, `keep` accepted a rule that did not fit, and a pass then evicted 25 of the 30 MiB of an older one. Release ca881442 refuses the new rule.
+**Found by** the tester of the stores' fixes. A rule was accepted for room on a failed disk, and a pass then evicted an older rule's files.
 
-**Promise.** A new rule that doesn't fit is refused, and kept files are never evicted.
+**Cause.** That room [still counted](failed-disk-unfits-a-rule.md), for new rules too.
 
-**Cause.** `Set.Parts` now reports the `RuleRoom` of a disk that is out, so that old rules keep theirs. The leader also deals it out to new ones.
+**Fix.** It counts only for what has been promised.
 
-**Test.** `e2e/bugs/keep/dead-disks-room-goes-to-a-new-rule.sh`.
+**Tests.** `TestNoRuleTakesTheRoomOfOlderOnesOrAllThatIsLeft`, and the script.
 
-Open.
+**Cost.** None.

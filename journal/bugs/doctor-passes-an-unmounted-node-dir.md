@@ -1,11 +1,11 @@
 # `doctor` passes an unmounted `node.dir`
 
-**Found by** the tester of the stores' fixes. The store refused to start without that disk, and `doctor` called the directory ok. A node that is a catalog too makes `catalog`, `control` and `lock` below the mount point before it refuses.
+**Found by** the tester of the stores' fixes. It found nothing wrong where the store refused to start.
 
-**Promise.** `doctor` names a disk that is out.
+**Cause.** Only the start looked at [the disks' copies](unmounted-node-dir-is-written-below.md).
 
-**Cause.** `CheckDir` doesn't look at the other disks' copies of `disks.json`.
+**Fix.** The check is one that both make.
 
-**Test.** `e2e/bugs/stores/doctor-passes-an-unmounted-node-dir.sh`.
+**Tests.** `TestTheDisksRememberWhereNodeDirWasMounted`, and the script.
 
-Open.
+**Cost.** None. A node that is a catalog node too still makes its folders below the mount point before it refuses.

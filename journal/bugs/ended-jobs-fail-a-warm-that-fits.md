@@ -1,11 +1,11 @@
-# Ended jobs fail a warm that fits
+# Ended jobs fail a `warm` that fits
 
-**Found by** the tester of the stores' fixes. Nine small jobs had filled the stores, and ended. A `warm` of 65% of the capacity failed three times in a row. Release ca881442 passes at 65%, and fails narrowly at 70%.
+**Found by** the tester of the stores' fixes. After nine jobs had each read a tenth of the room, a `warm` of 65% evicted its own files.
 
-**Promise.** A full store drops its oldest contents.
+**Cause.** Light jobs may have half of a store. ca881442 spared only their first copies, and [sparing the second](second-copies-evict-a-small-jobs-files.md) doubled what they took.
 
-**Cause.** `sparedJobs` spares jobs for a day after their last fetch, ended or not, and now does so as soon as the new job has a quarter of probation, where it took a half.
+**Fix.** Their second copies are spared only while they have under a quarter.
 
-**Test.** `e2e/bugs/stores/ended-jobs-fail-a-warm-that-fits.sh`.
+**Tests.** `TestManyLightJobsGiveUpTheirSecondCopies`, and the script.
 
-Open.
+**Cost.** A store still doesn't know that a job has ended. So for a day, a `warm` of over about 70%, or half with one copy, can fail in the same way.

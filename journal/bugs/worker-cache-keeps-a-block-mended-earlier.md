@@ -1,11 +1,11 @@
 # A worker's cache keeps a block that was mended earlier
 
-**Found by** the tester of the stores' fixes. A worker had cached a wrong block under ca881442, whose recheck then mended the stores. After the upgrade, new jobs there still read the wrong bytes.
+**Found by** the tester of the stores' fixes. The stores had been mended under ca881442, and after the upgrade a worker still served the wrong block.
 
-**Promise.** A read gives its snapshot's bytes.
+**Cause.** Only [replacing a block](worker-cache-keeps-a-mended-block.md) told the workers.
 
-**Cause.** No store replaces anything now, so `Site.mended` stays 0, and with that seed the cache finds all that ca881442 put there.
+**Fix.** So does the end of a store's whole recheck, which every upgrade brings.
 
-**Test.** `e2e/bugs/upgrade/worker-cache-keeps-a-block-mended-earlier.sh`.
+**Tests.** `TestWorkersDropTheirCachesThoughARecheckFindsNothing`, and the script.
 
-Open.
+**Cost.** After an upgrade, the workers' caches are emptied once for each store that ends its recheck, and likewise when a store has lost `node.dir` and kept its disks.

@@ -1,11 +1,11 @@
 # A worker's cache keeps an evicted wrong block
 
-**Found by** the tester of the stores' fixes. The stores evicted a wrong block before its recheck. A worker that had cached it went on serving it to new jobs.
+**Found by** the tester of the stores' fixes. The stores evicted a wrong block before its recheck, and a worker served it for good.
 
-**Promise.** A read gives its snapshot's bytes.
+**Cause.** No store replaced it, so none told the workers.
 
-**Cause.** `Site.mended` changes only when a store replaces a block, and not when a recheck ends.
+**Fix.** [The end of a recheck](worker-cache-keeps-a-block-mended-earlier.md) does.
 
-**Test.** `e2e/bugs/reads/worker-cache-keeps-an-evicted-wrong-block.sh`.
+**Tests.** `TestWorkersDropTheirCachesThoughARecheckFindsNothing`, and the script.
 
-Open.
+**Cost.** None.

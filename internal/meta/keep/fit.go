@@ -40,6 +40,7 @@ func (t *term) fitLocked(ctx context.Context) {
 		unpromised -= r.promised
 		owed[r.Owner.GetUid()] += r.promised
 	}
+	unpromised -= t.stores.absent // A failed disk ends no promise, but backs no new one.
 	left, byUser := claim{t.stores.room, indexBytes}, map[uint32]claim{}
 	t.taken = 0
 	for _, versions := range t.versionsLocked() {

@@ -76,7 +76,10 @@ func TestNoRuleTakesTheRoomOfOlderOnesOrAllThatIsLeft(t *testing.T) {
 	assert.True(t, fits(2, times(3)...))
 	assert.True(t, fits(0, times(2)...))
 
-	leader.stores.room = 100 * unit
+	leader.stores.room, leader.stores.absent = 100*unit, 83*unit
+	settle()
+	assert.LessOrEqual(t, leader.taken, 17*unit, "a failed disk backs no new promise")
+	leader.stores.absent = 0
 	settle()
 	assert.Equal(t, 33*unit, leader.taken)
 }

@@ -63,6 +63,8 @@ type Options struct {
 	Forgotten func()
 	// Covered returns those of some marked blocks that a rule still covers. Eviction waits for it.
 	Covered func([]block.ID) []block.ID
+	// Owns, unless nil, reports whether a block is more than a second copy here.
+	Owns func(block.ID) bool
 	// Scrub is how often every frame is checked. Zero is never.
 	Scrub time.Duration
 

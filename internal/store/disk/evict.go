@@ -123,8 +123,9 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 // pass over its slice can't bring about, and those of light jobs among heavy ones.
 func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residents []resident, bytes [pools + 1]int64) {
 	var spared map[uint32]bool
+	var copies bool
 	if pressed && from == probation {
-		spared = d.space.sparedJobs()
+		spared, copies = d.space.sparedJobs()
 	}
 	for _, r := range rows {
 		if at, _, ok := d.locate(r.id); ok && at.samePlace(seg.locationOf(r, Use{})) {
@@ -143,7 +144,7 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			to = marked
 		case at.use.Shared:
 			to = protected
-		case spared[at.use.Job]:
+		case spared[at.use.Job] && (copies || d.opts.Owns == nil || d.opts.Owns(residents[i].id)):
 			to = probation
 		case pressed:
 			to = pools

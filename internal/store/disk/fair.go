@@ -112,7 +112,8 @@ func (s *space) adoptTally(seg *segment, rows []tallyRow) {
 
 // sparedJobs returns the light jobs. The others have half of probation, and so can make room by
 // themselves: sparing copies about as much as eviction frees.
-func (s *space) sparedJobs() map[uint32]bool {
+// Their second copies are spared too, unless they have over a quarter.
+func (s *space) sparedJobs() (spared map[uint32]bool, copies bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all, total := tally{}, int64(0)
@@ -124,10 +125,11 @@ func (s *space) sparedJobs() map[uint32]bool {
 			}
 		}
 	}
-	// A job's size is the most that it has had here, or what is left of a large one would pass for a light one.
+	// A job's size is the most that it has had here, up to four times what it has now. Otherwise
+	// what is left of each job would pass for light among its equals.
 	yielding := total
 	for job := range s.lastFetch {
-		s.peak[job], yielding = max(s.peak[job], all[job]), yielding-all[job]
+		s.peak[job], yielding = min(max(s.peak[job], all[job]), 4*all[job]), yielding-all[job]
 	}
 	jobs := slices.SortedFunc(maps.Keys(s.lastFetch), func(a, b uint32) int { return cmp.Compare(s.peak[a], s.peak[b]) })
 	heavy := int64(math.MaxInt64)
@@ -140,11 +142,13 @@ func (s *space) sparedJobs() map[uint32]bool {
 		return cmp.Or(cmp.Compare(max(all[a], total/smallPart), max(all[b], total/smallPart)), s.lastFetch[b].Compare(s.lastFetch[a]))
 	})
 	s.spared = 0
-	spared, limit := map[uint32]bool{}, min(s.sparedLimitLocked(), total/2)
+	spared = map[uint32]bool{}
+	var sizes int64 // as before their second copies went, so that no further jobs take that room
 	for _, job := range jobs {
-		if spared[job] = lightFactor*float64(s.peak[job]) < float64(heavy) && s.spared+all[job] <= limit; spared[job] {
-			s.spared += all[job]
+		size := s.peak[job]
+		if lightFactor*float64(s.peak[job]) < float64(heavy) && sizes+size <= total/2 && s.spared+all[job] <= s.sparedLimitLocked() {
+			spared[job], s.spared, sizes = true, s.spared+all[job], sizes+size
 		}
 	}
-	return spared
+	return spared, sizes <= total/4
 }

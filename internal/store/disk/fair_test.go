@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,5 +92,40 @@ func TestALightJobIsSparedAmongManyAndAfterARestart(t *testing.T) {
 		}
 		assert.Equal(t, len(light), present(t, d, light), name)
 		require.NoError(t, d.Close())
+	}
+}
+
+func TestManyLightJobsGiveUpTheirSecondCopies(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 32 << 20, 64 << 10
+	owns := func(id block.ID) bool { return Hash(id)%2 == 0 }
+	d, err := Open("/s", Options{Capacity: capacity, FS: vfs.NewMem(), Displaced: func(block.ID) {}, Owns: owns})
+	require.NoError(t, err)
+	defer d.Close()
+	var last []block.ID
+	for job, percent := range append(slices.Repeat([]int{10}, 9), 60) {
+		last = fresh(capacity/100*percent/size, size)
+		putFor(t, d, uint32(1+job), last)
+	}
+	assert.Equal(t, len(last), present(t, d, last))
+}
+
+func TestAJobThatWasOnceHeavyCanBeLight(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 32 << 20, 64 << 10
+	d := mustOpen(t, vfs.NewMem(), "/s", capacity)
+	defer d.Close()
+	light := fresh(capacity/30/size, size)
+	putFor(t, d, 1, fresh(2*capacity/size, size))
+	putFor(t, d, 1, light)
+	putFor(t, d, 3, fresh(3*capacity/size, size))
+	assert.Equal(t, len(light), present(t, d, light))
+}
+
+func putFor(t *testing.T, d *Disk, job uint32, ids []block.ID) {
+	done := make(chan error)
+	for _, id := range ids {
+		d.Put(frameOf(id), job, Bulk, func(err error) { done <- err })
+		require.NoError(t, <-done)
 	}
 }

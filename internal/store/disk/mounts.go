@@ -158,12 +158,19 @@ func (m *mounts) checkDir(files vfs.FS, dir string) error {
 
 // CheckNoneLeftOut fails if the dirs lack node.dir, or one of the last run, that has blocks. Those may be
 // evacuated ones, and one slip in a template would take all their copies. A disk that fails or hangs may be left out.
+// It also fails if they show that node.dir isn't mounted.
 func CheckNoneLeftOut(nodeDir string, dirs []string) (err error) {
 	m, _ := loadMounts(nodeDir) // Opening the store reports that.
 	if len(dirs) == 0 {
 		dirs = []string{nodeDir}
 	} else if len(m.byDir) == 0 {
 		m.adoptCopies(dirs)
+		// All of the node's state would go to the file system below.
+		if _, absent := os.Stat(filepath.Join(nodeDir, Subdir)); absent != nil {
+			if err := m.check(nodeDir); err != nil {
+				return fmt.Errorf("node.dir: %w", err)
+			}
+		}
 	}
 	earlier := slices.DeleteFunc(append(slices.Collect(maps.Keys(m.byDir)), nodeDir), func(dir string) bool { return slices.Contains(dirs, dir) })
 	results, late := make(chan error, len(earlier)), time.After(stallLimit)
@@ -204,12 +211,6 @@ func adoptDirs(nodeDir string, dirs []string) (*mounts, error) {
 	}
 	if len(m.byDir) == 0 {
 		m.adoptCopies(dirs)
-		// All of the node's state would go to the file system below.
-		if _, absent := os.Stat(filepath.Join(nodeDir, Subdir)); absent != nil {
-			if err := m.check(nodeDir); err != nil {
-				return nil, fmt.Errorf("node.dir: %w", err)
-			}
-		}
 		if len(m.byDir) > 0 && os.MkdirAll(nodeDir, 0o700) == nil {
 			m.saveLocked()
 		}

@@ -357,6 +357,7 @@ func TestTheDisksRememberWhereNodeDirWasMounted(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(s.node, mountsFile)))
 	_, err := OpenSet(s.node, s.dirs, s.opts)
 	assert.ErrorContains(t, err, "nothing is mounted")
+	assert.Error(t, CheckNoneLeftOut(s.node, s.dirs), "for doctor")
 	assert.NoDirExists(t, filepath.Join(s.node, Subdir))
 }
 

@@ -38,7 +38,7 @@ type space struct {
 	passes int   // passing segments evicted in a row
 
 	lastFetch map[uint32]time.Time // by job, for the last lightGrace
-	peak      tally                // the most that each of those has had on probation
+	peak      tally                // their sizes, for sparedJobs
 	spared    int64                // the light jobs' bytes, as sparedJobs last found them
 
 	reviewed int64 // bytes of marked segments looked at during an overflow
