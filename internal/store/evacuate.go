@@ -164,13 +164,13 @@ type placer struct {
 
 	mu        sync.Mutex
 	silence   map[int]error // why a store is passed over
-	full      bool          // some store has refused for lack of room
+	full      map[int]bool  // the stores that have refused for lack of room
 	overShare bool          // some store has room, but not for this user
 }
 
 func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
 	stores := current.Staying()
-	return &placer{site: s, pins: pins, wanted: keptCopies, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}}
+	return &placer{site: s, pins: pins, wanted: keptCopies, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}, full: map[int]bool{}}
 }
 
 // placement is what became of the blocks that were out of the ordinary.
@@ -331,9 +331,9 @@ func (k *placer) shortage() error {
 		return errTooFew
 	}
 	var room error
-	if k.overShare {
+	if k.overShare && len(k.stores)-len(k.full) >= k.copies() { // Otherwise no share would have been enough.
 		room = ErrUserShare
-	} else if k.full || len(k.silence) == 0 {
+	} else if len(k.full) > 0 || len(k.silence) == 0 {
 		room = ErrNoRoom
 	}
 	for store, err := range k.silence {
@@ -386,7 +386,7 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 	case code == codes.ResourceExhausted:
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		k.full = true
+		k.full[store] = true
 	default:
 		k.mu.Lock()
 		defer k.mu.Unlock()

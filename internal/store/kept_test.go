@@ -282,3 +282,11 @@ func TestThirdCopiesGoThoughTheShareIsFull(t *testing.T) {
 	}
 	r.eventually("the third store to keep only what the others lack", func() bool { return len(r.nodes[2].labelled()) == 8 })
 }
+
+// A store that already has a few of the blocks meets the user's share first.
+func TestTheUserIsBlamedOnlyIfEnoughStoresHaveRoom(t *testing.T) {
+	for stores, want := range map[int]error{2: ErrNoRoom, 3: ErrUserShare} {
+		k := &placer{wanted: keptCopies, stores: make([]*pb.Member, stores), overShare: true, full: map[int]bool{0: true}}
+		assert.ErrorIs(t, k.shortage(), want)
+	}
+}
