@@ -197,7 +197,8 @@ func (s *Store) followSite(ctx context.Context) {
 func (s *Store) listed() bool {
 	r := s.roster.Load()
 	return r.retiring && slices.Contains(r.site.GetRetired(), s.name) || slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool {
-		return m.Name == s.name && m.Address == s.address && m.Machine == s.machine && m.Rack == s.rack && m.Boot == boot.ID() && m.Retiring == r.retiring
+		return m.Name == s.name && m.Address == s.address && m.Machine == s.machine && m.Rack == s.rack && m.Boot == boot.ID() &&
+			m.Protocol == pb.Protocol && m.Retiring == r.retiring
 	})
 }
 
@@ -218,7 +219,7 @@ func (s *Store) enrol(ctx context.Context) {
 }
 
 func (s *Store) member() *pb.Member {
-	return &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Retiring: s.roster.Load().retiring, Mended: s.mended.Load()}
+	return &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Protocol: pb.Protocol, Retiring: s.roster.Load().retiring, Mended: s.mended.Load()}
 }
 
 // twin is another running store with this one's name, which waits to enrol.

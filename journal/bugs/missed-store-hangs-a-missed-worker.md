@@ -1,11 +1,13 @@
-# A store that misses the upgrade hangs an earlier worker
+# A store and an agent that both missed the upgrade hung cold reads
 
 Found by the tester of the fixes to pins. Script: `e2e/bugs/upgrade/missed-store-hangs-a-missed-worker.sh`.
 
-One store of three still runs ca881442. An agent of that release waits for cold files for as long as the store runs. With the store stopped it reads them. A Go client of that release takes the same path.
+The old agent kept asking the old store, which the source refused.
 
-**The promise.** Running jobs outlast an upgrade. A node of another protocol is refused, and the other stores serve its share.
+**The cause.** [Workers of the earlier protocol are still served](../protocol-v3.md), and nothing told them which stores are refused.
 
-**The cause.** The site still lists the store for workers of v2, and it answers them. The source refuses it, so it waits, and the worker doesn't turn to another.
+**The fix.** A store enrols with its protocol. Such a worker is given port 0 for each store that hasn't, finds it down, and asks the others.
 
-Open.
+**The test.** The script, since it takes two releases.
+
+**The cost.** That store's hydrated blocks are out of such a worker's reach, as they are for the others.

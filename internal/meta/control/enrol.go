@@ -100,6 +100,7 @@ func enrol(site *pb.Site, store *pb.Member) error {
 	}
 	entry := site.Stores[i]
 	entry.Address, entry.Machine, entry.Rack, entry.Boot = store.Address, store.Machine, store.Rack, store.Boot
+	entry.Protocol = store.Protocol
 	entry.Retiring = entry.Retiring || store.Retiring
 	if store.Mended != 0 && store.Mended != entry.Mended {
 		entry.Mended, site.Mended = store.Mended, store.Mended

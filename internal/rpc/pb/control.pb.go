@@ -2033,8 +2033,9 @@ type Member struct {
 	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`           // of a store's disk
 	Machine       string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"` // a store's node.machine; empty for the host of its address
 	Rack          string `protobuf:"bytes,6,opt,name=rack,proto3" json:"rack,omitempty"`
-	Boot          string `protobuf:"bytes,15,opt,name=boot,proto3" json:"boot,omitempty"`       // the id of a store's running kernel
-	Mended        uint64 `protobuf:"fixed64,80,opt,name=mended,proto3" json:"mended,omitempty"` // unless zero, a new value for each time that the store has replaced wrong blocks
+	Boot          string `protobuf:"bytes,15,opt,name=boot,proto3" json:"boot,omitempty"`         // the id of a store's running kernel
+	Protocol      string `protobuf:"bytes,60,opt,name=protocol,proto3" json:"protocol,omitempty"` // under which a store last enrolled; empty before v3
+	Mended        uint64 `protobuf:"fixed64,80,opt,name=mended,proto3" json:"mended,omitempty"`   // unless zero, a new value for each time that the store has replaced wrong blocks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2114,6 +2115,13 @@ func (x *Member) GetRack() string {
 func (x *Member) GetBoot() string {
 	if x != nil {
 		return x.Boot
+	}
+	return ""
+}
+
+func (x *Member) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
 	}
 	return ""
 }
@@ -2927,7 +2935,7 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
 	"\x04left\x18\x03 \x03(\tR\x04left\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\tR\aretired\x124\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v3.CatalogSetR\tsuccessor\"\xbc\x01\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v3.CatalogSetR\tsuccessor\"\xd8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
@@ -2935,7 +2943,8 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04boot\x18\x0f \x01(\tR\x04boot\x12\x16\n" +
+	"\x04boot\x18\x0f \x01(\tR\x04boot\x12\x1a\n" +
+	"\bprotocol\x18< \x01(\tR\bprotocol\x12\x16\n" +
 	"\x06mended\x18P \x01(\x06R\x06mended\"7\n" +
 	"\rRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
