@@ -41,6 +41,7 @@ Each file here records one design decision: the problem, the options with their 
 | [cephfs](cephfs.md) | Snapshots are known alike through every mount, and only changed files are read |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
 | [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
+| [one-taker](one-taker.md) | The reigns' place keeps its identity, and holds are renewed beside a late release |
 
 ## Pins and catalog nodes
 
@@ -57,6 +58,7 @@ Each file here records one design decision: the problem, the options with their 
 | [no-reserves](no-reserves.md) | Stores don't keep the trees for the source |
 | [users](users.md) | Each user has their own names and share |
 | [certificates](certificates.md) | Workers share a key, and daemons reload theirs without a restart |
+| [protocol-v3](protocol-v3.md) | The version is in every call's name, and only workers may use the earlier one |
 
 ## The link
 
@@ -90,6 +92,7 @@ Each file here records one design decision: the problem, the options with their 
 | [full-stores](full-stores.md) | A full store evicts nothing for a repair |
 | [large-files](large-files.md) | Reads of a popular large file are spread over both copies |
 | [route](route.md) | Readers have one route and one failure detector |
+| [unseen-disks](unseen-disks.md) | A disk that can't be seen isn't an empty one |
 
 ## The burst
 
@@ -141,6 +144,7 @@ Each file here records one design decision: the problem, the options with their 
 | [queued-inputs](queued-inputs.md) | The sweep warms a held job's inputs, and then releases it |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
+| [saving-changes](saving-changes.md) | A layer saves only its job's changes, in the order of the jobs' ends |
 
 ## Measuring and checking
 
@@ -155,3 +159,5 @@ Each file here records one design decision: the problem, the options with their 
 | [promise-check](promise-check.md), [promise-record](promise-record.md) | Clients record, and a judge checks afterwards |
 | [manual-against-promises](manual-against-promises.md), [remedies-followed](remedies-followed.md), [upstream-check](upstream-check.md) | The manual against the program, and the code against what it relies on |
 | [flaky-tests](flaky-tests.md) | Why tests failed by chance |
+| [set-aside](set-aside.md) | What the unreleased work after ca881442 holds, and how to bring it back |
+| [suspicions](suspicions.md) | What has become of each suspected bug |

@@ -22,6 +22,10 @@ must within 60 over
 control || fill_disk "$LAB/data/source"
 must on worker-0 pin another >/dev/null
 must lab link heal
-within 60 is_released 1 || bug "snapshot 1 is still held 60 s after the link's return; status: $(problems catalog-0)"
+# The catalog can't be copied from a full disk, so the evacuated pin's hold stays until the tree's file system needs its room.
+evacuated() { on source holds --json | jq -e 'all(.number != 1 or .reasons == ["backup"])' >/dev/null; }
+within 60 evacuated || bug "the pin isn't evacuated 60 s after the link's return; status: $(problems catalog-0)"
+control || nearly_fill 40
+within 60 is_released 1 || bug "snapshot 1 is still held; status: $(problems catalog-0)"
 reads "$W/job/f" "$W/expected" || bug "the job's read gave: $WHY"
 held "the pin was evacuated"
