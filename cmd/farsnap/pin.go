@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -19,14 +17,6 @@ var pinOutcomes = map[string]string{
 	agent.Made:   "the pin was made just now\n",
 	agent.Joined: "the name was live, so its pin was joined and renewed\n",
 	agent.Afresh: "the name began afresh: its last pin had ended, and earlier jobs may have seen another tree\n",
-}
-
-// ownUnnamedPin returns the id of the pin that an empty "$FARSNAP_PIN" stands for, in a job whose pin has no name.
-func ownUnnamedPin() string {
-	if os.Getenv("FARSNAP_PIN") != "" {
-		return ""
-	}
-	return os.Getenv("FARSNAP_PIN_ID")
 }
 
 func init() {
@@ -47,8 +37,8 @@ its jobs last had, or unpin it and start the name on the newest snapshot with --
 			if claim := cmd.Flag("claim"); claim.Changed && (len(args) == 0 || claim.Value.String() == "") {
 				return errors.New("a claim needs both the name and the snapshot that its jobs last had: `farsnap pin NAME --claim SNAPSHOT`")
 			}
-			if like := cmd.Flag("like"); like.Changed && like.Value.String() == "" && ownUnnamedPin() == "" {
-				return errors.New("--like is empty; check the variable that it comes from")
+			if like := cmd.Flag("like"); like.Changed && like.Value.String() == "" {
+				return errors.New("--like is empty; check the variable that it comes from, or give $FARSNAP_PIN_ID for a job's own pin")
 			} else if like.Changed && cmd.Flag("subtree").Changed {
 				return errors.New("--like gives the pin the other's subtrees; leave out --subtree")
 			}
@@ -76,9 +66,6 @@ its jobs last had, or unpin it and start the name on the newest snapshot with --
 		defer sayIfWaiting(cmd)()
 		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(tree.JoinSubtrees(*subtrees...)), MaxAgeNanos: int64(*maxAge), Claim: *claim, DespiteRestore: *afresh}
 		request.Like, request.LifetimeNanos = *like, int64(lifetime)
-		if cmd.Flag("like").Changed {
-			request.Like = cmp.Or(*like, ownUnnamedPin())
-		}
 		if *share {
 			request.Sharing = pb.Sharing_SHARING_SHARED
 		} else if cmd.Flags().Changed("share") {

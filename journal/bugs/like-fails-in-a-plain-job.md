@@ -6,8 +6,8 @@ Found by the tester of pins. Script: `e2e/bugs/pins/like-fails-in-a-plain-job.sh
 
 **The cause.** The variable is empty there, and `--like` took only names.
 
-**The fix.** `--like` takes an id too, jobs have `FARSNAP_PIN_ID`, and an empty `--like` in such a job means that. Putting the id in `FARSNAP_PIN` was rejected: `--pin "$FARSNAP_PIN"` would then make a name on a newer tree.
+**The fix.** `--like` takes an id too, jobs have `FARSNAP_PIN_ID`, and the manual's command uses that. Taking an empty `--like` for the job's own pin was tried and undone, since it also took any mistyped variable. Putting the id in `FARSNAP_PIN` was rejected: `--pin "$FARSNAP_PIN"` would then make a name on a newer tree.
 
 **The test.** `TestAPinWithoutANameIsCopiedByItsID`.
 
-**The cost.** In such a job, a mistyped variable after `--like` copies the job's own pin, and isn't refused.
+**The cost.** None.

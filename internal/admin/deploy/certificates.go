@@ -64,7 +64,9 @@ func (c Certificate) path() string { return filepath.Join(c.Dir, machineTLS.Cert
 // describedRoles returns those of the machine's config. A revoked certificate may still have others.
 func (c Certificate) describedRoles() ([]pki.Role, error) {
 	var described config.Config
-	if err := config.Decode(filepath.Join(c.Dir, configFile), &described); err != nil {
+	if err := config.Decode(filepath.Join(c.Dir, configFile), &described); errors.Is(err, fs.ErrNotExist) { // Only `init` changes roles, and it writes the config.
+		return c.Roles, nil
+	} else if err != nil {
 		return nil, fmt.Errorf("the roles of %q are unknown: %w; run `farsnap init` again", c.Name, err)
 	}
 	return RolesOf(&described), nil
