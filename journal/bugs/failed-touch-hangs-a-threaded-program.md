@@ -9,3 +9,5 @@ The tester of the read path found it. A program that catches `SIGBUS` hung for g
 **Test.** `TestAFailedTouchEndsWhileAnotherThreadMaps`.
 
 **Cost.** Such a failure takes 200 ms longer, and names the file without its path.
+
+At first, giving way compared only inode numbers. An overdue mapper in another mount could then cost a second touch its timeout. It compares the mount again (`TestAnotherMountsMapperIsNoReasonToGiveWay`).

@@ -20,8 +20,9 @@ const (
 
 // heldFile is a file that a process has open or mapped.
 type heldFile struct {
-	ino, size uint64
-	path      string
+	ino, size  uint64
+	path       string
+	dev, mount uint64
 }
 
 // is compares only the low bits, since an overlay may put a mark of its own in the others.
@@ -32,7 +33,7 @@ func (t thread) held(dir string) (files []heldFile) {
 	for _, link := range t.links(dir) {
 		if stat, err := cachedStat(unix.AT_FDCWD, link); err == nil {
 			path, _ := os.Readlink(link) // It may have been closed since.
-			files = append(files, heldFile{stat.Ino, stat.Size, path})
+			files = append(files, heldFile{stat.Ino, stat.Size, path, unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id})
 		}
 	}
 	return files
@@ -85,6 +86,13 @@ func (t thread) mappedFiles() []heldFile {
 func (t thread) mayMap(node uint64) bool {
 	files := t.mappedFiles()
 	return files == nil || hasNode(files, node)
+}
+
+// surelyMaps is true only if a thread's process has a mapping of a node of this very mount.
+func (f *FS) surelyMaps(t thread, node uint64) bool {
+	return slices.ContainsFunc(t.mappedFiles(), func(h heldFile) bool {
+		return h.is(node) && (h.dev == f.dev || slices.Contains(f.overlays(int(t)), h.mount))
+	})
 }
 
 func hasNode(files []heldFile, node uint64) bool {

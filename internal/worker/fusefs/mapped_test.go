@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/tree"
 )
 
 // The last try of a fault holds its process's lock of the mappings, for which another thread then waits.
@@ -31,4 +33,15 @@ while True:
 			assert.Equal(t, 7, p.ProcessState.ExitCode())
 		})
 	}
+}
+
+func TestAnotherMountsMapperIsNoReasonToGiveWay(t *testing.T) {
+	own, _ := newHalfRig(t, lost)
+	p := own.python("pages = mmap.mmap(f, 0, prot=1); signal.sigwait([1])")
+	defer func() { _ = p.Process.Kill() }()
+	mapper := thread(p.Process.Pid)
+	require.Eventually(t, func() bool { return mapper.settle().within("sigtimedwait") }, soon, tick)
+	const half = uint64(tree.Root + 1)
+	assert.Eventually(t, func() bool { return own.fs.surelyMaps(mapper, half) }, soon, tick)
+	assert.False(t, New(newFakeView(), tree.Snapshot{}, NewEntries(0)).surelyMaps(mapper, half))
 }

@@ -41,7 +41,7 @@ type pageUser struct {
 // askToGiveWay is for a page fault that has timed out. If it comes straight back, it locks the page again before
 // those who wait for it have woken. So while some of them are overdue, its next try gets no timeout of its own.
 func (f *FS) askToGiveWay(c *call, timeout time.Duration) {
-	maps := func(t thread) bool { return t != thread(c.in.Pid) && t.mayMap(c.in.NodeId) }
+	maps := func(t thread) bool { return t != thread(c.in.Pid) && f.surelyMaps(t, c.in.NodeId) }
 	if c.readsOnePage() && thread(c.in.Pid).settle().faulting() && sleepers.anyOverdue(timeout, maps) {
 		key, who := pageUser{c.in.Pid, c.in.NodeId, c.in.Offset}, new(readerOn(thread(c.in.Pid)))
 		f.inTheWay.Store(key, who)
