@@ -4,6 +4,6 @@
 - **How it shows.** A Slurm step writes a file. A second job starts with that copy, appends to it and ends. When the Slurm job ends, without another write, the addition is lost. Both succeed.
 - **Promise.** `writable.md`: "None sees another's writes while it runs", and a job copies "what it has changed". "The later to end wins" can be read to allow it, but the second job had already built on this very write.
 - **Cause.** `isWanted` in `layer/receive.go` copies each `Own` path again at the end if another job has changed it, even one that started from that copy.
-- **Test.** `e2e/bugs/layers/jobs-end-undoes-its-successors-update.sh`.
-
-Open.
+- **Fix.** A path is copied again only over a job that started before the step's copy.
+- **Test.** `TestOlderContentsNeverComeBack` and `e2e/bugs/layers/jobs-end-undoes-its-successors-update.sh`.
+- **Cost.** None.

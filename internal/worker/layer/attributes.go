@@ -46,8 +46,13 @@ func (w *writer) setAttributes(name string, e entry) error {
 	} else if both := mode & (mode >> 3) & 0o007; !sameGroup {
 		mode = mode&^0o077 | both<<3 | both
 	}
-	// A copy may have inherited an ACL. A directory of the view keeps its own, which the kept directory may have had no way to store.
-	if e.ACL == nil && (w.isOut || !e.Mode.IsDir()) {
+	// A directory of the view keeps its default ACL if the kept one has none, since that may have had no way to store it.
+	if e.Default != nil {
+		_ = unix.Setxattr(path, defaultACLXattr, e.Default, 0)
+	} else if w.isOut && e.Mode.IsDir() {
+		_ = unix.Removexattr(path, defaultACLXattr)
+	}
+	if e.ACL == nil { // A copy may have inherited one.
 		_ = unix.Removexattr(path, access.ACLXattr) // It fails where there is none.
 	}
 	return cmp.Or(os.Chmod(path, mode), w.setTime(name, e))

@@ -1,6 +1,8 @@
 package layer
 
 import (
+	"slices"
+
 	"github.com/google/uuid"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -48,9 +50,11 @@ type stamp struct {
 	Hides  bool `json:"hides,omitzero"`  // Nothing of the snapshot shows at or below it.
 	Unsure bool `json:"unsure,omitzero"` // It hides, but the snapshot may have nothing there.
 
-	Due    due  `json:"due,omitzero"`
-	Clears bool `json:"clears,omitzero"` // That it hides is a part of what is due.
-	Own    bool `json:"own,omitzero"`    // An earlier copy has saved it as this job's change.
+	Due      due    `json:"due,omitzero"`
+	Clears   bool   `json:"clears,omitzero"`   // That it hides is a part of what is due.
+	Own      bool   `json:"own,omitzero"`      // An earlier copy has saved it as this job's change.
+	Saved    uint64 `json:"saved,omitzero"`    // the number of that copy
+	Restyled bool   `json:"restyled,omitzero"` // The job has changed only who may use the file.
 }
 
 // look is what a copy keeps of an entry, but for its contents. Format 1 has none.
@@ -67,10 +71,15 @@ func lookOf(e entry) look {
 	if !e.Mode.IsDir() {
 		l.Size = e.Stat.Size
 	}
-	if e.ACL != nil {
-		l.ACL = xxh3.Hash(e.ACL)
+	if e.ACL != nil || e.Default != nil {
+		l.ACL = xxh3.Hash(slices.Concat(e.ACL, e.Default))
 	}
 	return l
+}
+
+// mayShareContents is false if a file was surely written since it had another look.
+func (l look) mayShareContents(was look) bool {
+	return l.Size == was.Size && l.Mtime == was.Mtime && l.Mode&unix.S_IFMT == was.Mode&unix.S_IFMT
 }
 
 // dueSince compares a directory with what it was.

@@ -183,16 +183,21 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 	switch now.Due = changed; {
 	case s.loading:
 		now.Digest, err = e.digest(s.buffer)
-	case was.Digest != nil && was.Ino == now.Ino && was.look == now.look: // A link, or a chmod to the same mode, gives a new ctime.
+	case was.Digest != nil && was.Ino == now.Ino && now.mayShareContents(was.look): // A link, or a chmod to the same mode, gives a new ctime.
 		if digest, err := e.digest(s.buffer); err == nil && bytes.Equal(digest, was.Digest) { // The copy reports a failed read.
-			now.Digest, now.Due = digest, was.Due
+			now.Digest, now.Due, now.Restyled = digest, was.Due, was.Restyled
+			if now.look != was.look {
+				now.Due, now.Restyled = max(now.Due, incidental), true
+			}
 		}
 	case known && !was.Mirror && was.Due != doubted, isMissing(viewErr):
 	default:
 		if viewErr == nil {
 			now.Mirror, viewErr = s.view.isCopyOf(e, under, s.buffer)
 		}
-		if now.Mirror {
+		if now.Restyled = now.Mirror && (was.Restyled || now.look != lookOf(under)); now.Restyled {
+			now.Due = incidental
+		} else if now.Mirror {
 			now.Due = notDue
 		} else if viewErr != nil && (written.Before(s.since) || written.After(time.Unix(e.Stat.Ctim.Unix()))) {
 			now.Due = doubted

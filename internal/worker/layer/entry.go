@@ -17,13 +17,16 @@ import (
 	"farsnap/internal/worker/local"
 )
 
+const defaultACLXattr = "system.posix_acl_default"
+
 // entry is one name in a layer, a view or a kept directory.
 type entry struct {
-	Path   []byte
-	Mode   fs.FileMode
-	Stat   syscall.Stat_t
-	Target []byte // of a symbolic link
-	ACL    []byte
+	Path    []byte
+	Mode    fs.FileMode
+	Stat    syscall.Stat_t
+	Target  []byte // of a symbolic link
+	ACL     []byte
+	Default []byte // the ACL that a directory gives its new files
 
 	file *os.File // open, for a regular file or a directory
 }
@@ -87,7 +90,12 @@ func readEntry(name string, open bool) (e entry, err error) {
 		size, err := unix.Readlinkat(fd, "", target)
 		e.Target = slices.Clone(target[:max(size, 0)])
 		return e, err
-	case fs.ModeDir, 0:
+	case fs.ModeDir:
+		if e.Default, err = xattr(handle, defaultACLXattr); err != nil {
+			return e, err
+		}
+		fallthrough
+	case 0:
 		if e.ACL, err = xattr(handle, access.ACLXattr); err != nil || !open {
 			return e, err
 		}

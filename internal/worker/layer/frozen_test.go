@@ -40,7 +40,7 @@ func TestFrozen(t *testing.T) {
 		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
 	}}
 	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4
-	second.history = history{map[uint64]author{4: {"id", "run", spec.Since}}, map[uint64]mark{keyOf("b", cleared): {Save: 4}}}
+	second.history = history{map[uint64]author{4: {Layer: "id", Run: "run", At: spec.Since}}, map[uint64]mark{keyOf("b", cleared): {Save: 4}}}
 	second.history.notePut("a/b", mark{Save: 4, IsFile: true, Covers: true})
 	start, err := os.Getwd()
 	require.NoError(t, err)

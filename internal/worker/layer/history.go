@@ -40,7 +40,8 @@ type mark struct {
 type author struct {
 	Layer string    `json:"layer"`
 	Run   string    `json:"run,omitzero"`
-	At    time.Time `json:"at"` // when its job or step ended
+	Start uint64    `json:"start,omitzero"` // the last save that its layer started with
+	At    time.Time `json:"at"`             // when its job or step ended
 }
 
 // history says who last changed each path of a kept directory. With it, copies that run in any order

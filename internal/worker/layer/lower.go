@@ -62,9 +62,9 @@ func (v *lower) read(name string, open bool) (_ entry, err error) {
 	})
 }
 
-// isCopyOf reports whether a file or link of the upper directory is a copy-up of the view's, and nothing more.
+// isCopyOf reports whether a file or link of the upper directory is a copy-up of the view's, with the same contents.
 func (v *lower) isCopyOf(e, under entry, buffer []byte) (bool, error) {
-	if lookOf(e) != lookOf(under) || e.Stat.Uid != under.Stat.Uid || !bytes.Equal(e.Target, under.Target) {
+	if !lookOf(e).mayShareContents(lookOf(under)) || e.Stat.Uid != under.Stat.Uid || !bytes.Equal(e.Target, under.Target) {
 		return false, nil
 	} else if !e.Mode.IsRegular() {
 		return true, nil

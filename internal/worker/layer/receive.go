@@ -30,6 +30,7 @@ type receiveOrder struct {
 type receipt struct {
 	origin
 	outcome
+	Number uint64
 }
 
 // receiver runs as the user, and is given a socket to the saver. It writes only what the job has
@@ -58,11 +59,11 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
 	}
-	a.referee = referee{self: author{o.Save.ID, o.Save.Run, o.Save.At}, start: got.Saves, late: o.Save.Late, above: map[string][2]rivals{}}
+	a.referee = referee{self: author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At}, start: got.Saves, late: o.Save.Late, above: map[string][2]rivals{}}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
 	}
-	if got.outcome = a.outcome; o.Save.Last {
+	if got.outcome, got.Number = a.outcome, a.Saves; o.Save.Last {
 		k.forgetStart(o.Save.Run)
 	}
 	return got, err
@@ -120,13 +121,16 @@ func (a *applier) isWanted(p *packet) bool {
 	if !a.current {
 		p.Stamp.Due = max(p.Stamp.Due, incidental)
 	}
-	// A step has saved it, and a job that has ended before this one has changed it since.
-	if p.Stamp.Own && (!a.current || a.order.Last && !a.order.Late && others.otherJob) {
+	// A step has saved it, and a job that has ended before this one has changed it without having seen that.
+	unseen := a.Authors[a.get(string(p.Path), itself).Save].Start < p.Stamp.Saved
+	if p.Stamp.Own && (!a.current || a.order.Last && !a.order.Late && unseen && (others.otherJob || others.any && p.Mode.IsRegular())) {
 		p.Stamp.Due = changed
 	}
 	switch {
 	case p.Stamp.Due == notDue, p.Stamp.Absent && !a.current:
 		return false
+	case p.Stamp.Restyled && a.rivalsOf(a.get(string(p.Path), itself)).any:
+		return !others.later
 	case p.Stamp.Due == incidental, p.Stamp.Due == doubted && p.Mode.IsDir():
 		return !others.any
 	case others.later && (!a.late || p.Stamp.Absent), p.Mode.IsDir() && (others.later || others.mayBeLater):
@@ -185,6 +189,14 @@ func (a *applier) apply(p packet) error {
 	if p.Stamp.Absent {
 		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}
 		return a.removeOne(keptPath(name))
+	}
+	if p.Stamp.Restyled && a.rivalsOf(a.get(name, itself)).any { // The other layer's contents stay.
+		there, err := a.w.read(keptPath(name))
+		if isMissing(err) || err == nil && !there.Mode.IsRegular() {
+			return nil
+		}
+		p.Stat.Mtim = there.Stat.Mtim
+		return cmp.Or(err, a.w.setAttributes(keptPath(name), p.entry))
 	}
 	err := a.enter(path.Dir(name))
 	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {

@@ -101,10 +101,11 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 type sender struct {
 	survey
 	outcome
-	order saveOrder
-	final bool // No later round or copy can make up for this one.
-	conn  *local.Conn
-	sent  []string
+	order  saveOrder
+	final  bool // No later round or copy can make up for this one.
+	conn   *local.Conn
+	number uint64 // of the copy
+	sent   []string
 }
 
 func (s *sender) hasDue() bool {
@@ -133,7 +134,7 @@ func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 	if theirErr := <-received; err == nil || isHangUp(err) {
 		err = cmp.Or(theirErr, err, left.err())
 	}
-	s.Overtaken, s.Example = got.Overtaken, got.Example
+	s.Overtaken, s.Example, s.number = got.Overtaken, got.Example, got.Number
 	return got.origin, err
 }
 
@@ -210,6 +211,9 @@ func (s *sender) send(e entry) error {
 func (s *sender) settle() {
 	for _, name := range s.sent {
 		now := s.stamps[name]
+		if now.Due == changed {
+			now.Saved = s.number
+		}
 		now.Own, now.Due, now.Clears = now.Own || now.Due == changed, notDue, false
 		s.stamps[name] = now
 	}

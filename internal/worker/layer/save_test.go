@@ -257,3 +257,31 @@ func TestAScriptsCleanUpTakesNoOtherNodesResult(t *testing.T) {
 		assert.Equal(t, "a:new\nb:new", shell(t, keep, "grep . * || true"))
 	}
 }
+
+func TestOlderContentsNeverComeBack(t *testing.T) {
+	s, keep, join := plainSet(t)
+	node := func(run string) (step func(string), end func()) {
+		id, top, err := join(Spec{JobFile: t.TempDir(), Run: run})
+		require.NoError(t, err)
+		r := &pb.LayerRequest{Id: id}
+		step = func(script string) {
+			shell(t, top, script+"; sleep 0.05")
+			require.Empty(t, s.Save(0, r).Failure)
+		}
+		return step, func() { require.Empty(t, s.End(0, r).Failure) }
+	}
+	step, end := node("1")
+	step("echo old >restyled")
+	end()
+	first, endFirst := node("2")
+	second, endSecond := node("2")
+	first("echo header >followed; echo early >shared")
+	second("echo final | tee shared >restyled")
+	first("chmod 600 restyled")
+	step, end = node("3")
+	step("echo row >>followed")
+	end()
+	endFirst()
+	endSecond()
+	assert.Equal(t, "header\nrow\nfinal\nfinal\n600", shell(t, keep, "cat followed shared restyled; stat -c %a restyled"))
+}

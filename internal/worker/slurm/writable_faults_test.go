@@ -35,10 +35,13 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 	t.Run("a late node starts from the same state, and the later job wins", func(t *testing.T) {
 		keep := "--farsnap-writable=" + home + "/kept"
 		r.submit(t, "cd $DATA/mine; echo old >a; touch b", smallLayer, keep, "--wait")
+		other := r.submit(t, "echo ready; GATE; cd $DATA/mine; echo new | tee a c >.result; rm b", smallLayer, keep)
+		other.awaitLines("ready")
 		j := r.submit(t, "cd $DATA/mine; srun -N1 -w $SLURMD_NODENAME sh -c 'echo later >.result'; cd - >/dev/null; echo ready; GATE\n"+
 			"srun sh -c 'cd $DATA/mine; echo * $(cat a)'", smallLayer, keep, "--nodes=2")
 		j.awaitLines("ready")
-		r.submit(t, "cd $DATA/mine; echo new | tee a c >.result; rm b", smallLayer, keep).awaitState("COMPLETED")
+		other.open()
+		other.awaitState("COMPLETED")
 		j.open()
 		j.awaitLines("ready", "a b old", "a b old")
 		r.awaitIdle(t)
