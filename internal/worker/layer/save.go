@@ -78,6 +78,11 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 			return out, err
 		}
 		s.joinLinks()
+		for _, f := range s.found { // A scheduler dates a job's end by its cancellation, after which it may still write.
+			if wrote := time.Unix(f.Stat.Ctim.Unix()); o.Last && !o.Late && o.JobFile != "" && wrote.After(s.order.At) {
+				s.order.At = wrote
+			}
+		}
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps = s.stamps; s.hasDue() {
