@@ -137,3 +137,12 @@ With `-race`, `GOMAXPROCS=32` and 14 processes on three cores, most runs failed,
 A pass made about three Pebble iterators for each block and store. Once the index is first saved, after 5 s, each opens a table, and under `-race` Pebble records a stack for that. So a slow run got slower.
 Labels and locations are now looked up with one iterator for a batch, and copied frames are read once less. Then 14 of 14 passed, in 47 to 54 s for all of the test's steps.
 The first guess was the test's own polling. It now rests between looks, but that alone cured nothing. No limit was changed.
+
+## An oops in OpenZFS 2.1
+
+`TestTheShelterOutlastsTheSourcesDirectory` once hung its machine. Mounting an encrypted dataset that had just been received raw gave a null pointer in `zio_crypt_copy_dnode_bonus`.
+That is inside OpenZFS, and didn't recur in 19 runs. The test is unchanged. An oops now ends the machine, where it took an hour to time out.
+
+## A lock that outlived its daemon
+
+A child shares its parent's `flock` between `fork` and `exec`, so a killed daemon's lock can linger. `dirlock.Take` waits 2 s before it refuses. This was found by reading, after `TestEachStartIsJudgedAnew` failed once.
