@@ -9,3 +9,5 @@
 **Tests.** `TestNoBlockEscapesItsRecheckByMoving`, and the script.
 
 **Cost.** The source reads a moved block once more. A store that restarts with such blocks, or gets over 262,144 at once, rechecks all of its own.
+
+`TestNoBlockMovesBeforeItsRecheck` required the wait that doubled the blocks. `TestNoBlockEscapesItsRecheckByMoving` replaces it.

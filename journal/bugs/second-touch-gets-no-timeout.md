@@ -8,4 +8,4 @@
   stays, and is taken for the program's next touch. It now also gives way to a waiter in another mount, which never gets that page, since `mayMap` compares only inode numbers.
 - **Test.** `e2e/bugs/reads/second-touch-gets-no-timeout.sh`.
 
-Open.
+Fixed by 75eec00d.
