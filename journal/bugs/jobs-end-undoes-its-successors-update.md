@@ -7,3 +7,6 @@
 - **Fix.** A path is copied again only over a job that started before the step's copy.
 - **Test.** `TestOlderContentsNeverComeBack` and `e2e/bugs/layers/jobs-end-undoes-its-successors-update.sh`.
 - **Cost.** None.
+
+**This changes a promise.** "The later to end wins" no longer holds against a job that started from a step's copy, since that lost its update. `TestALayerBelongsToOneRun` checked the old rule in just that order,
+and now starts the other job first. A second reader found the old test right by the old promise. `TestOlderContentsNeverComeBack` and the script check the new rule.

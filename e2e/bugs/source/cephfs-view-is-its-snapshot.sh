@@ -73,5 +73,5 @@ while [ $SECONDS -lt $end ]; do
 	own=$(cat "$DATA/.snap/$name"/f?)
 	[ "$got" = "$own" ] || bug "a view had the counters $(xargs <<<"$got"), and its snapshot has $(xargs <<<"$own")"
 done
-! control || [ "${views:-0}" -gt 0 ] || broken "no job read the files"
+[ "${views:-0}" -gt 0 ] || broken "no job read the files"
 held "${views:-0} views each equalled its snapshot, of which ${torn:-0} were of no one instant"

@@ -2,6 +2,7 @@
 # Five full stores of c593eaaa, with one copy of each hydrated block, are upgraded, one of them late, under a mount that
 # stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
 #   EVACUATED=1        only the run with 20 MiB of evacuated files too, and 20 MiB of cold reads before the last store. Those three copies may evict as much
+#   IDLE=1             with that, no cold reads, and nothing may be evicted
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"
@@ -46,13 +47,14 @@ upgrade source source
 for m in cat m{1..4}-d1; do upgrade node "$m"; done
 upgrade agent w1
 must within 60 mount_at new w1 --pin job
-[ -z "${EVACUATED:-}" ] || { reads job cold1 && before=$(sent); }
+allowed=0
+[[ -z ${EVACUATED:-} || -n ${IDLE:-} ]] || { reads job cold1 && before=$(sent) allowed=$((60 << 20)); }
 upgrade node m5-d1
 settle 5 at cat || bug "the stores don't settle: $(at cat status)"
 reads new hydrated && reads job hydrated
 [ -z "${EVACUATED:-}" ] || { reads new evacuated && reads job evacuated; }
 lost=$(($(cold) - evicted))
-[ $lost -ge 0 ] && [ $lost -le $((${EVACUATED:-0} * 60 << 20)) ] || bug "$lost hydrated bytes were lost"
+[ $lost -ge 0 ] && [ $lost -le $allowed ] || bug "$lost hydrated bytes were lost"
 [ $(($(sent) - before)) -lt $((1 << 16)) ] || bug "$(($(sent) - before)) bytes crossed again"
 for m in {1..5}; do reads job "cold$m"; done
 held "nothing was lost, and $(find "$W/var" -name 'grouped*' | wc -l) of 5 full stores have moved all their blocks"
