@@ -614,3 +614,18 @@ Seed 200003 had 190003's options with `-layers`, and as faults `usual,of-workers
 
 **Seed 180012 lost pins again.** Both catalogs were wiped 1.4 s after a takeover's scan began, and seven pins ended, one of them on the head from before the takeover. No byte was wrong, and the second tree came from `pin --share=false` again.
 The scan's snapshot, 28, already had a pin when the catalogs went. So the loss can come after the next offer too, which the fix was meant to rule out. Why is untraced, and the judge doesn't excuse it.
+
+## After the fixes to ca881442
+
+A tester who wrote none of them made these runs. A second judge agreed with the first, and caught seven forgeries of seven in each record.
+
+| Commit | Seed | Faults | Checked calls | Forged stalls caught, of 30 | Result |
+|---|---|---|---|---|---|
+| 4238cede | 180012 | 18 | 20,631 | 15 | Broke nothing, but too thin to pass: takeovers excuse one forgery |
+| 4238cede | 190005 | 20 | 22,430 | | Broke `pinned-stays`, by [a bug that is now fixed](bugs/second-touch-gets-no-timeout.md). Not run again |
+| 0ac5d839 | 180010 | 24 | 25,792 | 11 | Passed |
+| 79106c70 | 210001 | 46 | 34,329 | | Broke `pinned-stays` and `never-silent`, by [a refused write](bugs/hard-linked-file-cant-be-written.md) |
+| 79106c70 | 210002 | 37 | 47,082 | 15 | Passed |
+
+- Seed 210001: `-for 210s -overlap 3 -stores 6 -racks 3 -dirs 2 -extras -layers -faults usual,of-racks,of-workers,lose-disk,kill-agent,kill-porters`
+- Seed 210002: `-for 210s -overlap 3 -driver directory -readers 2 -extras -library -stores 4 -dirs 2 -faults usual,of-sources,of-sources,lose-disk,lose-both,kill-agent`

@@ -23,7 +23,7 @@ control || fill_disk "$LAB/data/source"
 must on worker-0 pin another >/dev/null
 must lab link heal
 # The catalog can't be copied from a full disk, so the evacuated pin's hold stays until the tree's file system needs its room.
-evacuated() { on source holds --json | jq -e 'all(.number != 1 or .reasons == ["backup"])' >/dev/null; }
+evacuated() { on source holds --json | jq -en 'input | all(.number != 1 or .reasons == ["backup"])' >/dev/null; }
 within 60 evacuated || bug "the pin isn't evacuated 60 s after the link's return; status: $(problems catalog-0)"
 control || nearly_fill 40
 within 60 is_released 1 || bug "snapshot 1 is still held; status: $(problems catalog-0)"
