@@ -9,3 +9,5 @@
 **Tests.** `TestAJobThatWasOnceHeavyCanBeLight`, and the script.
 
 **Cost.** None.
+
+The script failed once after the fix, on a busy machine. That is untraced.

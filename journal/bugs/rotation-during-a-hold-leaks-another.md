@@ -11,3 +11,5 @@ If names rotate during a `hold` command and again before the next round, the sit
 **Fix.** What has the name after the command is recorded too, and so is released.
 
 **Test.** `TestARotationBeforeAHoldCommandLeaksNoHold`.
+
+The script failed once after the fix, on a busy machine. That is untraced.
