@@ -38,6 +38,7 @@ type front struct {
 	lookAhead bool
 	manner    manner
 	expires   time.Time // unless it reports again
+	retraced  int       // blocks that it has reported after another front
 }
 
 // manner is how a view reads. Those of one pin and manner would wait for the same cold files.
@@ -201,6 +202,7 @@ func (l *readingList) isCold(now time.Time) bool { return now.Before(l.coldUntil
 // lead decides whether a view that has just reported is a front. One that extended the
 // list always is: the one furthest ahead counts.
 func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time.Time) bool {
+	retraced := l.fronts[r.View].retraced
 	maps.DeleteFunc(l.fronts, func(view uint64, f front) bool { return view == r.View || now.After(f.expires) })
 	var sameJob, sameUser, lookingAhead bool
 	for _, f := range l.fronts {
@@ -213,7 +215,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	if stays := r.Front && r.List == l.id && lag < maxFrontLag; !extended && !stays && (!wanted || !near) {
 		return false
 	}
-	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, manner: mannerOf(r), expires: now.Add(leaseOf(r))}
+	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, manner: mannerOf(r), expires: now.Add(leaseOf(r)), retraced: retraced}
 	if r.Cold && (r.LookAhead || l.aheadCrowd == 0) { // Followers with look-ahead would wait less than this front.
 		l.coldUntil = now.Add(leaseOf(r))
 	}
@@ -222,6 +224,15 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 		l.readingBy = r.View
 	}
 	return true
+}
+
+// retrace notes that a front has reported blocks which the list had, and returns how many it has in all.
+func (l *readingList) retrace(view uint64, blocks int) int {
+	f, leads := l.fronts[view]
+	if f.retraced += blocks; leads {
+		l.fronts[view] = f
+	}
+	return f.retraced
 }
 
 // segments returns those from the one that has the request's position on.

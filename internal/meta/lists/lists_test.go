@@ -96,6 +96,25 @@ func TestAViewFindsAListByAnyRunOfItsFiles(t *testing.T) {
 	assert.NotEqual(t, id, avoiding.read(order[:1]).List)
 }
 
+// A lone front reports seldom, so the next view can reach the list's end and lead, though the first has read all of it.
+func TestAListThatTwoFrontsHaveReadIsKept(t *testing.T) {
+	for _, secondGot := range []int{11, 1000} {
+		s, order := New(nil), files(100, 1000)
+		first, second := newReader(t, s, "first", 0), newReader(t, s, "second", 0)
+		first.read(order[:10])
+		second.read(order[:1])
+		second.Cursor = 10
+		require.True(t, second.read(order[10:secondGot]).Front)
+		assert.False(t, s.lists.lists[first.List].kept)
+
+		first.read(order[10:])
+		for at := secondGot; at < len(order); at++ {
+			require.True(t, second.read(order[at:at+1]).Front)
+		}
+		assert.True(t, s.lists.lists[first.List].kept, "the second had got to %d", secondGot)
+	}
+}
+
 func TestProgramsWithOnePrefixEachGetAList(t *testing.T) {
 	s, prefix, rest := New(nil), files(100, 400), files(1000, 20_000)
 	var fronts []*reader

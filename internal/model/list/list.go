@@ -25,6 +25,8 @@ const (
 	Reach = 64
 	// Strays is how many blocks in a row must be out of reach for a view to have left a list.
 	Strays = 8
+	// ProvenHits is how many of a list's blocks a second view must read for it to be worth keeping.
+	ProvenHits = 2 * Strays
 	// FrontLease is how long a front may be silent before its list stops being live.
 	FrontLease = 600 * time.Millisecond
 )

@@ -180,8 +180,8 @@ func TestAFrontIsColdOnlyIfItMostlyWaits(t *testing.T) {
 
 func TestTheHomeNodeHearsOnceThatAListHasProvedItself(t *testing.T) {
 	s := join(t, 100, false)
-	s.readOn(1, provenHits)
-	s.Read(small(provenHits), start)
+	s.readOn(1, list.ProvenHits)
+	s.Read(small(list.ProvenHits), start)
 	require.True(t, s.HasQuestion())
 	q := s.Question()
 	assert.True(t, q.Home && q.Proved)

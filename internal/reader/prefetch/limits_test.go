@@ -13,10 +13,10 @@ import (
 
 func TestAFollowerHasFewPacksOutAndLearnsAListPieceByPiece(t *testing.T) {
 	s := join(t, 4*knownAhead, true)
-	s.readOn(1, provenHits)
+	s.readOn(1, list.ProvenHits)
 	s.answer()
 	assert.False(t, s.HasQuestion(), "the list is live, but its end is far off")
-	for at := provenHits; at < 40*perPack; at++ {
+	for at := list.ProvenHits; at < 40*perPack; at++ {
 		s.Read(small(at), start)
 		s.answer()
 	}

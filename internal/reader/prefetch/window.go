@@ -27,8 +27,6 @@ const (
 	keptBehind = 4 * list.Reach
 	// It asks so many times without a hit.
 	maxIdleQuestions = 8
-	// After provenHits the list is worth keeping.
-	provenHits = 2 * list.Strays
 	// A list is stale once it has failed to bring staleMisses blocks, and one in staleShare.
 	staleMisses, staleShare = 256, 3
 )
@@ -149,7 +147,7 @@ func (f *Follower) HasQuestion() bool {
 	w := &f.window
 	idle := w.questions >= maxIdleQuestions && f.waiting == 0 // The job has gone on to other things.
 	return f.list != 0 && !f.reports.front && !w.asking && !idle &&
-		((w.live || !w.complete) && w.end-w.cursor < knownAhead || w.hits >= provenHits && !w.proved)
+		((w.live || !w.complete) && w.end-w.cursor < knownAhead || w.hits >= list.ProvenHits && !w.proved)
 }
 
 // Question returns the call that HasQuestion announced. Answered must follow.
@@ -160,7 +158,7 @@ func (f *Follower) Question() Question {
 		from = max(w.cursor-1, 0) // The job is waiting for the block that placed it here.
 	}
 	// The home node must hear once that the list is worth keeping.
-	proved := w.hits >= provenHits
+	proved := w.hits >= list.ProvenHits
 	q := Question{&pb.FollowRequest{List: f.list, From: from, Home: f.home, Proved: proved, Reading: w.reading}, proved && !w.proved, w.epoch}
 	w.asking, w.proved, w.questions = true, proved, w.questions+1
 	return q
