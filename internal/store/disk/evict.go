@@ -122,8 +122,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 // pressure the only others are those that a rule covers, those that a second job has read, which one job's
 // pass over its slice can't bring about, and those of light jobs among heavy ones.
 func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residents []resident, bytes [pools + 1]int64) {
-	var spared map[uint32]bool
-	var copies bool
+	var spared, copies map[uint32]bool
 	if pressed && from == probation {
 		spared, copies = d.space.sparedJobs()
 	}
@@ -144,7 +143,7 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			to = marked
 		case at.use.Shared:
 			to = protected
-		case spared[at.use.Job] && (copies || d.opts.Owns == nil || d.opts.Owns(residents[i].id)):
+		case spared[at.use.Job] && (copies[at.use.Job] || d.opts.Owns == nil || d.opts.Owns(residents[i].id)):
 			to = probation
 		case pressed:
 			to = pools

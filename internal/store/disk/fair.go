@@ -63,7 +63,10 @@ func (s *space) charge(seg *segment, batch []write, fetched bool) {
 
 func (s *space) noteFetchLocked(job uint32, at time.Time) {
 	if job != 0 && job != markedJob && at.After(s.lastFetch[job]) {
-		s.lastFetch[job] = at
+		if s.lastFetch[job] = at; s.dwindled[job] { // Its size starts again from what it has.
+			delete(s.dwindled, job)
+			delete(s.peak, job)
+		}
 	}
 }
 
@@ -73,6 +76,7 @@ func (s *space) forgetIdleLocked() {
 		if now.Sub(last) > lightGrace {
 			delete(s.lastFetch, job)
 			delete(s.peak, job)
+			delete(s.dwindled, job)
 		}
 	}
 }
@@ -112,8 +116,9 @@ func (s *space) adoptTally(seg *segment, rows []tallyRow) {
 
 // sparedJobs returns the light jobs. The others have half of probation, and so can make room by
 // themselves: sparing copies about as much as eviction frees.
-// Their second copies are spared too, unless they have over a quarter.
-func (s *space) sparedJobs() (spared map[uint32]bool, copies bool) {
+// Their second copies are spared too, unless they have over a quarter. The remains of large jobs
+// get only the room that is left after that, and only for first copies.
+func (s *space) sparedJobs() (spared, copies map[uint32]bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all, total := tally{}, int64(0)
@@ -129,6 +134,9 @@ func (s *space) sparedJobs() (spared map[uint32]bool, copies bool) {
 	// what is left of each job would pass for light among its equals.
 	yielding := total
 	for job := range s.lastFetch {
+		if s.peak[job] > max(4*all[job], total/smallPart) {
+			s.dwindled[job] = true
+		}
 		s.peak[job], yielding = min(max(s.peak[job], all[job]), 4*all[job]), yielding-all[job]
 	}
 	jobs := slices.SortedFunc(maps.Keys(s.lastFetch), func(a, b uint32) int { return cmp.Compare(s.peak[a], s.peak[b]) })
@@ -138,17 +146,30 @@ func (s *space) sparedJobs() (spared map[uint32]bool, copies bool) {
 			heavy, yielding = s.peak[job], yielding+all[job]
 		}
 	}
+	rank := func(job uint32) int64 {
+		if s.dwindled[job] {
+			return math.MaxInt64
+		}
+		return max(all[job], total/smallPart)
+	}
 	slices.SortFunc(jobs, func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(max(all[a], total/smallPart), max(all[b], total/smallPart)), s.lastFetch[b].Compare(s.lastFetch[a]))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), s.lastFetch[b].Compare(s.lastFetch[a]))
 	})
 	s.spared = 0
-	spared = map[uint32]bool{}
+	spared, copies = map[uint32]bool{}, map[uint32]bool{}
 	var sizes int64 // as before their second copies went, so that no further jobs take that room
 	for _, job := range jobs {
 		size := s.peak[job]
-		if lightFactor*float64(s.peak[job]) < float64(heavy) && sizes+size <= total/2 && s.spared+all[job] <= s.sparedLimitLocked() {
-			spared[job], s.spared, sizes = true, s.spared+all[job], sizes+size
+		if lightFactor*float64(size) >= float64(heavy) || sizes+size > total/2 || s.spared+all[job] > s.sparedLimitLocked() {
+			continue
+		}
+		switch spared[job], s.spared, sizes = true, s.spared+all[job], sizes+size; {
+		case s.dwindled[job]:
+		case sizes <= total/4:
+			copies[job] = true
+		default:
+			clear(copies)
 		}
 	}
-	return spared, sizes <= total/4
+	return spared, copies
 }

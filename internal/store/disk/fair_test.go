@@ -122,6 +122,23 @@ func TestAJobThatWasOnceHeavyCanBeLight(t *testing.T) {
 	assert.Equal(t, len(light), present(t, d, light))
 }
 
+// Each store decides by itself, so a light job that loses either copy on one may lose both.
+func TestTheRemainsOfLargeJobsDisplaceNoLightOne(t *testing.T) {
+	t.Parallel()
+	const capacity, size = 32 << 20, 64 << 10
+	for _, owns := range []func(block.ID) bool{nil, func(id block.ID) bool { return Hash(id)%2 == 0 }} {
+		d, err := Open("/s", Options{Capacity: capacity, FS: vfs.NewMem(), Displaced: func(block.ID) {}, Owns: owns})
+		require.NoError(t, err)
+		light := fresh(capacity/16/size, size)
+		putFor(t, d, 1, fresh(capacity*7/8/size, size))
+		putFor(t, d, 3, fresh(capacity*3/2/size, size))
+		putFor(t, d, 1, light)
+		putFor(t, d, 5, fresh(capacity*3/2/size, size))
+		assert.Equal(t, len(light), present(t, d, light), "with second copies: %v", owns != nil)
+		require.NoError(t, d.Close())
+	}
+}
+
 func putFor(t *testing.T, d *Disk, job uint32, ids []block.ID) {
 	done := make(chan error)
 	for _, id := range ids {

@@ -39,6 +39,7 @@ type space struct {
 
 	lastFetch map[uint32]time.Time // by job, for the last lightGrace
 	peak      tally                // their sizes, for sparedJobs
+	dwindled  map[uint32]bool      // those that were large, have lost most of that, and have fetched nothing since
 	spared    int64                // the light jobs' bytes, as sparedJobs last found them
 
 	reviewed int64 // bytes of marked segments looked at during an overflow
@@ -50,7 +51,7 @@ func (s *space) init(capacity int64) {
 	s.segmentSize = min(max(capacity/128, 512<<10), 1<<30)
 	s.wake = make(chan struct{}, 1)
 	s.dirty = map[*segment]bool{}
-	s.lastFetch, s.peak = map[uint32]time.Time{}, tally{}
+	s.lastFetch, s.peak, s.dwindled = map[uint32]time.Time{}, tally{}, map[uint32]bool{}
 	s.freed.L = &s.mu
 }
 
