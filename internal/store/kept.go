@@ -124,9 +124,9 @@ type checkedClaim struct {
 func (s *Store) repairKept(ctx context.Context) {
 	var earlier map[disk.Claim]int
 	checked, quiet, doubts := map[disk.Claim]checkedClaim{}, time.Now(), int64(0)
-	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
+	for rest, began := s.timing.tick, time.Now(); monitor.Sleep(ctx, rest); {
 		r := s.roster.Load()
-		if !r.known() {
+		if !r.known() || time.Since(began) < s.timing.copiesLost && s.awaitsUpgrades(r) {
 			continue
 		}
 		l := r.layout(s.timing.keptLost)
@@ -191,7 +191,7 @@ func (s *Store) keptUnchecked(r *roster) bool {
 
 // keptState changes whenever a kept block may have lost a copy.
 func (s *Store) keptState(l *layout) string {
-	return fmt.Sprint(l.placement(), l.runs, s.disk.Stats().Doubts, s.regrouping(l))
+	return fmt.Sprint(l.placement(), l.runs, s.disk.Stats().Doubts, s.regrouping(l), s.keptMoves.Load())
 }
 
 // keepAgain repeats Keep for what is labelled here with a claim, and counts the blocks that exist nowhere. Of the
@@ -203,12 +203,15 @@ func (s *Store) keepAgain(ctx context.Context, l *layout, claim disk.Claim, last
 	k := newPlacer(s.site, r.site, claim.Lines())
 	k.repair, k.self, k.holder = true, s.name, s.address
 	var takes []bool // by the placer's numbers
+	restarting := map[int]*peer{}
 	mayShed := !r.retiring
 	for i, m := range r.members {
 		if m.retiring {
 			continue
 		} else if m.peer != nil && (m.lost(0) || !l.takes[i]) {
-			k.silence[len(takes)] = errors.New("it doesn't answer")
+			if k.silence[len(takes)] = errors.New("it doesn't answer"); l.takes[i] {
+				restarting[len(takes)] = m.peer
+			}
 		} else if m.peer != nil && !m.groups.Load() {
 			mayShed = false // It has other holders in mind, and may be dropping its own copy on this store's word.
 		}
@@ -222,14 +225,28 @@ func (s *Store) keepAgain(ctx context.Context, l *layout, claim disk.Claim, last
 		defer s.shedding.Store(nil)
 	}
 	unchanged := l.sameAs(last.seated)
+	var shed []block.ID // by the last label
+	defer func() { s.dropMoved(shed) }()
 	err := s.disk.Trim(claim, found.labels, func(ids []block.ID) ([]block.ID, error) {
+		if len(shed) > 0 {
+			s.shedding.Store(nil) // Or two stores could each wait here for the other's word.
+			s.dropMoved(shed)
+		}
 		attempt, cancel := context.WithTimeout(ctx, repairTimeout)
 		defer cancel()
 		if found.labels++; found.labels <= last.labels {
 			ids = slices.DeleteFunc(ids, func(id block.ID) bool { return unchanged(place.GroupOf(id)) })
 		}
 		if regrouping {
-			ids = s.notKeptAsBefore(attempt, l, claim, ids)
+			moved, waiting := l.splitMoved(attempt, ids)
+			ids = append(moved, s.notKeptAsBefore(attempt, l, claim, waiting)...)
+			for i, p := range restarting {
+				if !p.lost(0) { // It has been waited for, and needs no stand-in.
+					delete(k.silence, i)
+					delete(restarting, i)
+					again = true
+				}
+			}
 		}
 		s.counts.add(offeredBlocks, len(ids))
 		placed, err := k.keep(attempt, ids, !r.retiring)
@@ -255,7 +272,8 @@ func (s *Store) keepAgain(ctx context.Context, l *layout, claim disk.Claim, last
 		s.shedding.Store(newSurplus(claim, placed.surplus))
 		proven, err := k.keep(attempt, placed.surplus, false)
 		failure, again = cmp.Or(failure, err), again || len(proven.surplus) > 0
-		return proven.surplus, ctx.Err()
+		shed = proven.surplus
+		return shed, ctx.Err()
 	})
 	for i := range k.silence {
 		again = again || takes[i]

@@ -16,6 +16,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
 )
@@ -25,7 +26,7 @@ import (
 // Nothing is evicted for that. Until a store says that it is done:
 //
 //   - an owner that lacks a block also asks the stores that had it in that release, and
-//   - evacuated blocks keep their labels on those stores.
+//   - evacuated blocks keep their labels on those stores, until both new ones have found room for their frames.
 //
 // So a move that never finds room costs only a hop.
 
@@ -34,14 +35,17 @@ const regroupCalls = 4
 
 // regroup waits until all stores that are up place by groups, since the others would copy the blocks back.
 func (s *Store) regroup(ctx context.Context) {
-	var moved atomic.Int64
+	var moved, keptHome atomic.Int64
 	send := func(ids []block.ID, kept bool) ([]block.ID, error) {
 		sent, err := s.sendHome(ctx, ids, kept)
-		if !kept {
+		if kept {
+			keptHome.Add(int64(len(sent)))
+		} else {
 			moved.Add(int64(len(sent)))
 		}
 		return sent, err
 	}
+	var counted int64 // of keptHome, by a step that failed and is repeated
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
 		if !s.mayRegroup(s.roster.Load()) {
 			rest = s.timing.tick
@@ -49,7 +53,15 @@ func (s *Store) regroup(ctx context.Context) {
 		}
 		began := time.Now()
 		err := s.disk.Regroup(send)
-		if some := moved.Swap(0) > 0; some || err == nil {
+		some, home := moved.Swap(0) > 0, keptHome.Swap(0)
+		if home > 0 && home != counted {
+			s.keptMoves.Add(1)
+			some = true
+		}
+		if counted = home; err == nil {
+			counted = 0
+		}
+		if some || err == nil {
 			rest = 0
 		} else { // Others make room as they move their own.
 			rest = min(max(2*rest, s.timing.tick/8), max(s.timing.keptLost, 10*time.Since(began)))
@@ -151,6 +163,49 @@ func (r *roster) formerHolders(id block.ID) (peers []*peer) {
 }
 
 func (m member) ungrouped() bool { return m.peer != nil && !m.regrouped.Load() && !m.lost(0) }
+
+// awaitsUpgrades reports whether another store has yet to start this release. It can't show its
+// copies until then, and full stores would evict for those that replace them.
+func (s *Store) awaitsUpgrades(r *roster) bool {
+	return !s.disk.Grouped() && slices.ContainsFunc(r.site.Stores, func(m *pb.Member) bool { return m.Protocol != pb.Protocol })
+}
+
+// splitMoved sets apart the evacuated blocks that belong on two other stores, and whose frames are on both.
+func (l *layout) splitMoved(ctx context.Context, ids []block.ID) (moved, others []block.ID) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	shares, copies := map[*peer][]block.ID{}, map[block.ID]int{}
+	for _, id := range ids {
+		if seats := l.seats(place.GroupOf(id)); seats[0].peer != nil && seats[1].peer != nil {
+			for _, seat := range seats {
+				shares[seat.peer] = append(shares[seat.peer], id)
+			}
+		}
+	}
+	for p, share := range shares {
+		has, _, _ := p.has(ctx, share, false)
+		for _, id := range share {
+			if has[id] {
+				copies[id]++
+			}
+		}
+	}
+	for _, id := range ids {
+		if copies[id] == keptCopies {
+			moved = append(moved, id)
+		} else {
+			others = append(others, id)
+		}
+	}
+	return moved, others
+}
+
+// dropMoved gives the move the room of blocks that have just been proved on two other stores. Those with any label left stay.
+func (s *Store) dropMoved(ids []block.ID) {
+	if s.keptMoves.Load() > 0 || !s.disk.Grouped() {
+		s.disk.Remove(ids)
+	}
+}
 
 // notKeptAsBefore leaves out the blocks that are still labelled on both of the stores that had them
 // in release c593eaaa, if those are as far apart as can be.

@@ -14,6 +14,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
 )
@@ -33,6 +34,14 @@ func (r *rig) formerShares(ids []block.ID, copies int) map[*node][]block.ID {
 // upgrade restarts the stores with what that release would have left on them. Their capacity is
 // then what they use, and so many bytes more.
 func (r *rig) upgrade(hydrated, kept []block.ID, spare int64) {
+	r.leaveAsBefore(hydrated, kept, spare)
+	for _, n := range r.nodes {
+		n.start()
+	}
+	r.settle()
+}
+
+func (r *rig) leaveAsBefore(hydrated, kept []block.ID, spare int64) {
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(r, err)
 	all, labelled := r.formerShares(hydrated, r.settings.Copies), r.formerShares(kept, keptCopies)
@@ -50,10 +59,6 @@ func (r *rig) upgrade(hydrated, kept []block.ID, spare int64) {
 		require.NoError(r, os.Remove(filepath.Join(diskDir(n.cfg.Node), "grouped")))
 	}
 	r.doom(kept, driver.ErrGone)
-	for _, n := range r.nodes {
-		n.start()
-	}
-	r.settle()
 }
 
 // patient stores don't take one that is starting for lost.
@@ -95,6 +100,45 @@ func TestAnUpgradeCostsFullStoresNoBlock(t *testing.T) {
 	assert.Equal(t, 2*len(kept), r.labels())
 }
 
+func TestMovedEvacuatedBlocksLeaveTheirFormerStores(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1, patient)
+	kept := files(40, 30_000)
+	r.upgrade(nil, kept, 32<<20)
+	r.eventually("two frames and labels of each block", func() bool { return r.frames() == 2*len(kept) && r.labels() == 2*len(kept) })
+	assert.Equal(t, 2, r.copiesOf(kept))
+}
+
+func TestNoEvacuatedBlockIsReplacedForAStoreThatAwaitsItsUpgrade(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 1, func(r *rig) { r.timing.copiesLost = hang })
+	kept, late := files(40, 2000), r.nodes[3]
+	r.leaveAsBefore(nil, kept, 32<<20)
+	old := late.member()
+	old.Protocol = ""
+	conn, err := r.identity(late.cfg).Dial(r.settings.Catalogs[0], pki.Catalog)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = pb.NewControlClient(conn).Enrol(r.ctx, old)
+	require.NoError(t, err)
+	for _, n := range r.nodes[:3] {
+		n.start()
+	}
+	r.eventually("the late store to count as lost", func() bool {
+		return !slices.ContainsFunc(r.live(), func(n *node) bool {
+			return !slices.ContainsFunc(n.roster.Load().others(), func(p *peer) bool { return p.name == late.name && p.lost(5*r.timing.keptLost) })
+		})
+	})
+	assert.Equal(t, 2*len(kept)-len(r.formerShares(kept, keptCopies)[late]), r.labels())
+}
+
+func (r *rig) frames() (count int) {
+	for _, n := range r.nodes {
+		require.NoError(r, n.disk.Walk(func(page []block.ID) error { count += len(page); return nil }))
+	}
+	return count
+}
+
 func TestAStoreThatRanksTheOldWayIsNotFetchedFor(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1)
@@ -114,11 +158,5 @@ func TestRepairLeavesTheBlocksThatHaveYetToMove(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(n.cfg.Node.Dir, recheckFile)))
 	}
 	r.upgrade(ids, nil, 32<<20)
-	r.eventually("two copies of each block, before the recheck", func() bool {
-		copies := 0
-		for _, n := range r.nodes {
-			require.NoError(t, n.disk.Walk(func(page []block.ID) error { copies += len(page); return nil }))
-		}
-		return copies == 2*len(ids)
-	})
+	r.eventually("two copies of each block, before the recheck", func() bool { return r.frames() == 2*len(ids) })
 }

@@ -101,6 +101,7 @@ type Store struct {
 	released     chan struct{} // tells reclaim that some blocks are no longer kept
 	changed      chan struct{} // see StateChanged
 	regroupWaits atomic.Bool   // for room, or for a store
+	keptMoves    atomic.Int64  // rises when regroup has given evacuated frames to their stores
 	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
 	mended       atomic.Uint64 // see pb.Member
 	keptDue      atomic.Bool

@@ -1,8 +1,8 @@
 #!/bin/bash
 # Five full stores of c593eaaa, with one copy of each hydrated block, are upgraded, one of them late, under a mount that
 # stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
-#   EVACUATED=1        only the run with 20 MiB of evacuated files too, and 20 MiB of cold reads before the last store. Those three copies may evict as much
-#   IDLE=1             with that, no cold reads, and nothing may be evicted
+#   EVACUATED=1        only the run with 20 MiB of evacuated files too, and 20 MiB of cold reads before the last store. Only those may evict
+#   IDLE=1             with that, no cold reads
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"
@@ -37,24 +37,34 @@ upgrade() {
 }
 reads() { [ "$(good "$W/$1/$2" "$W/$2" 60)" = 20 ] || bug "the $2 files don't read in the mount $1"; }
 sent() { at source status --json | jq '[.link.classes[].raw_bytes] | add // 0'; }
+# evictions COUNT: the bytes that the first stores have evicted since their upgrade.
+evictions() {
+	curl -sf --noproxy '*' "http://$NET.[11-1$1]:27480/metrics" |
+		awk -v count="$1" '$1 == "farsnap_store_evicted_bytes_total" { sum += $2; n++ } END { printf "%d\n", sum; exit n != count }'
+}
 cold() { at w1 estimate --pin job --json filler 2>/dev/null | jq .missing_bytes; }
 
 sleep 3 # Eviction ends.
 before=$(sent) evicted=$(cold)
 [ "$evicted" -gt 0 ] || broken "the stores aren't full"
 FARSNAP=$TESTED
+for m in {1..5}; do printf '\n[status]\nlisten = "%s"\n' "$NET.1$m:27480" >>"$W/deployment/machines/m$m-d1/farsnap.toml"; done
 upgrade source source
 for m in cat m{1..4}-d1; do upgrade node "$m"; done
 upgrade agent w1
 must within 60 mount_at new w1 --pin job
-allowed=0
-[[ -z ${EVACUATED:-} || -n ${IDLE:-} ]] || { reads job cold1 && before=$(sent) allowed=$((60 << 20)); }
+must within 60 evictions 4 >/dev/null
+allowed=$(evictions 4)
+[ "$allowed" = 0 ] || bug "$allowed bytes were evicted before the last store was upgraded"
+[[ -z ${EVACUATED:-} || -n ${IDLE:-} ]] || { reads job cold1 && sleep 3 && before=$(sent) allowed=$(evictions 4); }
 upgrade node m5-d1
 settle 5 at cat || bug "the stores don't settle: $(at cat status)"
 reads new hydrated && reads job hydrated
 [ -z "${EVACUATED:-}" ] || { reads new evacuated && reads job evacuated; }
 lost=$(($(cold) - evicted))
 [ $lost -ge 0 ] && [ $lost -le $allowed ] || bug "$lost hydrated bytes were lost"
+all=$(evictions 5) || broken "no metrics"
+[ "$all" = "$allowed" ] || bug "$((all - allowed)) bytes were evicted for the move"
 [ $(($(sent) - before)) -lt $((1 << 16)) ] || bug "$(($(sent) - before)) bytes crossed again"
 for m in {1..5}; do reads job "cold$m"; done
 held "nothing was lost, and $(find "$W/var" -name 'grouped*' | wc -l) of 5 full stores have moved all their blocks"

@@ -253,7 +253,8 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.wanted = s.pressedLocked(); !s.wanted {
-		return s.firstLocked((*segment).mostlyDead), false
+		// Blocks that move in an upgrade get only the room that others have left.
+		return s.firstLocked(func(seg *segment) bool { return seg.mostlyDead() || s.regrouping.Load() && seg.dead > seg.records/4 }), false
 	}
 	in := func(some ...pool) *segment {
 		return s.firstLocked(func(seg *segment) bool { return slices.Contains(some, seg.pool) && seg.size > 0 })
