@@ -10,4 +10,4 @@ Parts of its directory were kept and dropped in turn. All stayed protected, and 
 
 **The test.** `TestARuleThatOutgrowsItsRoomKeepsWhatItHadAndTakesNoOthers`.
 
-**The cost.** A rule that outgrows its room by old files, as after a large move or a changed link, keeps nothing. Telling those from its own would need a record of each file.
+**The cost.** A rule that outgrows its room by old files, as after a large move or a changed link, kept nothing, [until a later fix](moved-files-unkeep-a-rule.md).

@@ -114,6 +114,7 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 		for _, given := range change.Put {
 			rule, key := proto.CloneOf(given), given.Key()
 			rule.Made, rule.Changed, rule.PromisedBytes, rule.FittedIn = cmp.Or(all[key].GetMade(), now), now, all[key].GetPromisedBytes(), 0
+			rule.Arrivals = nil
 			putRule(tx, rule)
 			all[key], owners = rule, append(owners, rule.Owner.GetUid())
 		}
@@ -125,12 +126,12 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 	return n.awaitWitnessed(ctx, rulesKey)
 }
 
-// PromiseRoom sets the pb.Rule.PromisedBytes and FittedIn of those rules that still exist. It wakes nobody, since only a new leader reads them.
+// PromiseRoom sets the pb.Rule.PromisedBytes, FittedIn and Arrivals of those rules that still exist. It wakes nobody, since only a new leader reads them.
 func (n *Node) PromiseRoom(ctx context.Context, byKey map[string]*pb.Rule) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
 		for key, promise := range byKey {
 			if rule := (&pb.Rule{}); tx.Get(rulePrefix+key, rule) {
-				rule.PromisedBytes, rule.FittedIn = promise.PromisedBytes, promise.FittedIn
+				rule.PromisedBytes, rule.FittedIn, rule.Arrivals = promise.PromisedBytes, promise.FittedIn, promise.Arrivals
 				tx.Put(rulePrefix+key, rule)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"reflect"
+	"slices"
 	"time"
 
 	"farsnap/internal/catalog"
@@ -47,12 +48,15 @@ func (x *index) change(before *catalog.Reader, link tree.Link, deadline time.Tim
 	if err = cmp.Or(oldErr, err); err != nil || reflect.DeepEqual(essence(old.Attr), essence(now.Attr)) {
 		return err
 	}
-	for _, s := range x.watchers.of(link) {
+	lookups := x.watchers.of(link)
+	for _, s := range lookups {
 		if s.done {
 			x.repeat(s)
 		}
 	}
-	for _, s := range x.watchers.of(tree.Link{Parent: link.Parent}) {
+	listings := x.watchers.of(tree.Link{Parent: link.Parent})
+	var passed []*step // the listings that are beyond that name
+	for _, s := range listings {
 		if s.dropped || !s.done && link.Name > s.after {
 			continue
 		} else if time.Now().After(deadline) {
@@ -62,8 +66,14 @@ func (x *index) change(before *catalog.Reader, link tree.Link, deadline time.Tim
 		if x.watchers.drop(s, link.Name); old.IsRegular() {
 			err = cmp.Or(err, x.visit(s, &old, s.removeFile))
 		}
-		if now.Mode != 0 {
-			err = cmp.Or(err, x.visit(s, &now, func(a *tree.Attr) { s.addFile(a); s.rule.want(s, link.Name) }))
+		passed = append(passed, s)
+	}
+	for _, s := range slices.Concat(lookups, listings) {
+		s.rule.noteArrival(link, &old.Attr, &now.Attr)
+	}
+	for _, s := range passed {
+		if now.Mode != 0 && !s.dropped {
+			err = cmp.Or(err, x.visit(s, &now, func(e *tree.Entry) { s.addFile(e); s.rule.want(s, link.Name) }))
 		}
 	}
 	return err

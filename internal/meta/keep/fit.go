@@ -66,12 +66,12 @@ func (t *term) fitLocked(ctx context.Context) {
 }
 
 // fitOne forgets a rule as soon as it passes its limit, so that it costs no more than one that fits. One that has
-// had room is then counted again without the contents that are new since, and covers the rest if that fits.
+// had room is then counted again without the contents that are new since, or else without its arrivals too, and covers the rest if that fits.
 func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	head := t.index.snapshot.Number
 	mayFit := r.tried != head && time.Now().After(r.retry) || r.lacked.within(limit)
 	if r.top == nil && (r.unfit == nil || mayFit) || r.upTo != 0 && r.counted() && mayFit {
-		t.recount(r, 0)
+		t.recount(r, 0, false)
 	}
 	need := claim{r.distinct().cost(), r.memory}
 	if r.overflowed {
@@ -79,13 +79,19 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	}
 	switch {
 	case r.top == nil:
+	case need.room > limit.room && !r.inNeed && (claim{need.room - r.links.unsorted, need.memory + maxNamesInNeed*nameBytes}).within(limit):
+		r.inNeed = true
+		t.recount(r, r.upTo, r.withoutArrivals)
 	case !need.within(limit):
 		if r.upTo == 0 {
 			r.lacked, r.tried, r.retry = need, head, time.Now().Add(max(leastRecount, recountRest*r.worked))
 			r.outgrown, r.fitted = r.lack(need, limit), cmp.Or(r.fitted, head-1)
 		}
 		if r.upTo == 0 && r.promised > 0 && r.fitted > 0 && !r.onTrial() {
-			t.recount(r, r.fitted)
+			t.recount(r, r.fitted, false)
+			return
+		} else if r.upTo != 0 && !r.withoutArrivals && len(r.arrivals) > 0 {
+			t.recount(r, r.upTo, true)
 			return
 		}
 		t.forget(r)
@@ -95,17 +101,17 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 		r.indexed, r.promised = need.memory, need.room
 		r.stopFetching()
 	default:
-		r.indexed, r.promised, r.fitted, r.unfit, r.outgrown = need.memory, need.room, head, nil, nil
+		r.indexed, r.promised, r.fitted, r.unfit, r.outgrown, r.arrivals = need.memory, need.room, head, nil, nil, nil
 		if r.ctx == nil && !r.onTrial() {
 			r.ctx, r.stop = context.WithCancel(ctx)
 		}
 	}
 }
 
-func (t *term) recount(r *rule, upTo uint64) {
+func (t *term) recount(r *rule, upTo uint64, withoutArrivals bool) {
 	t.forget(r)
 	paths, _ := pb.UnpackPaths(r.packed) // Change has checked them.
-	r.worked, r.upTo = 0, upTo
+	r.worked, r.upTo, r.withoutArrivals = 0, upTo, withoutArrivals
 	t.index.begin(r, paths)
 }
 

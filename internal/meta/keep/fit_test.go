@@ -111,6 +111,38 @@ func TestARuleThatOutgrowsItsRoomKeepsWhatItHadAndTakesNoOthers(t *testing.T) {
 	assert.True(t, s.ordered[0].mayFetch())
 }
 
+func TestARuleThatOutgrowsItsRoomByAMoveKeepsWhatItHad(t *testing.T) {
+	for _, moved := range []string{"3", "3a"} {
+		s := newTwoUsers(t)
+		s.resize("1a", 30)
+		s.resize("3a", 90)
+		s.fit()
+		s.model.Rename(s.files[moved], tree.Link{Parent: s.files["1"], Name: "c"})
+		for _, when := range []string{"at first", "under the next leader"} {
+			assert.Equal(t, []bool{false, true}, s.fit(), when)
+			require.True(t, s.covers("1a"), when)
+			assert.Less(t, s.ordered[0].promised, int64(31<<20), when)
+			promise := s.ordered[0].promiseToRecord()
+			s.elect(promise.PromisedBytes, 0)
+			s.ordered[0].fitted, s.ordered[0].arrivals = promise.FittedIn, arrivalsOf(promise.Arrivals)
+		}
+	}
+}
+
+func TestHardLinksToSmallFilesDoNotOutgrowARule(t *testing.T) {
+	s := newTwoUsers(t)
+	s.stores.room = 100_000
+	f := s.model.Files[s.files["1a"]]
+	for _, name := range []string{"c", "d", "e"} {
+		f.Links = append(f.Links, tree.Link{Parent: s.files["1"], Name: name})
+	}
+	f.Attr.Size, f.Attr.Nlink = 50_000, 4
+	s.model.Files[s.files["1a"]] = f
+	s.model.Overwrite(s.files["1a"])
+	assert.Equal(t, []bool{true, true}, s.fit())
+	assert.EqualValues(t, 50_000, s.ordered[0].report().Bytes)
+}
+
 func TestAReplacementThatDoesNotFitChangesNothing(t *testing.T) {
 	s := newTwoUsers(t)
 	s.resize("1a", 30)
@@ -174,7 +206,8 @@ func TestNeitherAGuessAtTheRoomNorItsUsersOlderRuleCostsAPromise(t *testing.T) {
 }
 
 func TestAFilesSecondNameCountsNothingWhicheverComesFirst(t *testing.T) {
-	s, alone := &step{rule: &rule{}}, tree.Attr{Size: 1 << 20, Nlink: 1}
+	s, alone := &step{rule: &rule{Rule: &pb.Rule{}}}, tree.Entry{Link: tree.Link{Parent: tree.Root}, Attr: tree.Attr{Size: 1 << 20, Nlink: 1}}
+	new(index).begin(s.rule, nil)
 	linked := alone
 	linked.Nlink = 2
 	s.addFile(&alone)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ type index struct {
 	root   tree.Entry
 	at     *step
 	name   string // of the entry that a listing is at
-	found  func(*tree.Attr)
+	found  func(*tree.Entry)
 }
 
 // reading runs fn with the snapshot open.
@@ -55,27 +56,28 @@ func (x *index) begin(r *rule, paths []string) {
 	m := glob.Matcher{Tree: ruleTree{x, string(r.SourcePath)}, May: may, Denied: func(error) {}, Unfollowed: func(int64) {}}
 	m.Later = func(run func() error) { x.at.add(x.name, &step{run: run}) }
 	var plainly func(*tree.Entry) error
-	enter := func(a *tree.Attr, w *sweep) *step {
-		if a.IsRegular() && !a.IsCovered() && may(a, access.Read) {
+	enter := func(e *tree.Entry, w *sweep) *step {
+		if a := &e.Attr; a.IsRegular() && !a.IsCovered() && may(a, access.Read) {
 			if r.upTo == 0 || a.Stub().Version.Number <= r.upTo {
-				x.found(a)
+				x.found(e)
 			}
 		} else if a.IsDir() && glob.CheckList(may, a) == nil {
-			return x.at.add(x.name, &step{dir: a.Ino, each: plainly, sweep: w})
+			return x.at.add(x.name, &step{dir: a.Ino, each: plainly, whole: true, sweep: w})
 		}
 		return nil
 	}
-	plainly = func(e *tree.Entry) error { enter(&e.Attr, x.at.sweep); return nil } //nolint:unparam // Other listings can fail.
+	plainly = func(e *tree.Entry) error { enter(e, x.at.sweep); return nil } //nolint:unparam // Other listings can fail.
 	linked := m
-	linked.Found = func(end *glob.Chain) error { enter(&end.Attr, nil); return nil }
+	linked.Found = func(end *glob.Chain) error { enter(&end.Entry, nil); return nil }
 	m.Found = func(at *glob.Chain) error {
-		if top := enter(&at.Attr, nil); top != nil {
+		if top := enter(&at.Entry, nil); top != nil {
 			top.sweep = &sweep{top: top, follow: func() error { return linked.Below(ctx, at) }}
 			r.unsettled[top.sweep] = true
 		}
 		return nil
 	}
 	r.top, r.unsettled = &step{rule: r, done: true}, map[*sweep]bool{}
+	r.links = links{severalPaths: len(paths) > 1, files: map[fileKey]knownFile{}, dirs: map[tree.Ino]dirCount{}}
 	match := m.Run
 	if r.Fixed {
 		match = m.RunFixed
@@ -101,7 +103,7 @@ func (x *index) grow(r *rule) (err error) {
 	case s.dropped || s.done:
 	case s.each == nil:
 		x.at, x.name, s.done = s, "", true
-		x.found = func(a *tree.Attr) { s.found = append(s.found, file{a.Stub(), a.Holes}); s.addFile(a) }
+		x.found = func(e *tree.Entry) { s.found = append(s.found, file{e.Stub(), e.Holes}); s.addFile(e) }
 		// A path that leads nowhere today is watched all the same.
 		if err = s.run(); errors.As(err, new(*glob.DeadEnd)) || errors.As(err, new(glob.BadPattern)) {
 			err = nil
@@ -137,7 +139,7 @@ func (x *index) settle(r *rule) {
 }
 
 // list gives a listing its next entries, or only the regular files among them.
-func (x *index) list(s *step, after string, all bool, found func(*tree.Attr)) (last string, ended bool, failure error) {
+func (x *index) list(s *step, after string, all bool, found func(*tree.Entry)) (last string, ended bool, failure error) {
 	ended = true
 	listed, began, e := 0, time.Now(), &tree.Entry{Link: tree.Link{Parent: s.dir}}
 	err := x.reader.List(s.dir, after, func(name []byte, a *tree.Attr) bool {
@@ -152,7 +154,10 @@ func (x *index) list(s *step, after string, all bool, found func(*tree.Attr)) (l
 }
 
 // visit gives a listing one entry. A regular file leads to no further step.
-func (x *index) visit(s *step, e *tree.Entry, found func(*tree.Attr)) error {
+func (x *index) visit(s *step, e *tree.Entry, found func(*tree.Entry)) error {
+	if s.rule.leavesOut(e.Link) {
+		return nil
+	}
 	x.at, x.name, x.found = s, e.Name, found
 	return s.each(e)
 }
@@ -173,7 +178,7 @@ func (x *index) covers(stub tree.Stub, deadline time.Time) (covered bool, err er
 			return false, err
 		}
 		for _, s := range listings {
-			if err := x.visit(s, &e, func(*tree.Attr) { covered = true }); err != nil || covered || time.Now().After(deadline) {
+			if err := x.visit(s, &e, func(*tree.Entry) { covered = true }); err != nil || covered || time.Now().After(deadline) {
 				return true, err
 			}
 		}
@@ -199,7 +204,10 @@ func (t ruleTree) Lookup(_ context.Context, dir tree.Ino, name string) (tree.Ent
 		t.at.rule.memory = indexBytes + 1 // It then doesn't fit.
 		return tree.Entry{}, errLookups
 	}
-	t.watchers.add(t.at, tree.Link{Parent: dir, Name: name})
+	link := tree.Link{Parent: dir, Name: name}
+	if t.watchers.add(t.at, link); t.at.rule.leavesOut(link) {
+		return tree.Entry{}, fs.ErrNotExist
+	}
 	e, err := t.reader.Lookup(dir, name)
 	if err == nil && e.IsCovered() {
 		err = glob.ErrGap

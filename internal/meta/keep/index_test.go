@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func vary(m *catalogtest.Model, last *catalogtest.State, random *rand.Rand) {
 }
 
 func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
-	paths := []string{"/", "/a", "/a/b", "/*", "/**", "/**/a*", "/*/b", "/{a,b}/*/", "/**/b/**/a", "/b/../ab"}
+	paths := []string{"/", "/a", "/a/b", "/*", "/**", "/**/a*", "/*/b", "/{a,b}/*/", "/**/b/**/a", "/b/../ab", "/a /a/b /*/ab", "/* /a/a* /**/ab"}
 	matched := 0
 	for seed := range uint64(6) {
 		c, m, random := openCatalog(t), catalogtest.New(seed), rand.New(rand.NewPCG(seed, 0))
@@ -101,8 +102,8 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 		state := m.Fold(t, c, catalog.Full)
 		x, fetched := &index{catalog: c, snapshot: state.Snapshot, watchers: watchers{}}, map[*rule]map[tree.Stub]bool{}
 		for _, path := range paths[seed:] {
-			r := &rule{Rule: &pb.Rule{Name: []byte(path), Fixed: seed%2 == 0, Owner: &pb.Owner{Uid: random.Uint32N(3)}}}
-			x.begin(r, []string{path})
+			r := &rule{Rule: &pb.Rule{Name: []byte(path), Fixed: seed%2 == 0, Owner: &pb.Owner{Uid: random.Uint32N(3)}}, inNeed: seed%3 > 0}
+			x.begin(r, strings.Fields(path))
 			fetched[r] = map[tree.Stub]bool{}
 		}
 		for range 40 {
@@ -136,7 +137,11 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 							fetched[r][f.stub] = true
 						}
 					}
-					want, bytes, what := entries.files(t, r.Owner.Uid, string(r.Name)), int64(0), fmt.Sprint(seed, " ", r.Key())
+					var want []tree.Stub
+					for path := range strings.FieldsSeq(string(r.Name)) {
+						want = append(want, entries.files(t, r.Owner.Uid, path)...)
+					}
+					bytes, what := int64(0), fmt.Sprint(seed, " ", r.Key())
 					for _, stub := range want {
 						require.True(t, fetched[r][stub], what)
 						if bytes += stub.Size; covered != nil {
@@ -144,14 +149,18 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 						}
 					}
 					maps.DeleteFunc(fetched[r], func(stub tree.Stub, _ bool) bool { return !slices.Contains(want, stub) })
-					linked, once := map[tree.Stub]bool{}, bytes
+					seen, once, most := map[tree.Stub]bool{}, bytes, bytes
 					for _, stub := range want {
-						if linked[stub] {
+						if seen[stub] {
 							once -= stub.Size
 						}
-						linked[stub] = stub.Size >= leastLinked && state.Files[stub.Ino].Attr.Nlink > 1
+						if seen[stub] && (r.inNeed && r.links.severalPaths || stub.Size >= leastLinked && state.Files[stub.Ino].Attr.Nlink > 1) {
+							most -= stub.Size
+						}
+						seen[stub] = true
 					}
-					require.Equal(t, once, r.report().Bytes, what)
+					require.GreaterOrEqual(t, r.report().Bytes, once, what)
+					require.LessOrEqual(t, r.report().Bytes, most, what)
 					require.Equal(t, []int64{int64(len(want)), bytes}, []int64{r.total.files, r.total.bytes}, what)
 					matched += len(want)
 				}
@@ -169,6 +178,8 @@ func TestFollowingDiffsMatchesWhatAWarmWould(t *testing.T) {
 			x.watchers.undo(r.top)
 			require.Zero(t, r.memory)
 			require.Zero(t, r.total)
+			require.Zero(t, r.links.unsorted)
+			require.Empty(t, r.links.dirs)
 			require.Zero(t, r.report().Bytes)
 		}
 		require.Empty(t, x.watchers)

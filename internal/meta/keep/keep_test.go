@@ -45,9 +45,15 @@ func TestAnyLossOfAStoreBringsOneCheck(t *testing.T) {
 
 func TestNoRuleTakesTheRoomOfOlderOnesOrAllThatIsLeft(t *testing.T) {
 	c, m := openCatalog(t), catalogtest.New(1)
-	m.Fill("d", 20)
+	var dirs []string
+	for _, name := range "defghijklmno" {
+		m.Fill(string(name), 20)
+		dirs = append(dirs, "/"+string(name))
+	}
 	for ino, f := range m.Files {
-		f.Attr.Mode |= 0o555
+		if f.Attr.Mode |= 0o555; f.Attr.IsRegular() {
+			f.Attr.Size, f.Attr.Holes = 100_000, ""
+		}
 		m.Files[ino] = f
 	}
 	leader := &term{index: index{catalog: c, snapshot: m.Fold(t, c, catalog.Full).Snapshot, watchers: watchers{}}, stores: fleet{room: 1 << 40}}
@@ -64,7 +70,7 @@ func TestNoRuleTakesTheRoomOfOlderOnesOrAllThatIsLeft(t *testing.T) {
 		settle()
 		return r.unfit == nil
 	}
-	times := func(n int) []string { return slices.Repeat([]string{"/d"}, n) }
+	times := func(n int) []string { return dirs[:n] }
 	require.True(t, fits(1, "/d"))
 	unit := leader.taken
 	leader.stores.room = 17 * unit

@@ -45,6 +45,7 @@ type step struct {
 	dir   tree.Ino
 	each  func(*tree.Entry) error // nil unless it is a listing; reads nothing more
 	after string                  // the last name listed so far
+	whole bool                    // it takes every file that the rule may read
 	sweep *sweep
 
 	done, dropped bool
@@ -52,7 +53,9 @@ type step struct {
 	below         map[string][]*step // by the entry that led to them
 	found         []file             // by the lookups
 	own           tally
-	linked        map[tree.Stub]int // its part of rule.links
+	known         map[fileKey]int // its part of rule.links
+	loose         tally           // of own, what isn't among those
+	unsorted      int64           // see links
 	watches       []watch
 }
 
@@ -138,7 +141,7 @@ func (w watchers) undo(top *step) {
 			}
 		}
 		s.count(s.own.negated())
-		s.forgetNames()
+		s.forgetFiles()
 		if s.rule.memory -= watchBytes * int64(len(s.watches)); s != top {
 			s.dropped, s.rule.memory = true, s.rule.memory-stepBytes
 		}

@@ -3,6 +3,7 @@ package keep
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
@@ -21,14 +22,16 @@ const (
 // promiseToRecord returns nil if the state's will do.
 func (r *rule) promiseToRecord() *pb.Rule {
 	var fitted uint64
+	var arrived []uint32
 	if r.outgrown != nil {
-		fitted = r.fitted
+		fitted, arrived = r.fitted, r.arrivals.toRecord()
 	}
 	off := r.promised - r.recorded.GetPromisedBytes()
-	if !r.counted() && r.unfit == nil || max(off, -off) <= r.promised/promiseSlack && fitted == r.recorded.GetFittedIn() {
+	same := fitted == r.recorded.GetFittedIn() && slices.Equal(arrived, r.recorded.GetArrivals())
+	if !r.counted() && r.unfit == nil || max(off, -off) <= r.promised/promiseSlack && same {
 		return nil
 	}
-	return &pb.Rule{PromisedBytes: r.promised, FittedIn: fitted}
+	return &pb.Rule{PromisedBytes: r.promised, FittedIn: fitted, Arrivals: arrived}
 }
 
 func (t *term) recordPromises(ctx context.Context) {

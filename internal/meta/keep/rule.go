@@ -25,6 +25,10 @@ type rule struct {
 	recorded *pb.Rule // what the state has of those two
 	upTo     uint64   // unless 0, the index leaves out contents that are newer than this snapshot
 
+	arrivals        arrivals
+	withoutArrivals bool // the index leaves those out too
+	inNeed          bool // see maxNamesInNeed
+
 	indexed  int64       // its memory when it was last counted
 	outgrown *pb.Problem // why it has no room for more than it had
 	unfit    *pb.Problem // why it has no room
@@ -87,7 +91,7 @@ func (r *rule) wantAll() {
 
 // take returns some of the rule's unfetched files, as the snapshot has them now.
 func (x *index) take(r *rule) (files []file, err error) {
-	found := func(a *tree.Attr) { files = append(files, file{a.Stub(), a.Holes}) }
+	found := func(e *tree.Entry) { files = append(files, file{e.Stub(), e.Holes}) }
 	for began := time.Now(); len(r.unfetched) > 0 && len(files) < listedAtOnce && err == nil && time.Since(began) < slice; {
 		p, ended := &r.unfetched[0], true
 		if p.name == "" && p.after == "" {

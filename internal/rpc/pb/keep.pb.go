@@ -139,6 +139,7 @@ type Rule struct {
 	PromisedBytes int64                  `protobuf:"varint,9,opt,name=promised_bytes,json=promisedBytes,proto3" json:"promised_bytes,omitempty"` // of the stores, which no other rule may take; the leader sets it
 	Fixed         bool                   `protobuf:"varint,10,opt,name=fixed,proto3" json:"fixed,omitempty"`                                     // the paths are from glob.Fix; otherwise each snapshot decides which are globs
 	FittedIn      uint64                 `protobuf:"varint,11,opt,name=fitted_in,json=fittedIn,proto3" json:"fitted_in,omitempty"`               // the last snapshot in which it fitted, if it has outgrown its room; the leader sets it
+	Arrivals      []uint32               `protobuf:"fixed32,12,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`                       // some names that have come since, each as XXH3 seeded with its directory; the leader sets it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +249,13 @@ func (x *Rule) GetFittedIn() uint64 {
 		return x.FittedIn
 	}
 	return 0
+}
+
+func (x *Rule) GetArrivals() []uint32 {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
 }
 
 type RuleChange struct {
@@ -785,7 +793,7 @@ var File_farsnap_v3_keep_proto protoreflect.FileDescriptor
 const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v3/keep.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\xb5\x02\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\xd1\x02\n" +
 	"\x04Rule\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -800,7 +808,8 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\x0epromised_bytes\x18\t \x01(\x03R\rpromisedBytes\x12\x14\n" +
 	"\x05fixed\x18\n" +
 	" \x01(\bR\x05fixed\x12\x1b\n" +
-	"\tfitted_in\x18\v \x01(\x04R\bfittedIn\"n\n" +
+	"\tfitted_in\x18\v \x01(\x04R\bfittedIn\x12\x1a\n" +
+	"\barrivals\x18\f \x03(\aR\barrivals\"n\n" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x03R\x04seen\x12\"\n" +
