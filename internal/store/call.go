@@ -39,7 +39,9 @@ type call struct {
 	out     pb.Reply
 	flushed time.Time // zero until the call has done something slow
 	joined  []*flight
-	pending int // joined, and not yet arrived
+	pending int   // joined, and not yet arrived
+	asked   int   // blocks
+	room    int64 // that it has of Store.waiting
 	wake    chan struct{}
 	waited  bool // for a heartbeat, so the calls that came with it are in line too
 
@@ -67,6 +69,8 @@ func (s *Store) newCall(class pb.Class, job string, send func(*pb.Reply) error) 
 }
 
 func (c *call) run(ctx context.Context, ids []block.ID) error {
+	c.asked = len(ids)
+	defer c.s.waiting.leave(c)
 	defer c.leave()
 	var hit, missed int
 	defer func() {
@@ -94,6 +98,8 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			c.lack(id)
 		case unfit != nil:
 			refused = true
+		case !c.s.waiting.enter(c):
+			unfit, refused = errCrowded, true
 		default:
 			missed++
 			c.miss(id)

@@ -40,6 +40,8 @@ const (
 	recheckPatience = time.Hour
 	// replacedShown is how long the status says that wrong blocks were found.
 	replacedShown = 24 * time.Hour
+	// uncomparedShown is how long it says that the source no longer had some.
+	uncomparedShown = 7 * 24 * time.Hour
 )
 
 // stretch is the block ids from First to Last, in the order of their encodings. The zero value is empty.
@@ -76,6 +78,11 @@ type recheckState struct {
 	Left stretch `json:"left,omitzero"` // of the pass under way
 	Due  stretch `json:"due,omitzero"`  // in the next pass
 	Tell stretch `json:"tell,omitzero"` // to the other stores
+
+	// Clean has the dirs in which a new store has found no blocks, while it has yet to see some other.
+	Clean      []string `json:"clean,omitzero"`
+	Mended     uint64   `json:"mended,string,omitzero"` // as it was last saved
+	Uncompared int64    `json:"uncompared,omitzero"`    // the Unix time at which it last met a block that the source no longer has
 }
 
 func (s recheckState) done() bool { return s.Left.empty() && s.Due.empty() && s.Tell.empty() }
@@ -86,12 +93,17 @@ type recheck struct {
 	state    atomic.Pointer[recheckState]
 	replaced atomic.Int64 // the Unix time at which it last found a wrong block
 
+	mended atomic.Uint64 // see pb.Member
+
+	disks    func() []disk.Part // nil until they are open
 	taken    taken
 	partPass partPass    // the last; recheckBlocks has it to itself
 	allSaved atomic.Bool // the file says that all blocks are due, for the sake of those taken
 }
 
-func (r *recheck) done() bool { return !r.taken.some.Load() && r.state.Load().done() }
+func (r *recheck) done() bool {
+	return !r.taken.some.Load() && !r.lateDiskHasBlocks() && r.state.Load().done()
+}
 
 // loadRecheck changes nothing. A damaged file counts as absent.
 func loadRecheck(node *config.Node) (r *recheck, found bool, err error) {
@@ -130,7 +142,7 @@ func (r *recheck) update(change func(*recheckState)) error {
 	r.state.Store(&state)
 	r.allSaved.Store(false) // First, so that a block which is taken from now on waits for the next save.
 	saved, some := state, r.taken.some.Load()
-	if some {
+	if saved.Mended = r.mended.Load(); some {
 		saved.Due = allBlocks
 	}
 	defer r.allSaved.Store(some)
@@ -140,15 +152,20 @@ func (r *recheck) update(change func(*recheckState)) error {
 // openRecheck comes before the store takes any block, so that those it has are an earlier release's.
 func (s *Store) openRecheck(node *config.Node) (err error) {
 	var found bool
-	if s.recheck, found, err = loadRecheck(node); err != nil || found {
+	s.recheck, found, err = loadRecheck(node)
+	if s.recheck.disks = s.disk.Parts; err != nil || found {
+		s.recheck.mended.Store(s.recheck.state.Load().Mended)
 		if !s.recheck.state.Load().Tell.empty() { // The last run may not have told the workers.
 			s.noteMended()
 		}
 		return err
 	}
-	isEmpty := s.disk.Walk(func([]block.ID) error { return fs.SkipAll }) == nil
+	walked := s.disk.Walk(func([]block.ID) error { return fs.SkipAll })
+	clean, _, filled := s.recheck.lookAtDisks()
 	_ = s.recheck.update(func(state *recheckState) { // A store must start on a full disk.
-		if !isEmpty {
+		if errors.Is(walked, disk.ErrUnseen) && !s.known.exists && !filled && len(clean) > 0 {
+			state.Clean = clean
+		} else if walked != nil {
 			state.Due = allBlocks
 		}
 	})
@@ -159,7 +176,7 @@ func (s *Store) openRecheck(node *config.Node) (err error) {
 func (s *Store) recheckBlocks(ctx context.Context) {
 	const task, remedy = "recheck the blocks that an earlier release stored", "mend that; the store keeps trying, and goes on where it was"
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
-		if s.recheck.done() {
+		if s.recheck.takeInDisks(); s.recheck.done() {
 			continue
 		}
 		began := time.Now()
@@ -257,7 +274,11 @@ func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids [
 	defer cancel()
 	differing, repaired, unreadable := audit.DifferingBlocks, audit.RepairedBlocks, audit.UnreadableBlocks
 	bad, sums := s.check(ids, audit, true)
+	notHeld := audit.NotHeldBlocks
 	err := s.compare(ctx, source, sums, audit)
+	if audit.NotHeldBlocks > notHeld {
+		_ = s.recheck.update(func(state *recheckState) { state.Uncompared = time.Now().Unix() })
+	}
 	differing, repaired = audit.DifferingBlocks-differing, audit.RepairedBlocks-repaired
 	audit.UnreadableBlocks += int64(len(slices.DeleteFunc(bad, s.disk.Lacks))) + differing - repaired
 	if differing == 0 && audit.UnreadableBlocks == unreadable {
@@ -308,7 +329,7 @@ func (v service) Recheck(_ context.Context, request *pb.RecheckRequest) (*pb.Emp
 
 // report adds the recheck's state.
 func (r *recheck) report(to *pb.StoreReport) {
-	to.Rechecking = !r.done()
+	to.Rechecking, to.Uncompared = !r.done(), time.Since(time.Unix(r.state.Load().Uncompared, 0)) < uncomparedShown
 	if time.Since(time.Unix(r.replaced.Load(), 0)) < replacedShown {
 		to.Problems = append(to.Problems, &pb.Problem{
 			What:   fmt.Sprintf("store %q has replaced wrong blocks that an earlier release stored, and that jobs may have read", to.Name),

@@ -20,8 +20,8 @@ import (
 // comparer answers as a source whose files have the rig's contents.
 type comparer struct {
 	pb.UnimplementedComparerServer
-	unsure atomic.Bool
-	blocks atomic.Int64
+	unsure, lacking atomic.Bool
+	blocks          atomic.Int64
 }
 
 func (c *comparer) Compare(request *pb.CompareRequest, stream pb.Comparer_CompareServer) error {
@@ -29,6 +29,8 @@ func (c *comparer) Compare(request *pb.CompareRequest, stream pb.Comparer_Compar
 	defer c.blocks.Add(int64(len(ids)))
 	if c.unsure.Load() {
 		return stream.Send(&pb.CompareReply{Unreadable: int64(len(ids))})
+	} else if c.lacking.Load() {
+		return stream.Send(&pb.CompareReply{NotHeld: int64(len(ids))})
 	}
 	for i, id := range ids {
 		if err == nil && block.SumOf(contents(id)) != block.Sum(request.Sums[i*block.SumSize:]) {
@@ -168,4 +170,47 @@ func TestWorkersDropTheirCachesThoughARecheckFindsNothing(t *testing.T) {
 	r.nodes[0].plantWrong(nil)
 	r.nodes[0].start()
 	r.eventually("word for the workers", func() bool { return r.control.Site().GetMended() != 0 })
+}
+
+func TestARestartedStoreCanTellWipedCatalogNodesOfItsMending(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n := r.nodes[0]
+	n.noteMended()
+	r.eventually("word for the workers", func() bool { return r.control.Site().GetMended() != 0 })
+	n.kill()
+	n.start()
+	assert.Equal(t, r.control.Site().Stores[0].Mended, n.member().Mended)
+}
+
+func TestANewStoreRechecksOnlyIfALateDiskHasBlocks(t *testing.T) {
+	t.Parallel()
+	for _, ids := range [][]block.ID{nil, files(10, 100)} {
+		r := newRig(t, 1, 1)
+		n := r.nodes[0]
+		n.giveDisks(1)
+		n.plantWrong(ids)
+		require.NoError(t, os.RemoveAll(n.known.path))
+		n.cfg.Node.Store.Dirs = append(n.cfg.Node.Store.Dirs, filepath.Join(n.cfg.Node.Dir, "new"))
+		mount := n.startWithout(0)
+		require.False(t, n.Report().Rechecking)
+		n.kill()
+		n.start()
+		mount()
+		r.awaitRightBytes(ids)
+		r.eventually("all disks to be seen", func() bool { return n.recheck.state.Load().Clean == nil })
+	}
+}
+
+func TestABlockThatCannotBeRecheckedIsReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n := r.nodes[0]
+	n.plantWrong(files(1, 100))
+	r.comparer.lacking.Store(true)
+	n.start()
+	r.eventually("the recheck to end", func() bool { return !RecheckIsDue(n.cfg.Node) })
+	n.kill()
+	n.start()
+	assert.True(t, n.Report().Uncompared)
 }

@@ -129,7 +129,7 @@ func (c *call) joinArriving(id block.ID) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f := fs.byID[id]
-	if f == nil || f.fetch == nil || f.refusal != nil {
+	if f == nil || f.fetch == nil || f.refusal != nil || !c.s.waiting.enter(c) {
 		return false
 	}
 	if c.wake == nil {

@@ -219,7 +219,7 @@ func (s *Store) enrol(ctx context.Context) {
 }
 
 func (s *Store) member() *pb.Member {
-	return &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Protocol: pb.Protocol, Retiring: s.roster.Load().retiring, Mended: s.mended.Load()}
+	return &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Protocol: pb.Protocol, Retiring: s.roster.Load().retiring, Mended: s.recheck.mended.Load()}
 }
 
 // twin is another running store with this one's name, which waits to enrol.

@@ -86,6 +86,7 @@ type Store struct {
 	coverage  coverage
 	recheck   *recheck
 	flights   flights
+	waiting   waitingRoom
 	versions  versionCache
 	referrals referrals
 	copies    chan freshBlock // fetched from the source, and not yet offered to others
@@ -103,7 +104,6 @@ type Store struct {
 	regroupWaits atomic.Bool   // for room, or for a store
 	keptMoves    atomic.Int64  // rises when regroup has given evacuated frames to their stores
 	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
-	mended       atomic.Uint64 // see pb.Member
 	keptDue      atomic.Bool
 	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
 	offeredAt    atomic.Int64 // the disk's count of doubts that repairCopies has acted on
@@ -151,6 +151,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 		released: make(chan struct{}, 1), changed: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
 	}
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
+	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
 	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
 	s.roster.Store(&roster{})

@@ -148,11 +148,11 @@ func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.
 	})
 }
 
-func (s *Store) noteMended() { s.mended.Store(rand.Uint64() | 1) }
+func (s *Store) noteMended() { s.recheck.mended.Store(rand.Uint64() | 1) }
 
 // owesWordOfMending reports whether the site has yet to hear of the last wrong block that was replaced here.
 func (s *Store) owesWordOfMending() bool {
-	mended := s.mended.Load()
+	mended := s.recheck.mended.Load()
 	return mended != 0 && slices.ContainsFunc(s.roster.Load().site.GetStores(), func(m *pb.Member) bool {
 		return m.Name == s.name && m.Address == s.address && m.Mended != mended
 	})
@@ -162,6 +162,7 @@ func (s *Store) owesWordOfMending() bool {
 func (s *Store) announceMended(ctx context.Context) {
 	for monitor.Sleep(ctx, s.timing.tick) {
 		if s.owesWordOfMending() {
+			_ = s.recheck.update(func(*recheckState) {}) // Wiped catalog nodes must be told again. The status shows a failing disk.
 			_, err := s.site.Control().Enrol(ctx, s.member())
 			s.setTrouble(ctx, "tell the workers that it has replaced wrong blocks", "check the catalog nodes", err)
 			monitor.Sleep(ctx, s.timing.release)

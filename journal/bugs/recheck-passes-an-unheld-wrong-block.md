@@ -9,3 +9,6 @@ Serving it gives a wrong answer in the first. Refusing or dropping it loses the 
 Dropping only those that aren't evacuated would pass the script, but leave the bug for evacuated ones, and fail running jobs whose hydrated files are right. That wasn't built.
 
 Ending the pins that lost their holds, or were evacuated, under d25255d ends the risk.
+
+A second reader looked for anything that tells the two sites apart. The other copy was made from the same frame, and the catalogs have only the stub, which both contents share. So the argument stands.
+But the recheck had only logged such blocks. `status` now has a note with that remedy for a week (`TestABlockThatCannotBeRecheckedIsReported`). It isn't a problem, since every site with an evacuated pin would get an alert.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestNothingThatWasCachedBeforeAMendingIsFound`, and the script.
 
-**Cost.** None. A worker that is off from before the mending until after the wipe still isn't told.
+**Cost.** None. A worker that is off from before the mending until after the wipe [had another fault](absent-worker-keeps-a-mended-block.md).

@@ -213,6 +213,7 @@ func (r *Report) addStore(s *pb.StoreReport) {
 	sum.UsedBytes += s.UsedBytes
 	sum.KeptBytes += s.KeptBytes
 	sum.CapacityBytes += s.CapacityBytes
+	sum.Uncompared = sum.Uncompared || s.Uncompared
 	if reads := sum.Hits + sum.Misses; reads > 0 {
 		sum.HitRate = float64(sum.Hits) / float64(reads)
 	}

@@ -129,6 +129,7 @@ type Stores struct {
 	UsedBytes     int64   `json:"used_bytes"`
 	KeptBytes     int64   `json:"kept_bytes"` // for evacuated pins
 	CapacityBytes int64   `json:"capacity_bytes"`
+	Uncompared    bool    `json:"uncompared,omitzero"` // see pb.StoreReport
 }
 
 // Node is one role of one node.

@@ -50,6 +50,9 @@ func (r *Report) Facts() []Fact {
 	}
 	if s := r.Stores; s != nil {
 		add("Stores", "%s", s.text())
+		if s.Uncompared {
+			add("Note", "the source no longer has some blocks of an earlier release, so they weren't rechecked; to be sure of right bytes, end the pins that were evacuated or lost their holds before the upgrade")
+		}
 	}
 	if f := r.Fleet; f != nil {
 		add("Workers", "%s", f.text())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -103,7 +104,7 @@ func enrol(site *pb.Site, store *pb.Member) error {
 	entry.Protocol = store.Protocol
 	entry.Retiring = entry.Retiring || store.Retiring
 	if store.Mended != 0 && store.Mended != entry.Mended {
-		entry.Mended, site.Mended = store.Mended, store.Mended
+		entry.Mended, site.Mended = store.Mended, rand.Uint64()|1 // After a wipe, the store's own could be one that a worker has had.
 	}
 	return nil
 }

@@ -3,8 +3,10 @@ package site
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -116,9 +118,8 @@ func (b *batch) askOwners(ids []block.ID, tried []*call) {
 }
 
 func (b *batch) askOwner(p *Peer, ids []block.ID, tried []*call) {
-	if p == nil { // No store is left. Start over, but for the calls that may yet be answered.
-		monitor.Sleep(b.ctx, retryPause)
-		b.calls.Go(func() { b.askOwners(ids, slices.DeleteFunc(slices.Clone(tried), (*call).hasEnded)) })
+	if p == nil { // No store is left.
+		b.startOver(retryPause, ids, tried)
 		return
 	}
 	c := &call{batch: b, to: p, ids: ids}
@@ -133,9 +134,17 @@ func (b *batch) askOwner(p *Peer, ids []block.ID, tried []*call) {
 	switch err := c.run(); status.Code(err) {
 	case codes.PermissionDenied, codes.InvalidArgument: // One of another release is passed over, like one that is down.
 		b.fail(err)
+	case codes.ResourceExhausted: // Another store would only forward the call.
+		b.startOver(crowdedPause/2+rand.N(crowdedPause), ids, tried)
 	default:
 		c.failOver() // for whatever it has left unsettled
 	}
+}
+
+// startOver passes over only the stores whose calls may yet be answered.
+func (b *batch) startOver(pause time.Duration, ids []block.ID, tried []*call) {
+	monitor.Sleep(b.ctx, pause)
+	b.calls.Go(func() { b.askOwners(ids, slices.DeleteFunc(slices.Clone(tried), (*call).hasEnded)) })
 }
 
 func (b *batch) askSecond(p *Peer, ids []block.ID, hedge, failOver func()) {

@@ -30,6 +30,7 @@ const (
 	// retryPause is the wait after every node has been tried. For catalog nodes it grows to
 	// a tenth of the call's time so far, up to maxRetryPause.
 	retryPause    = 100 * time.Millisecond
+	crowdedPause  = 4 * time.Second // after a store has had no room for a call to wait
 	maxRetryPause = time.Second
 )
 

@@ -1107,6 +1107,7 @@ type StoreReport struct {
 	// Whether second copies or kept blocks have yet to reach where they belong.
 	Repairing     bool          `protobuf:"varint,18,opt,name=repairing,proto3" json:"repairing,omitempty"`
 	Rechecking    bool          `protobuf:"varint,60,opt,name=rechecking,proto3" json:"rechecking,omitempty"` // the blocks that an earlier release stored
+	Uncompared    bool          `protobuf:"varint,61,opt,name=uncompared,proto3" json:"uncompared,omitempty"` // the source no longer had some of those
 	Problems      []*Problem    `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
 	UsableBytes   int64         `protobuf:"varint,20,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`       // the capacity, or less if the file system has less room
 	Unlisted      []string      `protobuf:"bytes,21,rep,name=unlisted,proto3" json:"unlisted,omitempty"`                                 // the stores that it remembers, and the site has forgotten
@@ -1275,6 +1276,13 @@ func (x *StoreReport) GetRepairing() bool {
 func (x *StoreReport) GetRechecking() bool {
 	if x != nil {
 		return x.Rechecking
+	}
+	return false
+}
+
+func (x *StoreReport) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
 	}
 	return false
 }
@@ -1485,7 +1493,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x0frepaired_blocks\x18\x04 \x01(\x03R\x0erepairedBlocks\x12)\n" +
 	"\x10differing_blocks\x18\x05 \x01(\x03R\x0fdifferingBlocks\x12&\n" +
 	"\x0fnot_held_blocks\x18\x06 \x01(\x03R\rnotHeldBlocks\x12+\n" +
-	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xaf\x06\n" +
+	"\x11unreadable_blocks\x18\a \x01(\x03R\x10unreadableBlocks\"\xcf\x06\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1511,7 +1519,10 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\trepairing\x18\x12 \x01(\bR\trepairing\x12\x1e\n" +
 	"\n" +
 	"rechecking\x18< \x01(\bR\n" +
-	"rechecking\x12/\n" +
+	"rechecking\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18= \x01(\bR\n" +
+	"uncompared\x12/\n" +
 	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12!\n" +
 	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
 	"\bunlisted\x18\x15 \x03(\tR\bunlisted\x12,\n" +

@@ -131,9 +131,10 @@ func (s *Set) Close() (err error) {
 // Part describes one disk of a Set.
 type Part struct {
 	Stats
-	Dir      string // as configured; empty for node.dir
-	Capacity int64
-	Out      error // why it isn't in use
+	Dir        string // as configured; empty for node.dir
+	Capacity   int64
+	Out        error // why it isn't in use
+	CameFilled bool  // it had segments when it was opened
 }
 
 // Parts describes each disk.
@@ -143,7 +144,7 @@ func (s *Set) Parts() []Part {
 		st := b.state.Load()
 		p := Part{Dir: b.dir, Capacity: b.opts.Capacity}
 		if st.disk != nil {
-			p.Stats, p.Capacity = st.disk.Stats(), st.disk.opts.Capacity
+			p.Stats, p.Capacity, p.CameFilled = st.disk.Stats(), st.disk.opts.Capacity, st.disk.space.found > 0
 		}
 		if p.Failure = cmp.Or(p.Failure, st.why); st.fit == unfit && !s.alone {
 			p.Stats, p.Out = p.counts(), st.why
