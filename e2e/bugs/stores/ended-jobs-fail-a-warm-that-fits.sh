@@ -6,7 +6,7 @@
 . "$(dirname "$0")/common.bash"
 btrfs_source 1G
 for i in $(seq 9); do fill "$DATA/job$i" 10 1M; done
-fill "$DATA/data" "${PERCENT:-65}" 1M
+fill "$DATA/data" 65 1M
 up --source "btrfs:$DATA" --catalogs 1 --stores 2 --store-capacity 100MiB --rtt 2ms
 job() { must on worker-0 run --at "$W/at" -- sh -c "cat $W/at/job$1/* >/dev/null"; }
 if control; then job '*'; else for i in $(seq 9); do job "$i"; done; fi

@@ -3,8 +3,8 @@ package control
 import (
 	"cmp"
 	"context"
-	"net"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
