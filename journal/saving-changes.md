@@ -20,7 +20,7 @@ The options that weren't chosen were judged by reading, and not built.
 
 ## Still open
 
-- A private mapping, or one made from a descriptor that was opened before the copy-up, keeps the snapshot's bytes.
-- `touch`, `chmod`, `mv` and `ln` part a name from its hard links.
+- A mapping of a descriptor that was opened before the copy-up [keeps the snapshot's bytes](bugs/later-mapping-misses-the-jobs-own-write.md).
+- A hard-linked file [can't be changed](bugs/hard-linked-file-cant-be-written.md).
 - A job can write a file that is immutable at the source, and is told of a longer limit on names than its layer has. A snapshot would have to carry the files' flags and the source's limit. Reporting 255 would make overlayfs refuse the longer names that a snapshot may have.
 - overlayfs holds its own locks while a lookup or a rename waits for the view, so a process behind it can't be killed until the outage ends. The walk that follows an `ESTALE` sends the view no request before it takes them again.

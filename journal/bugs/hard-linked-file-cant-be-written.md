@@ -6,4 +6,9 @@
 - **Cause.** `judgeCopyUp` in `fusefs/copyup.go` refuses on purpose, since [the write would part the names](write-parts-hard-links.md).
 - **Test.** `e2e/bugs/layers/hard-linked-file-cant-be-written.sh`.
 
-Open.
+Open. The refusal stays, since ca881442's old bytes under the other names were a wrong answer.
+
+- `index=on` was built and undone. It finds a copy's original by its handle. Since Linux 6.16, `fuse_dentry_revalidate` rejects the nameless entry that this gives, for its epoch of 0, before it asks the server anything.
+  So no answer of ours can prevent [the `ESTALE`](forgotten-written-file-goes-stale.md). The index also fetches each linked file that a job removes.
+- The agent could link the other names to the copy while the copy-up waits. That was judged by reading. No call replaces a name only if it is still the snapshot's, so that could destroy a file that the job has just put there.
+  An agent that died halfway would leave the names parted, and `DIR` can't replay a name in a directory that its user may not write.

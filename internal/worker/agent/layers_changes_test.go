@@ -53,23 +53,22 @@ func TestOnlyChangesAreKept(t *testing.T) {
 	r := newOddWritableRig(t)
 	// The slow job starts after the first, and ends after the quick one.
 	for name, c := range map[string]struct{ first, slow, quick, check, want string }{
-		"a copy-up":                            {"", "exec 5<>f", "echo row >f", "cat f", "row"},
-		"a copy-up of a directory":             {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
-		"a new ctime":                          {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
-		"a write that keeps the time":          {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
-		"likewise to a kept file":              {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
-		"a later removal":                      {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
-		"a later removal of a directory":       {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
-		"a file that the remover lacked":       {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
-		"a later file for a directory":         {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
-		"a later file in a removed one":        {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
-		"an empty directory that moves back":   {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
-		"a parted name that can't be replaced": {"", "touch ../third; echo job >../third", "", "cat ../third", "job"},
-		"a late year":                          {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
-		"a deep path":                          {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
-		"a colleague's directory":              {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
-		"a link in its place":                  {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
-		"a large file that can't be made":      {"", "echo short >../log", "", "cat ../log", "short"},
+		"a copy-up":                          {"", "exec 5<>f", "echo row >f", "cat f", "row"},
+		"a copy-up of a directory":           {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
+		"a new ctime":                        {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
+		"a write that keeps the time":        {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
+		"likewise to a kept file":            {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
+		"a later removal":                    {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
+		"a later removal of a directory":     {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
+		"a file that the remover lacked":     {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
+		"a later file for a directory":       {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
+		"a later file in a removed one":      {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
+		"an empty directory that moves back": {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
+		"a late year":                        {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
+		"a deep path":                        {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
+		"a colleague's directory":            {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
+		"a link in its place":                {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
+		"a large file that can't be made":    {"", "echo short >../log", "", "cat ../log", "short"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keep := "--writable=" + smallDir(t, "8m")
@@ -85,6 +84,12 @@ func TestOnlyChangesAreKept(t *testing.T) {
 			assert.Equal(t, c.want, ok(t, r.job("cd alice; "+c.check, keep)))
 		})
 	}
+	t.Run("a parted name that can't be replaced", func(t *testing.T) { // An earlier release let a job write it.
+		keep := emptyDir(t, alice)
+		ok(t, r.job("true", "--writable="+keep))
+		write(t, keep+"/third", 0o644, alice, []byte("job\n"))
+		assert.Equal(t, "job", ok(t, r.job("cat third", "--writable="+keep)))
+	})
 	t.Run("a read-only top", func(t *testing.T) {
 		flags := []string{"--writable=" + emptyDir(t, alice), "--subtree=alice/frozen"}
 		ok(t, r.job("chmod u+w .; touch index", flags...))
@@ -101,6 +106,11 @@ func TestOnlyChangesAreKept(t *testing.T) {
 		ok(t, r.Command("source", "snapshot", "--wait"))
 		assert.Equal(t, "1\n2", ok(t, r.job("ls alice/out; ls alice/old", keep, "--writable-rebase")))
 	})
+}
+
+// python returns a command that says just one line if the program fails.
+func python(program string) string {
+	return "python3 -c 'import mmap, os, sys; sys.tracebacklimit = 0; " + program + "'"
 }
 
 func TestALayerAnswersAsTheSourceWould(t *testing.T) {
@@ -121,6 +131,24 @@ func TestALayerAnswersAsTheSourceWould(t *testing.T) {
 		const script = "echo job >>alice/linked; cat alice/twin"
 		refused(t, r.job(script, "--writable"), "Too many links")
 		refused(t, r.job(script, "--writable="+emptyDir(t, alice)), "Too many links")
+	})
+	t.Run("nor at any other change", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		for script, said := range map[string]string{
+			"chmod 600 linked":                   "Operation not permitted",
+			"touch -c linked":                    "Operation not permitted",
+			"ln linked new":                      "Too many links",
+			python(`os.rename("linked", "new")`): "cross-device",
+		} {
+			refused(t, r.job("cd alice; "+script, "--writable"), said)
+		}
+		assert.Equal(t, "source\njob\n1", ok(t, r.job("cd alice; mv linked new; echo job >>new; cat new; stat -c %h new", "--writable")))
+	})
+	t.Run("a private mapping misses no write, and its file can be renamed", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		const mapped = `f = open("alice/f"); m = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE); `
+		refused(t, r.job(python(mapped+`open("alice/f", "r+")`), "--writable"), "Text file busy")
+		ok(t, r.job(python(mapped+`os.rename("alice/f", "alice/g")`), "--writable"))
 	})
 	t.Run("a mapped name of a linked file can be replaced", func(t *testing.T) {
 		testenv.NeedPrograms(t, "python3")

@@ -49,13 +49,19 @@ func (f *FS) checkCopyUp(c *call) error {
 }
 
 func (f *FS) judgeCopyUp(t thread, file *tree.Attr) error {
-	overView := f.overlays(int(t))
+	stack := t.settle().stack
+	isWithin := func(kernelFunction string) bool { return strings.Contains(stack, kernelFunction) }
+	overView, writes := f.overlays(int(t)), isWithin("ovl_open") || isWithin("truncate")
 	for _, m := range t.overlayMounts() {
 		switch {
 		case !slices.Contains(overView, uint64(m.ID)):
-		case file.Nlink > 1 && t.isWithin("ovl_open", "truncate"):
+		case file.Nlink > 1 && isWithin("ovl_rename"): // mv and its like then copy it.
+			return refusal(unix.EXDEV)
+		case file.Nlink > 1 && (writes || isWithin("ovl_link")):
 			return refusal(unix.EMLINK)
-		case file.Size > 0 && isMappedThrough(m, file):
+		case file.Nlink > 1 && isWithin("ovl_copy_"): // Programs expect this of a chmod, as for another user's file.
+			return refusal(unix.EPERM)
+		case file.Size > 0 && isMappedThrough(m, file, writes):
 			return refusal(unix.ETXTBSY)
 		}
 	}
@@ -68,13 +74,9 @@ func (t thread) overlayMounts() []*mountinfo.Info {
 	return slices.DeleteFunc(table, func(m *mountinfo.Info) bool { return agentsOverlay.MatchString(m.Mountpoint) })
 }
 
-func (t thread) isWithin(kernelFunctions ...string) bool {
-	stack, _ := t.read("stack")
-	return slices.ContainsFunc(kernelFunctions, func(name string) bool { return strings.Contains(stack, name) })
-}
-
-// isMappedThrough reports whether any process has a shared mapping of a file in an overlay, in whichever namespace.
-func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr) bool {
+// isMappedThrough reports whether any process maps a file in an overlay, in whichever namespace. Private mappings count
+// only on request, since every program and library has one, and may be renamed or linked while it runs.
+func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr, orPrivately bool) bool {
 	byNamespace := map[string][]uint64{}
 	for _, process := range threadsIn("/proc") {
 		namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process))
@@ -92,21 +94,20 @@ func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr) bool {
 				byNamespace[namespace] = mounts
 			}
 		}
-		if mounts != nil && process.sharesMapping(file, mounts) {
+		if mounts != nil && process.hasMapping(file, mounts, orPrivately) {
 			return true
 		}
 	}
 	return false
 }
 
-func (t thread) sharesMapping(file *tree.Attr, mounts []uint64) bool {
+func (t thread) hasMapping(file *tree.Attr, mounts []uint64, orPrivately bool) bool {
 	text, _ := t.read("maps")
 	for line := range strings.Lines(text) {
-		var start, end uint64
-		var permissions string
-		if !strings.Contains(line, "s ") {
-			continue
-		} else if _, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions); err != nil || !strings.HasSuffix(permissions, "s") {
+		var start, end, ino uint64
+		var permissions, skipped string
+		_, err := fmt.Sscanf(line, "%x-%x %s %s %s %d", &start, &end, &permissions, &skipped, &skipped, &ino)
+		if err != nil || !(heldFile{ino: ino}).is(file.Ino.Shown()) || !orPrivately && !strings.HasSuffix(permissions, "s") {
 			continue
 		}
 		stat, err := cachedStat(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/map_files/%x-%x", t, start, end))
