@@ -5,5 +5,6 @@
 - **Promise.** `slurm.md`: the sweep "lifts the hold that it was submitted with, once".
 - **Cause.** `withWaitingArrays` in `slurm/inputs.go` keeps the warm going, and `warm` lifts any hold of the user's, though the first has gone.
 - **Test.** `e2e/bugs/layers/warm-lifts-an-arrays-later-hold.sh`.
-
-Open.
+- **Fix.** Slurm's schedulers set `LastSchedEval` only for a job that isn't held. If that of a held record is later than its submission, or it was requeued, no hold is lifted. A release that no scheduler saw, or within two seconds of the submission, leaves no such trace.
+  `TestOnlyAHoldThatWasSubmittedIsLifted` shows it too.
+- **Cost.** None.

@@ -185,15 +185,27 @@ func (w *warmer) warm(ctx context.Context, job queued, pin string, env map[strin
 		}
 		slog.Warn("not all of a job's inputs could be warmed", "job", id, "error", failure)
 	}
-	// Root could lift an administrator's hold too.
-	reasons, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=Reason: ")
-	if err == nil && env[unheldVariable] == "" && strings.Contains(reasons, "JobHeldUser") && !strings.Contains(reasons, "JobHeldAdmin") {
+	records, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=SubmitTime: ,LastSchedEval: ,RestartCnt: ,Reason: ")
+	if err == nil && env[unheldVariable] == "" && hasOnlyItsFirstHold(records) {
 		_, err = command(ctx, "scontrol", "release", id)
 	}
 	if err != nil {
 		return err
 	}
 	return addComment(ctx, id, whole, warmedMark)
+}
+
+// hasOnlyItsFirstHold reads the records of a job's tasks or components. Root could lift an administrator's hold too, or a later
+// one of the user's. Slurm's schedulers pass over a held job, so one that they have looked at since its submission was released.
+func hasOnlyItsFirstHold(records string) bool {
+	for line := range strings.Lines(records) {
+		var submitted, considered, restarts int64
+		_, _ = fmt.Sscan(line, &submitted, &considered, &restarts)                               // Without that proof, no job is left held.
+		if strings.Contains(line, "JobHeldUser") && (considered > submitted+1 || restarts > 0) { // A submission reads the clock for each.
+			return false
+		}
+	}
+	return strings.Contains(records, "JobHeldUser") && !strings.Contains(records, "JobHeldAdmin")
 }
 
 func isMarked(ctx context.Context, id, mark string) (bool, error) {

@@ -3,6 +3,7 @@ package slurm_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -81,9 +82,17 @@ func TestOnlyAHoldThatWasSubmittedIsLifted(t *testing.T) {
 	id := strings.TrimSpace(string(printed))
 	ok(t, r.as(t, alice, "scontrol", "hold", id))
 	parts := r.submit(t, "#SBATCH --hold --farsnap-warm=cold\n#SBATCH hetjob\n#SBATCH -n1\necho ran")
+	array := r.submit(t, "echo ran; GATE", "--hold", "--array=1-3%1", "--farsnap-warm=cold")
+	time.Sleep(2 * time.Second) // Slurm's times have whole seconds.
+	ok(t, r.as(t, alice, "scontrol", "release", array.id))
+	array.awaitLines("ran")
+	ok(t, r.as(t, alice, "scontrol", "hold", array.id+"_[2-3]"))
+	array.open()
 	r.startSweep(t)
-	show := func() string { return ok(t, r.as(t, root, "scontrol", "show", "job", id)) }
-	await(t, "the warm", func() bool { return strings.Contains(show(), "farsnap:warmed") })
-	assert.Contains(t, show(), "JobHeldUser")
+	for _, id := range []string{id, array.id + "_3"} {
+		show := func() string { return ok(t, r.as(t, root, "scontrol", "show", "job", id)) }
+		await(t, "the warm", func() bool { return strings.Contains(show(), "farsnap:warmed") })
+		assert.Contains(t, show(), "JobHeldUser")
+	}
 	parts.awaitLines("ran")
 }
