@@ -4,6 +4,6 @@
 - **How it shows.** A job runs `setfacl -d -m u:bob:- out`. The next job finds no default ACL, so bob can read the files that it makes there.
 - **Promise.** `writable.md`: "Files keep their contents, holes, hard links, modes, ACLs and modification times".
 - **Cause.** `readEntry` in `layer/entry.go` reads only the access ACL.
-- **Fix.** Default ACLs are copied both ways. One that a job removes from a directory of the snapshot is still there for the next job.
+- **Fix.** Default ACLs are copied both ways.
 - **Test.** `e2e/bugs/layers/default-acl-isnt-kept.sh`.
 - **Cost.** None.

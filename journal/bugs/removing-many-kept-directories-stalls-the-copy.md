@@ -4,7 +4,7 @@
 - **How it showed.** A tenth of 20,000 took 45 s.
 - **Cause.** All unseen paths were sorted for each.
 - **Fix.** They are sorted once.
-- **Test.** Only `e2e/bugs/layers/removing-many-kept-directories-stalls-the-copy.sh`.
+- **Test.** `TestTheWorkOfRemovingDirectoriesFollowsTheirNumber`, which counts allocations and not time, and `e2e/bugs/layers/removing-many-kept-directories-stalls-the-copy.sh`.
 - **Cost.** None.
 
 The script's set-up once ran out of its 60 s for the second job, beside ten other scripts. It now waits for that job's own limit. The bound on the copy is unchanged.

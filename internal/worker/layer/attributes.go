@@ -46,16 +46,23 @@ func (w *writer) setAttributes(name string, e entry) error {
 	} else if both := mode & (mode >> 3) & 0o007; !sameGroup {
 		mode = mode&^0o077 | both<<3 | both
 	}
-	// A directory of the view keeps its default ACL if the kept one has none, since that may have had no way to store it.
-	if e.Default != nil {
-		_ = unix.Setxattr(path, defaultACLXattr, e.Default, 0)
-	} else if w.isOut && e.Mode.IsDir() {
-		_ = unix.Removexattr(path, defaultACLXattr)
+	if e.Default != nil || e.stripped || w.isOut && e.Mode.IsDir() {
+		_ = setACL(path, defaultACLXattr, e.Default) // A kept directory may have no way to store it.
 	}
 	if e.ACL == nil { // A copy may have inherited one.
 		_ = unix.Removexattr(path, access.ACLXattr) // It fails where there is none.
 	}
 	return cmp.Or(os.Chmod(path, mode), w.setTime(name, e))
+}
+
+// setACL removes one for nil.
+func setACL(path, name string, acl []byte) error {
+	if acl != nil {
+		return os.NewSyscallError("setxattr", unix.Setxattr(path, name, acl, 0))
+	} else if err := unix.Removexattr(path, name); !errors.Is(err, unix.ENODATA) {
+		return os.NewSyscallError("removexattr", err)
+	}
+	return nil
 }
 
 // setTime too leaves other users' files as they are. os.Chtimes knows no year after 2262.

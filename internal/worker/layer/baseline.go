@@ -49,6 +49,8 @@ type stamp struct {
 	Covers bool `json:"covers,omitzero"` // The snapshot has that path too.
 	Hides  bool `json:"hides,omitzero"`  // Nothing of the snapshot shows at or below it.
 	Unsure bool `json:"unsure,omitzero"` // It hides, but the snapshot may have nothing there.
+	// Stripped is set for a directory without a default ACL, which a copy in may give the snapshot's or its parent's.
+	Stripped bool `json:"stripped,omitzero"`
 
 	Due      due    `json:"due,omitzero"`
 	Clears   bool   `json:"clears,omitzero"`   // That it hides is a part of what is due.

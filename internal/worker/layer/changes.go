@@ -28,6 +28,7 @@ type survey struct {
 	found    []found // parents first
 	stamps   map[string]stamp
 	bare     map[string]bool // the directories in which nothing of the snapshot shows
+	bequests map[string]bool // those that have a default ACL
 	restless bool            // A path that seems to have gone may only have been renamed.
 }
 
@@ -68,7 +69,7 @@ func (s *survey) scan() error {
 	}
 	defer top.file.Close()
 	earlier := s.stamps
-	top.Path, s.found, s.stamps, s.bare = []byte("."), nil, map[string]stamp{}, map[string]bool{}
+	top.Path, s.found, s.stamps, s.bare, s.bequests = []byte("."), nil, map[string]stamp{}, map[string]bool{}, map[string]bool{}
 	visit := func(e entry) (err error) {
 		name, f := string(e.Path), found{entry: e}
 		if f.file = nil; e.Mode.IsRegular() {
@@ -170,6 +171,11 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 		now.Due = doubted
 	default:
 		now.Due = now.dueSince(lookOf(under))
+	}
+	s.bequests[name] = e.Default != nil
+	mayHaveHad := under.Default != nil || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental)
+	if now.Stripped = e.Default == nil && (mayHaveHad || s.bequests[path.Dir(name)]); now.Stripped && !was.Stripped {
+		now.Due = max(now.Due, incidental)
 	}
 	return err
 }

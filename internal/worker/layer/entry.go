@@ -28,7 +28,8 @@ type entry struct {
 	ACL     []byte
 	Default []byte // the ACL that a directory gives its new files
 
-	file *os.File // open, for a regular file or a directory
+	file     *os.File // open, for a regular file or a directory
+	stripped bool     // The kept directory's manifest vouches that it has no Default.
 }
 
 // namesIn lists a directory, in order.

@@ -50,8 +50,12 @@ type manifest struct {
 	Removed [][]byte `json:"removed,omitempty"`
 	// Unsure has paths that count as removed only if the base has them, which their copy had no view to ask.
 	Unsure [][]byte `json:"unsure,omitempty"`
-	// TopMode is the mode that a job has given the view's top.
-	TopMode *uint32 `json:"top_mode,omitempty"`
+	// Stripped has directories that have no default ACL. Others may lack theirs only because it couldn't be kept.
+	Stripped [][]byte `json:"stripped,omitempty"`
+	// TopMode is the mode that a job has given the view's top. The ACLs go with it.
+	TopMode    *uint32 `json:"top_mode,omitempty"`
+	TopACL     []byte  `json:"top_acl,omitempty"`
+	TopDefault []byte  `json:"top_default,omitempty"`
 	// Saves counts the copies that have changed the directory.
 	Saves uint64 `json:"saves,omitzero"`
 }
@@ -150,7 +154,7 @@ func isWorkingDir(dir *os.File) bool {
 }
 
 func (k kept) saveManifest() error {
-	for _, paths := range []*[][]byte{&k.Removed, &k.Unsure} {
+	for _, paths := range []*[][]byte{&k.Removed, &k.Unsure, &k.Stripped} {
 		*paths = slices.CompactFunc(slices.SortedFunc(slices.Values(*paths), bytes.Compare), bytes.Equal)
 	}
 	return durable.Save(manifestFile, format, k.manifest)

@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,10 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/model/access"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
@@ -133,6 +136,11 @@ func (k kept) replay(w *writer) error {
 		return k.replayBelow(w)
 	}
 	at := local.PathOf(w.top)
+	if k.TopMode != nil {
+		if err := cmp.Or(setACL(at, access.ACLXattr, k.TopACL), setACL(at, defaultACLXattr, k.TopDefault)); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(unix.Chmod(at, top.Mode|0o700), k.replayBelow(w), unix.Chmod(at, *cmp.Or(k.TopMode, &top.Mode)|0o500))
 }
 
@@ -157,6 +165,7 @@ func (k kept) replayBelow(w *writer) error {
 	err := k.walkJobs(func(e entry) error {
 		name := string(e.Path)
 		if e.Mode.IsDir() {
+			_, e.stripped = slices.BinarySearchFunc(k.Stripped, e.Path, bytes.Compare)
 			return cmp.Or(w.mkdir(e), removeIn(name))
 		}
 		err := w.remove(name, removeAll)

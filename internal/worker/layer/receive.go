@@ -54,7 +54,7 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 		return got, err
 	}
 	defer top.Close()
-	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves, passed: map[string]entry{}}
+	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves, passed: map[string]entry{}, stripped: map[string]bool{}}
 	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
@@ -74,13 +74,14 @@ type applier struct {
 	kept
 	referee
 	outcome
-	order   saveOrder
-	w       *writer
-	current bool             // The directory has all that isn't due.
-	begun   bool             // It has this copy's marker.
-	passed  map[string]entry // the layer's directories that haven't been needed so far
-	clears  []string
-	failed  failures
+	order    saveOrder
+	w        *writer
+	current  bool             // The directory has all that isn't due.
+	begun    bool             // It has this copy's marker.
+	passed   map[string]entry // the layer's directories that haven't been needed so far
+	stripped map[string]bool  // of each directory that it has written
+	clears   []string
+	failed   failures
 }
 
 func (a *applier) marker() string { return path.Join(ownDir, savingPrefix+a.order.ID) }
@@ -183,6 +184,7 @@ func (a *applier) apply(p packet) error {
 	if name == "." {
 		if p.Stamp.Due > incidental || !a.current {
 			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}
+			a.TopACL, a.TopDefault = p.ACL, p.Default
 		}
 		return closeLike(a.w.top, p.entry, a.order.Guarded)
 	}
@@ -200,7 +202,7 @@ func (a *applier) apply(p packet) error {
 	}
 	err := a.enter(path.Dir(name))
 	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {
-		err = a.w.mkdir(p.entry)
+		a.stripped[name], err = p.Stamp.Stripped, a.w.mkdir(p.entry)
 	} else if err == nil {
 		err = a.w.replace(p.entry)
 	}
@@ -281,6 +283,18 @@ func (a *applier) clear(dir string) error {
 	return err
 }
 
+func (a *applier) noteStripped() {
+	a.Stripped = slices.DeleteFunc(a.Stripped, func(name []byte) bool {
+		_, written := a.stripped[string(name)]
+		return written
+	})
+	for name, stripped := range a.stripped {
+		if stripped {
+			a.Stripped = append(a.Stripped, []byte(name))
+		}
+	}
+}
+
 // finish records what was done, even if that isn't all. The marker goes only once all is on disk.
 func (a *applier) finish(gotAll bool) error {
 	if a.begun {
@@ -289,6 +303,7 @@ func (a *applier) finish(gotAll bool) error {
 				a.failed.add([]byte(dir), a.clear(dir))
 			}
 		}
+		a.noteStripped()
 		// syncfs reports the failed writes since its descriptor was opened.
 		err := cmp.Or(a.w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(a.w.top.Fd()))))
 		if err = cmp.Or(a.failed.err(), err, a.saveHistory(), a.saveManifest()); err != nil {

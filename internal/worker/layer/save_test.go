@@ -1,9 +1,12 @@
 package layer
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -169,7 +172,7 @@ func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top strin
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, Stop(dir)) })
 	return s, keep, func(spec Spec) (string, string, error) {
-		spec.GIDs, spec.View, spec.Lower, spec.Size, spec.Keep, spec.Since = []uint32{0}, "view", lower, MinSize, []byte(keep), time.Now()
+		spec.GIDs, spec.View, spec.Lower, spec.Size, spec.Keep, spec.Since = []uint32{0}, "view", cmp.Or(spec.Lower, lower), MinSize, []byte(keep), time.Now()
 		return s.Join(t.Context(), Request{Spec: spec})
 	}
 }
@@ -284,4 +287,52 @@ func TestOlderContentsNeverComeBack(t *testing.T) {
 	endFirst()
 	endSecond()
 	assert.Equal(t, "header\nrow\nfinal\nfinal\n600", shell(t, keep, "cat followed shared restyled; stat -c %a restyled"))
+}
+
+// Allocations count the copy's work whatever the machine's load.
+func TestTheWorkOfRemovingDirectoriesFollowsTheirNumber(t *testing.T) {
+	allocated := func(dirs int) uint64 {
+		order, upper, keep := emptyLayer(t)
+		shell(t, upper, fmt.Sprintf("seq %d | xargs mkdir; seq -f %%g/index %[1]d | xargs touch", dirs))
+		require.NoError(t, copyOut(t, order))
+		shell(t, upper, "rm -r ./*")
+		for i := range dirs {
+			require.NoError(t, unix.Mknod(fmt.Sprint(upper, "/", i+1), unix.S_IFCHR, 0))
+		}
+		t.Chdir(order.Dir)
+		b, err := loadBaseline()
+		require.NoError(t, err)
+		order.ID, order.At = "id", time.Now()
+		s := sender{survey: survey{disk: diskDir, before: b.stamps, view: &lower{path: order.Lower}}, order: order}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.NoError(t, s.run())
+		_, err = s.deliver(b.origin, nil)
+		runtime.ReadMemStats(&after)
+		require.NoError(t, err)
+		assert.Empty(t, shell(t, keep, "ls"))
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	assert.Less(t, allocated(1000), 12*allocated(100))
+}
+
+func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
+	testenv.NeedPrograms(t, "setfacl", "getfacl")
+	s, _, join := plainSet(t)
+	view := t.TempDir()
+	shell(t, view, "mkdir stripped untouched; setfacl -dm u:6:rx . stripped untouched")
+	job := func(script string) string {
+		id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view})
+		require.NoError(t, err)
+		defer func() { require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure) }()
+		return shell(t, top, script+"; find . -type d | sort | xargs getfacl -n")
+	}
+	for _, script := range []string{
+		"mkdir untouched/new; setfacl -k stripped untouched/new; mkdir -p stripped/parent/child",
+		"setfacl -dm u:7:rx stripped/parent",
+		"setfacl -dm u:8:rx stripped",
+		"setfacl -k .; setfacl -m u:6:- .",
+	} {
+		assert.Equal(t, job(script), job("true"), script)
+	}
 }
