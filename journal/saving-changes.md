@@ -18,6 +18,13 @@ The first design copied whatever had a new ctime, whenever a copy happened to ru
 
 The options that weren't chosen were judged by reading, and not built.
 
+## Contents and style
+
+A first patch treated a `chmod` as a lesser kind of write, and a tester found six losses and leaks in that. The rule now is that **a path's contents and its style (mode, group and ACLs) are two things, each with its own history**.
+A digest tells which has changed. Each is won by the later job, or within a job by the later change. A style never brings contents with it, and opens no contents whose writer chose a narrower one.
+
+`TestRandomStepsEndInTheOrderOfTheirJobs` plays random steps of three jobs against that rule. Its first run found that an earlier job's repeated `chmod` beat a later job's step.
+
 ## Still open
 
 - A mapping of a descriptor that was opened before the copy-up [keeps the snapshot's bytes](bugs/later-mapping-misses-the-jobs-own-write.md).

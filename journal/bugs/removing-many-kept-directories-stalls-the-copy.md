@@ -8,3 +8,4 @@
 - **Cost.** None.
 
 The script's set-up once ran out of its 60 s for the second job, beside ten other scripts. It now waits for that job's own limit. The bound on the copy is unchanged.
+Samples of the jobs' stacks showed no stall. Each directory costs the first job four requests to the view and the second two, one after another, and on a busy machine each waits for a core twice.

@@ -53,22 +53,23 @@ func TestOnlyChangesAreKept(t *testing.T) {
 	r := newOddWritableRig(t)
 	// The slow job starts after the first, and ends after the quick one.
 	for name, c := range map[string]struct{ first, slow, quick, check, want string }{
-		"a copy-up":                          {"", "exec 5<>f", "echo row >f", "cat f", "row"},
-		"a copy-up of a directory":           {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
-		"a new ctime":                        {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
-		"a write that keeps the time":        {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
-		"likewise to a kept file":            {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
-		"a later removal":                    {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
-		"a later removal of a directory":     {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
-		"a file that the remover lacked":     {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
-		"a later file for a directory":       {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
-		"a later file in a removed one":      {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
-		"an empty directory that moves back": {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
-		"a late year":                        {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
-		"a deep path":                        {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
-		"a colleague's directory":            {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
-		"a link in its place":                {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
-		"a large file that can't be made":    {"", "echo short >../log", "", "cat ../log", "short"},
+		"a copy-up":                              {"", "exec 5<>f", "echo row >f", "cat f", "row"},
+		"a copy-up of a directory":               {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
+		"a new ctime":                            {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
+		"a write that keeps the time":            {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
+		"likewise to a kept file":                {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
+		"a later removal":                        {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
+		"a later removal of a directory":         {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
+		"a file that the remover lacked":         {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
+		"a later file for a directory":           {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
+		"a later file in a removed one":          {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
+		"an empty directory that moves back":     {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
+		"links to a file that can't be replaced": {"", "echo job >../log; ln ../log a; ln a ../team/z", "", "echo next >../log; cat a ../team/z", "next\nnext"},
+		"a late year":                            {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
+		"a deep path":                            {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
+		"a colleague's directory":                {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
+		"a link in its place":                    {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
+		"a large file that can't be made":        {"", "echo short >../log", "", "cat ../log", "short"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keep := "--writable=" + smallDir(t, "8m")
@@ -95,16 +96,22 @@ func TestOnlyChangesAreKept(t *testing.T) {
 		ok(t, r.job("chmod u+w .; touch index", flags...))
 		assert.Equal(t, "index\n755", ok(t, r.job("ls index; stat -c %a .", flags...)))
 	})
-	t.Run("a renamed directory hides nothing of the next snapshot", func(t *testing.T) {
+	t.Run("a renamed directory hides nothing of the next snapshot, and one that it closes is closed", func(t *testing.T) {
 		keep := "--writable=" + emptyDir(t, alice)
+		closing := emptyDir(t, alice)
+		ok(t, r.job("touch team/cache/a", "--writable="+closing))
 		ok(t, r.job("cd alice; mkdir tmp; touch tmp/1; mv tmp out; rm -r old; mkdir old", keep))
 		next := filepath.Join(filepath.Dir(r.source), "next")
 		fillWritable(t, mkdir(t, next, 0o755, root))
 		write(t, mkdir(t, next+"/alice/out", 0o755, alice)+"/2", 0o644, alice, nil)
+		mkdir(t, mkdir(t, next+"/team", 0o710, bob)+"/cache", 0o777, bob)
+		require.NoError(t, os.Chown(next+"/team", bob, alice))
 		require.NoError(t, lab.FinishCopy(next))
 		require.NoError(t, os.Rename(next, filepath.Dir(next)+"/snapshot-2"))
 		ok(t, r.Command("source", "snapshot", "--wait"))
 		assert.Equal(t, "1\n2", ok(t, r.job("ls alice/out; ls alice/old", keep, "--writable-rebase")))
+		ok(t, r.job("touch team/cache/secret", "--writable="+closing, "--writable-rebase"))
+		refused(t, as(4003, exec.Command("cat", closing+"/team/cache/secret")), "Permission denied")
 	})
 }
 

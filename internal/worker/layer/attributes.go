@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
@@ -76,6 +77,25 @@ func (w *writer) setTime(name string, e entry) error {
 	})
 }
 
+// withheld returns the bits of group and others for what an entry doesn't give to everybody.
+func (e entry) withheld() (bits fs.FileMode) {
+	for _, bit := range []access.Bit{access.Read, unix.W_OK, access.Search} {
+		if !access.OpenToAll(e.attr(), bit) {
+			bits |= fs.FileMode(bit) * 0o011
+		}
+	}
+	return bits
+}
+
+// narrowTo closes an entry to the users whom another keeps out.
+func (e *entry) narrowTo(other entry) {
+	if e.Stat.Gid == other.Stat.Gid && bytes.Equal(e.ACL, other.ACL) {
+		e.Mode &^= 0o077 &^ other.Mode
+	} else {
+		e.Mode &^= other.withheld()
+	}
+}
+
 // closeLike takes from a kept directory's group and others what the view's top doesn't give to everybody.
 func closeLike(dir *os.File, top entry, guarded bool) error {
 	info, err := dir.Stat()
@@ -83,10 +103,8 @@ func closeLike(dir *os.File, top entry, guarded bool) error {
 		return err
 	}
 	mode := info.Mode()
-	for _, bit := range []access.Bit{access.Read, access.Search} {
-		if guarded || !access.OpenToAll(top.attr(), bit) {
-			mode &^= fs.FileMode(bit) * 0o011
-		}
+	if mode &^= top.withheld() & 0o055; guarded {
+		mode &^= 0o055
 	}
 	if mode == info.Mode() {
 		return nil

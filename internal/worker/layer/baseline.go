@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/google/uuid"
@@ -28,7 +29,7 @@ type due uint8
 
 const (
 	notDue due = iota
-	// incidental is a directory's time, or another name of a file that has a new one. It yields to any other layer's change.
+	// incidental is a new style, a directory's time, or another name of a file that has a new one. It yields to any other layer's change.
 	incidental
 	// doubted may be a change or a mere copy-up, since the view wasn't there to tell.
 	doubted
@@ -42,7 +43,8 @@ type stamp struct {
 	Ctime int64  `json:"ctime_nanos,omitzero"`
 	IsDir bool   `json:"dir,omitzero"`
 	look
-	Digest []byte `json:"digest,omitempty"` // of a file that was copied in
+	Digest []byte `json:"digest,omitempty"`     // of a file that was copied in, or out by a step
+	Wrote  int64  `json:"wrote_nanos,omitzero"` // its ctime when a step copied those contents
 
 	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
 	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.
@@ -52,24 +54,39 @@ type stamp struct {
 	// Stripped is set for a directory without a default ACL, which a copy in may give the snapshot's or its parent's.
 	Stripped bool `json:"stripped,omitzero"`
 
-	Due      due    `json:"due,omitzero"`
-	Clears   bool   `json:"clears,omitzero"`   // That it hides is a part of what is due.
-	Own      bool   `json:"own,omitzero"`      // An earlier copy has saved it as this job's change.
-	Saved    uint64 `json:"saved,omitzero"`    // the number of that copy
-	Restyled bool   `json:"restyled,omitzero"` // The job has changed only who may use the file.
+	Due    due    `json:"due,omitzero"`
+	Clears bool   `json:"clears,omitzero"` // That it hides is a part of what is due.
+	Own    bool   `json:"own,omitzero"`    // An earlier copy has saved it as this job's change.
+	Saved  uint64 `json:"saved,omitzero"`  // the number of that copy
+
+	// Restyled is set if the job's last change was only to who may use the path. It has the style from before that.
+	Restyled   *style `json:"restyled,omitzero"`
+	StyleSaved uint64 `json:"style_saved,omitzero"` // the copy that saved the new style
+}
+
+// style says who may use an entry.
+type style struct {
+	Mode uint32 `json:"mode,omitzero"`
+	GID  uint32 `json:"gid,omitzero"`
+	ACL  uint64 `json:"acl,omitzero"`
+}
+
+// keepStyle completes the stamp of a path whose contents are as they were when it had that style.
+func (s *stamp) keepStyle(was stamp, from style) {
+	if s.Restyled, s.StyleSaved = was.Restyled, was.StyleSaved; s.style != from {
+		s.Due, s.Restyled, s.StyleSaved = max(s.Due, incidental), cmp.Or(was.Restyled, &from), 0
+	}
 }
 
 // look is what a copy keeps of an entry, but for its contents. Format 1 has none.
 type look struct {
-	Mode  uint32   `json:"mode,omitzero"`
-	GID   uint32   `json:"gid,omitzero"`
-	ACL   uint64   `json:"acl,omitzero"`
+	style
 	Size  int64    `json:"size,omitzero"`
 	Mtime [2]int64 `json:"mtime,omitzero"`
 }
 
 func lookOf(e entry) look {
-	l := look{Mode: e.Stat.Mode, GID: e.Stat.Gid, Mtime: [2]int64{e.Stat.Mtim.Sec, e.Stat.Mtim.Nsec}}
+	l := look{style: style{Mode: e.Stat.Mode, GID: e.Stat.Gid}, Mtime: [2]int64{e.Stat.Mtim.Sec, e.Stat.Mtim.Nsec}}
 	if !e.Mode.IsDir() {
 		l.Size = e.Stat.Size
 	}
@@ -82,16 +99,6 @@ func lookOf(e entry) look {
 // mayShareContents is false if a file was surely written since it had another look.
 func (l look) mayShareContents(was look) bool {
 	return l.Size == was.Size && l.Mtime == was.Mtime && l.Mode&unix.S_IFMT == was.Mode&unix.S_IFMT
-}
-
-// dueSince compares a directory with what it was.
-func (l look) dueSince(was look) due {
-	if l == was {
-		return notDue
-	} else if l.Mtime = was.Mtime; l == was {
-		return incidental
-	}
-	return changed
 }
 
 // storedBaseline has paths as bytes, since they needn't be UTF-8.

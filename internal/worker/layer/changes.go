@@ -22,6 +22,7 @@ type survey struct {
 	view    *lower
 	since   time.Time // the job's start
 	loading bool      // The job has yet to start, so nothing is its change.
+	last    bool      // No survey follows this one.
 	began   int64
 	buffer  []byte
 
@@ -41,6 +42,9 @@ type found struct {
 // run scans until no directory has changed, since a scan misses a file that is renamed meanwhile, by another
 // step or by a process that has outlived the job.
 func (s *survey) run() error {
+	for asked := time.Now(); !s.last && fileTime() <= asked.UnixNano() && time.Since(asked) < time.Second; {
+		time.Sleep(time.Millisecond) // Earlier changes then have earlier ctimes than later ones.
+	}
 	s.began, s.buffer = fileTime(), make([]byte, bufferSize)
 	if err := syncFileSystem(s.disk); err != nil { // A write to a mapping changes the ctime only if its page was clean.
 		return err
@@ -105,7 +109,7 @@ func (s stamp) isOf(e entry) bool {
 
 // after completes the stamp of a path that is absent.
 func (s stamp) after(was stamp) stamp {
-	s.Due, s.Own, s.Clears = was.Due, was.Own, s.Hides && (was.Clears || !was.Hides)
+	s.Due, s.Own, s.Saved, s.Clears = was.Due, was.Own, was.Saved, s.Hides && (was.Clears || !was.Hides)
 	if !was.Absent || s.Clears {
 		s.Due, s.Clears = changed, s.Hides
 	}
@@ -130,7 +134,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 		under, viewErr = s.view.read(name, false)
 	}
 	isNew := isMissing(viewErr)
-	now = stamp{Ino: e.Stat.Ino, Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Own: was.Own}
+	now = stamp{Ino: e.Stat.Ino, Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Own: was.Own, Saved: was.Saved}
 	switch {
 	case !e.isCopied():
 		was.Absent = was.Absent || !known
@@ -145,7 +149,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 	now.Unsure = now.Hides && !now.Covers && !isNew
 	now.Clears = now.Hides && (now.Clears || was.Clears || !was.Hides && now.Due == changed)
 	if s.loading {
-		now.Due, now.Clears, now.Mirror = notDue, false, false
+		now.Due, now.Clears, now.Mirror, now.Restyled = notDue, false, false, nil
 	}
 	return now, err
 }
@@ -158,22 +162,32 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 	opaque, same := string(mark) == "y", was.IsDir && was.Ino == now.Ino
 	isNew := isMissing(viewErr) || same && was.look != look{} && !was.Covers && !was.Hides && was.Due != doubted && viewErr != nil
 	now.Hides, s.bare[name] = opaque && !isNew, opaque || isMissing(viewErr)
+	compare := func(from look) {
+		if now.Due = was.Due; now.look != from {
+			now.Due = max(now.Due, incidental)
+		}
+		if name != "." {
+			now.keepStyle(was, from.style)
+		} else if now.style != from.style {
+			now.Due = changed
+		}
+	}
 	switch {
 	case was.isOf(e):
-		now.Due = was.Due
+		compare(now.look)
 	case same && was.look == look{}:
 		now.Due = doubted
 	case same && was.Hides == now.Hides:
-		now.Due = max(was.Due, now.dueSince(was.look))
+		compare(was.look)
 	case known || opaque || isNew:
 		now.Due = changed
 	case viewErr != nil:
 		now.Due = doubted
 	default:
-		now.Due = now.dueSince(lookOf(under))
+		compare(lookOf(under))
 	}
 	s.bequests[name] = e.Default != nil
-	mayHaveHad := under.Default != nil || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental)
+	mayHaveHad := under.Default != nil || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental || now.Restyled != nil)
 	if now.Stripped = e.Default == nil && (mayHaveHad || s.bequests[path.Dir(name)]); now.Stripped && !was.Stripped {
 		now.Due = max(now.Due, incidental)
 	}
@@ -191,22 +205,28 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 		now.Digest, err = e.digest(s.buffer)
 	case was.Digest != nil && was.Ino == now.Ino && now.mayShareContents(was.look): // A link, or a chmod to the same mode, gives a new ctime.
 		if digest, err := e.digest(s.buffer); err == nil && bytes.Equal(digest, was.Digest) { // The copy reports a failed read.
-			now.Digest, now.Due, now.Restyled = digest, was.Due, was.Restyled
-			if now.look != was.look {
-				now.Due, now.Restyled = max(now.Due, incidental), true
-			}
+			now.Digest, now.Wrote, now.Due = digest, was.Wrote, was.Due
+			now.keepStyle(was, was.style)
 		}
 	case known && !was.Mirror && was.Due != doubted, isMissing(viewErr):
 	default:
 		if viewErr == nil {
 			now.Mirror, viewErr = s.view.isCopyOf(e, under, s.buffer)
 		}
-		if now.Restyled = now.Mirror && (was.Restyled || now.look != lookOf(under)); now.Restyled {
-			now.Due = incidental
+		if now.Mirror && was.Mirror {
+			now.Due = was.Due
+			now.keepStyle(was, was.style)
 		} else if now.Mirror {
 			now.Due = notDue
+			now.keepStyle(was, lookOf(under).style)
 		} else if viewErr != nil && (written.Before(s.since) || written.After(time.Unix(e.Stat.Ctim.Unix()))) {
 			now.Due = doubted
+		}
+	}
+	// This tells the next survey a write from a chmod, or from a file that was only left open.
+	if wrote := e.Stat.Ctim.Nano(); now.Due == changed && now.Digest == nil && !s.last && wrote < s.began {
+		if digest, err := e.digest(s.buffer); err == nil { // The copy reports a failed read.
+			now.Digest, now.Wrote = digest, wrote
 		}
 	}
 	return err
@@ -249,9 +269,6 @@ var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err err
 	disk, err := enterLayer(o.Dir)
 	if err != nil {
 		return none, err
-	}
-	for loaded := time.Now(); fileTime() <= loaded.UnixNano() && time.Since(loaded) < time.Second; {
-		time.Sleep(time.Millisecond)
 	}
 	s := survey{disk: disk, view: &lower{path: o.Lower, waits: true}, loading: true}
 	if err := s.run(); err != nil {

@@ -32,6 +32,10 @@ type entry struct {
 	stripped bool     // The kept directory's manifest vouches that it has no Default.
 }
 
+type fileID struct{ dev, ino uint64 }
+
+func (e entry) id() fileID { return fileID{e.Stat.Dev, e.Stat.Ino} }
+
 // namesIn lists a directory, in order.
 func namesIn(root *os.Root, name string) ([]string, error) {
 	dir, err := root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -148,11 +152,17 @@ func (e entry) eachExtent(visit func(start int64, data io.Reader) error) error {
 // digest hashes a file's contents or a link's target.
 func (e entry) digest(buffer []byte) (_ []byte, err error) {
 	hash := xxh3.New()
-	if _, err = hash.Write(e.Target); e.Mode.IsRegular() {
-		err = e.eachExtent(func(start int64, data io.Reader) error {
-			_, err := io.CopyBuffer(hash, data, buffer)
-			return errors.Join(err, binary.Write(hash, binary.LittleEndian, start))
-		})
+	add := func(start int64, data io.Reader) error {
+		_, err := io.CopyBuffer(io.MultiWriter(hash, beater{}), data, buffer)
+		return errors.Join(err, binary.Write(hash, binary.LittleEndian, start))
+	}
+	switch {
+	case !e.Mode.IsRegular():
+		_, err = hash.Write(e.Target)
+	case e.Stat.Blocks*512 >= e.Stat.Size: // A seek would wait for any write that is under way.
+		err = add(0, io.NewSectionReader(e.file, 0, e.Stat.Size))
+	default:
+		err = e.eachExtent(add)
 	}
 	sum := hash.Sum128().Bytes()
 	return sum[:], err

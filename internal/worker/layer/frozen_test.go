@@ -36,7 +36,7 @@ func TestFrozen(t *testing.T) {
 	second.record.Lower, second.record.Run = "/agent/views/view/top", "run"
 	second.record.state = state{Stage: unsaved, Ended: spec.Since.Add(time.Hour), Late: true, Failure: "full", Spent: true, Torn: true}
 	second.baseline = baseline{origin{uuid.UUID{2}, 3}, map[string]stamp{
-		"a": {Ino: 11, Ctime: 12, look: look{0o100640, 50, 5, 6, [2]int64{7, 8}}, Digest: []byte{9}, Mirror: true, Covers: true, Due: doubted, Own: true},
+		"a": {Ino: 11, Ctime: 12, look: look{style{0o100640, 50, 5}, 6, [2]int64{7, 8}}, Digest: []byte{9}, Mirror: true, Covers: true, Due: doubted, Own: true},
 		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
 	}}
 	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4

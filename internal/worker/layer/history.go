@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,6 +26,9 @@ const (
 	itself  aspect = iota
 	within         // something was put below it
 	cleared        // what the snapshot has below it was removed
+	styled         // only who may use it
+	// replaced keeps the mark of a run on several nodes, when another job changes the path. The run precedes the path.
+	replaced
 )
 
 // mark says which copy made a change.
@@ -42,6 +46,15 @@ type author struct {
 	Run   string    `json:"run,omitzero"`
 	Start uint64    `json:"start,omitzero"` // the last save that its layer started with
 	At    time.Time `json:"at"`             // when its job or step ended
+	// Lingers says that a scheduler gave that time. A cancelled job may still write, and each such change has its own time.
+	Lingers bool `json:"lingers,omitzero"`
+}
+
+func (a author) endFor(ctime int64) time.Time {
+	if changed := time.Unix(0, ctime); a.Lingers && changed.After(a.At) {
+		return changed
+	}
+	return a.At
 }
 
 // history says who last changed each path of a kept directory. With it, copies that run in any order
@@ -77,8 +90,8 @@ func (h history) get(name string, a aspect) mark { return h.Marks[keyOf(name, a)
 // notePut also marks the directories above a path.
 func (h history) notePut(name string, m mark) {
 	h.Marks[keyOf(name, itself)] = m
-	for dir := path.Dir(name); dir != "." && h.get(dir, within).Save != m.Save; dir = path.Dir(dir) {
-		h.Marks[keyOf(dir, within)] = mark{Save: m.Save}
+	for dir := path.Dir(name); dir != "." && (h.get(dir, within).Save != m.Save || h.get(dir, within).Ctime < m.Ctime); dir = path.Dir(dir) {
+		h.Marks[keyOf(dir, within)] = mark{Save: m.Save, Ctime: m.Ctime}
 	}
 }
 
@@ -100,50 +113,65 @@ type referee struct {
 	self  author
 	start uint64 // the last save that the layer started with
 	late  bool
-	above map[string][2]rivals // by directory: those who put a file in its place or a parent's, and those who cleared one
+	above map[string]heritage // by directory
 }
 
-func (r *referee) rivalsOf(m mark) rivals {
+// heritage has the marks of a directory and those above it.
+type heritage struct {
+	files   []mark // that were put in the place of one
+	cleared []mark
+}
+
+// rivalsAt judges a mark against a change of this layer's with that ctime.
+func (r *referee) rivalsAt(m mark, ctime int64) rivals {
 	by := r.Authors[m.Save]
 	if m.Save <= r.start || by.Layer == r.self.Layer {
 		return rivals{}
 	}
 	// An end in the future shows a wrong clock, which must not make a job lose its writes without a word.
-	later := by.At.After(r.self.At) && (r.late || by.At.Before(time.Now()))
-	return rivals{true, by.Run == "" || by.Run != r.self.Run, later && !m.Doubted, later && m.Doubted}
+	ended, otherJob := by.endFor(m.Ctime), by.Run == "" || by.Run != r.self.Run
+	later := ended.After(r.self.endFor(ctime)) && (r.late || ended.Before(time.Now()))
+	if !otherJob && !m.Doubted { // A job's nodes end together, so there the later change wins.
+		later = m.Ctime > ctime
+	}
+	return rivals{true, otherJob, later && !m.Doubted, later && m.Doubted}
 }
 
-func (r *referee) inherited(dir string) [2]rivals {
+// rivalsOf is for a removal. That has no time, and takes no file that its node never saw.
+func (r *referee) rivalsOf(m mark) rivals { return r.rivalsAt(m, 0) }
+
+func (r *referee) inherited(dir string) heritage {
 	found, known := r.above[dir]
 	if !known && dir != "." {
 		found = r.inherited(path.Dir(dir))
 		if m := r.get(dir, itself); m.IsFile {
-			found[0] = found[0].and(r.rivalsOf(m))
+			found.files = append(slices.Clip(found.files), m)
 		}
-		clearers := r.rivalsOf(r.get(dir, cleared))
-		clearers.later = clearers.later && clearers.otherJob
-		found[1] = found[1].and(clearers)
+		if m := r.get(dir, cleared); m.Save > 0 {
+			found.cleared = append(slices.Clip(found.cleared), m)
+		}
 		r.above[dir] = found
 	}
 	return found
 }
 
-// rivalsFor returns those whose changes a packet would undo.
-func (r *referee) rivalsFor(p packet) rivals {
+// missed reports whether a mark's author had started before a save.
+func (r *referee) missed(m mark, save uint64) bool { return r.Authors[m.Save].Start < save }
+
+// rivalsFor returns those whose changes a packet would undo, and whether any had started with a step's copy of it.
+func (r *referee) rivalsFor(p packet) (found rivals, seen bool) {
 	name := string(p.Path)
 	above := r.inherited(path.Dir(name))
-	m := r.get(name, itself)
-	found := r.rivalsOf(m)
-	// A job's nodes end together, so there the later write wins. A removal has no time, and takes no file that its node never saw.
-	if found.any && !found.otherJob && !m.Doubted {
-		found.later = m.Ctime > p.Stat.Ctim.Nano()
-	}
-	found = found.and(above[0])
+	marks := append([]mark{r.get(name, itself), r.get(r.self.Run+"/"+name, replaced)}, above.files...)
 	if p.Stamp.Covers {
-		found = found.and(above[1])
+		marks = append(marks, above.cleared...)
 	}
 	if !p.Stamp.Absent && !p.Mode.IsDir() {
-		found = found.and(r.rivalsOf(r.get(name, within)))
+		marks = append(marks, r.get(name, within))
 	}
-	return found
+	for _, m := range marks {
+		others := r.rivalsAt(m, p.wrote())
+		found, seen = found.and(others), seen || others.any && !r.missed(m, p.Stamp.Saved)
+	}
+	return found, seen
 }

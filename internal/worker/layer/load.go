@@ -162,6 +162,7 @@ func (k kept) replayBelow(w *writer) error {
 	if err := removeIn("."); err != nil {
 		return err
 	}
+	linked := map[fileID][]string{}
 	err := k.walkJobs(func(e entry) error {
 		name := string(e.Path)
 		if e.Mode.IsDir() {
@@ -170,9 +171,13 @@ func (k kept) replayBelow(w *writer) error {
 		}
 		err := w.remove(name, removeAll)
 		if errors.Is(err, fs.ErrPermission) && e.Mode.IsRegular() {
-			return w.overwrite(e)
+			earlier := linked[e.id()]
+			delete(linked, e.id())
+			return cmp.Or(w.overwrite(e), w.linkTo(e, earlier))
 		} else if err != nil {
 			return err
+		} else if e.Stat.Nlink > 1 {
+			linked[e.id()] = append(linked[e.id()], name)
 		}
 		return w.create(name, e)
 	})
@@ -190,4 +195,15 @@ func (w *writer) overwrite(e entry) error {
 	}
 	writable.Mode |= 0o200
 	return cmp.Or(w.setAttributes(name, writable), w.fill(name, os.O_TRUNC, e))
+}
+
+// linkTo makes a file that can't be replaced the one that its other names lead to, even those that were made earlier.
+func (w *writer) linkTo(e entry, earlier []string) (err error) {
+	if e.Stat.Nlink > 1 {
+		w.links[e.id()] = string(e.Path)
+	}
+	for _, name := range earlier {
+		err = cmp.Or(err, w.remove(name, os.Remove), w.link(string(e.Path), name))
+	}
+	return err
 }

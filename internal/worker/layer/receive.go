@@ -54,12 +54,14 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 		return got, err
 	}
 	defer top.Close()
-	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves, passed: map[string]entry{}, stripped: map[string]bool{}}
+	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves}
+	a.passed, a.entered, a.stripped = map[string]entry{}, map[string]bool{}, map[string]bool{}
 	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
 	}
-	a.referee = referee{self: author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At}, start: got.Saves, late: o.Save.Late, above: map[string][2]rivals{}}
+	self := author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && o.Save.JobFile != ""}
+	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
 	}
@@ -78,8 +80,10 @@ type applier struct {
 	w        *writer
 	current  bool             // The directory has all that isn't due.
 	begun    bool             // It has this copy's marker.
-	passed   map[string]entry // the layer's directories that haven't been needed so far
+	passed   map[string]entry // the layer's directories that it hasn't copied
+	entered  map[string]bool  // those that were needed all the same
 	stripped map[string]bool  // of each directory that it has written
+	running  []string         // the names in startsDir
 	clears   []string
 	failed   failures
 }
@@ -97,12 +101,18 @@ func (a *applier) receive(conn *local.Conn) error {
 		if p.Stamp.Absent && a.failed.count > 0 { // It may be the old name of a file that has failed.
 			continue
 		}
-		if p.file = conn.Take(); a.isWanted(&p) {
+		p.file = conn.Take()
+		wanted := a.isWanted(&p)
+		if wanted || a.winsStyle(p) {
 			if err := a.begin(); err != nil {
 				return err
+			} else if wanted {
+				a.failed.add(p.Path, a.apply(p))
+			} else {
+				a.failed.add(p.Path, a.restyle(p))
 			}
-			a.failed.add(p.Path, a.apply(p))
-		} else if p.Mode.IsDir() {
+		}
+		if !wanted && p.Mode.IsDir() {
 			a.passed[string(p.Path)] = p.entry
 		}
 		p.file.Close()
@@ -118,25 +128,23 @@ func (a *applier) receive(conn *local.Conn) error {
 
 // isWanted decides whether a packet changes the directory. Nothing older or unchanged may replace another's write.
 func (a *applier) isWanted(p *packet) bool {
-	others := a.rivalsFor(*p)
+	others, seen := a.rivalsFor(*p)
 	if !a.current {
 		p.Stamp.Due = max(p.Stamp.Due, incidental)
 	}
 	// A step has saved it, and a job that has ended before this one has changed it without having seen that.
-	unseen := a.Authors[a.get(string(p.Path), itself).Save].Start < p.Stamp.Saved
-	if p.Stamp.Own && (!a.current || a.order.Last && !a.order.Late && unseen && (others.otherJob || others.any && p.Mode.IsRegular())) {
-		p.Stamp.Due = changed
+	isUndone := others.otherJob || others.any && p.Mode.IsRegular() || a.stylersOf(*p).otherJob && !a.stylerSaw(*p)
+	if p.Stamp.Own && (!a.current || a.order.Last && !a.order.Late && isUndone && !seen) {
+		p.repeated, p.Stamp.Due = p.Stamp.Due < changed, changed
 	}
 	switch {
 	case p.Stamp.Due == notDue, p.Stamp.Absent && !a.current:
 		return false
-	case p.Stamp.Restyled && a.rivalsOf(a.get(string(p.Path), itself)).any:
-		return !others.later
 	case p.Stamp.Due == incidental, p.Stamp.Due == doubted && p.Mode.IsDir():
-		return !others.any
+		return !others.any && !a.stylersOf(*p).any && (!a.current || !a.hasOther(*p))
 	case others.later && (!a.late || p.Stamp.Absent), p.Mode.IsDir() && (others.later || others.mayBeLater):
 		return false
-	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.order.At) > promptCopy) && a.hasNewer(*p):
+	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.self.endFor(p.wrote())) > promptCopy) && a.hasNewer(*p):
 		if a.Overtaken++; a.Example == nil {
 			a.Example = p.Path[:min(len(p.Path), 300)]
 		}
@@ -151,17 +159,23 @@ func (a *applier) hasNewer(p packet) bool {
 		return false // A step's copy takes what other steps write meanwhile.
 	}
 	there, err := a.w.read(keptPath(string(p.Path)))
+	ended := a.self.endFor(p.wrote())
+	return err == nil && a.hasOther(p) && time.Unix(there.Stat.Mtim.Unix()).After(ended) && time.Unix(there.Stat.Ctim.Unix()).After(ended)
+}
+
+// hasOther reports whether a file is at a packet's path that is no copy of it.
+func (a *applier) hasOther(p packet) bool {
+	there, err := a.w.read(keptPath(string(p.Path)))
 	isOurs := there.Stat.Mtim.Sec == p.Stat.Mtim.Sec && there.Stat.Mtim.Nsec <= p.Stat.Mtim.Nsec && there.Stat.Size == p.Stat.Size
-	return err == nil && !there.Mode.IsDir() && !isOurs &&
-		time.Unix(there.Stat.Mtim.Unix()).After(a.order.At) && time.Unix(there.Stat.Ctim.Unix()).After(a.order.At)
+	return err == nil && !there.Mode.IsDir() && !isOurs
 }
 
 // begin comes before the first change.
-func (a *applier) begin() error {
+func (a *applier) begin() (err error) {
 	if a.begun {
 		return nil
 	}
-	if err := a.preserveStarts(); err != nil {
+	if a.running, err = a.preserveStarts(); err != nil {
 		return err
 	}
 	host, _ := os.Hostname()
@@ -188,18 +202,12 @@ func (a *applier) apply(p packet) error {
 		}
 		return closeLike(a.w.top, p.entry, a.order.Guarded)
 	}
+	a.keepRunsMark(name)
 	if p.Stamp.Absent {
 		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}
 		return a.removeOne(keptPath(name))
 	}
-	if p.Stamp.Restyled && a.rivalsOf(a.get(name, itself)).any { // The other layer's contents stay.
-		there, err := a.w.read(keptPath(name))
-		if isMissing(err) || err == nil && !there.Mode.IsRegular() {
-			return nil
-		}
-		p.Stat.Mtim = there.Stat.Mtim
-		return cmp.Or(err, a.w.setAttributes(keptPath(name), p.entry))
-	}
+	a.respectStyle(&p)
 	err := a.enter(path.Dir(name))
 	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {
 		a.stripped[name], err = p.Stamp.Stripped, a.w.mkdir(p.entry)
@@ -207,9 +215,20 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.Stat.Ctim.Nano()})
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.wrote()})
+	}
+	if err == nil && p.Stamp.Restyled != nil {
+		a.noteStyle(name, p)
 	}
 	return err
+}
+
+// keepRunsMark comes before a path gets a new mark. A run's other nodes may still bring writes that have lost to the old one.
+func (a *applier) keepRunsMark(name string) {
+	m := a.get(name, itself)
+	if run := a.Authors[m.Save].Run; run != a.self.Run && slices.Contains(a.running, hashedName(run)) {
+		a.Marks[keyOf(run+"/"+name, replaced)] = m
+	}
 }
 
 // removeOne leaves a directory in which others have put something.
@@ -223,22 +242,31 @@ func (a *applier) removeOne(name string) error {
 	return nil
 }
 
-// enter readies a directory that the job hasn't changed for a change below it. If it is there, it stays as it is.
+// enter readies a directory that the job hasn't changed for a change below it. If it is there, it stays as it is,
+// unless another user has closed it at the source since an earlier snapshot.
 func (a *applier) enter(name string) error {
 	e, passed := a.passed[name]
-	if !passed || name == "." {
+	if !passed || name == "." || a.entered[name] {
 		return nil
+	} else if err := a.enter(path.Dir(name)); err != nil {
+		return err
 	}
-	delete(a.passed, name)
+	e.Path = []byte(keptPath(name))
 	there, err := a.w.read(keptPath(name))
 	if err == nil && there.Mode.IsDir() {
 		a.w.keepTime(there)
-		return nil
-	} else if err == nil {
-		a.notePut(name, mark{Save: a.Saves})
+		closed := there
+		if closed.narrowTo(e); closed.Mode != there.Mode && e.Stat.Uid != a.order.UID {
+			err = a.w.setAttributes(keptPath(name), closed)
+		}
+	} else {
+		if err == nil {
+			a.notePut(name, mark{Save: a.Saves})
+		}
+		err = a.w.mkdir(e)
 	}
-	e.Path = []byte(keptPath(name))
-	return cmp.Or(a.enter(path.Dir(name)), a.w.mkdir(e))
+	a.entered[name] = err == nil
+	return err
 }
 
 func (a *applier) hide(p packet) {
@@ -267,8 +295,9 @@ func (a *applier) clear(dir string) error {
 		if _, passed := a.passed[string(e.Path)]; passed || a.w.made[keptPath(string(e.Path))] { // The job has it.
 			return nil
 		}
-		m := a.get(string(e.Path), itself)
-		if others := a.rivalsOf(m); others.otherJob && !others.later && m.Covers || e.Mode.IsDir() && m.Save <= a.start {
+		m, chmod := a.get(string(e.Path), itself), a.get(string(e.Path), styled)
+		isSnapshots := chmod.Covers && a.rivalsOf(chmod).any
+		if others := a.rivalsOf(m); others.otherJob && !others.later && m.Covers || (e.Mode.IsDir() || isSnapshots) && m.Save <= a.start {
 			doomed = append(doomed, keptPath(string(e.Path)))
 		}
 		return nil

@@ -43,7 +43,11 @@ type outcome struct {
 type packet struct {
 	entry
 	Stamp stamp
+
+	repeated bool // The receiver takes it again, though a step has saved it.
 }
+
+func (p packet) wrote() int64 { return cmp.Or(p.Stamp.Wrote, p.Stat.Ctim.Nano()) }
 
 // copyOut copies a kept layer's changes.
 func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (out outcome, err error) {
@@ -73,16 +77,11 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 	}
 	view, proof := &lower{path: o.Lower}, inheritedProof(o.HasProof)
 	for round := 1; ; round++ {
-		s := sender{survey: survey{disk: disk, before: b.stamps, view: view, since: o.Since}, order: o, final: o.Last && round == maxRounds}
+		s := sender{survey: survey{disk: disk, before: b.stamps, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
 		if err := s.run(); err != nil {
 			return out, err
 		}
 		s.joinLinks()
-		for _, f := range s.found { // A scheduler dates a job's end by its cancellation, after which it may still write.
-			if wrote := time.Unix(f.Stat.Ctim.Unix()); o.Last && !o.Late && o.JobFile != "" && wrote.After(s.order.At) {
-				s.order.At = wrote
-			}
-		}
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps = s.stamps; s.hasDue() {
@@ -198,7 +197,7 @@ func (s *sender) sendFound(disk *os.File, f found) error {
 }
 
 func (s *sender) send(e entry) error {
-	text, err := json.Marshal(packet{e, s.stamps[string(e.Path)]})
+	text, err := json.Marshal(packet{entry: e, Stamp: s.stamps[string(e.Path)]})
 	if err != nil {
 		return err
 	} else if len(text) > maxPacket {
@@ -218,6 +217,9 @@ func (s *sender) settle() {
 		now := s.stamps[name]
 		if now.Due == changed {
 			now.Saved = s.number
+		}
+		if now.Restyled != nil {
+			now.StyleSaved = cmp.Or(now.StyleSaved, s.number)
 		}
 		now.Own, now.Due, now.Clears = now.Own || now.Due == changed, notDue, false
 		s.stamps[name] = now

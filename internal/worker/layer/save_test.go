@@ -167,13 +167,18 @@ func TestAJobWhoseDiskLostWritesFails(t *testing.T) {
 func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top string, err error)) {
 	testenv.NeedRoot(t)
 	testenv.NeedPrograms(t, "mkfs.ext4")
+	t.Setenv("GORACE", "atexit_sleep_ms=0") // Each task would take a second more.
 	dir, lower, keep := t.TempDir(), t.TempDir(), t.TempDir()
 	s, err := Open(dir, 0, func(string) {})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, Stop(dir)) })
 	return s, keep, func(spec Spec) (string, string, error) {
 		spec.GIDs, spec.View, spec.Lower, spec.Size, spec.Keep, spec.Since = []uint32{0}, "view", cmp.Or(spec.Lower, lower), MinSize, []byte(keep), time.Now()
-		return s.Join(t.Context(), Request{Spec: spec})
+		request := Request{Spec: spec}
+		if spec.Run != "" {
+			request.Nodes = 2
+		}
+		return s.Join(t.Context(), request)
 	}
 }
 

@@ -61,16 +61,16 @@ func (k kept) forgetStart(run string) {
 	_ = k.root.RemoveAll(startOf(run)) // What stays goes after startLife.
 }
 
-// preserveStarts comes before any change to the directory.
-func (k kept) preserveStarts() error {
+// preserveStarts comes before any change to the directory. It returns the names in startsDir.
+func (k kept) preserveStarts() ([]string, error) {
 	runs, err := namesIn(k.root, startsDir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	for _, run := range runs {
 		err = cmp.Or(err, k.preserveStart(path.Join(startsDir, run)))
 	}
-	return err
+	return runs, err
 }
 
 func (k kept) preserveStart(dir string) error {

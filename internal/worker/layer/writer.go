@@ -19,8 +19,8 @@ const (
 // writer puts entries into a tree, with this process's rights. Both ways of the copy use it.
 type writer struct {
 	beneath
-	links  map[[2]uint64]string // the first name of each file that has several
-	times  map[string]entry     // the directories that it has made or written in
+	links  map[fileID]string // the first name of each file that has several
+	times  map[string]entry  // the directories that it has made or written in
 	made   map[string]bool
 	buffer []byte
 
@@ -30,7 +30,7 @@ type writer struct {
 }
 
 func newWriter(top *os.File) *writer {
-	return &writer{beneath: beneath{top}, links: map[[2]uint64]string{}, times: map[string]entry{}, made: map[string]bool{}, buffer: make([]byte, bufferSize)}
+	return &writer{beneath: beneath{top}, links: map[fileID]string{}, times: map[string]entry{}, made: map[string]bool{}, buffer: make([]byte, bufferSize)}
 }
 
 // replace puts a file or link in the place of whatever is at its path in a kept directory.
@@ -45,7 +45,7 @@ func (w *writer) replace(e entry) error {
 			return cmp.Or(removeAll(path), unix.Rename(partFile, path))
 		})
 	}
-	if id := [2]uint64{e.Stat.Dev, e.Stat.Ino}; err != nil && w.links[id] == string(e.Path) {
+	if id := e.id(); err != nil && w.links[id] == string(e.Path) {
 		delete(w.links, id)
 	}
 	return err
@@ -53,7 +53,7 @@ func (w *writer) replace(e entry) error {
 
 // create makes a file or link at a free name, which is e's path or will be renamed to that.
 func (w *writer) create(name string, e entry) error {
-	if id := [2]uint64{e.Stat.Dev, e.Stat.Ino}; w.links[id] != "" {
+	if id := e.id(); w.links[id] != "" {
 		return w.link(w.links[id], name)
 	} else if e.Stat.Nlink > 1 {
 		w.links[id] = string(e.Path)

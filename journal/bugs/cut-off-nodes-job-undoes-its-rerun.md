@@ -1,0 +1,8 @@
+# A cut-off node's job undid its rerun
+
+- **Found by** the tester of clients and connectors.
+- **How it showed.** A cancelled job that still wrote its log replaced its rerun's result with half of one.
+- **Cause.** All of a cancelled job's files were dated by its last write to any.
+- **Fix.** Each is dated by the job's end or its own last write, whichever is later.
+- **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/cut-off-nodes-job-undoes-its-rerun.sh`.
+- **Cost.** A removal after the cancellation counts from the cancellation.
