@@ -5,5 +5,5 @@
 - **Promise.** `writable.md`: "Files keep their contents, holes, hard links, modes, ACLs and modification times".
 - **Cause.** `readEntry` in `layer/entry.go` reads only the access ACL.
 - **Fix.** Default ACLs are copied both ways.
-- **Test.** `e2e/bugs/layers/default-acl-isnt-kept.sh`.
+- **Test.** `TestADefaultACLStaysAsItsJobLeftIt` and `e2e/bugs/layers/default-acl-isnt-kept.sh`.
 - **Cost.** None.

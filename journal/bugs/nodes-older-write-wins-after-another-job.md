@@ -5,5 +5,5 @@
 - **Promise.** `writable.md`: "Of two nodes that write one file, the later write wins".
 - **Cause.** `isWanted` in `layer/receive.go` copies an `Own` path again only if its mark is another job's. So the first epilog does, and the second sees its own run there and sends nothing.
 - **Fix.** Each node sends its version again, and the later write wins.
-- **Test.** `e2e/bugs/layers/nodes-older-write-wins-after-another-job.sh`.
+- **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/nodes-older-write-wins-after-another-job.sh`.
 - **Cost.** None.

@@ -5,5 +5,5 @@
 - **Promise.** `writable.md`: files keep their modes and ACLs, and the next job starts with them.
 - **Cause.** `setAttributes` in `layer/attributes.go` leaves a directory of the view its ACL at the copy in. The next copy out sends that with the directory's new time.
 - **Fix.** The copy in removes an ACL that the kept directory lacks.
-- **Test.** `e2e/bugs/layers/removed-acl-comes-back.sh`.
+- **Test.** `TestADefaultACLStaysAsItsJobLeftIt` and `e2e/bugs/layers/removed-acl-comes-back.sh`.
 - **Cost.** None.

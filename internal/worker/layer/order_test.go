@@ -27,11 +27,15 @@ func TestOverlappingChanges(t *testing.T) {
 		"a write that has lost to another node's stays lost": {
 			"a1 run touch g | a2 step echo 1 >g | b end echo 2 >>g | a1 step | a1 end | a2 end", "cat g", "1 2"},
 		"an earlier directory takes no other node's file": {
-			"a2 run | a1 step mkdir g; touch g/draft | a2 step echo final >g | a1 end | a2 end", "cat g", "final"},
+			"a2 run | a1 step mkdir g; touch g/draft | a2 step echo final >g | a2 end | a1 end", "cat g", "final"},
 		"a cancelled job's log doesn't date its other files": {
 			"a stop echo half >g | b end echo whole >g; cp g f | a run echo late >f | a end", "cat g f", "whole late"},
 		"a successor's directory stays in the place of a step's file": {
 			"a step touch g | b end rm g; mkdir g; echo new >g/f | a end", "cat g/f", "new"},
+		"of cancelled jobs, the later to write wins": {
+			"b stop | a stop | a run echo 1 >g; sleep 0.05 | b end echo 2 >g | a end", "cat g", "2"},
+		"the later node wins over another job too": {
+			"a2 run | b run | a1 step echo 1 >g | a2 step echo 2 >g | b end echo other >g | a1 end | a2 end", "cat g", "2"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
 		"a directory's chmod takes no file": {

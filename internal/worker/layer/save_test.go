@@ -325,7 +325,7 @@ func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
 	testenv.NeedPrograms(t, "setfacl", "getfacl")
 	s, _, join := plainSet(t)
 	view := t.TempDir()
-	shell(t, view, "mkdir stripped untouched; setfacl -dm u:6:rx . stripped untouched")
+	shell(t, view, "mkdir stripped untouched; setfacl -dm u:6:rx . stripped untouched; setfacl -m u:6:rx untouched")
 	job := func(script string) string {
 		id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view})
 		require.NoError(t, err)
@@ -335,7 +335,7 @@ func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
 	for _, script := range []string{
 		"mkdir untouched/new; setfacl -k stripped untouched/new; mkdir -p stripped/parent/child",
 		"setfacl -dm u:7:rx stripped/parent",
-		"setfacl -dm u:8:rx stripped",
+		"setfacl -dm u:8:rx stripped; setfacl -b untouched",
 		"setfacl -k .; setfacl -m u:6:- .",
 	} {
 		assert.Equal(t, job(script), job("true"), script)
