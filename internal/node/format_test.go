@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv/frozen"
 )
 
@@ -29,4 +30,17 @@ func TestANewerFormatOfOnePartLeavesTheWholeNodeUntouched(t *testing.T) {
 			frozen.RequireRefused(t, n.dir, func() error { return n.run(context.Background()) })
 		})
 	}
+}
+
+func TestNothingIsWrittenBelowANodeDirThatIsNotMounted(t *testing.T) {
+	t.Parallel()
+	n, bare, other := plan(t, options{}).catalogs[0], t.TempDir(), t.TempDir()
+	n.cfg.Node.Dir = bare
+	n.cfg.Node.Store = &config.Store{Capacity: 1 << 30, CacheSize: 16 << 20, Dirs: []string{bare, other}}
+	require.NoError(t, os.Mkdir(filepath.Join(other, "store"), 0o700))
+	require.NoError(t, durable.Save(filepath.Join(other, "store", "disks.json"), 1, map[string]string{bare: bare}))
+	require.ErrorContains(t, n.run(context.Background()), "nothing is mounted")
+	written, err := os.ReadDir(bare)
+	require.NoError(t, err)
+	require.Empty(t, written)
 }

@@ -30,6 +30,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store"
+	"farsnap/internal/store/disk"
 	"farsnap/internal/store/witness"
 )
 
@@ -75,6 +76,11 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	defer listener.Close()
+	if s := cfg.Node.Store; s != nil && len(s.Dirs) > 0 { // Those may show that node.dir isn't mounted.
+		if err := disk.CheckNoneLeftOut(cfg.Node.Dir, s.Dirs); err != nil {
+			return err
+		}
+	}
 	lock, err := dirlock.Take("node.dir", cfg.Node.Dir)
 	if err != nil {
 		return err

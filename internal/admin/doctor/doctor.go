@@ -47,6 +47,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 	id := r.certificate(cfg)
 	if s := cfg.Source; s != nil {
 		r.fileSystem(ctx, s)
+		r.floor(ctx, s)
 		r.directory("source.dir", s.Dir, 0)
 		r.secondPlace(ctx, cfg)
 		r.port(ctx, id, "source.listen", s.Listen, pki.Source)

@@ -132,3 +132,16 @@ func TestADirectoryThatGuardsTheSourceFromAboveIsFound(t *testing.T) {
 	r.fileSystem(t.Context(), &config.Source{Directory: &config.Directory{Follow: closed + "/data/.snapshots/*"}})
 	assertFinds(t, r, Warning, closed+" keeps some users out")
 }
+
+func TestAFloorAboveTheDisksSizeIsAFailure(t *testing.T) {
+	fs := btrfstest.New(t, 256<<20)
+	own := fs.Config()
+	require.NoError(t, os.Mkdir(filepath.Join(fs.Subvolume, "copy"), 0o755))
+	for _, s := range []*config.Source{{Btrfs: &own}, {Directory: &config.Directory{Follow: fs.Subvolume + "/*"}}} {
+		s.Dir, s.Listen, s.FreeFloor = t.TempDir(), "127.0.0.1:0", 1<<30
+		cfg := &config.Config{TLS: wiretest.NewSite(t).Files("source", pki.Source), Source: s}
+		assertFinds(t, Examine(t.Context(), cfg), Failure, "source.free_floor")
+		s.FreeFloor = 1 << 20
+		assertFinds(t, Examine(t.Context(), cfg), OK, "source.free_floor")
+	}
+}

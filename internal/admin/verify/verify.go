@@ -31,7 +31,11 @@ const (
 	Unchecked = "unchecked"
 )
 
-const headTimeout = 5 * time.Second
+const (
+	headTimeout = 5 * time.Second
+	// firstAnswerTimeout is as long as a node may be silent later in its audit. A connection alone would wait for minutes.
+	firstAnswerTimeout = 20 * time.Second
+)
 
 const noTreeYet = "it has no copy of the tree yet; see `farsnap status`"
 
@@ -172,13 +176,20 @@ func auditCatalog(ctx context.Context, r Result, conn grpc.ClientConnInterface, 
 
 func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface, request *pb.AuditRequest, progress *Progress) (audit *pb.CatalogAudit, err error) {
 	defer progress.catalog("", nil)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silent := time.AfterFunc(firstAnswerTimeout, func() { cancel(status.FromContextError(context.DeadlineExceeded).Err()) })
+	defer silent.Stop()
 	_ = site.Persist(ctx, site.ReportPatience, func() error {
 		stream, opening := pb.NewAuditorClient(conn).Audit(ctx, request)
-		if audit, err = lastOf(stream, opening, func(a *pb.CatalogAudit) { progress.catalog(name, a) }); audit != nil {
+		if audit, err = lastOf(stream, opening, func(a *pb.CatalogAudit) { silent.Stop(); progress.catalog(name, a) }); audit != nil {
 			return nil // One that has begun isn't repeated, since it may have repaired something.
 		}
 		return err
 	})
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
 	return audit, err
 }
 
@@ -207,7 +218,9 @@ func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit
 func auditStore(ctx context.Context, name string, store pb.StoreClient, contents bool, progress *Progress) Result {
 	r := Result{Name: name, Role: "store"}
 	var audit *pb.StoreAudit
-	before, err := site.Inquire(ctx, site.ReportPatience, store.Status)
+	asking, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
+	defer cancel()
+	before, err := site.Inquire(asking, site.ReportPatience, store.Status)
 	if err == nil {
 		stream, opening := store.Verify(ctx, &pb.StoreAuditRequest{Contents: contents})
 		audit, err = lastOf(stream, opening, func(a *pb.StoreAudit) { progress.store(name, a.Bytes, before.UsedBytes) })

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -43,7 +44,9 @@ func nothingVouches(tx *quorum.Tx, proven bool, listed []string, stores standing
 		return false
 	case getInt(tx, vouchedKey) == 0 && bytes.Equal(custody.KnownAs, origin(tx)) && stores.mostOf(listed, stores.kept) && tally(voters, stores.kept) >= 0:
 		return false // A state that was wiped along with the source has another id than its copies.
-	case tally(voters, stores.intact) < 0 && (fromBackup(tx) || slices.ContainsFunc(slices.Concat(voters, listed), stores.restored)):
+	case len(voters) > 0 && tally(voters, stores.intact) <= 0 && fromBackup(tx): // The other half may have gone on alone.
+		return true
+	case tally(voters, stores.intact) < 0 && slices.ContainsFunc(slices.Concat(voters, listed), stores.restored):
 		return true
 	}
 	hadCopies := len(voters)+dropped > 0
@@ -81,6 +84,17 @@ func promisePending(tx *quorum.Tx) bool {
 		return true
 	}
 	return false
+}
+
+// passPromise reports that the revisions had yet to pass a promised one, as after the clock was put back, and
+// makes them do so from the next transaction on. An amnesia accounts only for what came before it.
+func passPromise(tx *quorum.Tx, custody *pb.Custody) bool {
+	confirmed := getInt(tx, promiseKey(custody.KnownAs))
+	ahead := confirmed > revision(tx) && confirmed <= math.MaxInt64/2
+	if ahead {
+		passRevision(tx, confirmed)
+	}
+	return ahead
 }
 
 // brokePromise is asked once the stores' copies have been taken in, and forgets the promises. It reports

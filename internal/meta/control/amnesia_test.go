@@ -351,3 +351,36 @@ func TestStatusPromisesNoCatchingUpWithASourceThatIsBehindToo(t *testing.T) {
 		n.c.eventually(func(t *assert.CollectT) { assert.Contains(t, n.Report(n.c.ctx).String(), remedy) })
 	}
 }
+
+func TestAStaleWitnessOfTwoDoesNotVouchForRestoredFiles(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 2)
+	restore := n.backUpRunning()
+	stores[0].stop()
+	n.pin("train")
+	n.stop()
+	stores[1].dir = t.TempDir()
+	each(stores, (*testStore).start)
+	restore()
+	n.sourceAgrees()
+	n.requireRefused(&pb.PinRequest{Name: "train"}, pb.NamesUnknown)
+}
+
+// The clock is put back with the disks, so the lost revision lies in the future.
+func TestALossFromTheFutureBeginsOnlyOneAmnesia(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	mark := &pb.PinMark{Site: n.state().Site, Confirmed: n.pin("nightly").Revision + (24 * time.Hour).Microseconds()}
+	restart := func() []string {
+		n.stop()
+		stores[0].stop()
+		n.c.start(n)
+		require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 1, mark) }))
+		stores[0].start()
+		n.awaitVouched()
+		return n.unclaimed()
+	}
+	require.Equal(t, []string{"nightly"}, restart())
+	n.granted(&pb.PinRequest{Name: "nightly", Claim: "1"})
+	require.Empty(t, restart())
+}

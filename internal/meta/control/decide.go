@@ -69,6 +69,10 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 	if tx.Young() {
 		return nil
 	}
+	if passPromise(tx, custody) {
+		monitor.Signal(k.wake)
+		return nil
+	}
 	awaited, intact := slices.Concat(custody.Voters, custody.NextVoters, listed), stores.intact
 	if len(getCustody(tx).Voters) == 0 { // A brief copy counts only as that of a known voter, which lags.
 		awaited, intact = append(awaited, slices.Concat(stores.strangers()...)...), stores.whole

@@ -22,6 +22,7 @@ import (
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -78,7 +79,7 @@ func failing(s *standing) { s.failing, s.answered = true, false }
 
 // tend keeps one store's copy current until ctx ends.
 func (k *keeper) tend(ctx context.Context, name string, s *witness) {
-	conn, err := k.n.id.Dial(s.address, pki.Store)
+	conn, err := k.n.id.Dial(s.address, pki.Store, wire.Watchful)
 	if err != nil {
 		k.note(s, failing)
 		return

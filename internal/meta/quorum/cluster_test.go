@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -258,4 +259,58 @@ func TestARetiredNodeThatWasEmptiedRejoinsAfterAFailedTry(t *testing.T) {
 	b.stop()
 	launch(b)
 	require.Eventually(t, b.Retired, hang, retryDelay, "a later retirement holds")
+}
+
+func TestABackupThatIsWrittenOverTheFilesShows(t *testing.T) {
+	t.Parallel()
+	n := planNodes(t, 1)[0]
+	restored := func() (epoch int64) {
+		startNodes(n)
+		n.do(func(tx *Tx) { epoch = tx.Roster().Restored })
+		return epoch
+	}
+	startNodes(n)
+	n.stop()
+	require.Zero(t, restored(), "a restart is no restore")
+
+	e, _ := n.current()
+	path := filepath.Join(e.Cfg.DataDir, markName)
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		n.do(func(tx *Tx) { tx.Put("lost", wrapperspb.Int64(rand.Int64())) })
+		now, err := os.ReadFile(path)
+		return err == nil && !bytes.Equal(now, backup)
+	}, hang, pollInterval)
+	n.stop()
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	require.NotZero(t, restored())
+}
+
+func TestANodeThatWasDownSinceTheBackupHidesNoRestoreOfTheOthers(t *testing.T) {
+	t.Parallel()
+	nodes := planNodes(t, 3)
+	restart := func(copied ...*node) (restored int64) {
+		backups := map[*node]string{}
+		for _, n := range copied {
+			n.stop()
+			backup := t.TempDir()
+			require.NoError(t, os.CopyFS(backup, os.DirFS(n.cfg.Node.Dir)))
+			startNodes(n)
+			backups[n] = backup
+		}
+		nodes[0].do(func(tx *Tx) { tx.Put("later", wrapperspb.Int64(rand.Int64())) })
+		for _, n := range nodes {
+			n.stop()
+		}
+		for _, n := range copied {
+			n.cfg.Node.Dir = backups[n]
+		}
+		startNodes(nodes...)
+		nodes[0].do(func(tx *Tx) { restored = tx.Roster().Restored })
+		return restored
+	}
+	startNodes(nodes...)
+	require.Zero(t, restart(nodes[2]), "most have their own files")
+	require.NotZero(t, restart(nodes[1:]...))
 }

@@ -34,8 +34,6 @@ type disk struct {
 type pointer struct {
 	Epoch int64  `json:"epoch"`
 	Dir   string `json:"dir"`
-	// Identity is that of Dir, which a restore of files changes.
-	Identity string `json:"identity,omitempty"`
 	// Returning says that the node was retired and emptied, and is yet to get its seat back.
 	Returning bool `json:"returning,omitempty"`
 }
@@ -74,12 +72,11 @@ func (d *disk) adopt(e *etcd, returning bool) error {
 			return err
 		}
 	}
-	identity, err := durable.IdentityOf(e.Cfg.DataDir)
-	if err != nil {
+	if err := saveMark(e.Cfg.DataDir); err != nil {
 		return err
 	}
 	// Even if saving fails, the file may name the new directory.
-	d.pointer = pointer{Epoch: e.epoch, Dir: filepath.Base(e.Cfg.DataDir), Identity: identity, Returning: returning}
+	d.pointer = pointer{Epoch: e.epoch, Dir: filepath.Base(e.Cfg.DataDir), Returning: returning}
 	if err := d.save(); err != nil {
 		return err
 	}
@@ -137,7 +134,6 @@ func (d *disk) read() (*saved, error) {
 		d.pointer = pointer{}
 		return &saved{}, nil
 	}
-	identity, err := durable.IdentityOf(dir)
-	s.restored = d.pointer.Identity != "" && identity != d.pointer.Identity
-	return s, err
+	s.restored = mayBeRestored(dir)
+	return s, nil
 }

@@ -110,6 +110,7 @@ func (m *Member) await(ctx context.Context, held *saved) (*etcd, error) {
 func (m *Member) serve(e *etcd) error {
 	e.GoAttach(func() { m.watch(e) })
 	e.GoAttach(e.keepSum)
+	e.GoAttach(e.keepMark)
 	e.GoAttach(e.keepInTouch)
 	e.GoAttach(e.watchDatabase)
 	for serving, lead := false, e.Lead(); e.ctx.Err() == nil; monitor.Sleep(e.ctx, pollInterval) {

@@ -243,11 +243,8 @@ func (s *survey) founding() *pb.Roster {
 		return nil
 	}
 	roster := &pb.Roster{Retired: slices.Clone(old.GetRetired()), Shorthanded: old.GetShorthanded(), Restored: old.GetRestored(), Refounded: old != nil}
-	if best.Restored {
-		roster.Restored = best.Epoch
-	}
 	seat(roster, s.self.Seat)
-	intact := 0
+	intact, copies := 0, 0
 	for _, expected := range s.expected(old) {
 		switch a := s.at(expected); {
 		case a != nil:
@@ -259,6 +256,9 @@ func (s *survey) founding() *pb.Roster {
 			if a.Epoch != 0 {
 				intact++
 			}
+			if a.Restored {
+				copies++
+			}
 		case s.givenUp(expected.Name):
 			retire(roster, expected)
 		default:
@@ -267,6 +267,10 @@ func (s *survey) founding() *pb.Roster {
 	}
 	if old != nil && (intact < majority(len(old.Seats)) || withheld(heard[0])) {
 		roster.Shorthanded = best.Epoch
+	}
+	// The few that have their own files may have been down since the others' backup.
+	if best.Restored || copies > 0 && intact-copies < majority(len(old.GetSeats())) {
+		roster.Restored = best.Epoch
 	}
 	return roster
 }

@@ -34,6 +34,9 @@ var retry = backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Ji
 // each that is given up is begun again. It needs a dialer that gives TCP's own handshake only ConnectTimeout.
 var Patient = grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Minute})
 
+// Watchful is an option of Dial that ends a connection to a silent server even while no call is under way.
+var Watchful = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout, PermitWithoutStream: true})
+
 // Dial returns a connection of its own to the server with that role. It
 // connects on first use, and again whenever it has to.
 func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/source/driver"
 )
@@ -60,6 +61,12 @@ func (d *Driver) Space(ctx context.Context) (driver.Space, error) {
 	space := d.cost.Only(staying)
 	space.Free, space.Total, space.Freeing, space.Doubt = free, free+used, d.freeing, doubt
 	return space, nil
+}
+
+// Size returns the dataset's size as Space would, and changes nothing.
+func Size(ctx context.Context, cfg config.ZFS) (int64, error) {
+	free, used, err := (&Driver{config: cfg}).room(ctx)
+	return free + used, err
 }
 
 // room returns the space that snapshots may yet take, and what the tree has used.
