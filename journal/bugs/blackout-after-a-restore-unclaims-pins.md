@@ -14,4 +14,4 @@ It is asked when a promise is noted, so that names don't wait, and again when it
 promise has the same gap, and needs a new field.
 
 **Left.** Revisions rise across a restore of everything only by the clock. If that was also put back to before the lost revision, the loss still looks new, and a later
-blackout may ask for claims again.
+blackout may ask for claims again. That was [fixed later](loss-from-the-future-unclaims-pins-again.md).

@@ -4,4 +4,4 @@ This is the converse of [a kept name that turns into a glob](kept-name-turns-int
 
 **Fix.** The first name that was a pattern when the rule was made is never looked up.
 
-Later patterns, as in `**/*.csv`, may be meant as names, as in `*/[id].js`, and the directories that they meet may disagree. So those match both ways. Script: `kept-later-glob-turns-into-a-name.sh`.
+[Later patterns](kept-later-glob-turns-into-a-name.md) match both ways.

@@ -6,7 +6,7 @@ One witness was down from before a backup. The catalog node was restored from fi
 
 **The cause.** One intact witness vouches while nothing shows a loss, so that a blackout which costs disks needs no operator. Only stores could show that their files were copies.
 
-**The fix.** A catalog node records the identity of its etcd directory, as a store does of its copy. If the cluster was founded on a copy, a minority of witnesses vouches for nothing. A restore that writes over the same directory, or one of disk images, still reads as a blackout, byte for byte.
+**The fix.** A catalog node records the identity of its etcd directory, as a store does of its copy. If the cluster was founded on a copy, a minority of witnesses vouches for nothing. A restore that writes over the same directory [needed more](stale-witness-hides-a-restore-in-place.md). One of disk images still reads as a blackout, byte for byte.
 
 **The test.** `TestOneStaleWitnessDoesNotVouchForRestoredFiles`.
 
