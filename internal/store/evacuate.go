@@ -61,6 +61,8 @@ type Move struct {
 	Pins   []string
 	// Rescue says that the pins' hold is gone or can't stay, so that one copy is better than waiting for a second store.
 	Rescue bool
+	// FirstCopy asks for only that, while another call waits for the second.
+	FirstCopy bool
 }
 
 func (m Move) lines() []string {
@@ -91,7 +93,11 @@ func (k Keeper) Keep(ctx context.Context, move Move, ids []block.ID, waiting fun
 		if lacksSecondStore(current) && !move.Rescue {
 			return Shortfall{}, ErrOneStore
 		}
-		placed, err := newPlacer(k.Site, current, move.lines()).keep(ctx, ids, false)
+		p := newPlacer(k.Site, current, move.lines())
+		if move.FirstCopy {
+			p.wanted = 1
+		}
+		placed, err := p.keep(ctx, ids, false)
 		if !LacksRoom(err) || crowded.IsZero() {
 			crowded = time.Now()
 		}
@@ -222,7 +228,7 @@ func (k *placer) copies() int { return min(k.wanted, max(len(k.stores), 1)) }
 
 // tooNear reports whether two stores are only that far apart, though others are further.
 func (k *placer) tooNear(stores []int, distance place.Distance) bool {
-	return k.marking == "" && k.ring.Widest() > distance && k.ring.Distance(stores[0], stores[1]) == distance
+	return k.marking == "" && len(stores) > 1 && k.ring.Widest() > distance && k.ring.Distance(stores[0], stores[1]) == distance
 }
 
 // keepBatch adds to placed under k.mu. It goes on with the other blocks when some find no place.

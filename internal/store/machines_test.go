@@ -233,3 +233,15 @@ func TestAStoreVouchesForNoCopyThatItIsGivingUp(t *testing.T) {
 	require.ErrorContains(t, r.keepOnce(move, going), "giving up its copies")
 	assert.NoError(t, r.keepOnce(move, files(1, 100)))
 }
+
+func TestAFirstCopyNeedsNoSecondMachine(t *testing.T) {
+	t.Parallel()
+	r := rigAt(t, "a", "b")
+	pins, ids := []string{r.pin()}, files(20, 100)
+	r.nodes[1].kill()
+	require.NoError(t, r.keepOnce(Move{Pins: pins, FirstCopy: true}, ids))
+	require.True(t, keptOn(ids, r.nodes[0]))
+	r.wan.Cut()
+	r.nodes[1].start()
+	r.eventually("the second copies", func() bool { return keptOn(ids, r.nodes[1]) })
+}

@@ -30,8 +30,9 @@ type world struct {
 	answer  func(ctx context.Context, uid uint32, ids []block.ID) (store.Shortfall, error) // nil keeps everything
 	word    func() *pb.SyncReply                                                           // nil has every hold intact
 
-	oneStore bool
-	capacity int64
+	secondStoreUp chan struct{} // unless nil, that store is down until this is closed
+	oneStore      bool
+	capacity      int64
 
 	mu        sync.Mutex
 	kept      map[string]map[block.ID]bool
@@ -49,7 +50,11 @@ type outcome struct {
 	err                error
 }
 
-func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, _ func(error)) (short store.Shortfall, err error) {
+func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, waiting func(error)) (short store.Shortfall, err error) {
+	if w.secondStoreUp != nil && !move.FirstCopy {
+		waiting(assert.AnError)
+		<-w.secondStoreUp
+	}
 	if w.oneStore && !move.Rescue {
 		return short, store.ErrOneStore
 	} else if w.answer != nil {
@@ -529,4 +534,22 @@ func TestAPinWhoseHoldsTreeIsLostMovesFromItsOwnSnapshot(t *testing.T) {
 	e.Move(t.Context(), []*pb.Pin{pin})
 	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
 	require.Equal(t, lostByMove(tree.Root, states[0], states[0], states[2]), stores.kept[pin.Id])
+}
+
+func TestAnExpiringPinGetsOneCopyWhileItWaitsForTheSecond(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	w.word = func() *pb.SyncReply { return &pb.SyncReply{Intact: []uint64{from, to}, Expiring: []uint64{from}} }
+	w.secondStoreUp = make(chan struct{})
+	var move sync.WaitGroup
+	move.Go(func() { e.Move(t.Context(), []*pb.Pin{pin}) })
+	assert.Eventually(t, func() bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return len(w.kept["job"]) == len(blocks)
+	}, time.Minute, time.Millisecond)
+	assert.False(t, w.outcome(pin).arrived)
+	close(w.secondStoreUp)
+	move.Wait()
+	assert.True(t, w.outcome(pin).arrived)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/store"
 )
 
@@ -26,6 +27,7 @@ type part struct {
 
 	move   store.Move
 	cancel context.CancelFunc
+	heldUp chan struct{} // says that it is waiting for a store
 	ended  chan struct{} // lost and err are set before this is closed
 	lost   int           // blocks
 	err    error
@@ -41,7 +43,7 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 			p.move.Pins, p.move.Number = append(p.move.Pins, pin.Id), max(p.move.Number, pin.Move)
 		}
 	}
-	p.ended = make(chan struct{})
+	p.ended, p.heldUp = make(chan struct{}), make(chan struct{}, 1)
 	ctx, p.cancel = context.WithCancel(ctx)
 	go func() {
 		select {
@@ -50,7 +52,7 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 		case turns <- struct{}{}:
 			giveWay := sync.OnceFunc(func() { <-turns })
 			timer := time.AfterFunc(turn, giveWay)
-			if p.lost, p.err = e.ship(ctx, p); errors.Is(p.err, store.ErrOneStore) && e.needRescue(ctx, p.members...) {
+			if p.lost, p.err = e.shipInTime(ctx, p); errors.Is(p.err, store.ErrOneStore) && e.needRescue(ctx, p.members...) {
 				p.move.Rescue = true
 				p.lost, p.err = e.ship(ctx, p)
 			}
@@ -62,6 +64,33 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 		}
 		close(p.ended)
 	}()
+}
+
+// shipInTime is ship. While that waits for a store, and a hold can't wait with it, the others keep one copy of everything.
+func (e *Evacuator) shipInTime(ctx context.Context, p *part) (lost int, err error) {
+	var ahead sync.WaitGroup
+	defer ahead.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := p.move
+	first.FirstCopy = true
+	ahead.Go(func() {
+		for rest := time.Duration(0); monitor.Sleep(ctx, rest); {
+			select {
+			case <-ctx.Done():
+				return
+			case <-p.heldUp:
+			}
+			began := time.Now()
+			if e.needRescue(ctx, p.members...) {
+				if _, err := e.shipAs(ctx, p, first); err == nil { // Otherwise ship will meet that error too.
+					return
+				}
+			}
+			rest = turn + time.Since(began)
+		}
+	})
+	return e.ship(ctx, p)
 }
 
 // needRescue reports whether the source says that the hold of any of the slices is gone, or soon will be.

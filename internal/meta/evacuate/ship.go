@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/store"
@@ -18,6 +19,7 @@ const firstBatchBlocks, maxBatchBlocks = 64, 8192
 type shipment struct {
 	*Evacuator
 	part *part
+	move store.Move
 
 	batch                     []block.ID
 	shipped, lost, unreadable int
@@ -26,7 +28,11 @@ type shipment struct {
 
 // ship has the stores keep the part's files, and counts the blocks that exist nowhere.
 func (e *Evacuator) ship(ctx context.Context, p *part) (lost int, err error) {
-	out := &shipment{Evacuator: e, part: p}
+	return e.shipAs(ctx, p, p.move)
+}
+
+func (e *Evacuator) shipAs(ctx context.Context, p *part, move store.Move) (lost int, err error) {
+	out := &shipment{Evacuator: e, part: p, move: move}
 	err = e.eachFile(ctx, p, func(f file) error { return out.addFile(ctx, f) })
 	if err == nil {
 		err = out.flush(ctx)
@@ -120,11 +126,12 @@ func (out *shipment) keep(ctx context.Context, ids []block.ID) (store.Shortfall,
 	waited := false
 	waiting := func(why error) {
 		waited = true
+		monitor.Signal(out.part.heldUp)
 		for _, s := range out.part.members {
 			out.Leader.Waiting(s.pins, s.explain(why))
 		}
 	}
-	short, err := out.Stores.Keep(ctx, out.part.move, ids, waiting)
+	short, err := out.Stores.Keep(ctx, out.move, ids, waiting)
 	if waited {
 		waiting(nil)
 	}

@@ -34,7 +34,7 @@ func (t *term) fitLocked(ctx context.Context) {
 	unpromised, owed := t.stores.room, map[uint32]int64{} // to each user's rules that have yet to be dealt with
 	measured := t.stores.room > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.stores.byName)), func(s *standing) bool { return s.MarkState == nil })
 	for _, r := range t.ordered {
-		if r.promised > unpromised && measured { // The stores have shrunk.
+		if r.overdrawn = r.promised > unpromised && measured; r.overdrawn && r.promised > unpromised+t.stores.slack {
 			r.promised = 0
 		}
 		unpromised -= r.promised
@@ -52,7 +52,9 @@ func (t *term) fitLocked(ctx context.Context) {
 			limit.room -= owed[uid]
 		}
 		unpromised += first.promised
-		limit.room = max(min(limit.room, unpromised), first.promised)
+		if limit.room = max(min(limit.room, unpromised), 0); !first.overdrawn {
+			limit.room = max(limit.room, first.promised)
+		}
 		var most claim
 		for _, r := range versions {
 			t.fitOne(ctx, r, limit)
@@ -72,6 +74,9 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	mayFit := r.tried != head && time.Now().After(r.retry) || r.lacked.within(limit)
 	if r.top == nil && (r.unfit == nil || mayFit) || r.upTo != 0 && r.counted() && mayFit {
 		t.recount(r, 0, false)
+	}
+	if r.upTo != 0 && r.promised > 0 {
+		limit.room = max(limit.room, r.mostPromised())
 	}
 	need := claim{r.distinct().cost(), r.memory}
 	if r.overflowed {

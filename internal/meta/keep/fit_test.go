@@ -129,6 +129,31 @@ func TestARuleThatOutgrowsItsRoomByAMoveKeepsWhatItHad(t *testing.T) {
 	}
 }
 
+func TestARuleKeepsWhatItHadWhileTheStoresSlackHoldsThat(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 30)
+	s.resize("2a", 50)
+	s.fit()
+	s.stores = fleet{room: 70 << 20, slack: 20 << 20}
+	assert.Equal(t, []bool{true, false}, s.fit())
+	assert.True(t, s.covers("2a"))
+	s.stores.room = 100 << 20
+	assert.Equal(t, []bool{true, true}, s.fit())
+	s.stores.room = 50 << 20
+	assert.Equal(t, []bool{true, false}, s.fit())
+	assert.False(t, s.covers("2a"), "or the stores would shed the older rule's files too")
+}
+
+func TestANewLeaderAllowsForGrowthThatWasNotRecorded(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 62)
+	s.fit()
+	s.elect(60<<20, 0)
+	s.stores = fleet{room: 50 << 20, byName: map[string]*standing{"late": {}}}
+	s.fit()
+	assert.True(t, s.covers("1a"))
+}
+
 func TestHardLinksToSmallFilesDoNotOutgrowARule(t *testing.T) {
 	s := newTwoUsers(t)
 	s.stores.room = 100_000

@@ -19,6 +19,14 @@ const (
 	promisesAtOnce = 500
 )
 
+// mostPromised allows for growth that the last leader didn't record.
+func (r *rule) mostPromised() int64 {
+	if r.indexed > 0 { // This one has counted it.
+		return r.promised
+	}
+	return r.promised + r.promised/(promiseSlack-1)
+}
+
 // promiseToRecord returns nil if the state's will do.
 func (r *rule) promiseToRecord() *pb.Rule {
 	var fitted uint64

@@ -20,10 +20,11 @@ type rule struct {
 	asked   time.Time // when a caller last waited for its trial; zero once it is in the state
 	removed bool      // during its trial
 
-	promised int64    // see promise.go
-	fitted   uint64   // the last snapshot in which all of it had room
-	recorded *pb.Rule // what the state has of those two
-	upTo     uint64   // unless 0, the index leaves out contents that are newer than this snapshot
+	promised  int64    // see promise.go
+	overdrawn bool     // the stores have shrunk, and have that room only in their slack
+	fitted    uint64   // the last snapshot in which all of it had room
+	recorded  *pb.Rule // what the state has of those two
+	upTo      uint64   // unless 0, the index leaves out contents that are newer than this snapshot
 
 	arrivals        arrivals
 	withoutArrivals bool // the index leaves those out too

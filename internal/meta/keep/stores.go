@@ -29,6 +29,7 @@ type fleet struct {
 	known    bool
 	room     int64 // for one copy of all rules' files
 	absent   int64 // of that, on disks that are out of use
+	slack    int64 // beyond that, in which rules may keep what they have
 	byName   map[string]*standing
 	revision int64
 	checked  time.Time
@@ -114,9 +115,10 @@ func (f *fleet) note(site *pb.Site, states []*pb.MarkState) (due bool) {
 // measure counts a silent store too, as it last was or else like the others. Otherwise
 // each reboot would take all protection from the newest rules.
 func (f *fleet) measure(copies int64) {
-	var room, absent, heard, lost int64
+	var room, slack, absent, heard, lost int64
 	for _, s := range f.byName {
 		if s.MarkState != nil {
+			slack += s.SlackBytes
 			room, absent, heard = room+s.RoomBytes, absent+s.AbsentBytes, heard+1
 		} else if s.lost {
 			lost++
@@ -124,6 +126,7 @@ func (f *fleet) measure(copies int64) {
 	}
 	all := int64(len(f.byName))
 	f.absent = absent / max(min(copies, all), 1)
+	f.slack = slack / 8 * 7 / max(min(copies, all), 1) // The rest is still for stores that fill unevenly.
 	f.known, f.room = heard > 0 || lost == all, room/max(heard, 1)*all/max(min(copies, all), 1)
 }
 

@@ -50,7 +50,8 @@ type evacuation struct {
 	failed  map[uint64]map[string]bool // the pins that a hold's problem is about
 	crowded map[uint64]bool            // the holds whose last failure was for lack of room
 	// whole has the pins that the stores are keeping all of, or have, since head may be deleted.
-	// Each move is repeated after a rest, as only that replaces what the stores have lost.
+	// Each move is repeated after a rest, as only that replaces what the stores have lost. Each pin
+	// also rests by itself after a failure, since new ones keep coming to the head.
 	whole map[string]rest
 	head  uint64
 }
@@ -77,6 +78,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 			if now := r.control.Site().GetRevision(); now != revision {
 				revision = now
 				clear(v.rests) // A new store may have room.
+				maps.DeleteFunc(v.whole, func(id string, _ rest) bool { return v.failed[v.head][id] && v.began[id].IsZero() })
 			}
 			v.forgetSolvedLocked()
 			v.followHeadLocked()
@@ -121,7 +123,7 @@ func (v *evacuation) followHeadLocked() {
 
 // onExpiringHeadLocked returns the pins that need a whole move.
 func (v *evacuation) onExpiringHeadLocked() (pins []*pb.Pin) {
-	if !v.canEvacuateLocked() || !slices.Contains(v.lastSync.reply.Expiring, v.head) || v.lastSync.reply.Offer != nil || !v.rests[v.head].over() {
+	if !v.canEvacuateLocked() || !slices.Contains(v.lastSync.reply.Expiring, v.head) || v.lastSync.reply.Offer != nil {
 		return nil
 	}
 	maps.DeleteFunc(v.whole, func(id string, _ rest) bool { return v.state.Pins.Get(id) == nil })
@@ -213,11 +215,15 @@ func (v *evacuation) Ended(pins []*pb.Pin, err error) {
 	}
 	v.mu.Update(func() {
 		for _, pin := range pins {
-			if err != nil && v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) {
+			took, length := time.Since(v.began[pin.Id]), time.Duration(0)
+			if err == nil {
+				length = max(shortestWholeRest, wholeRest*took)
+			} else if v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) {
 				v.failLocked(pin, err)
+				length = min(v.rests[pin.Hold].length, max(longestRest, futileRest*took))
 			}
-			if _, whole := v.whole[pin.Id]; whole && err == nil && pin.Hold == v.head {
-				v.whole[pin.Id] = rest{time.Now(), max(shortestWholeRest, wholeRest*time.Since(v.began[pin.Id]))}
+			if _, whole := v.whole[pin.Id]; whole && length > 0 && pin.Hold == v.head {
+				v.whole[pin.Id] = rest{time.Now(), length}
 			} else {
 				delete(v.whole, pin.Id)
 			}

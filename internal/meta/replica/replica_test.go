@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/meta/control"
+	"farsnap/internal/meta/evacuate"
 	"farsnap/internal/meta/pinset"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
@@ -198,6 +199,18 @@ func TestHoldsThatLackedRoomTryAgainOneAtATime(t *testing.T) {
 	assert.Equal(t, []*pb.Pin{second, other}, v.oneCrowdedLocked([]*pb.Pin{first, second, other}))
 	v.moving = []*pb.Pin{second}
 	assert.Equal(t, []*pb.Pin{other}, v.oneCrowdedLocked([]*pb.Pin{first, other}))
+}
+
+func TestAFailedWholeMovePutsOffNoOtherPin(t *testing.T) {
+	large, small := pinOn("9", 9, 0), pinOn("9", 9, 0)
+	small.Id = "small"
+	v := &evacuation{
+		Replica: leader("9", "9", "9", "9", large, small), ctx: t.Context(), head: 9, rests: map[uint64]rest{}, failed: map[uint64]map[string]bool{},
+		crowded: map[uint64]bool{}, whole: map[string]rest{large.Id: {}}, began: map[string]time.Time{large.Id: time.Now().Add(-time.Hour)},
+	}
+	v.lastSync.reply.Expiring, v.lastSync.reply.Offer = []uint64{9}, nil
+	v.Ended([]*pb.Pin{large}, evacuate.ErrUnreadable)
+	assert.Equal(t, []*pb.Pin{small}, v.onExpiringHeadLocked())
 }
 
 func TestATransferIsResumedThoughTheHeadHasMoved(t *testing.T) {

@@ -589,6 +589,7 @@ type MarkState struct {
 	RoomBytes     int64                  `protobuf:"varint,2,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`        // that rules may count on here
 	ShedBytes     int64                  `protobuf:"varint,3,opt,name=shed_bytes,json=shedBytes,proto3" json:"shed_bytes,omitempty"`        // of marked blocks evicted for lack of room, in this process
 	AbsentBytes   int64                  `protobuf:"varint,80,opt,name=absent_bytes,json=absentBytes,proto3" json:"absent_bytes,omitempty"` // of room_bytes, on disks that are out of use
+	SlackBytes    int64                  `protobuf:"varint,10,opt,name=slack_bytes,json=slackBytes,proto3" json:"slack_bytes,omitempty"`    // what marked blocks may take beyond that room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +648,13 @@ func (x *MarkState) GetShedBytes() int64 {
 func (x *MarkState) GetAbsentBytes() int64 {
 	if x != nil {
 		return x.AbsentBytes
+	}
+	return 0
+}
+
+func (x *MarkState) GetSlackBytes() int64 {
+	if x != nil {
+		return x.SlackBytes
 	}
 	return 0
 }
@@ -840,14 +848,17 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\rfetched_bytes\x18\x06 \x01(\x03R\ffetchedBytes\"\x1e\n" +
 	"\n" +
 	"RuledFiles\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"~\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x9f\x01\n" +
 	"\tMarkState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x02 \x01(\x03R\troomBytes\x12\x1d\n" +
 	"\n" +
 	"shed_bytes\x18\x03 \x01(\x03R\tshedBytes\x12!\n" +
-	"\fabsent_bytes\x18P \x01(\x03R\vabsentBytes\"\x99\x02\n" +
+	"\fabsent_bytes\x18P \x01(\x03R\vabsentBytes\x12\x1f\n" +
+	"\vslack_bytes\x18\n" +
+	" \x01(\x03R\n" +
+	"slackBytes\"\x99\x02\n" +
 	"\tKeepOrder\x12.\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x1a.farsnap.v3.KeepOrder.VerbR\x04verb\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +
