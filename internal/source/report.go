@@ -92,6 +92,9 @@ func (s *daemon) report() *pb.SourceReport {
 		notes = append(notes, "The source has lost its directory, and can't tell whether it has other destinations. "+
 			"The site's tool may hold snapshots that `farsnap holds` doesn't list; restart the source once every destination has called, and it releases those.")
 	}
+	if len(s.history) > 0 {
+		notes = append(notes, s.loop.slowNotes(time.Now(), time.Duration(s.cfg.Interval))...)
+	}
 	space := s.space.Last
 	scans, diffs := &s.publisher.Scans, &s.publisher.Diffs
 	report := &pb.SourceReport{

@@ -32,6 +32,7 @@ const (
 // loopState belongs to the one goroutine that writes the catalog.
 type loopState struct {
 	activity  string
+	began     time.Time          // of the round under way, or zero
 	awaited   func() *pb.Problem // what it waits for, if it may wait long; called under the lock
 	requested bool               // by the operator, since the last round began
 	folding   uuid.UUID          // taken, and not yet in the catalog
@@ -108,6 +109,7 @@ func (s *daemon) round(ctx context.Context) error {
 	defer cancel()
 	s.mu.Update(func() {
 		s.loop.begun++
+		s.loop.began = time.Now()
 		if newest := s.history.Newest(); s.isGoneLocked(newest) {
 			s.loop.replaced = newest.UUID
 		}
@@ -129,7 +131,7 @@ func (s *daemon) round(ctx context.Context) error {
 	s.failures.Note("look for files that give errors", "run `farsnap verify` at the source", s.publisher.Review())
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
-		s.loop.allowOlder, s.loop.relisting = false, false
+		s.loop.allowOlder, s.loop.relisting, s.loop.began = false, false, time.Time{}
 		s.loop.unshared = s.team != nil && last > 0 && s.history.Newest().Number > last
 		defer s.refreshLocked()
 		if ctx.Err() == nil {

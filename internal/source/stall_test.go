@@ -27,3 +27,10 @@ func TestOnlyARoundThatGetsNowhereIsAProblem(t *testing.T) {
 		assert.Equal(t, test.problem, err != nil, name)
 	}
 }
+
+func TestASlowRoundIsNamed(t *testing.T) {
+	loop := loopState{activity: folding, began: time.Now()}
+	assert.Empty(t, loop.slowNotes(loop.began.Add(time.Minute), 2*time.Minute))
+	assert.Contains(t, loop.slowNotes(loop.began.Add(3*time.Minute), 2*time.Minute)[0], "3m0s")
+	assert.Empty(t, new(loopState).slowNotes(time.Now(), time.Minute))
+}

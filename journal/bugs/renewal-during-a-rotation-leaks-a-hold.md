@@ -4,10 +4,13 @@ Found by the tester of the source's machines. The site rotated while a renewing 
 
 **Promise.** The source releases each snapshot when its last need ends.
 
-**Cause.** `HoldAgain` does not look, after the command, whether the name is still that snapshot's.
+**Cause.** `renew` didn't look, after the command, whether the name was still that snapshot's.
 
-**Test.** `e2e/bugs/machines/renewal-during-a-rotation-leaks-a-hold.sh`.
+**Fix.** Every `hold` command is followed by that look (`directory/namesake.go`). What it may have hit is only recorded, and the next round releases it, so no adoption can lose its hold.
+While a lost state may have held it for a job, it waits for `ReleaseStrays`.
 
-Open.
+ca881442 recorded only the name of an unfinished adoption. Unless that has a date, each match that isn't held is now released once, in the same way.
 
-The renewals stay, since they prevent a loss. Releasing whatever such a `hold` has hit could end the hold of a snapshot that is just being adopted.
+**Tests.** `TestARotationDuringARenewalLeaksNoHold`, `TestAnUnfinishedAdoptionWithOnlyANameLeaksNoHold` and `e2e/bugs/machines/renewal-during-a-rotation-leaks-a-hold.sh`.
+
+Two rotations within one command could still leak the hold of the snapshot between.

@@ -12,4 +12,8 @@ If names rotate during a `hold` command and again before the next round, the sit
 
 **Test.** `TestARotationBeforeAHoldCommandLeaksNoHold`.
 
-The script failed once after the fix, on a busy machine. That is untraced.
+The script failed once after the fix, on a busy machine. 32 runs on one core didn't show that, but a variant with slow syncs did, four times of four. Three holes were closed:
+
+- If the adoption began before the run's `ReleaseStrays`, the new record passed for an earlier try at the same directory, and was dropped. This is what the variant showed. Identities are now compared (`TestARotationDuringTheFirstHoldOfARunLeaksNoHold`).
+- A sweep released a hold under its old name if the look for it timed out. It now leaves that to the next (`TestASweepKeepsAHoldWhoseNameItCannotLearn`).
+- A rotation between two looks made a neighbour seem to stand for a hold, so its release was skipped. The name is now checked after a skip too. This one was found by reading, and has no test.

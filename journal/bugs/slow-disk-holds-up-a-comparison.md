@@ -1,12 +1,18 @@
 # A slow disk holds up a comparison
 
-Found by `TestEveryPromiseHoldsThroughFaults/directory`, with the new fault `slow-source`, which adds 20 ms to each read. One snapshot took 40 s and the next over 80,
-so too few changes arrived in two minutes, and `recovers` failed. No answer was wrong. The test had passed once before, and a third run was as slow when it was stopped.
+**Found by** `TestEveryPromiseHoldsThroughFaults/directory`, with the fault `slow-source`, which adds 20 ms to each read. Script: `e2e/bugs/source/slow-disk-holds-up-a-comparison.sh`.
 
-The first guess was `sameBytes` in the `directory` driver, which reads two versions of a file one block at a time. The script shows that, but a second reader found the test's files too small for it.
-There the likelier cause is that all files are younger than `doubtTime`, so each snapshot compares them all, 16 at a time. That wasn't measured, and has no script. ca881442 compares in the same way.
-The source also reported "no progress" meanwhile.
+One snapshot took 40 s and the next over 80, so too few changes arrived in two minutes. No answer was wrong, but `status` said "no progress". The fault was then wrongly left out for `directory`, and is back.
 
-No fix was tried. **The test now leaves that fault out for `directory`**, and the script is the expected failure. A fix must put it back.
+| Cause | Fix |
+|---|---|
+| Each snapshot read both versions of every file that was younger than `doubtTime`, or had a new ctime | On btrfs, files with the very same extents aren't read. That is the btrfs driver's own proof, and needs root |
+| Other files were read one block at a time | The reads double up to 4 MiB, and start again after a hole |
+| Manifests had Pebble's blocks of 4 KiB, about 1 KiB on disk, which a walk reads one after another | Blocks of 32 KiB |
+| Only emitted files counted as progress | So do the driver's `Steps`. `status` has a note on a round that is late |
 
-Open.
+The first two fixes alone changed little in a short run. A trace then showed that 663 of 1,535 reads went to the manifests.
+
+**Tests.** That test, `TestAComparisonMakesFewReads` and `TestASlowRoundIsNamed`.
+
+**Cost.** Up to 128 MiB of buffers while large files are compared.

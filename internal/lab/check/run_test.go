@@ -30,9 +30,6 @@ func TestEveryPromiseHoldsThroughFaults(t *testing.T) {
 			}
 			// These judge by the clock.
 			leftOut := []string{"bad-parents", "wrong-lists"}
-			if source == "directory" { // It fails this one: see e2e/bugs/source/slow-disk-holds-up-a-comparison.sh.
-				leftOut = append(leftOut, "slow-source")
-			}
 			faults := slices.DeleteFunc(check.FaultNames(), func(name string) bool { return slices.Contains(leftOut, name) })
 			// The program judges, since under the race detector that would take longer than the run.
 			cmd := exec.CommandContext(t.Context(), labtest.Program(t), "lab", "check", "--json", "--for=0", "--rate=200",

@@ -20,6 +20,9 @@ func (Defaults) UseGuard(func() Age) {}
 // Home implements Driver.
 func (Defaults) Home() string { return "" }
 
+// Steps implements Driver.
+func (Defaults) Steps() int64 { return 0 }
+
 // Gaps implements Driver.
 func (Defaults) Gaps(context.Context, uuid.UUID) (Gaps, error) { return Gaps{}, nil }
 

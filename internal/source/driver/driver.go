@@ -177,6 +177,8 @@ type Driver interface {
 	// the newer. That includes each file under a deleted directory. It may also
 	// emit files that haven't changed. If the older is gone, so is the answer, unless the driver has a record of it.
 	Changes(ctx context.Context, older, newer uuid.UUID, emit Emit) error
+	// Steps grows while Scan or Changes does work that emits nothing. It doesn't wait for the file system.
+	Steps() int64
 	// Gaps follows a Take, and goes by the mounts as they are then. It makes no call to a mounted
 	// file system, since that may be a user's, and hang.
 	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)

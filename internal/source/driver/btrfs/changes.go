@@ -233,9 +233,7 @@ func (t *task) inode(p pair, object uint64, suspect bool) error {
 	sameFile := was.exists() && was.generation() == is.generation()
 	switch {
 	case sameFile && is.is(unix.S_IFREG):
-		// Deduplication drops an extent before it adds the twin. The counts of bytes
-		// keep that gap from passing for a hole that the other snapshot has.
-		file.SameContents = !suspect && was.size() == is.size() && was.allocated() == is.allocated() && sameExtents(p, object)
+		file.SameContents = !suspect && sameContents(p, object, &was, &is)
 	case sameFile && is.is(unix.S_IFDIR) && was.size() > bigDirectory:
 		err = t.bigEntries(object, is.size()-was.size())
 	case was.is(unix.S_IFDIR) || is.is(unix.S_IFDIR):
@@ -245,6 +243,12 @@ func (t *task) inode(p pair, object uint64, suspect bool) error {
 		return err
 	}
 	return t.batch.Add(file)
+}
+
+// sameContents also compares the counts of bytes. Deduplication drops an extent before it adds
+// the twin, and that gap mustn't pass for a hole that the other snapshot has.
+func sameContents(p pair, object uint64, was, is *inodeItem) bool {
+	return was.size() == is.size() && was.allocated() == is.allocated() && sameExtents(p, object)
 }
 
 // sameExtents compares a file's extent items, disk addresses and inline data

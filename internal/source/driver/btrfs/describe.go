@@ -46,3 +46,13 @@ func WrittenSince(ctx context.Context, dir *os.File, transaction uint64) (map[ui
 	}
 	return written, cmp.Or(c.err, ctx.Err())
 }
+
+// ShareAll reports whether a file has the very same extents in two snapshots of one subvolume.
+// It reads no data. It needs root, and is false in doubt.
+func ShareAll(a, b *os.File, inode uint64) bool {
+	p := newPair(&snapshot{top: a}, &snapshot{top: b}, endOf(inode))
+	defer p.close()
+	was, errA := inodeAt(p.older, inode)
+	is, errB := inodeAt(p.newer, inode)
+	return errA == nil && errB == nil && was.exists() && is.exists() && sameContents(p, inode, &was, &is) && p.err() == nil
+}

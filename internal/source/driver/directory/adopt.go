@@ -41,6 +41,7 @@ func (d *Driver) TakeAgain(ctx context.Context) (driver.Snapshot, error) { retur
 
 func (d *Driver) take(ctx context.Context, again bool) (driver.Snapshot, error) {
 	d.state.catchUp()
+	d.upgraded.Do(d.noteUnidentified)
 	if err := cmp.Or(d.sweep(ctx, isAbandoned), d.manifests.mend(), d.reholdNewest(ctx)); err != nil {
 		return driver.Snapshot{}, err
 	}
@@ -243,11 +244,8 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	}
 	r.mounts.Store(h.Manifest, sighting{in: s.top.mountID()})
 	err := r.runHold(ctx, h)
-	if errors.Is(err, errMoved) {
-		r.noteNamesake(h)
-	}
 	if h.Inherited { // This record now stands for the earlier tries.
-		tries := slices.DeleteFunc(r.twins(h), func(other checked) bool { return other.Ready })
+		tries := slices.DeleteFunc(r.twins(h), func(other checked) bool { return other.Ready || !other.Identity.is(h.Identity) })
 		r.state.amend(edit(h, func(h *hold) { h.Commanded = err == nil }))
 		for _, try := range tries {
 			r.forget(&try.hold)
@@ -269,19 +267,6 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 		s.LastIno, s.Newest, s.Last = found.lastIno, h.Path, h.Age
 		s.Looked = looked
 	})
-}
-
-// noteNamesake has a sweep release what has taken h's name, which its hold command may have hit.
-func (r *round) noteNamesake(h *hold) {
-	t, err := openTop(string(h.Path))
-	if err != nil {
-		return
-	}
-	defer t.Close()
-	s, other := &subject{match: match{path: string(h.Path)}, top: t, kind: h.kind()}, *h
-	if other.Manifest = uuid.New(); r.describe(s, &other) == nil {
-		r.state.amend(func(s *state) { s.Holds = append(s.Holds, other) })
-	}
 }
 
 // sweepGone releases the holds that are gone. It keeps the manifest of one, with which the next snapshot is compared.

@@ -29,6 +29,8 @@ const (
 	maxCompareDepth = 256
 	// maxCompareZeros bounds the reading of holes where the file system doesn't say where they are.
 	maxCompareZeros = 1 << 30
+	// maxCompareRead bounds the reads of a file, which grow so that a slow disk's delays don't add up.
+	maxCompareRead = 4 << 20
 )
 
 // Scan implements driver.Driver.
@@ -156,6 +158,7 @@ func (d *Driver) compare(ctx context.Context, older, newer side, emit driver.Emi
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	err = d.merge(older, newer, func(was, is held) error {
+		d.steps.Add(1)
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -184,14 +187,18 @@ func untouched(was, is held) bool {
 		was.Ctime.Time().Before(was.hold.NewestCtime.Add(-doubtTime))
 }
 
+// ofOneSubvolume reports whether both are read-only btrfs snapshots of the same tree.
+func ofOneSubvolume(a, b side) bool {
+	return a.hold.Age.FileSystem != "" && a.hold.Age.FileSystem == b.hold.Age.FileSystem
+}
+
 // writtenBetween returns the inodes that btrfs says were written to after the older snapshot. It takes
 // snapshots in the middle of a write, which sets the ctime only at its start, however long it lasts.
 func writtenBetween(ctx context.Context, older, newer side) (map[uint64]bool, error) {
-	a, b := older.hold.Age, newer.hold.Age
-	if a.FileSystem == "" || a.FileSystem != b.FileSystem {
+	if !ofOneSubvolume(older, newer) {
 		return nil, nil
 	}
-	written, err := btrfs.WrittenSince(ctx, newer.top.dir, a.Transaction)
+	written, err := btrfs.WrittenSince(ctx, newer.top.dir, older.hold.Age.Transaction)
 	if errors.Is(err, fs.ErrPermission) { // Without root, doubtTime must do.
 		return nil, nil
 	}
@@ -205,7 +212,7 @@ func (d *Driver) sameSum(a, b held) bool {
 	return isChecksum(x) && bytes.Equal(x, y)
 }
 
-// sameBytes reads two files of one size, but for the holes that they share. Any failure is a difference.
+// sameBytes compares two files of one size. Any failure is a difference.
 func (d *Driver) sameBytes(ctx context.Context, a, b held) bool {
 	var files [2]*os.File
 	var readers [2]*blockReader
@@ -225,16 +232,33 @@ func (d *Driver) sameBytes(ctx context.Context, a, b held) bool {
 		readers[i] = c.blocksOf(reader)
 		defer readers[i].close()
 	}
-	holes := -512 * (a.Blocks + b.Blocks) // a lower bound on the bytes read that weren't stored
-	for at := int64(0); ; {
-		if at = min(c.nextData(files[0], at, a.Size), c.nextData(files[1], at, a.Size)); at == a.Size {
-			return true
-		}
-		n := min(block.Size, a.Size-at)
-		x, errX := readers[0].read(at, n)
-		y, errY := readers[1].read(at, n)
-		if at, holes = at+n, holes+n; errX != nil || errY != nil || ctx.Err() != nil || holes > maxCompareZeros || !bytes.Equal(x, y) {
-			return false
+	if ofOneSubvolume(a.side, b.side) && a.inode == b.inode && !a.hold.Summed && !b.hold.Summed {
+		shared, err := get(c, func() (bool, error) { return btrfs.ShareAll(files[0], files[1], a.inode), nil })
+		if shared || err != nil {
+			return shared && sameRead(readers, 0, 0) // Even an empty read fails if a file has been edited.
 		}
 	}
+	holes := -512 * (a.Blocks + b.Blocks) // a lower bound on the bytes read that weren't stored
+	for at, n := int64(0), int64(0); ; at += n {
+		next := min(c.nextData(files[0], at, a.Size), c.nextData(files[1], at, a.Size))
+		if next == a.Size {
+			return true
+		} else if next > at { // Both have a hole.
+			at, n = next, 0
+		}
+		n = min(max(2*n, block.Size), maxCompareRead, a.Size-at)
+		if holes += n; holes > maxCompareZeros || ctx.Err() != nil || !sameRead(readers, at, n) {
+			return false
+		}
+		d.steps.Add(1)
+	}
 }
+
+func sameRead(readers [2]*blockReader, offset, length int64) bool {
+	x, errX := readers[0].read(offset, length)
+	y, errY := readers[1].read(offset, length)
+	return errX == nil && errY == nil && bytes.Equal(x, y)
+}
+
+// Steps implements driver.Driver.
+func (d *Driver) Steps() int64 { return d.steps.Load() }

@@ -85,6 +85,8 @@ func (ms *manifests) mend() error {
 func (ms *manifests) open() (err error) {
 	ms.db, err = pebbledb.OpenOrRead("the directory driver's database", ms.dir, &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 256 << 20, MemTableSize: 32 << 20,
+		// A walk reads all of the last manifest, one block after another. The later levels inherit the size.
+		Levels: [7]pebble.LevelOptions{{BlockSize: 32 << 10}},
 		// A walk hears of a full disk before Pebble would make it wait.
 		MemTableStopWritesThreshold: 8, L0StopWritesThreshold: 1000,
 	}, nil)

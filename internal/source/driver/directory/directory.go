@@ -33,6 +33,7 @@ type Driver struct {
 	manifests *manifests
 	opened    time.Time
 	probes    probes
+	steps     atomic.Int64
 	mounts    sync.Map          // the sighting of each hold that isDevice, by manifest
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
@@ -47,6 +48,10 @@ type Driver struct {
 
 	releasing sync.Mutex                // so that a hold's release command runs once
 	cutShort  atomic.Pointer[time.Time] // when one last failed, or was found unfinished
+
+	// accounted says that the state has every hold that a job needs, so that any other snapshot may be released.
+	accounted atomic.Bool
+	upgraded  sync.Once // for noteUnidentified
 
 	// This belongs to Take, Rehold and ReleaseStrays, which don't overlap.
 	hangs      map[uint64]givenUp // by their matches' turns

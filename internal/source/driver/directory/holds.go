@@ -149,12 +149,12 @@ func (d *Driver) Held(context.Context) (held []driver.Snapshot, err error) {
 	return held, nil
 }
 
-// sweep ends the holds that it is told to.
+// sweep ends the holds that it is told to. One whose present name can't be learnt in time is left to the next sweep.
 func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
 	for _, h := range d.state.get().Holds {
-		if !ends(h) {
+		if !ends(h) || errors.Is(d.check(&h), errSilent) {
 			continue
 		}
 		if err := d.tryRelease(ctx, &h); err != nil {
@@ -238,10 +238,7 @@ func (d *Driver) runHold(ctx context.Context, h *hold) error {
 	if len(d.config.Hold) == 0 || d.isCommanded(h) {
 		return nil
 	}
-	if err := d.holdCommand(ctx, string(h.Path)); err != nil {
-		return err
-	}
-	return h.checkStill(string(h.Path))
+	return cmp.Or(d.holdCommand(ctx, string(h.Path)), d.checkHit(h, h.Inherited))
 }
 
 // checkStill returns errMoved if h's snapshot has left that path.
@@ -259,6 +256,7 @@ func (d *Driver) holdAgain(ctx context.Context, h *hold) {
 	if err := d.holdCommand(ctx, string(h.Path)); err != nil {
 		slog.Info("could not hold a snapshot that may be held already", "error", err)
 	}
+	_ = d.checkHit(h, !d.accounted.Load()) // It was most likely held already.
 }
 
 // runRelease runs the release command on h's present name, unless that may end the site's hold for another.
@@ -266,20 +264,25 @@ func (d *Driver) runRelease(ctx context.Context, h *hold) error {
 	if h.Released || len(d.config.Release) == 0 {
 		return nil
 	}
+	var err error
 	here := d.check(h) == nil
-	if slices.ContainsFunc(d.neighbours(h), func(other checked) bool { return !here || other.err == nil || other.Identity.is(h.Identity) }) {
-		return nil
+	if !slices.ContainsFunc(d.neighbours(h), func(other checked) bool { return !here || other.err == nil || other.Identity.is(h.Identity) }) {
+		err = d.releaseName(ctx, string(h.Path))
 	}
+	if was := h.Path; ctx.Err() == nil && d.check(h) == nil && !bytes.Equal(h.Path, was) {
+		return d.runRelease(ctx, h)
+	}
+	return err
+}
+
+// releaseName holds again each snapshot that was renamed during the command, which may have hit it.
+func (d *Driver) releaseName(ctx context.Context, path string) error {
 	before := d.state.get().Holds
-	err := d.releaseCommand(ctx, string(h.Path))
-	// The command goes by name, so it may have hit any snapshot that was renamed meanwhile.
+	err := d.releaseCommand(ctx, path)
 	for _, now := range d.holds() {
 		if now.err == nil && slices.ContainsFunc(before, func(was hold) bool { return was.is(now.hold) && !bytes.Equal(was.Path, now.Path) }) {
 			d.holdAgain(context.WithoutCancel(ctx), &now.hold)
 		}
-	}
-	if was := h.Path; ctx.Err() == nil && d.check(h) == nil && !bytes.Equal(h.Path, was) {
-		return d.runRelease(ctx, h)
 	}
 	return err
 }

@@ -154,3 +154,70 @@ func TestACachedNameHidesNoRotation(t *testing.T) {
 	require.NoError(t, h.Driver.Release(t.Context(), a.UUID))
 	require.Equal(t, "hold 1|release older|", commands())
 }
+
+func TestARotationDuringARenewalLeaksNoHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	d := h.Driver.(*Driver)
+	s.shell(nextHourly)
+	requireAdopts(t, h, "f")
+	renewDuringRotation := func() {
+		s.shell("echo '" + rotate + "mkdir snaps/h.0' >before-hold")
+		d.renew(t.Context())
+		requireRefused(t, h, "h.0", errUnsealed)
+	}
+	renewDuringRotation()
+	s.requireMarked("h.0 h.1") // A state that is lost may have held it for a job.
+	require.NoError(t, d.ReleaseStrays(t.Context()))
+	s.requireMarked("h.1")
+	renewDuringRotation()
+	s.requireMarked("h.2")
+}
+
+func TestASweepKeepsAHoldWhoseNameItCannotLearn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	d := h.Driver.(*Driver)
+	s.shell(nextHourly)
+	requireAdopts(t, h, "f")
+	d.state.amend(func(s *state) { s.Holds[0].Ready = false })
+	s.shell(rotate + "mkdir snaps/h.0")
+	d.probes.stuck.Store(d.state.get().Holds[0].Manifest.String(), true)
+	require.NoError(t, d.sweep(t.Context(), isAbandoned))
+	d.probes.stuck.Clear()
+	require.NoError(t, d.sweep(t.Context(), isAbandoned))
+	s.requireMarked("")
+}
+
+func TestAnUnfinishedAdoptionWithOnlyANameLeaksNoHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	for range 2 {
+		s.shell(nextHourly)
+		requireAdopts(t, h, "f")
+	}
+	h.Driver.(*Driver).state.amend(func(s *state) {
+		s.Holds[1] = hold{Manifest: s.Holds[1].Manifest, Taken: s.Holds[1].Taken, Path: s.Holds[1].Path}
+	})
+	h.Restart(func() { s.shell(nextHourly) })
+	requireAdopts(t, h, "f")
+	require.NoError(t, h.Driver.(*Driver).ReleaseStrays(t.Context()))
+	s.requireMarked("h.0 h.2")
+}
+
+func TestARotationDuringTheFirstHoldOfARunLeaksNoHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	s.shell(nextHourly + "; echo '" + rotate + "mkdir snaps/h.0' >before-hold")
+	requireRefused(t, h, "h.0", errMoved)
+	require.NoError(t, h.Driver.(*Driver).ReleaseStrays(t.Context()))
+	s.requireMarked("")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// walkCalls are those that walks and comparisons make. Each reads one block, or a few names.
+// walkCalls are those that walks and comparisons make. Each reads a few blocks or names.
 var walkCalls = stuck.New("it", time.Minute, 1024)
 
 // calls counts those that were made through one top, and have yet to return.
@@ -41,15 +42,20 @@ type blockReader struct {
 	calls  *calls
 	file   driver.Reader
 	buffer *[block.Size]byte // nil once a read that hangs has it
+	long   []byte            // takes its place for reads of several blocks
 }
 
 func (c *calls) blocksOf(file driver.Reader) *blockReader {
-	return &blockReader{c, file, buffers.Get().(*[block.Size]byte)}
+	return &blockReader{calls: c, file: file, buffer: buffers.Get().(*[block.Size]byte)}
 }
 
 // read returns bytes that are good until the next call.
 func (r *blockReader) read(offset, length int64) ([]byte, error) {
-	data := r.buffer[:length]
+	data := r.buffer[:min(length, block.Size)]
+	if length > block.Size {
+		r.long = slices.Grow(r.long[:0], int(length))
+		data = r.long[:length]
+	}
 	_, err := get(r.calls, func() (int, error) { return r.file.ReadAt(data, offset) })
 	if errors.Is(err, stuck.ErrHung) {
 		r.buffer = nil

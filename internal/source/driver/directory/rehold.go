@@ -105,6 +105,7 @@ func (d *Driver) putBack(ctx context.Context, h *hold) error {
 
 // holdRegained runs the hold command for a hold that the state had lost, unless another stands for it.
 func (d *Driver) holdRegained(ctx context.Context, h *hold) {
+	d.accounted.Store(false)
 	if !d.isCommanded(h) {
 		d.holdAgain(ctx, h)
 	}
@@ -222,6 +223,8 @@ func (d *Driver) reholdNewest(ctx context.Context) error {
 // was lost too, it can only name the matches that may be held.
 func (d *Driver) ReleaseStrays(ctx context.Context) error {
 	d.inherited = map[string]bool{}
+	d.accounted.Store(true)
+	d.upgraded.Do(d.noteUnidentified)
 	if err := d.sweep(ctx, func(h hold) bool { return !h.Ready }); err != nil {
 		return err
 	}
