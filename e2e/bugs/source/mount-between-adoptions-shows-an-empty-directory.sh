@@ -1,6 +1,7 @@
 #!/bin/bash
 # A nested mount gives EIO, never an empty directory (LIMIT4, B1). A disk is mounted in the tree after one adoption, the site takes
 # a snapshot, and the disk is away at the next adoption. Jobs see it as empty. In the control it stays mounted.
+#   UNSEEN=1   the source is paused meanwhile
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 btrfs_source 300M
@@ -15,9 +16,12 @@ source=(--source "btrfs:$DATA" --follow "$DATA/.snapshots/*")
 up "${source[@]}" --catalogs 1 --stores 2 --workers 1 --rtt 2ms
 files() { job 0 -- find "$W/at/a" "$W/at/b" -type f 2>"$W/said"; }
 
+[ -z "${UNSEEN:-}" ] || each pause source
 must mount --bind "$W/child" "$DATA/b"
 take 2
+sleep 10
 control || must umount "$DATA/b"
+[ -z "${UNSEEN:-}" ] || each resume source
 snap >/dev/null 2>&1
 control || must mount --bind "$W/child" "$DATA/b"
 must snap >/dev/null

@@ -26,6 +26,12 @@ func (Defaults) Steps() int64 { return 0 }
 // Gaps implements Driver.
 func (Defaults) Gaps(context.Context, uuid.UUID) (Gaps, error) { return Gaps{}, nil }
 
+// MountPoints implements Driver.
+func (Defaults) MountPoints() ([]string, error) { return nil, nil }
+
+// InoAt implements Driver.
+func (Defaults) InoAt(uuid.UUID, string) (tree.Ino, error) { return 0, nil }
+
 // Ways implements Driver.
 func (Defaults) Ways(context.Context, uuid.UUID) (tree.Ways, error) { return nil, nil }
 

@@ -182,6 +182,11 @@ type Driver interface {
 	// Gaps follows a Take, and goes by the mounts as they are then. It makes no call to a mounted
 	// file system, since that may be a user's, and hang.
 	Gaps(ctx context.Context, id uuid.UUID) (Gaps, error)
+	// MountPoints returns the paths at which a snapshot that the site took now would have a mount's gap. It is called
+	// at any time, and may hang. A driver that takes its own snapshots needn't answer.
+	MountPoints() ([]string, error)
+	// InoAt returns the file at such a path in a held snapshot, or zero.
+	InoAt(id uuid.UUID, path string) (tree.Ino, error)
 	// Ways returns those by which users now reach the tree that a held snapshot is of.
 	Ways(ctx context.Context, id uuid.UUID) (tree.Ways, error)
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 
@@ -30,7 +31,7 @@ func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, 
 		}
 		isGap := func(f *driver.File) bool {
 			path, found := gaps.Paths[f.Attr.Ino]
-			if was, ok := missed[f.Attr.Ino]; ok && was.ctime == f.Attr.Ctime {
+			if was, ok := missed[f.Attr.Ino]; ok && (was.ctime == nil || *was.ctime == f.Attr.Ctime) {
 				path, found = was.path, true
 			}
 			if f.Attr.Ino >= tree.FirstMadeUp && gaps.MadeUp != nil {
@@ -46,7 +47,7 @@ func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, 
 			return err
 		}
 		defer base.Close()
-		return markChanges(ctx, base, gaps, isGap, produce, emit)
+		return markChanges(ctx, base, slices.AppendSeq(slices.Collect(maps.Keys(gaps.Paths)), maps.Keys(missed)), isGap, produce, emit)
 	}
 }
 
@@ -67,13 +68,13 @@ func marking(isGap func(*driver.File) bool, emit driver.Emit) driver.Emit {
 }
 
 // markChanges also emits, from the base, the files of which only the mark changes.
-func markChanges(ctx context.Context, base *catalog.Reader, gaps driver.Gaps, isGap func(*driver.File) bool, produce producer, emit driver.Emit) error {
+func markChanges(ctx context.Context, base *catalog.Reader, gaps []tree.Ino, isGap func(*driver.File) bool, produce producer, emit driver.Emit) error {
 	unchanged := map[tree.Ino]bool{} // those that are or were gaps, until produce emits them
 	note := func(ino tree.Ino) bool {
 		unchanged[ino] = true
 		return true
 	}
-	for ino := range gaps.Paths {
+	for _, ino := range gaps {
 		note(ino)
 	}
 	if err := errors.Join(base.Inos(tree.FirstMadeUp, tree.LastIno, note), base.Gaps(func(e tree.Entry) bool { return note(e.Ino) })); err != nil {

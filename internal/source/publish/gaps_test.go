@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +20,12 @@ import (
 type mounter struct {
 	*nested
 	points map[tree.Ino]string
+	live   string
 }
+
+func (m *mounter) MountPoints() ([]string, error) { return driver.MountPointsIn(m.live) }
+
+func (*mounter) InoAt(uuid.UUID, string) (tree.Ino, error) { return 7, nil }
 
 func (m *mounter) Gaps(context.Context, uuid.UUID) (driver.Gaps, error) {
 	return driver.Gaps{Paths: m.points}, nil
@@ -41,16 +47,7 @@ func TestAMountThatIsAwayAtAnAdoptionIsStillAGap(t *testing.T) {
 		if m.points = nil; mounted {
 			m.points = map[tree.Ino]string{7: "b"}
 		}
-		last := p.catalog.Newest()
-		next := Next{Snapshot: tree.Snapshot{Number: last.Number + 1, UUID: uuid.New(), Taken: time.Now()}}
-		next.Held = []driver.Snapshot{{UUID: next.UUID, Age: driver.Age{Live: live, Time: next.Taken}}}
-		if last.Number == 0 {
-			require.NoError(t, p.Scan(t.Context(), next))
-		} else {
-			require.NoError(t, p.Diff(t.Context(), last, next))
-		}
-		require.NoError(t, p.Review())
-		return len(p.Problems()) > 0
+		return nextHasGap(t, p, driver.Age{Live: live, Time: time.Now()})
 	}
 	require.True(t, isGap(true, false))
 	require.True(t, isGap(false, false))
@@ -75,4 +72,41 @@ func TestTheSourceKnowsWhenAGapsMountWent(t *testing.T) {
 		require.True(t, m.mayCover(before, false))
 		require.False(t, m.mayCover(time.Now(), true))
 	}
+}
+
+func nextHasGap(t *testing.T, p *Publisher, age driver.Age) bool {
+	last := p.catalog.Newest()
+	next := Next{Snapshot: tree.Snapshot{Number: last.Number + 1, UUID: uuid.New(), Taken: time.Now()}}
+	next.Held = []driver.Snapshot{{UUID: next.UUID, Age: age}}
+	if last.Number == 0 {
+		require.NoError(t, p.Scan(t.Context(), next))
+	} else {
+		require.NoError(t, p.Diff(t.Context(), last, next))
+	}
+	require.NoError(t, p.Review())
+	return len(p.Problems()) > 0
+}
+
+func TestAMountThatNoAdoptionSawIsAGap(t *testing.T) {
+	testenv.NeedRoot(t)
+	m := &mounter{nested: &nested{dir: t.TempDir()}, live: t.TempDir()}
+	p := New(&config.Source{Dir: t.TempDir()}, m, newCatalogless(t, m).catalog)
+	go p.WatchMounts(t.Context())
+	await := func(mounted bool) {
+		require.Eventually(t, func() bool {
+			point, seen := p.mounts.since(time.Time{})["b"]
+			return seen && point.missed.IsZero() == mounted
+		}, time.Minute, time.Millisecond)
+	}
+	require.False(t, nextHasGap(t, p, driver.Age{Time: time.Now()}))
+	require.NoError(t, unix.Mkdir(m.live+"/b", 0o755))
+	require.NoError(t, unix.Mount("tmpfs", m.live+"/b", "tmpfs", 0, ""))
+	unmount := sync.OnceFunc(func() { require.NoError(t, unix.Unmount(m.live+"/b", unix.MNT_DETACH)) })
+	defer unmount()
+	await(true)
+	made := time.Now()
+	unmount()
+	await(false)
+	require.True(t, nextHasGap(t, p, driver.Age{Time: made}))
+	require.False(t, nextHasGap(t, p, driver.Age{Time: time.Now()}))
 }

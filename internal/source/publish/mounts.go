@@ -13,18 +13,21 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/mounttable"
+	"farsnap/internal/base/stuck"
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
 // A driver sees the mounts as they are when it adopts a snapshot, which the site took earlier. So the
-// source notes when the mount of each gap goes.
+// source notes when each mount in the tree goes.
 
 const (
 	mountLooks = 100 * time.Millisecond
 	// closeWatch is the longest time between two looks that leaves only a race in doubt.
 	closeWatch = 5 * time.Second
+	// maxPoints bounds the paths that are remembered, since users can make mounts.
+	maxPoints = 1 << 14
 )
 
 // gapMount is the mount of one gap.
@@ -44,6 +47,8 @@ func (m *gapMount) mayCover(at time.Time, isBare bool) bool {
 type mountLog struct {
 	mu    sync.Mutex
 	byGap map[tree.Ino]*gapMount
+	// byPath also has those that no adoption has seen. It uses only their times.
+	byPath map[string]*gapMount
 }
 
 // WatchMounts runs until ctx ends. Without it, a mount is missed only at an adoption.
@@ -53,12 +58,53 @@ func (p *Publisher) WatchMounts(ctx context.Context) {
 		return
 	}
 	defer unix.Close(table)
-	for last := time.Now(); monitor.Sleep(ctx, mountLooks); last = time.Now() {
-		changed, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, 0)
+	var points []string
+	looks := stuck.New("the live tree", closeWatch, 1)
+	for last, changed := time.Now(), true; ctx.Err() == nil; {
+		began := time.Now()
+		if changed {
+			if found, err := stuck.Get(ctx, looks, p.driver.MountPoints); err == nil { // Otherwise none is known to have gone.
+				points = found
+			}
+		}
 		p.mounts.mu.Lock()
-		p.mounts.lookLocked(last, changed != 0 || err != nil)
+		p.mounts.lookLocked(last, changed)
+		p.mounts.notePointsLocked(last, points)
 		p.mounts.mu.Unlock()
+		monitor.Sleep(ctx, min(time.Since(began), mountLooks)) // The table may change without end.
+		last = time.Now()
+		events, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, int(mountLooks.Milliseconds()))
+		changed = events != 0 || err != nil
 	}
+}
+
+// notePointsLocked notes that those paths had mounts at that time, and that the others have none now.
+func (l *mountLog) notePointsLocked(at time.Time, points []string) {
+	for _, path := range points {
+		if len(l.byPath) < maxPoints || l.byPath[path] != nil {
+			l.byPath[path] = &gapMount{seen: at}
+		}
+	}
+	for _, m := range l.byPath {
+		if m.seen.Before(at) && m.missed.IsZero() {
+			m.missed = time.Now()
+		}
+	}
+}
+
+// since returns the paths that may have had a mount at that time or later, and forgets the others.
+func (l *mountLog) since(at time.Time) map[string]gapMount {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	points := map[string]gapMount{}
+	for path, m := range l.byPath {
+		if !m.missed.IsZero() && m.missed.Before(at) {
+			delete(l.byPath, path)
+		} else {
+			points[path] = *m
+		}
+	}
+	return points
 }
 
 // lookLocked notes that the mounts which are still there were so at that time.
@@ -89,10 +135,10 @@ func (l *mountLog) lookLocked(at time.Time, changed bool) {
 	}
 }
 
-// missedGap is a gap of the last snapshot that has no mount now.
+// missedGap is a file that had a mount, and has none now.
 type missedGap struct {
 	path  string
-	ctime tree.Time
+	ctime *tree.Time // if it was a gap of the last snapshot
 }
 
 // missedGaps returns those whose mounts may have been there when the site took the next snapshot.
@@ -106,6 +152,20 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		return nil, err
 	}
 	l, byGap, missed := &p.mounts, map[tree.Ino]*gapMount{}, map[tree.Ino]missedGap{}
+	made := cmp.Or(next.Held[i].Earliest, next.Held[i].Age.Time)
+	points := l.since(made)
+	for _, path := range now.Paths {
+		delete(points, path)
+	}
+	for path, m := range points {
+		ino, err := p.driver.InoAt(next.UUID, path)
+		if err != nil {
+			return nil, err
+		} else if ino != 0 && !slices.ContainsFunc(former, func(e tree.Entry) bool { return e.Ino == ino }) {
+			m.point = filepath.Join(now.Top, path)
+			byGap[ino], missed[ino] = &m, missedGap{path: path}
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for ino, path := range now.Paths {
@@ -114,8 +174,8 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 	for _, e := range former {
 		m := cmp.Or(l.byGap[e.Ino], &gapMount{})
 		byGap[e.Ino], m.missed = m, cmp.Or(m.missed, time.Now())
-		if m.mayCover(cmp.Or(next.Held[i].Earliest, next.Held[i].Age.Time), bare[e.Ino]) {
-			missed[e.Ino] = missedGap{cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), e.Ctime}
+		if m.mayCover(made, bare[e.Ino]) {
+			missed[e.Ino] = missedGap{cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), &e.Ctime}
 		}
 	}
 	l.byGap = byGap

@@ -40,7 +40,7 @@ type Publisher struct {
 
 // New returns one that writes to c.
 func New(cfg *config.Source, d driver.Driver, c *catalog.Catalog) *Publisher {
-	p := &Publisher{cfg: cfg, driver: d, catalog: c}
+	p := &Publisher{cfg: cfg, driver: d, catalog: c, mounts: mountLog{byPath: map[string]*gapMount{}}}
 	p.recheck.Store(new(loadRecheck(cfg)))
 	return p
 }

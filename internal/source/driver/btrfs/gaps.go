@@ -48,6 +48,28 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	return gaps, nil
 }
 
+// MountPoints implements driver.Driver.
+func (d *Driver) MountPoints() ([]string, error) {
+	if d.config.Follow == "" {
+		return nil, nil
+	}
+	return driver.MountPointsIn(d.config.Subvolume)
+}
+
+// InoAt implements driver.Driver.
+func (d *Driver) InoAt(id uuid.UUID, path string) (tree.Ino, error) {
+	s, err := d.find(id)
+	if err != nil {
+		return 0, err
+	}
+	defer s.top.Close()
+	object, err := lookUp(s.top, path)
+	if object == 0 {
+		return 0, err
+	}
+	return inoOf(object), err
+}
+
 // LiveGaps returns the paths at which a snapshot would have gaps. It changes nothing.
 func LiveGaps(cfg config.Btrfs) ([]string, error) {
 	live, err := openSubvolume(cfg.Subvolume)

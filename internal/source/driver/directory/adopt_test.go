@@ -146,6 +146,11 @@ func TestMountPointsAreGaps(t *testing.T) {
 	gaps, err := h.Driver.Gaps(t.Context(), taken.UUID)
 	require.NoError(t, err)
 	require.Contains(t, fmt.Sprint(gaps.Paths), ":scratch]")
+	for path, want := range map[string]string{"scratch": "scratch", "scratch/f": ""} {
+		ino, err := h.Driver.InoAt(taken.UUID, path)
+		require.NoError(t, err)
+		require.Equal(t, want, gaps.Paths[ino])
+	}
 }
 
 func TestALinksSizeIsThatOfItsTarget(t *testing.T) {

@@ -68,6 +68,37 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	return driver.Gaps{Top: TopOfGaps(string(h.Path)), Paths: paths}, m.fail(it.Error())
 }
 
+// MountPoints implements driver.Driver.
+func (d *Driver) MountPoints() ([]string, error) {
+	live, known := driver.LiveTree(cmp.Or(string(d.state.get().Newest), d.config.Follow))
+	if !known {
+		return nil, nil
+	}
+	return driver.MountPointsIn(cmp.Or(live, "/"))
+}
+
+// InoAt implements driver.Driver.
+func (d *Driver) InoAt(id uuid.UUID, path string) (tree.Ino, error) {
+	h, err := d.find(id)
+	if err != nil {
+		return 0, err
+	}
+	done, err := d.manifests.use(h)
+	if err != nil {
+		return 0, err
+	}
+	defer done()
+	ino := tree.Root
+	for name := range strings.SplitSeq(path, "/") {
+		r, err := d.manifests.of(h).lookup(byName, uint64(ino), name)
+		if r == nil {
+			return 0, err
+		}
+		ino = r.Ino
+	}
+	return ino, nil
+}
+
 // findGapsAgain notes, for a hold that repeats an altered snapshot, which of its recorded names are gaps now.
 // Release c593eaaa noted none.
 func (d *Driver) findGapsAgain(ctx context.Context, last, next *hold) error {

@@ -13,16 +13,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/mounttable"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
 
 // foreignMount is a mount on one of the tree's datasets that the tree lacks, and that nobody has excluded.
 type foreignMount struct {
-	host   string // the dataset that has its point
-	path   string // in the tree
-	within string // from the host's top
-	mount  *mountinfo.Info
+	host   string          // the dataset that has its point
+	path   string          // in the tree
+	within string          // from the host's top
+	mount  *mountinfo.Info // nil if it has gone
 }
 
 // findForeignMounts comes once the datasets are placed. Users may reach the tree through any mount
@@ -44,12 +45,17 @@ func (a *arranger) findForeignMounts(inSight []*mountinfo.Info) {
 	}
 }
 
-// unstacked gives a mount that is on top of others the parent of the lowest, which has its point.
-func unstacked(inSight, table []*mountinfo.Info) (mounts []*mountinfo.Info) {
+func indexMounts(table []*mountinfo.Info) map[int]*mountinfo.Info {
 	byID := map[int]*mountinfo.Info{}
 	for _, m := range table {
 		byID[m.ID] = m
 	}
+	return byID
+}
+
+// unstacked gives a mount that is on top of others the parent of the lowest, which has its point.
+func unstacked(inSight, table []*mountinfo.Info) (mounts []*mountinfo.Info) {
+	byID := indexMounts(table)
 	for _, m := range inSight {
 		upper := *m
 		for depth := 0; depth < len(table) && byID[upper.Parent] != nil && byID[upper.Parent].Mountpoint == m.Mountpoint; depth++ {
@@ -102,20 +108,69 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 		if i < 0 {
 			continue
 		}
-		mounted, err := d.mounts.get(h.members[i].snapshot)
-		if err != nil {
+		if ino, err := d.pointIn(h.members[i], f); err != nil {
 			return gaps, err
-		}
-		ino, err := volume{h.members[i], mounted}.pointOf(f)
-		d.mounts.put(mounted)
-		// The snapshot may be older than the directory. One that is damaged gives errors by itself.
-		if err != nil && !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR) && !isDamage(err) {
-			return gaps, fmt.Errorf("find the mount point %.300q: %w", f.path, err)
 		} else if ino != 0 {
 			gaps.Paths[ino] = f.path
 		}
 	}
 	return gaps, nil
+}
+
+// MountPoints implements driver.Driver. It leaves out the mounts of the tree's own datasets, and what is on their snapshots.
+func (d *Driver) MountPoints() (points []string, err error) {
+	d.mu.Lock()
+	base := d.base
+	d.mu.Unlock()
+	if d.config.Follow == "" {
+		return nil, nil
+	}
+	table, err := mounttable.Read(nil)
+	byID := indexMounts(table)
+	for _, m := range table {
+		if host := byID[m.Parent]; host != nil && driver.IsBoundOntoItself(m, host) {
+			continue
+		}
+		at, ok := inside(m.Mountpoint, base)
+		if _, own := inside(datasetIn(m), d.config.Dataset); ok && at != "" && !own && !strings.Contains("/"+at, "/.zfs/") {
+			points = append(points, at)
+		}
+	}
+	return points, err
+}
+
+// InoAt implements driver.Driver.
+func (d *Driver) InoAt(id uuid.UUID, at string) (tree.Ino, error) {
+	h, err := d.resolve(id)
+	if err != nil {
+		return 0, err
+	}
+	var host *member
+	point := foreignMount{path: at}
+	for _, m := range h.members {
+		if within, ok := inside("/"+at, "/"+m.path); ok && (host == nil || len(m.path) > len(host.path)) {
+			host, point.within = m, within
+		}
+	}
+	if host == nil || host.role != readable || point.within == "" {
+		return 0, nil
+	}
+	return d.pointIn(host, point)
+}
+
+// pointIn returns the file that a mount covers, or zero.
+func (d *Driver) pointIn(host *member, f foreignMount) (tree.Ino, error) {
+	mounted, err := d.mounts.get(host.snapshot)
+	if err != nil {
+		return 0, err
+	}
+	defer d.mounts.put(mounted)
+	ino, err := volume{host, mounted}.pointOf(f)
+	// The snapshot may be older than the directory. One that is damaged gives errors by itself.
+	if err != nil && !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR) && !isDamage(err) {
+		return 0, fmt.Errorf("find the mount point %.300q: %w", f.path, err)
+	}
+	return ino, nil
 }
 
 // pointOf returns the file that a mount covers, even if one above it has been renamed since the snapshot.

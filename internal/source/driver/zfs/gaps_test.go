@@ -38,6 +38,16 @@ func TestGapsAreTheFilesThatMountsCover(t *testing.T) {
 		want[files[path].Ino] = path
 	}
 	require.Equal(t, want, gaps.Paths)
+	want[0] = "child"
+	for ino, path := range want {
+		found, err := s.driver.InoAt(held.UUID, path)
+		require.NoError(t, err)
+		require.Equal(t, ino, found, path)
+	}
+	s.driver.config.Follow = "*"
+	points, err := s.driver.MountPoints()
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"near", "file"}, points)
 }
 
 func TestAMountIsForeignWhateverIsUnderIt(t *testing.T) {

@@ -66,6 +66,9 @@ func (d *Driver) identifyPoints(points []point) error {
 
 // directoryOf returns the live directory that has a mount's point, or zero if its path leads elsewhere.
 func directoryOf(m *mountinfo.Info) handle {
+	if m == nil {
+		return handle{}
+	}
 	root, err := openAt(unix.AT_FDCWD, "/", unix.O_PATH)
 	if err != nil {
 		return handle{}
