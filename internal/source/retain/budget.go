@@ -118,10 +118,8 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 	if !over && len(s.Meter.Last.Quotas) == 0 && s.keptFor() == 0 {
 		return nil, 0
 	}
-	staying := map[uuid.UUID]bool{}
-	for i, h := range s.Holds() {
-		staying[s.Held[i].UUID] = !Unwanted(h)
-	}
+	// A hold that only awaits the catalog's copy has been evacuated already.
+	staying := s.allBut(func(h *pb.Hold) bool { return Unwanted(h) || slices.Equal(h.Reasons, []string{ReasonBackup}) })
 	space := s.Meter.Last.Only(staying)
 	excess := space.Held - budget
 	for _, need := range d.GetNeeds() {
@@ -138,8 +136,17 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 		}
 		excess -= space.Snapshots[snapshot.UUID].Last
 	}
-	if count = max(count, s.dueForQuotas(holds), s.dueByAge(holds)); !over && count == 0 {
+	if count = max(count, s.dueForQuotas(holds, space), s.dueByAge(holds)); !over && count == 0 {
 		return nil, 0
 	}
 	return holds, count
+}
+
+// allBut returns the holds that aren't leaving.
+func (s State) allBut(leaving func(*pb.Hold) bool) map[uuid.UUID]bool {
+	staying := map[uuid.UUID]bool{}
+	for i, h := range s.Holds() {
+		staying[s.Held[i].UUID] = !leaving(h)
+	}
+	return staying
 }

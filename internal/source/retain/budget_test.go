@@ -199,3 +199,18 @@ func TestAFixedBudgetGoesByFreeSpaceWithoutFigures(t *testing.T) {
 	assert.Zero(t, due(395*gb))
 	assert.NotZero(t, due(380*gb))
 }
+
+func TestNoPinIsEvacuatedForAHoldThatAwaitsTheCatalogsCopy(t *testing.T) {
+	s, d := pinnedSource()
+	d.Needs[0].Hold = 4
+	d.Needs, s.AwaitsBackup = append(d.Needs[1:], d.Needs[0]), true
+	require.Equal(t, []string{ReasonBackup}, s.Holds()[0].Reasons)
+	s.measureAs(500*gb, 100*gb)
+	due := func(budget config.Size) uint32 {
+		s.Config.HoldBudget = budget
+		_, count := s.ToEvacuate(d)
+		return count
+	}
+	assert.Zero(t, due(250*gb))
+	assert.EqualValues(t, 1, due(150*gb))
+}

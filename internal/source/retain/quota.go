@@ -14,23 +14,17 @@ import (
 
 // crowdedQuotas returns the quotas under which the holds that stay take over half of the room that
 // the live files leave, which is the default budget of the whole file system too.
-func (s Budget) crowdedQuotas() []driver.Quota {
-	staying := map[uuid.UUID]bool{}
-	if len(s.Meter.Last.Quotas) > 0 {
-		for i, h := range s.Holds() {
-			staying[s.Held[i].UUID] = !Unwanted(h)
-		}
-	}
-	return slices.DeleteFunc(s.Meter.Last.Only(staying).Quotas, func(q driver.Quota) bool { return q.Held <= q.Free })
+func crowdedQuotas(staying driver.Space) []driver.Quota {
+	return slices.DeleteFunc(slices.Clone(staying.Quotas), func(q driver.Quota) bool { return q.Held <= q.Free })
 }
 
 // dueForQuotas says how many of some pinned snapshots, oldest first, must be evacuated for
 // the quotas' sake. It stops at the last that would free anything there.
-func (s Budget) dueForQuotas(holds []uint64) (count uint32) {
+func (s Budget) dueForQuotas(holds []uint64, staying driver.Space) (count uint32) {
 	if s.Config.HoldBudget > 0 {
 		return 0
 	}
-	for _, q := range s.crowdedQuotas() {
+	for _, q := range crowdedQuotas(staying) {
 		excess := (q.Held - q.Free) / 2
 		for i := 0; i < len(holds) && excess > 0; i++ {
 			snapshot, _ := s.History.Numbered(holds[i])
@@ -44,7 +38,10 @@ func (s Budget) dueForQuotas(holds []uint64) (count uint32) {
 
 // quotaProblems leaves out a quota that only the newest snapshots fill, since nothing can be done about those.
 func (s Budget) quotaProblems() []*pb.Problem {
-	crowded := s.crowdedQuotas()
+	if len(s.Meter.Last.Quotas) == 0 {
+		return nil
+	}
+	crowded := crowdedQuotas(s.Meter.Last.Only(s.allBut(Unwanted)))
 	if len(crowded) == 0 {
 		return nil
 	}

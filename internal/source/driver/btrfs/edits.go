@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"time"
 
@@ -26,16 +27,27 @@ import (
 
 // check returns ErrGone unless the snapshot is read-only and was never edited.
 func (s *snapshot) check() error {
-	intact, err := unedited(s.top, s.transid, s.copied)
+	intact, err := unedited(s.top, s.transid, s.copied, math.MaxInt)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !intact {
 		return fmt.Errorf("%w: snapshot %s was made writable or changed", driver.ErrGone, s.name)
 	}
 	return err
 }
 
+// maxGlance bounds the inodes that are read of each hold whenever the holds are listed. Deduplication may have rewritten all.
+const maxGlance = 4096
+
+var errTooMany = errors.New("too many inodes were rewritten")
+
+// looksEdited is a quick check, which is false in doubt.
+func (s *snapshot) looksEdited() bool {
+	intact, err := unedited(s.top, s.transid, s.copied, maxGlance)
+	return err == nil && !intact
+}
+
 // unedited judges a snapshot whose tree was copied in that transaction, at that time.
-func unedited(top *os.File, transid uint64, copied time.Time) (bool, error) {
-	err := eachRewritten(top, transid, func(_ uint64, item *inodeItem) error {
+func unedited(top *os.File, transid uint64, copied time.Time, limit int) (bool, error) {
+	err := eachRewritten(top, transid, limit, func(_ uint64, item *inodeItem) error {
 		if item.ctime().Time().After(copied) {
 			return errEdited
 		}
@@ -51,7 +63,7 @@ var errEdited = fmt.Errorf("%w: it was made writable or changed", driver.ErrGone
 
 // eachRewritten visits the regular files that were rewritten after that transaction, if any were.
 // It answers errEdited if the snapshot is writable, or another kind of inode was.
-func eachRewritten(top *os.File, transid uint64, visit func(object uint64, item *inodeItem) error) error {
+func eachRewritten(top *os.File, transid uint64, limit int, visit func(object uint64, item *inodeItem) error) error {
 	var flags uint64
 	if err := ioctl(top, iocSubvolGetFlags, &flags); err != nil {
 		return err
@@ -63,19 +75,23 @@ func eachRewritten(top *os.File, transid uint64, visit func(object uint64, item 
 		return err
 	}
 	return eachInode(top, transid+1, func(object uint64, item *inodeItem) error {
-		if !item.is(unix.S_IFREG) {
+		if limit--; limit < 0 {
+			return errTooMany
+		} else if item.transid() <= transid {
+			return nil
+		} else if !item.is(unix.S_IFREG) {
 			return errEdited
 		}
 		return visit(object, item)
 	})
 }
 
-// eachInode visits the inodes that were written in or after that transaction.
+// eachInode visits the inodes whose leaves were written in or after that transaction.
 func eachInode(top *os.File, since uint64, visit func(object uint64, item *inodeItem) error) error {
 	c := newCursor(top, 0, endOf(lastInode), since)
 	defer c.close()
 	for next := uint64(topInode); c.seek(key{next, kindInode, 0}); next = c.key.object + 1 {
-		if c.key.kind != kindInode || len(c.data) != inodeBytes || (*inodeItem)(c.data).transid() < since {
+		if c.key.kind != kindInode || len(c.data) != inodeBytes {
 			continue
 		}
 		if err := visit(c.key.object, (*inodeItem)(c.data)); err != nil {
@@ -90,7 +106,7 @@ func eachInode(top *os.File, since uint64, visit func(object uint64, item *inode
 func suspects(older, newer *snapshot) (objects []uint64, _ error) {
 	c := newCursor(newer.top, 0, endOf(lastInode), 0)
 	defer c.close()
-	err := eachRewritten(older.top, older.transid, func(object uint64, was *inodeItem) error {
+	err := eachRewritten(older.top, older.transid, math.MaxInt, func(object uint64, was *inodeItem) error {
 		if was.ctime().Time().After(older.copied) && was.ctime() != was.mtime() {
 			return errEdited
 		}

@@ -42,6 +42,9 @@ func TestDeduplicationAndBalanceAreNoEdits(t *testing.T) {
 				h.ReadAll(newer)
 				require.Equal(t, older.Files, h.Scan(older))
 				h.Changes(older, newer)
+				held, err := h.Driver.Held(t.Context())
+				require.NoError(t, err)
+				require.False(t, held[0].Partial || held[1].Partial)
 			}
 			require.NotContains(t, h.Changes(newer, h.Take()), newer.Inos["c"], "the live file is as it was")
 		})
@@ -74,6 +77,10 @@ func TestEditsRuleOutDiffs(t *testing.T) {
 		fs.Deduplicate(fs.Subvolume+"/c", path+"/a")
 		require.ErrorIs(t, h.Driver.Changes(t.Context(), older.UUID, h.Take().UUID, nil), driver.ErrGone, edit)
 		require.NoError(t, h.Read(older, "a"))
+		held, err := h.Driver.Held(t.Context())
+		require.NoError(t, err)
+		require.True(t, held[len(held)-2].Partial, "no pin may move there after: %s", edit)
+		require.False(t, held[len(held)-1].Partial)
 	}
 }
 

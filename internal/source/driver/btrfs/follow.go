@@ -3,6 +3,7 @@ package btrfs
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -124,7 +125,7 @@ func (c candidate) open() *os.File {
 	}
 	if info, err := infoOf(top); err == nil && info.uuid == c.info.uuid {
 		// The site's tool may have edited it within the tick of the clock in which it was taken.
-		if intact, _ := unedited(top, info.created, info.createdAt().Add(-time.Nanosecond)); intact {
+		if intact, _ := unedited(top, info.created, info.createdAt().Add(-time.Nanosecond), math.MaxInt); intact {
 			return top
 		}
 	}

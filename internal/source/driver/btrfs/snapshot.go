@@ -158,6 +158,7 @@ func (d *Driver) lookAt(dir *os.File, name string) (hold, error) {
 	}
 	s, err := d.openName(dir, name)
 	if err == nil {
+		s.Partial = s.looksEdited()
 		s.top.Close()
 		return s.hold, nil
 	}
@@ -254,7 +255,7 @@ func (d *Driver) create(name string, of *os.File) (driver.Snapshot, error) {
 }
 
 // Held implements driver.Driver. It includes snapshots that were edited, so
-// that they get released.
+// that they get released. They are Partial, so that no pin moves to one.
 func (d *Driver) Held(context.Context) ([]driver.Snapshot, error) {
 	holds, err := d.holds()
 	slices.SortStableFunc(holds, byMaking)

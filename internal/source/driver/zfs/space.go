@@ -71,7 +71,7 @@ func Size(ctx context.Context, cfg config.ZFS) (int64, error) {
 
 // room returns the space that snapshots may yet take, and what the tree has used.
 func (d *Driver) room(ctx context.Context) (free, used int64, err error) {
-	const properties = "name,used,available,referenced,quota,refquota"
+	const properties = "name,used,available,referenced,quota,refquota,usedbyrefreservation"
 	rows, err := list(ctx, properties, d.config.Dataset)
 	if err == nil && rows[0].atRefquota() {
 		rows, err = list(ctx, properties, append([]string{"-t", "filesystem", "-d", "1"}, slices.Collect(above(d.config.Dataset+"/"))...)...)
@@ -94,7 +94,8 @@ func roomOf(top string, rows []row) (free, used int64, err error) {
 	}
 	limit := int64(math.MaxInt64)
 	for _, r := range rows {
-		free = max(free, int64(r.number("available")))
+		// What a refreservation keeps is available only to live files.
+		free = max(free, int64(r.number("available"))-int64(r.number("usedbyrefreservation")))
 		if quota := int64(r.number("quota")); quota > 0 && atOrBelow(top, r["name"]) {
 			limit = min(limit, max(quota-int64(r.number("used")), 0))
 		}

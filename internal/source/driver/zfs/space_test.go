@@ -28,3 +28,13 @@ func TestARefquotaIsNoShortageOfRoom(t *testing.T) {
 	top["quota"] = "400"
 	require.EqualValues(t, 100, free(top, pool))
 }
+
+func TestARefreservationHidesNoShortage(t *testing.T) {
+	s := newSite(t, newPool(t), "-o refreservation=64M")
+	s.harness()
+	space, err := s.driver.Space(t.Context())
+	require.NoError(t, err)
+	pool, err := list(t.Context(), "name,available", s.pool)
+	require.NoError(t, err)
+	require.InDelta(t, pool[0].number("available"), space.Free, 8<<20)
+}
