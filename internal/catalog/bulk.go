@@ -23,6 +23,9 @@ import (
 // denseMoves is how many moves within the same tables make them worth opening.
 const denseMoves = 8
 
+// readAhead is how many bytes of a table are read at once.
+const readAhead = 64 << 10
+
 // tableSet is the tables of one view of the database, kept from deletion.
 type tableSet struct {
 	mu   sync.Mutex // for cloning view
@@ -175,7 +178,7 @@ func (b *bulkReader) openNear() error {
 		if err != nil {
 			return err
 		}
-		b.files, layers = append(b.files, file), append(layers, []sstable.ReadableFile{lentFile{file}})
+		b.files, layers = append(b.files, file), append(layers, []sstable.ReadableFile{&lentFile{File: file, size: int64(table.Size)}})
 	}
 	layers = append(layers, []sstable.ReadableFile{vfs.NewMemFile(emptyTable())})
 	it, err := pebble.NewExternalIter(b.set.db.options, &pebble.IterOptions{UpperBound: b.near.Hi}, layers)
@@ -194,9 +197,29 @@ var emptyTable = sync.OnceValue(func() []byte {
 })
 
 // lentFile stays ours to close, since Pebble closes only some after an error.
-type lentFile struct{ vfs.File }
+type lentFile struct {
+	vfs.File
+	size, start int64
+	buffer      []byte // the bytes from start on
+}
 
-func (lentFile) Close() error { return nil }
+func (*lentFile) Close() error { return nil }
+
+// ReadAt reads ahead. Without its cache, Pebble reads each small block by itself, and some again at every seek.
+func (f *lentFile) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < f.start || offset+int64(len(p)) > f.start+int64(len(f.buffer)) {
+		length := int(min(readAhead, f.size-offset))
+		if len(p) > length {
+			return f.File.ReadAt(p, offset)
+		}
+		f.start, f.buffer = offset, slices.Grow(f.buffer[:0], length)
+		if _, err := f.File.ReadAt(f.buffer[:length], offset); err != nil {
+			return 0, err
+		}
+		f.buffer = f.buffer[:length]
+	}
+	return copy(p, f.buffer[offset-f.start:]), nil
+}
 
 func (b *bulkReader) closeWindow() {
 	if b.direct != nil {

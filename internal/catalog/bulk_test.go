@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
@@ -98,4 +100,28 @@ func TestTableSetOutlastsCompaction(t *testing.T) {
 		require.NotNil(t, cur.bulk.direct, "the scan should have left the cache")
 		return err
 	}))
+}
+
+func TestABulkCursorReadsManyBlocksAtOnce(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	c, err := Open("catalog", Options{CacheSize: 1 << 20, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads.Add(1)
+		}
+		return nil
+	}))})
+	require.NoError(t, err)
+	defer c.Close()
+	const blocks = 500
+	for i := range blocks {
+		require.NoError(t, c.db.Set(fmt.Appendf(nil, "k%03d", i), make([]byte, 16<<10), pebble.NoSync))
+	}
+	require.NoError(t, c.db.Flush())
+	found := 0
+	require.NoError(t, c.readBulk(func(cur *cursor) error {
+		return cur.each([]byte("k"), []byte("l"), func(_, _ []byte) bool { found++; return true })
+	}))
+	require.Equal(t, blocks, found)
+	require.Less(t, reads.Load(), int64(blocks/5))
 }
