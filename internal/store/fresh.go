@@ -30,9 +30,9 @@ type freshBlock struct {
 }
 
 // queueCopy calls answer once the block has been offered to its other holders. It can be fetched
-// again, so its readers go on after timing.copyLate, and at once while another copy is that late,
+// again, so its readers go on after that much patience, and at once while another copy is late,
 // or a holder's last was. The store then reports a repair.
-func (s *Store) queueCopy(id block.ID, answer func()) {
+func (s *Store) queueCopy(id block.ID, patience time.Duration, answer func()) {
 	r := s.roster.Load()
 	holders := r.holders(id, s.timing.copiesLost)
 	if r.site.GetCopies() <= 1 && len(holders) == 0 {
@@ -54,7 +54,7 @@ func (s *Store) queueCopy(id block.ID, answer func()) {
 			p.slow.Store(slow)
 		}
 	}
-	late := time.AfterFunc(s.timing.copyLate, func() {
+	late := time.AfterFunc(patience, func() {
 		s.late.Add(1)
 		markSlow(true)
 		s.spawn(func() { release(1) })

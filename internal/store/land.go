@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
@@ -40,6 +42,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		}
 	}
 	backlog(len(frame))
+	queued := time.Now()
 	written := func(err error) {
 		defer settled()
 		backlog(-len(frame))
@@ -50,7 +53,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		s.suspects.note(f.id)
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
 		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
-			s.queueCopy(f.id, answer)
+			s.queueCopy(f.id, s.patienceFor(f, time.Since(queued)), answer)
 		} else {
 			answer()
 		}
@@ -62,4 +65,15 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		s.end(f, frame, false, nil)
 		settled()
 	}
+}
+
+// patienceFor returns how long a flight waits for its second copy. Unless a reader is blocked on it, a second store
+// isn't slow while it keeps up with this one. Or fetches that saturate all disks would outrun their copies for good.
+func (s *Store) patienceFor(f *flight, ownWrite time.Duration) time.Duration {
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	if f.class == pb.Class_CLASS_WAITED {
+		return s.timing.copyLate
+	}
+	return s.timing.copyLate + ownWrite
 }

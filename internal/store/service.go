@@ -149,6 +149,8 @@ func (v service) Put(stream pb.Store_PutServer) error {
 	priority := disk.Spare
 	if request.Retiring { // It sends few puts at a time, and each would otherwise wait behind all queued fetches.
 		priority = disk.Waited
+	} else if request.Fresh {
+		priority = disk.Second
 	}
 	err := v.put(request, priority)
 	for request.Thin && status.Code(err) == codes.ResourceExhausted {

@@ -39,7 +39,7 @@ func (l *lane) push(w write, p Priority) bool {
 
 // dueLocked reports whether an idle writer should take a batch.
 func (l *lane) dueLocked() bool {
-	waited, others := len(l.queues[Urgent])+len(l.queues[Waited]), len(l.queues[Bulk])+len(l.queues[Spare])
+	waited, others := len(l.queues[Urgent])+len(l.queues[Waited])+len(l.queues[Second]), len(l.queues[Bulk])+len(l.queues[Spare])
 	full := l.bytes >= l.limit || others >= maxBatchRows
 	return waited > 0 || others > 0 && l.writing == 0 || full && l.writing < int(l.depth.writers)
 }
@@ -74,10 +74,14 @@ func (l *lane) take() (batch []write) {
 		}
 		l.queues[p] = q
 	}
-	// A tiny store's batch holds one whole block, and the floor would leave none for readers.
-	if bulk, waited := l.queues[Bulk], l.queues[Waited]; len(bulk) > 0 && len(waited) > 0 &&
-		limit/bulkFloor+2*saltSize+len(bulk[0].frame)+len(waited[0].frame) <= limit {
-		move(Bulk, limit-limit/bulkFloor)
+	if top := slices.IndexFunc(l.queues[:], func(q []write) bool { return len(q) > 0 }); top >= 0 {
+		for p := Priority(top + 1); p < Spare; p++ {
+			// A tiny store's batch holds one whole block, and the floor would leave none for readers.
+			floor := l.limit / bulkFloor
+			if q := l.queues[p]; len(q) > 0 && floor+2*saltSize+len(q[0].frame)+len(l.queues[top][0].frame) <= limit {
+				move(p, limit-floor)
+			}
+		}
 	}
 	for p := range Spare + 1 {
 		move(p, 0)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -59,4 +60,17 @@ func TestASecondWriterStartsOnlyForAFullBatchOrAWaitedBlock(t *testing.T) {
 			assert.Equal(t, want, taken(), "the last writer to finish takes what is left")
 		}
 	})
+}
+
+func TestNeitherSecondCopiesNorFetchesStarve(t *testing.T) {
+	for _, queued := range [][]Priority{{Waited, Second}, {Second, Bulk}, {Waited, Second, Bulk}} {
+		l := newLane(maxBatchBytes)
+		for _, p := range slices.Repeat(queued, 100) {
+			l.push(write{frame: make([]byte, block.MaxFrameSize)}, p)
+		}
+		l.take()
+		for _, p := range queued[1:] {
+			assert.Len(t, l.queues[p], 99, queued)
+		}
+	}
 }

@@ -20,6 +20,7 @@ type Priority int
 const (
 	Urgent Priority = iota // small and waited for; has writers and segments of its own
 	Waited                 // shares the bulk writers, and goes first
+	Second                 // a copy of a block that has just crossed the link. Behind fetches, it would never catch up
 	Bulk
 	Spare // written when no bulk is queued, or in its spareTurn
 )
@@ -40,7 +41,7 @@ const (
 	// urgent writes in the device's queue.
 	maxBatchBytes = hugePage
 	maxBatchRows  = 1024
-	// Bulk writes get one part in bulkFloor of each batch, however many waited ones there are.
+	// Second copies and bulk writes each get one part in bulkFloor of a batch, however many others come first.
 	bulkFloor = 8
 	// A spare write joins the bulk ones after that many batches, since a busy disk may never be idle.
 	spareTurn = 8
@@ -61,7 +62,7 @@ type write struct {
 // on a writer's goroutine, so it must be brief. The frame isn't touched after that.
 func (d *Disk) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
 	// Of the frames without a job, only second copies may pass. The others must last until they are labelled.
-	passing := (job != 0 || p == Spare) && d.space.loops.note(job, frame.ID(), len(frame)) && !d.space.roomy()
+	passing := (job != 0 || p == Second || p == Spare) && d.space.loops.note(job, frame.ID(), len(frame)) && !d.space.roomy()
 	if job == markedJob {
 		d.noteMark(len(frame))
 	}
