@@ -94,8 +94,7 @@ func (s *Store) copyFrom(ctx context.Context, holder string, ids []block.ID, sen
 	return receive(stream, func(reply *pb.BlockReply) error {
 		silence.Stop()
 		defer silence.Reset(peerTimeout)
-		// Repair takes one claim at a time, and each would otherwise wait behind all queued fetches.
-		return cmp.Or(service{s: s}.put(&pb.StoreFrames{Frames: reply.Frames, Unchecked: reply.Unchecked}, disk.Waited), send(&pb.Reply{}))
+		return cmp.Or(service{s: s}.put(&pb.StoreFrames{Frames: reply.Frames, Unchecked: reply.Unchecked}, disk.Bulk), send(&pb.Reply{}))
 	})
 }
 

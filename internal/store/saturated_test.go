@@ -48,7 +48,7 @@ func TestCopiesDoNotWaitBehindABusyDisksFetches(t *testing.T) {
 			fetched := files(1, block.Size)[0]
 			frame := block.Seal(nil, fetched, contents(fetched), block.Plain)
 			for range queue {
-				second.disk.Put(frame, 0, disk.Bulk, func(error) { written.Add(1) })
+				second.disk.Put(frame, 12345, disk.Bulk, func(error) { written.Add(1) })
 			}
 			copyTo(owner, second, r.ordered(files(50, block.Size), owner)[:1])
 			assert.Positive(t, second.Report().PeerBytes)

@@ -8,7 +8,8 @@ that had been answered without their copy. CI's own disk wasn't measured.
 **Cause.** A second copy was written only when no fetch waited, or one frame in eight batches. Once one was 0.5 s late, no fetch waited for its copy any more. So look-ahead took the whole disk,
 and the copies fell behind for as long as it lasted. The repair of evacuated data also queued behind those fetches, for seconds, once for each of 45 claims.
 
-**Fix.** Fresh copies and that repair are written ahead of fetches that nobody is blocked on. Such a fetch also waits for its copy as long as its own write took, beside the 0.5 s.
+**Fix.** Fresh copies are written ahead of fetches that nobody is blocked on. Such a fetch also waits for its copy as long as its own write took, beside the 0.5 s.
+Those fetches take turns by job. Without that, the whole check at 120 MB/s failed `kept-stays`: a rule's few new files always waited behind look-ahead until the next snapshot had come.
 
 | Tried, once each beside other load | Sound samples of about 850, at 100 MB/s | At 4,000 writes a second |
 |---|---|---|
@@ -16,8 +17,8 @@ and the copies fell behind for as long as it lasted. The repair of evacuated dat
 | That, and no prefetch while a copy is late. One slow store would slow all others | 215 | 36 |
 | That order, and the longer wait. Chosen | 284 | 142 |
 
-These were before the change to the repair. A first try throttled the check's cgroup and showed nothing: its nodes write through loop devices, whose threads are outside it.
+These were without the turns. A first try throttled the check's cgroup and showed nothing: its nodes write through loop devices, whose threads are outside it.
 
-**Tests.** `TestCopiesDoNotWaitBehindABusyDisksFetches`, `TestPrefetchWaitsForACopyAsLongAsItsOwnDiskTook`, `TestNeitherSecondCopiesNorFetchesStarve`. The check is unchanged.
+**Tests.** `TestCopiesDoNotWaitBehindABusyDisksFetches`, `TestPrefetchWaitsForACopyAsLongAsItsOwnDiskTook`, `TestNeitherSecondCopiesNorFetchesStarve`, `TestJobsTakeTurnsAtBulkWrites`. The check is unchanged.
 
 **Cost.** Where disks are the limit, a cold stream or `warm` with two copies gets half of their rate. It used to get nearly all, with one copy. A stream can wait over 0.5 s for a slow second store, if its owner's disk is slow too.

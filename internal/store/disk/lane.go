@@ -2,6 +2,7 @@ package disk
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -14,15 +15,16 @@ type lane struct {
 	mu      sync.Mutex
 	filled  sync.Cond
 	queues  [Spare + 1][]write
-	passed  int // batches that found a spare write waiting, since one last had its turn
-	bytes   int // of the queued records
-	writing int // batches that have been taken and not finished
+	ends    map[uint32]int64 // by job, where its last queued bulk write ends
+	passed  int              // batches that found a spare write waiting, since one last had its turn
+	bytes   int              // of the queued records
+	writing int              // batches that have been taken and not finished
 	depth   depth
 	closed  bool
 }
 
 func newLane(limit int) *lane {
-	l := &lane{limit: limit, depth: depth{writers: bulkWriters}}
+	l := &lane{limit: limit, ends: map[uint32]int64{}, depth: depth{writers: bulkWriters}}
 	l.filled.L = &l.mu
 	return l
 }
@@ -31,10 +33,25 @@ func (l *lane) push(w write, p Priority) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closed {
-		l.queues[p], l.bytes = append(l.queues[p], w), l.bytes+saltSize+len(w.frame)
+		l.addLocked(w, p)
+		l.bytes += saltSize + len(w.frame)
 		l.wakeLocked()
 	}
 	return !l.closed
+}
+
+// addLocked has the jobs' bulk writes take turns by their bytes, since a slow disk's queue can be seconds long.
+func (l *lane) addLocked(w write, p Priority) {
+	q := l.queues[p]
+	at := len(q)
+	if p == Bulk {
+		if w.start = l.ends[w.use.Job]; len(q) > 0 {
+			w.start = max(w.start, q[0].start+int64(len(w.frame)))
+		}
+		l.ends[w.use.Job] = w.start + int64(len(w.frame))
+		at = sort.Search(len(q), func(i int) bool { return q[i].start > w.start })
+	}
+	l.queues[p] = slices.Insert(q, at, w)
 }
 
 // dueLocked reports whether an idle writer should take a batch.
@@ -60,7 +77,7 @@ func (l *lane) take() (batch []write) {
 	}
 	if spare := l.queues[Spare]; len(spare) > 0 {
 		if l.passed = (l.passed + 1) % spareTurn; l.passed == 0 {
-			l.queues[Bulk] = append(l.queues[Bulk], spare[0])
+			l.addLocked(spare[0], Bulk)
 			spare[0], l.queues[Spare] = write{}, spare[1:]
 		}
 	}
@@ -70,6 +87,9 @@ func (l *lane) take() (batch []write) {
 		for len(q) > 0 && len(batch) < maxBatchRows && limit > until && saltSize+len(q[0].frame) <= limit {
 			limit -= saltSize + len(q[0].frame)
 			batch = append(batch, q[0])
+			if p == Bulk && l.ends[q[0].use.Job] == q[0].start+int64(len(q[0].frame)) {
+				delete(l.ends, q[0].use.Job)
+			}
 			q[0], q = write{}, q[1:]
 		}
 		l.queues[p] = q
@@ -114,5 +134,6 @@ func (l *lane) drain() []write {
 	defer l.mu.Unlock()
 	defer clear(l.queues[:])
 	l.bytes = 0
+	clear(l.ends)
 	return slices.Concat(l.queues[:]...)
 }

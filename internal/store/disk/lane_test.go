@@ -74,3 +74,19 @@ func TestNeitherSecondCopiesNorFetchesStarve(t *testing.T) {
 		}
 	}
 }
+
+func TestJobsTakeTurnsAtBulkWrites(t *testing.T) {
+	l := newLane(maxBatchBytes)
+	for _, job := range append(slices.Repeat([]uint32{7}, 100), 8, 8) {
+		l.push(write{frame: make([]byte, block.MaxFrameSize), use: Use{Job: job}}, Bulk)
+	}
+	var jobs []uint32
+	for _, w := range l.take() {
+		jobs = append(jobs, w.use.Job)
+	}
+	assert.Equal(t, []uint32{7, 7, 8, 7, 8, 7, 7}, jobs)
+	for l.close(); len(l.queues[Bulk]) > 0; {
+		l.take()
+	}
+	assert.Empty(t, l.ends)
+}

@@ -54,7 +54,8 @@ type write struct {
 	frame block.Frame
 	use   Use
 	done  func(error)
-	fits  bool // its room is reserved already
+	fits  bool  // its room is reserved already
+	start int64 // its place among the bulk writes
 }
 
 // Put stores a frame, and calls done once it is synced and can be found, or has
