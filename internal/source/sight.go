@@ -71,7 +71,7 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 			strangers = append(strangers, h)
 		}
 	}
-	var lost []uuid.UUID
+	var lost, broken []uuid.UUID
 	s.mu.Update(func() {
 		if !discover && began.Before(s.sight.at) {
 			return
@@ -83,11 +83,13 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 			case slices.ContainsFunc(held, driver.Is(h.UUID)):
 			case !before[h.UUID] || forgotten(h):
 				held = withHold(held, h)
-			default:
+			case s.budgetLocked().MayBePruned(h): // Its pins get a rescue.
 				lost = append(lost, h.UUID)
+			default:
+				lost, broken = append(lost, h.UUID), append(broken, h.UUID)
 			}
 		}
-		s.noteBrokenLocked(lost)
+		s.noteBrokenLocked(broken)
 		s.held, s.sight.at = held, began
 		s.doubtLocked(strangers)
 		s.refreshLocked()

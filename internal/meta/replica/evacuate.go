@@ -123,7 +123,7 @@ func (v *evacuation) followHeadLocked() {
 
 // onExpiringHeadLocked returns the pins that need a whole move.
 func (v *evacuation) onExpiringHeadLocked() (pins []*pb.Pin) {
-	if !v.canEvacuateLocked() || !slices.Contains(v.lastSync.reply.Expiring, v.head) || v.lastSync.reply.Offer != nil {
+	if !v.canEvacuateLocked() || !slices.Contains(v.lastSync.reply.Expiring, v.head) {
 		return nil
 	}
 	maps.DeleteFunc(v.whole, func(id string, _ rest) bool { return v.state.Pins.Get(id) == nil })

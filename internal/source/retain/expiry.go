@@ -14,6 +14,9 @@ import (
 // time, so the other half allows for a slow link or an outage. One still needed after three quarters is a problem.
 const evacuateAfter, warnAfter = 0.5, 0.75
 
+// Pins on the head wait for an offer to be applied until this part is spent, since only changed files must then cross.
+const awaitOfferUntil = 0.6
+
 // keptFor is zero if held snapshots stay.
 func (s Budget) keptFor() time.Duration {
 	if s.Config.Directory == nil {
@@ -27,17 +30,24 @@ func (s Budget) hasSpent(h driver.Snapshot, part float64) bool {
 	return s.keptFor() > 0 && !h.Made.IsZero() && s.Now.Sub(h.Made).Seconds() > part*s.keptFor().Seconds()
 }
 
-// expires reports whether a hold must be evacuated now, before the site deletes it.
-func (s Budget) expires(hold uint64) bool {
+// MayBePruned reports whether a snapshot's deletion would be the site's routine, and no word to give up its pins.
+func (s Budget) MayBePruned(h driver.Snapshot) bool { return s.hasSpent(h, evacuateAfter) }
+
+// expires is hasSpent for the hold of that number.
+func (s Budget) expires(hold uint64, part float64) bool {
 	snapshot, _ := s.History.Numbered(hold)
 	i := slices.IndexFunc(s.Held, driver.Is(snapshot.UUID))
-	return i >= 0 && s.hasSpent(s.Held[i], evacuateAfter)
+	return i >= 0 && s.hasSpent(s.Held[i], part)
 }
 
 // Expiring returns the holds of a destination that expire.
 func (s Budget) Expiring(d *pb.DestinationLedger) (holds []uint64) {
 	for _, need := range d.GetNeeds() {
-		if s.expires(need.Hold) {
+		part := evacuateAfter
+		if d.Offer != nil && need.Hold == d.Acknowledged.GetNumber() {
+			part = awaitOfferUntil
+		}
+		if s.expires(need.Hold, part) {
 			holds = append(holds, need.Hold)
 		}
 	}
@@ -47,7 +57,7 @@ func (s Budget) Expiring(d *pb.DestinationLedger) (holds []uint64) {
 // dueByAge returns how many of those holds, from the oldest on, must be evacuated before the site deletes them.
 func (s Budget) dueByAge(holds []uint64) (count uint32) {
 	for i, hold := range holds {
-		if s.expires(hold) {
+		if s.expires(hold, evacuateAfter) {
 			count = uint32(i + 1)
 		}
 	}

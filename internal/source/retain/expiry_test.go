@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
 )
 
 func TestPinsLeaveASnapshotWellBeforeTheSiteDeletesIt(t *testing.T) {
@@ -30,4 +31,10 @@ func TestPinsLeaveASnapshotWellBeforeTheSiteDeletesIt(t *testing.T) {
 	assert.EqualValues(t, 2, due(9))
 	assert.Contains(t, fmt.Sprint(s.ExpiryProblems()), "job-1")
 	assert.EqualValues(t, 3, due(1), "the head has nowhere to go")
+
+	d.Needs, d.Offer = []*pb.Need{{Hold: 4}}, &pb.Snapshot{Number: 5}
+	s.Held[3].Made = s.Now.Add(-31 * time.Minute)
+	assert.Empty(t, s.Expiring(d), "the offer may soon be the head")
+	s.Held[3].Made = s.Now.Add(-40 * time.Minute)
+	assert.Equal(t, []uint64{4}, s.Expiring(d))
 }
