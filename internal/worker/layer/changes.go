@@ -200,6 +200,7 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 	}
 	was, known := s.before[string(e.Path)]
 	written := time.Unix(e.Stat.Mtim.Unix())
+	isPostdated := written.After(time.Unix(e.Stat.Ctim.Unix()))
 	switch now.Due = changed; {
 	case s.loading:
 		now.Digest, err = e.digest(s.buffer)
@@ -208,6 +209,8 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 			now.Digest, now.Wrote, now.Due = digest, was.Wrote, was.Due
 			now.keepStyle(was, was.style)
 		}
+	case known && was.look == look{} && was.Ino == now.Ino && (written.UnixNano() <= was.Ctime || isPostdated): // Format 1 can't tell a chmod.
+		now.Due = doubted
 	case known && !was.Mirror && was.Due != doubted, isMissing(viewErr):
 	default:
 		if viewErr == nil {
@@ -219,7 +222,7 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 		} else if now.Mirror {
 			now.Due = notDue
 			now.keepStyle(was, lookOf(under).style)
-		} else if viewErr != nil && (written.Before(s.since) || written.After(time.Unix(e.Stat.Ctim.Unix()))) {
+		} else if viewErr != nil && (written.Before(s.since) || isPostdated) {
 			now.Due = doubted
 		}
 	}

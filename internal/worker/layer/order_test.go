@@ -17,7 +17,7 @@ import (
 )
 
 // Each event is a node and what it does. A node starts at its first event, and a1 and a2 are those of one job.
-// "step" runs a script and copies, "run" only runs one, "stop" is the job's end, and "end" is that and its last copy.
+// "step" runs a script and copies, "run" only runs one, "stop" is the job's end, "miss" one that nobody saw, and "end" one with its last copy.
 func TestOverlappingChanges(t *testing.T) {
 	for name, c := range map[string]struct{ events, check, want string }{
 		"a chmod of a step's file is no write": {
@@ -36,6 +36,8 @@ func TestOverlappingChanges(t *testing.T) {
 			"b stop | a stop | a run echo 1 >g; sleep 0.05 | b end echo 2 >g | a end", "cat g", "2"},
 		"the later node wins over another job too": {
 			"a2 run | b run | a1 step echo 1 >g | a2 step echo 2 >g | b end echo other >g | a1 end | a2 end", "cat g", "2"},
+		"a link that is there already is no newer result": {
+			"a run ln -s f g | a stop | a run sleep 0.05; ln -s f $KEEP/g | a miss | a end", "readlink g", "f"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
 		"a directory's chmod takes no file": {
@@ -118,6 +120,30 @@ func TestRandomStepsEndInTheOrderOfTheirJobs(t *testing.T) {
 	}
 }
 
+func TestAChmodInAnEarlierReleasesLayerTakesNoResult(t *testing.T) {
+	s, keep, join := plainSet(t)
+	start := func(script string) (top string, end func() string) {
+		id, top, err := join(Spec{JobFile: t.TempDir()})
+		require.NoError(t, err)
+		shell(t, top, script)
+		return top, func() string { return s.End(0, &pb.LayerRequest{Id: id}).Failure }
+	}
+	_, end := start("echo old >result")
+	require.Empty(t, end())
+	top, endOlder := start("chmod 600 result")
+	t.Chdir(top + "/..")
+	b, err := loadBaseline()
+	require.NoError(t, err)
+	for name, now := range b.stamps {
+		b.stamps[name] = stamp{Ino: now.Ino, Ctime: now.Ctime, IsDir: now.IsDir}
+	}
+	require.NoError(t, b.write())
+	_, end = start("echo new >result")
+	require.Empty(t, end())
+	assert.Contains(t, endOlder(), "has changed since")
+	assert.Equal(t, "new", shell(t, keep, "cat result"))
+}
+
 func play(t *testing.T, events []string) (keep string) {
 	s, keep, join := plainSet(t)
 	view, tops, requests := t.TempDir(), map[string]string{}, map[string]*pb.LayerRequest{}
@@ -142,6 +168,8 @@ func play(t *testing.T, events []string) (keep string) {
 			require.Empty(t, s.Save(0, requests[node]).Failure)
 		case "stop":
 			requests[node].EndedUnixNanos = time.Now().UnixNano()
+		case "miss":
+			s.markEnded(s.find(0, requests[node]), time.Time{})
 		case "end":
 			require.Empty(t, s.End(0, requests[node]).Failure)
 		}

@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -167,6 +168,9 @@ func (a *applier) hasNewer(p packet) bool {
 func (a *applier) hasOther(p packet) bool {
 	there, err := a.w.read(keptPath(string(p.Path)))
 	isOurs := there.Stat.Mtim.Sec == p.Stat.Mtim.Sec && there.Stat.Mtim.Nsec <= p.Stat.Mtim.Nsec && there.Stat.Size == p.Stat.Size
+	if p.Target != nil { // Its copy may not have its time.
+		isOurs = bytes.Equal(there.Target, p.Target)
+	}
 	return err == nil && !there.Mode.IsDir() && !isOurs
 }
 
