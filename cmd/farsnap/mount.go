@@ -66,20 +66,27 @@ func maxAgeFlag(cmd *cobra.Command) *config.Duration {
 }
 
 // sayIfWaiting gives each cause of a long silence, and again whenever that has grown four times as long, until done is called.
-func sayIfWaiting(cmd *cobra.Command) (done func()) {
+func sayIfWaiting(cmd *cobra.Command) (done func()) { return sayIfJobWaits(cmd, nil) }
+
+// sayIfJobWaits also knows the directory that keeps a job's writes, if it has one.
+func sayIfJobWaits(cmd *cobra.Command, keep []byte) (done func()) {
 	ctx, done := context.WithCancel(cmd.Context())
 	go func() {
 		for began, said := time.Now(), map[string]time.Duration{}; monitor.Sleep(ctx, 5*time.Second); {
-			why := "`farsnap status` may say why"
+			whom, why := "the destination", "`farsnap status` may say why"
 			if cfg, err := loadConfig(); err == nil && cfg.Agent != nil {
 				if agent.Restarting(cfg) { // The command soon goes on, or fails and says so.
 					continue
 				}
-				why = agent.WhyWaiting(ctx, cfg)
+				if len(keep) > 0 && agent.IsCopyingIn(ctx, cfg, keep) {
+					whom, why = fmt.Sprintf("the copy of %q", keep), "it is large or slow, or another job's copy has locked it"
+				} else {
+					why = agent.WhyWaiting(ctx, cfg)
+				}
 			}
 			if waited := time.Since(began).Round(5 * time.Second); ctx.Err() == nil && waited >= 4*said[why] {
 				said[why] = waited
-				cmd.PrintErrf("farsnap: still waiting for the destination: %s (%v so far)\n", why, waited)
+				cmd.PrintErrf("farsnap: still waiting for %s: %s (%v so far)\n", whom, why, waited)
 			}
 		}
 	}()

@@ -52,7 +52,7 @@ func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
 				return nil, err
 			}
 		}
-		defer sayIfWaiting(cmd)()
+		defer sayIfJobWaits(cmd, request.Writable.GetKeep())()
 		j, err := job.Prepare(cmd.Context(), cfg, request)
 		if err == nil {
 			j.Record = record

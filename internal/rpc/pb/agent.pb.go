@@ -270,10 +270,11 @@ type ViewGrant struct {
 	IdleLimitMillis int64                  `protobuf:"varint,3,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
 	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
-	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`       // the id of the writable layer, if one was asked for
-	Outcome       string   `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`   // for Pin: "made", "joined" or "afresh"
-	Records       bool     `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`  // as was asked
-	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // for the user
+	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`                              // the id of the writable layer, if one was asked for
+	LayerNanos    int64    `protobuf:"varint,30,opt,name=layer_nanos,json=layerNanos,proto3" json:"layer_nanos,omitempty"` // how long that took to make
+	Outcome       string   `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // for Pin: "made", "joined" or "afresh"
+	Records       bool     `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`                         // as was asked
+	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                        // for the user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +342,13 @@ func (x *ViewGrant) GetLayer() string {
 		return x.Layer
 	}
 	return ""
+}
+
+func (x *ViewGrant) GetLayerNanos() int64 {
+	if x != nil {
+		return x.LayerNanos
+	}
+	return 0
 }
 
 func (x *ViewGrant) GetOutcome() string {
@@ -948,13 +956,15 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
-	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xf6\x01\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\x97\x02\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v3.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x14\n" +
-	"\x05layer\x18\x0f \x01(\tR\x05layer\x12\x18\n" +
+	"\x05layer\x18\x0f \x01(\tR\x05layer\x12\x1f\n" +
+	"\vlayer_nanos\x18\x1e \x01(\x03R\n" +
+	"layerNanos\x12\x18\n" +
 	"\aoutcome\x18\x11 \x01(\tR\aoutcome\x12\x18\n" +
 	"\arecords\x18\x10 \x01(\bR\arecords\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +

@@ -197,6 +197,7 @@ type Layer struct {
 	Ended         bool                   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`           // its job is over
 	Failure       string                 `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`        // why it has stayed, or why this call's copy failed
 	Unreadable    int64                  `protobuf:"varint,9,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // from Save and End: files that weren't copied, as the user may not read them
+	Starting      bool                   `protobuf:"varint,10,opt,name=starting,proto3" json:"starting,omitempty"`    // its job waits for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +295,13 @@ func (x *Layer) GetUnreadable() int64 {
 	return 0
 }
 
+func (x *Layer) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
 type LayerList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layers        []*Layer               `protobuf:"bytes,1,rep,name=layers,proto3" json:"layers,omitempty"`
@@ -356,7 +364,7 @@ const file_farsnap_v3_layers_proto_rawDesc = "" +
 	"\bjob_file\x18\x02 \x01(\tR\ajobFile\x12\x12\n" +
 	"\x04keep\x18\x03 \x01(\fR\x04keep\x12(\n" +
 	"\x10ended_unix_nanos\x18\x04 \x01(\x03R\x0eendedUnixNanos\x12%\n" +
-	"\x0epatience_nanos\x18\x05 \x01(\x03R\rpatienceNanos\"\xd4\x01\n" +
+	"\x0epatience_nanos\x18\x05 \x01(\x03R\rpatienceNanos\"\xf0\x01\n" +
 	"\x05Layer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
@@ -369,7 +377,9 @@ const file_farsnap_v3_layers_proto_rawDesc = "" +
 	"\afailure\x18\b \x01(\tR\afailure\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\t \x01(\x03R\n" +
-	"unreadable\"6\n" +
+	"unreadable\x12\x1a\n" +
+	"\bstarting\x18\n" +
+	" \x01(\bR\bstarting\"6\n" +
 	"\tLayerList\x12)\n" +
 	"\x06layers\x18\x01 \x03(\v2\x11.farsnap.v3.LayerR\x06layers2\x92\x02\n" +
 	"\x06Layers\x120\n" +

@@ -35,8 +35,8 @@ var noAgent = &pb.Problem{
 
 // Watcher advises one job. It isn't safe for concurrent use.
 type Watcher struct {
-	// ForView is how long the job waited for its view, before it started.
-	ForView time.Duration
+	// ForView and ForLayer are how long the job waited for those, before it started.
+	ForView, ForLayer time.Duration
 
 	out     io.Writer
 	flag    string // that turns look-ahead on

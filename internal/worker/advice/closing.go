@@ -66,9 +66,10 @@ func (w *Watcher) closing(elapsed time.Duration) string {
 		{waited.Site, "for the site's stores", "`farsnap status` shows whether they are busy; more readers at once help, as does agent.disk.dirs for files that are read again"},
 		{waited.Listings, "for listings", "`farsnap status` shows whether the catalog nodes are busy; it helps to walk fewer directories"},
 		{w.ForView, "for its view to start", "`farsnap status` shows whether the destination is in trouble, or only busy"},
+		{w.ForLayer, "for its writable layer", "each job first copies all of the directory that keeps its writes, so move out what it doesn't need"},
 	}
-	elapsed += w.ForView
-	total := min(waited.Total()+w.ForView, elapsed)
+	elapsed += w.ForView + w.ForLayer
+	total := min(waited.Total()+w.ForView+w.ForLayer, elapsed)
 	if total < notableWait || total.Seconds() < notableWaitShare*elapsed.Seconds() {
 		return ""
 	}

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,6 +48,7 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 		request.Hold = func(id string) error { return a.holdFor(id, m, u) }
 	}
 	u.layer, top, err = a.layers.Join(ctx, request)
+	u.layerTook = time.Since(request.Since)
 	return top, err
 }
 
@@ -122,6 +125,14 @@ func (c *Client) GiveKept(path []byte) error {
 		c.socket.Give(dir)
 	}
 	return err
+}
+
+// IsCopyingIn reports whether the agent is making a layer from a kept directory.
+func IsCopyingIn(ctx context.Context, cfg *config.Config, keep []byte) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	list, _ := CallLayers(ctx, cfg, pb.LayersClient.List, &pb.Empty{}) // WhyWaiting tells of a silent agent.
+	return slices.ContainsFunc(list.GetLayers(), func(l *pb.Layer) bool { return l.Starting && bytes.Equal(l.Keep, keep) })
 }
 
 // CallLayers calls a method of pb.LayersClient, past a restart of the agent.

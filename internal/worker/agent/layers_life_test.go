@@ -1,9 +1,11 @@
 package agent_test
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +60,24 @@ func contentsOf(t *testing.T, dir string, names ...string) string {
 
 func TestTheLifeOfALayer(t *testing.T) {
 	r := newWritableRig(t)
+	t.Run("a slow copy in isn't blamed on the destination", func(t *testing.T) {
+		keep := emptyDir(t, alice)
+		ok(t, r.job("true", "--writable="+keep))
+		lock := lockKept(t, keep)
+		defer time.AfterFunc(3*soon, func() { lock.Close() }).Stop()
+		job := r.job("true", "--writable="+keep)
+		stderr, err := job.StderrPipe()
+		require.NoError(t, err)
+		require.NoError(t, job.Start())
+		told := false
+		for lines := bufio.NewScanner(stderr); lines.Scan(); {
+			if told = told || strings.Contains(lines.Text(), "still waiting for the copy of"); told {
+				lock.Close()
+			}
+		}
+		require.NoError(t, job.Wait())
+		assert.True(t, told)
+	})
 	t.Run("a late copy replaces no newer result", func(t *testing.T) {
 		keep, other := smallDir(t, "1m"), emptyDir(t, alice)
 		_, finish := r.gated(t, "echo newer >alice/z; GATE", "--writable="+keep)

@@ -57,12 +57,13 @@ type use struct {
 
 	hadLoop atomic.Bool // see suspects
 
-	behind  string   // as Lease.Behind
-	records bool     // it asks for a recorder
-	layer   string   // the id of its writable layer, for the grant
-	lacking []string // the scratch directories that the snapshot has no place for
-	guarded bool     // a directory above the view's top keeps some users out
-	hearing hearing
+	behind    string // as Lease.Behind
+	records   bool   // it asks for a recorder
+	layer     string // the id of its writable layer, for the grant
+	layerTook time.Duration
+	lacking   []string // the scratch directories that the snapshot has no place for
+	guarded   bool     // a directory above the view's top keeps some users out
+	hearing   hearing
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
 }
@@ -110,7 +111,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	}
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
-	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, Records: u.records}
+	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, LayerNanos: int64(u.layerTook), Records: u.records}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
 	}

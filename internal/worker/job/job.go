@@ -125,7 +125,8 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
-	watcher.ForView = time.Since(j.asked)
+	watcher.ForLayer = time.Duration(j.grant.LayerNanos)
+	watcher.ForView = time.Since(j.asked) - watcher.ForLayer
 	running, stop := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	var failure error

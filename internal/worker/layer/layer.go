@@ -292,6 +292,6 @@ func (s *Set) report(l *layer) *pb.Layer {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	report.Ended, report.Failure = l.Stage != running, l.Failure
+	report.Starting, report.Ended, report.Failure = l.Stage == running && !l.whole, l.Stage != running, l.Failure
 	return report
 }
