@@ -25,6 +25,11 @@ A digest tells which has changed. Each is won by the later job, or within a job 
 
 `TestRandomStepsEndInTheOrderOfTheirJobs` plays random steps of three jobs against that rule. Its first run found that an earlier job's repeated `chmod` beat a later job's step.
 
+## Power cuts
+
+On real processes, the ext4 of `agent.dir`, of `DIR`, or of both was shut down without a flush and mounted again from a copy: after a running job's `sync`, around its copy, and just after its success.
+In all 12 runs the next job found all 600 files right, after `layers save` where the layer had stayed. That doesn't lose a device's own cache, and Slurm wasn't tried.
+
 ## Still open
 
 - A mapping of a descriptor that was opened before the copy-up [keeps the snapshot's bytes](bugs/later-mapping-misses-the-jobs-own-write.md).

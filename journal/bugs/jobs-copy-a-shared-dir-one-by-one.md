@@ -6,3 +6,5 @@
 - **Fix.** It takes a shared one, unless it has to write the manifest.
 - **Test.** Only `e2e/bugs/layers/jobs-copy-a-shared-dir-one-by-one.sh`.
 - **Cost.** None.
+
+`TestJobsCopyADirectoryInTogether` shows it without a clock.

@@ -341,3 +341,20 @@ func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
 		assert.Equal(t, job(script), job("true"), script)
 	}
 }
+
+func TestJobsCopyADirectoryInTogether(t *testing.T) {
+	s, keep, join := plainSet(t)
+	job := func() {
+		id, _, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
+		require.NoError(t, err)
+		t.Cleanup(func() { assert.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure) })
+	}
+	job()
+	another, err := os.Open(filepath.Join(keep, lockFile))
+	require.NoError(t, err)
+	defer another.Close()
+	require.NoError(t, unix.Flock(int(another.Fd()), unix.LOCK_SH))
+	givesUp := time.AfterFunc(6*soon, func() { another.Close() })
+	job()
+	assert.True(t, givesUp.Stop(), "it waited for another job's copy in")
+}
