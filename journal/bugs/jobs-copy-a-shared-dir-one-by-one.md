@@ -4,7 +4,5 @@
 - **How it showed.** Nine of 12 jobs that started together missed their `--start-timeout`.
 - **Cause.** Each copy in began with an exclusive lock.
 - **Fix.** It takes a shared one, unless it has to write the manifest.
-- **Test.** Only `e2e/bugs/layers/jobs-copy-a-shared-dir-one-by-one.sh`.
+- **Test.** `TestJobsCopyADirectoryInTogether` and `e2e/bugs/layers/jobs-copy-a-shared-dir-one-by-one.sh`.
 - **Cost.** None.
-
-`TestJobsCopyADirectoryInTogether` shows it without a clock.
