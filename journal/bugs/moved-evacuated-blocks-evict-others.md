@@ -13,3 +13,4 @@ The move had a fault too. It kept the old copies until all stores were done, and
 `full-stores-regroup.sh` allowed 60 MiB, and now allows only what its cold reads evict.
 
 **Cost.** If a store dies during that upgrade, its evacuated data is replaced after five minutes, not 10 s. One that is upgraded later than that still costs evictions.
+Stores also wait that long while they can't enrol, and `status` then calls their evacuated data unchecked.

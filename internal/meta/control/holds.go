@@ -68,6 +68,9 @@ func setRoute(pin *pb.Pin, next uint64, now int64) {
 // hold as their hold, and otherwise they give it up.
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		if arrived {
+			pin.KeptWhole = pin.NextHold == 0
+		}
 		if arrived && pin.NextHold != 0 {
 			if pin.WholeMove != 0 {
 				pin.WholeMove, pin.Abandoned = 0, &pb.Moves{After: pin.Moved, Last: pin.Move - 1}
@@ -83,7 +86,7 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 // whole. The stores may then free all that any try has kept for them since they got those holds.
 func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		pin.Move, pin.Abandoned = 0, &pb.Moves{After: pin.Moved, Last: revision(tx)}
+		pin.Move, pin.KeptWhole, pin.Abandoned = 0, false, &pb.Moves{After: pin.Moved, Last: revision(tx)}
 	})
 }
 

@@ -114,6 +114,11 @@ func (s *slice) pinIDs() (ids []string) {
 	return ids
 }
 
+// isRepeated reports whether the stores have once had all of this move's files. If it now lacks room, that is only for further copies.
+func (s *slice) isRepeated() bool {
+	return s.to == 0 && slices.ContainsFunc(s.pins, (*pb.Pin).GetKeptWhole)
+}
+
 func (s *slice) explain(err error) error {
 	if err == nil {
 		return nil
@@ -169,7 +174,7 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		p.leave()
 	}
 	// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
-	if store.LacksRoom(err) && e.stillHeld(ctx, s.from) {
+	if store.LacksRoom(err) && !s.isRepeated() && e.stillHeld(ctx, s.from) {
 		defer e.Stores.Release(parent)
 		return cmp.Or(e.Control.AbandonMove(parent, s.pins), err)
 	}

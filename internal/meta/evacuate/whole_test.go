@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
@@ -54,4 +55,19 @@ func TestAFileWithManyNamesTakesRoomOnce(t *testing.T) {
 	pin := &pb.Pin{Id: "job", Snapshot: pb.FromSnapshot(head), Hold: 1}
 	e.MoveWhole(t.Context(), []*pb.Pin{pin})
 	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
+}
+
+func TestARepeatThatLacksRoomGivesUpNoLabel(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		e, w := newEvacuator(t)
+		pin, _ := onePin(t, e)
+		pin.NextHold, pin.KeptWhole = 0, repeated
+		w.word = inTurn(&pb.SyncReply{Intact: []uint64{from}})
+		w.answer = func(context.Context, uint32, []block.ID) (store.Shortfall, error) {
+			return store.Shortfall{}, store.ErrNoRoom
+		}
+		e.MoveWhole(t.Context(), []*pb.Pin{pin})
+		require.ErrorIs(t, w.outcome(pin).err, store.ErrNoRoom)
+		require.Equal(t, repeated, len(w.abandoned) == 0)
+	}
 }

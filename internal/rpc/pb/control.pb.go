@@ -94,6 +94,7 @@ type Pin struct {
 	Move      int64  `protobuf:"varint,31,opt,name=move,proto3" json:"move,omitempty"`                            // of the move that has begun, through all its tries; otherwise 0
 	Moved     int64  `protobuf:"varint,32,opt,name=moved,proto3" json:"moved,omitempty"`                          // when its hold last changed
 	WholeMove int64  `protobuf:"varint,60,opt,name=whole_move,json=wholeMove,proto3" json:"whole_move,omitempty"` // of the move that keeps all of its files, since its hold may be deleted; otherwise 0
+	KeptWhole bool   `protobuf:"varint,61,opt,name=kept_whole,json=keptWhole,proto3" json:"kept_whole,omitempty"` // that move has once succeeded
 	Abandoned *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                   // it will never rely on these
 	Resumed   int64  `protobuf:"varint,34,opt,name=resumed,proto3" json:"resumed,omitempty"`                      // the revision of its last renewal after a pause
 	LostFiles bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // an evacuation has found that neither the source nor a store has some of its blocks
@@ -243,6 +244,13 @@ func (x *Pin) GetWholeMove() int64 {
 		return x.WholeMove
 	}
 	return 0
+}
+
+func (x *Pin) GetKeptWhole() bool {
+	if x != nil {
+		return x.KeptWhole
+	}
+	return false
 }
 
 func (x *Pin) GetAbandoned() *Moves {
@@ -2759,7 +2767,7 @@ var File_farsnap_v3_control_proto protoreflect.FileDescriptor
 const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/control.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xd2\a\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xf1\a\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2775,7 +2783,9 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x04move\x18\x1f \x01(\x03R\x04move\x12\x14\n" +
 	"\x05moved\x18  \x01(\x03R\x05moved\x12\x1d\n" +
 	"\n" +
-	"whole_move\x18< \x01(\x03R\twholeMove\x12/\n" +
+	"whole_move\x18< \x01(\x03R\twholeMove\x12\x1d\n" +
+	"\n" +
+	"kept_whole\x18= \x01(\bR\tkeptWhole\x12/\n" +
 	"\tabandoned\x18! \x01(\v2\x11.farsnap.v3.MovesR\tabandoned\x12\x18\n" +
 	"\aresumed\x18\" \x01(\x03R\aresumed\x12\x1d\n" +
 	"\n" +
