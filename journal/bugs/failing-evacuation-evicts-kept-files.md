@@ -9,3 +9,5 @@
 **Tests.** `TestARuleKeepsWhatItHadWhileTheStoresSlackHoldsThat`, and the script.
 
 **Cost.** A field of `MarkState`. Meanwhile only an eighth of the margin for uneven stores is left. Beyond that limit evacuated data still comes first.
+
+The fix caused [two](unfit-rule-stops-an-older-one.md) [bugs](unfit-rule-evicts-one-that-fits.md).

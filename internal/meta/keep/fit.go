@@ -34,27 +34,31 @@ func (t *term) fitLocked(ctx context.Context) {
 	unpromised, owed := t.stores.room, map[uint32]int64{} // to each user's rules that have yet to be dealt with
 	measured := t.stores.room > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.stores.byName)), func(s *standing) bool { return s.MarkState == nil })
 	for _, r := range t.ordered {
-		if r.overdrawn = r.promised > unpromised && measured; r.overdrawn && r.promised > unpromised+t.stores.slack {
-			r.promised = 0
+		if r.overdrawn = r.promised > unpromised && measured; !r.overdrawn {
+			unpromised -= r.promised
+			owed[r.Owner.GetUid()] += r.promised
 		}
-		unpromised -= r.promised
-		owed[r.Owner.GetUid()] += r.promised
 	}
 	unpromised -= t.stores.absent // A failed disk ends no promise, but backs no new one.
 	left, byUser := claim{t.stores.room, indexBytes}, map[uint32]claim{}
 	t.taken = 0
-	for _, versions := range t.versionsLocked() {
-		first, uid := versions[0], versions[0].Owner.GetUid()
+	all := t.versionsLocked()
+	slices.SortStableFunc(all, func(a, b []*rule) int { return cmp.Compare(a[0].turn(), b[0].turn()) })
+	for _, versions := range all {
+		first, uid, backed := versions[0], versions[0].Owner.GetUid(), int64(0)
+		if !first.overdrawn {
+			backed = first.promised
+		} else if first.promised > unpromised+t.stores.slack {
+			first.promised = 0
+		}
 		own, limit := byUser[uid], left
 		if both := own.plus(left, 1); uid != 0 {
 			limit = claim{share.Of(both.room), share.Of(both.memory)}.plus(own, -1)
-			owed[uid] -= first.promised
+			owed[uid] -= backed
 			limit.room -= owed[uid]
 		}
-		unpromised += first.promised
-		if limit.room = max(min(limit.room, unpromised), 0); !first.overdrawn {
-			limit.room = max(limit.room, first.promised)
-		}
+		unpromised += backed
+		limit.room = max(min(limit.room, unpromised), backed)
 		var most claim
 		for _, r := range versions {
 			t.fitOne(ctx, r, limit)
@@ -65,6 +69,17 @@ func (t *term) fitLocked(ctx context.Context) {
 		}
 		unpromised, left, byUser[uid] = unpromised-most.room, left.plus(most, -1), own.plus(most, 1)
 	}
+}
+
+// turn puts overdrawn rules after those that fit, and trials last.
+func (r *rule) turn() int {
+	switch {
+	case r.onTrial():
+		return 2
+	case r.overdrawn:
+		return 1
+	}
+	return 0
 }
 
 // fitOne forgets a rule as soon as it passes its limit, so that it costs no more than one that fits. One that has

@@ -144,6 +144,23 @@ func TestARuleKeepsWhatItHadWhileTheStoresSlackHoldsThat(t *testing.T) {
 	assert.False(t, s.covers("2a"), "or the stores would shed the older rule's files too")
 }
 
+func TestARuleInTheSlackTakesNoRoomFromThoseThatFit(t *testing.T) {
+	for _, c := range []struct {
+		small, large string
+		fit          []bool
+	}{{"1", "2", []bool{true, false}}, {"2", "1", []bool{false, true}}} {
+		s := newTwoUsers(t)
+		s.resize(c.small+"a", 10)
+		s.resize(c.large+"a", 60)
+		s.fit()
+		s.stores = fleet{room: 55 << 20, slack: 20 << 20}
+		s.fit()
+		s.resize(c.small+"b", 1)
+		assert.Equal(t, c.fit, s.fit())
+		assert.True(t, s.covers(c.large+"a"))
+	}
+}
+
 func TestANewLeaderAllowsForGrowthThatWasNotRecorded(t *testing.T) {
 	s := newTwoUsers(t)
 	s.resize("1a", 62)
