@@ -11,4 +11,4 @@ On ZFS only the top's first mount is watched so.
 
 **Tests.** `TestAMountThatNoAdoptionSawIsAGap`, and for the drivers `TestMountPointsAreGaps`, `TestGapsAreTheFilesThatMountsCover` and the script.
 
-**Cost.** A mount that came and went between a snapshot and its adoption gives errors in that snapshot.
+**Cost.** Where the file system doesn't say when it took a snapshot, a mount that came and went between a snapshot and its adoption gives errors in that snapshot.

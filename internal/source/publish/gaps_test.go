@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,7 +95,7 @@ func TestAMountThatNoAdoptionSawIsAGap(t *testing.T) {
 	go p.WatchMounts(t.Context())
 	await := func(mounted bool) {
 		require.Eventually(t, func() bool {
-			point, seen := p.mounts.since(time.Time{})["b"]
+			point, seen := p.points.during(time.Time{}, time.Now())["b"]
 			return seen && point.missed.IsZero() == mounted
 		}, time.Minute, time.Millisecond)
 	}
@@ -109,4 +110,35 @@ func TestAMountThatNoAdoptionSawIsAGap(t *testing.T) {
 	await(false)
 	require.True(t, nextHasGap(t, p, driver.Age{Time: made}))
 	require.False(t, nextHasGap(t, p, driver.Age{Time: time.Now()}))
+}
+
+func TestAMountThatCameLaterIsNoGap(t *testing.T) {
+	m := &mounter{nested: &nested{dir: t.TempDir()}}
+	p := New(&config.Source{Dir: t.TempDir()}, m, newCatalogless(t, m).catalog)
+	for _, points := range [][]string{nil, {"b"}, nil} {
+		p.points.note(time.Now(), points)
+	}
+	require.False(t, nextHasGap(t, p, driver.Age{Time: time.Now().Add(-time.Hour)}))
+}
+
+// renamer is a driver whose mount point moves, with no change of the table.
+type renamer struct {
+	*nested
+	point atomic.Value
+}
+
+func (r *renamer) MountPoints() ([]string, error) { return []string{r.point.Load().(string)}, nil }
+
+func TestAMountIsFollowedThroughARename(t *testing.T) {
+	r := &renamer{nested: &nested{dir: t.TempDir()}}
+	p := New(&config.Source{Dir: t.TempDir()}, r, nil)
+	r.point.Store("old/b")
+	go p.WatchMounts(t.Context())
+	for _, path := range []string{"old/b", "new/b"} {
+		r.point.Store(path)
+		require.Eventually(t, func() bool {
+			points := p.points.during(time.Now(), time.Now())
+			return len(points) == 1 && !points[path].seen.IsZero()
+		}, time.Minute, time.Millisecond)
+	}
 }

@@ -26,8 +26,8 @@ const (
 	mountLooks = 100 * time.Millisecond
 	// closeWatch is the longest time between two looks that leaves only a race in doubt.
 	closeWatch = 5 * time.Second
-	// maxPoints bounds the paths that are remembered, since users can make mounts.
-	maxPoints = 1 << 14
+	// The kernel reports no change of the table when a directory above a mount is renamed.
+	renameLooks = time.Second
 )
 
 // gapMount is the mount of one gap.
@@ -47,8 +47,6 @@ func (m *gapMount) mayCover(at time.Time, isBare bool) bool {
 type mountLog struct {
 	mu    sync.Mutex
 	byGap map[tree.Ino]*gapMount
-	// byPath also has those that no adoption has seen. It uses only their times.
-	byPath map[string]*gapMount
 }
 
 // WatchMounts runs until ctx ends. Without it, a mount is missed only at an adoption.
@@ -58,53 +56,24 @@ func (p *Publisher) WatchMounts(ctx context.Context) {
 		return
 	}
 	defer unix.Close(table)
-	var points []string
 	looks := stuck.New("the live tree", closeWatch, 1)
+	var due time.Time
 	for last, changed := time.Now(), true; ctx.Err() == nil; {
 		began := time.Now()
-		if changed {
-			if found, err := stuck.Get(ctx, looks, p.driver.MountPoints); err == nil { // Otherwise none is known to have gone.
-				points = found
+		if changed || began.After(due) {
+			if points, err := stuck.Get(ctx, looks, p.driver.MountPoints); err == nil { // Otherwise none is known to have gone.
+				p.points.note(began, points)
 			}
+			due = time.Now().Add(renameLooks)
 		}
 		p.mounts.mu.Lock()
 		p.mounts.lookLocked(last, changed)
-		p.mounts.notePointsLocked(last, points)
 		p.mounts.mu.Unlock()
 		monitor.Sleep(ctx, min(time.Since(began), mountLooks)) // The table may change without end.
 		last = time.Now()
 		events, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, int(mountLooks.Milliseconds()))
 		changed = events != 0 || err != nil
 	}
-}
-
-// notePointsLocked notes that those paths had mounts at that time, and that the others have none now.
-func (l *mountLog) notePointsLocked(at time.Time, points []string) {
-	for _, path := range points {
-		if len(l.byPath) < maxPoints || l.byPath[path] != nil {
-			l.byPath[path] = &gapMount{seen: at}
-		}
-	}
-	for _, m := range l.byPath {
-		if m.seen.Before(at) && m.missed.IsZero() {
-			m.missed = time.Now()
-		}
-	}
-}
-
-// since returns the paths that may have had a mount at that time or later, and forgets the others.
-func (l *mountLog) since(at time.Time) map[string]gapMount {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	points := map[string]gapMount{}
-	for path, m := range l.byPath {
-		if !m.missed.IsZero() && m.missed.Before(at) {
-			delete(l.byPath, path)
-		} else {
-			points[path] = *m
-		}
-	}
-	return points
 }
 
 // lookLocked notes that the mounts which are still there were so at that time.
@@ -153,7 +122,11 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 	}
 	l, byGap, missed := &p.mounts, map[tree.Ino]*gapMount{}, map[tree.Ino]missedGap{}
 	made := cmp.Or(next.Held[i].Earliest, next.Held[i].Age.Time)
-	points := l.since(made)
+	latest := time.Now()
+	if h := next.Held[i]; h.Earliest.IsZero() || h.Age.FileSystem != "" { // The file system has said when it took it.
+		latest = made.Add(closeWatch)
+	}
+	points := p.points.during(made, latest)
 	for _, path := range now.Paths {
 		delete(points, path)
 	}
@@ -162,8 +135,7 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		if err != nil {
 			return nil, err
 		} else if ino != 0 && !slices.ContainsFunc(former, func(e tree.Entry) bool { return e.Ino == ino }) {
-			m.point = filepath.Join(now.Top, path)
-			byGap[ino], missed[ino] = &m, missedGap{path: path}
+			byGap[ino], missed[ino] = &gapMount{point: filepath.Join(now.Top, path), seen: m.seen, missed: m.missed}, missedGap{path: path}
 		}
 	}
 	l.mu.Lock()

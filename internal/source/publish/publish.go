@@ -36,11 +36,12 @@ type Publisher struct {
 	recheck atomic.Pointer[recheckState]
 	marked  atomic.Pointer[marked]
 	mounts  mountLog
+	points  pointLog
 }
 
 // New returns one that writes to c.
 func New(cfg *config.Source, d driver.Driver, c *catalog.Catalog) *Publisher {
-	p := &Publisher{cfg: cfg, driver: d, catalog: c, mounts: mountLog{byPath: map[string]*gapMount{}}}
+	p := &Publisher{cfg: cfg, driver: d, catalog: c, points: pointLog{stays: map[string][]stay{}}}
 	p.recheck.Store(new(loadRecheck(cfg)))
 	return p
 }
