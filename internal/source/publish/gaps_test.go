@@ -96,7 +96,7 @@ func TestAMountThatNoAdoptionSawIsAGap(t *testing.T) {
 	await := func(mounted bool) {
 		require.Eventually(t, func() bool {
 			point, seen := p.points.during(time.Time{}, time.Now())["b"]
-			return seen && point.missed.IsZero() == mounted
+			return seen && point.Missed.IsZero() == mounted
 		}, time.Minute, time.Millisecond)
 	}
 	require.False(t, nextHasGap(t, p, driver.Age{Time: time.Now()}))
@@ -138,7 +138,21 @@ func TestAMountIsFollowedThroughARename(t *testing.T) {
 		r.point.Store(path)
 		require.Eventually(t, func() bool {
 			points := p.points.during(time.Now(), time.Now())
-			return len(points) == 1 && !points[path].seen.IsZero()
+			return len(points) == 1 && !points[path].Seen.IsZero()
 		}, time.Minute, time.Millisecond)
 	}
+}
+
+func TestARestartForgetsNoMount(t *testing.T) {
+	r, cfg := &renamer{nested: &nested{dir: t.TempDir()}}, &config.Source{Dir: t.TempDir()}
+	r.point.Store("b\xff")
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	watching.Go(func() { New(cfg, r, nil).WatchMounts(t.Context()) })
+	knows := func(dir string) bool {
+		_, known := New(&config.Source{Dir: dir}, r, nil).points.during(time.Time{}, time.Now())["b\xff"]
+		return known
+	}
+	require.Eventually(t, func() bool { return knows(cfg.Dir) }, time.Minute, 10*time.Millisecond)
+	require.True(t, knows("testdata/mounts-1"))
 }

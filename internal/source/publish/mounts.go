@@ -56,6 +56,14 @@ func (p *Publisher) WatchMounts(ctx context.Context) {
 		return
 	}
 	defer unix.Close(table)
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() {
+		for saves := stuck.New("source.dir", closeWatch, 1); monitor.Sleep(ctx, renameLooks); {
+			// The next try makes up for a failure, and the status names a disk that fails.
+			_ = saves.Do(context.WithoutCancel(ctx), func() error { return p.points.save(p.cfg.Dir) })
+		}
+	})
 	looks := stuck.New("the live tree", closeWatch, 1)
 	var due time.Time
 	for last, changed := time.Now(), true; ctx.Err() == nil; {
@@ -135,7 +143,7 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		if err != nil {
 			return nil, err
 		} else if ino != 0 && !slices.ContainsFunc(former, func(e tree.Entry) bool { return e.Ino == ino }) {
-			byGap[ino], missed[ino] = &gapMount{point: filepath.Join(now.Top, path), seen: m.seen, missed: m.missed}, missedGap{path: path}
+			byGap[ino], missed[ino] = &gapMount{point: filepath.Join(now.Top, path), seen: m.Seen, missed: m.Missed}, missedGap{path: path}
 		}
 	}
 	l.mu.Lock()

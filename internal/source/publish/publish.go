@@ -41,7 +41,7 @@ type Publisher struct {
 
 // New returns one that writes to c.
 func New(cfg *config.Source, d driver.Driver, c *catalog.Catalog) *Publisher {
-	p := &Publisher{cfg: cfg, driver: d, catalog: c, points: pointLog{stays: map[string][]stay{}}}
+	p := &Publisher{cfg: cfg, driver: d, catalog: c, points: pointLog{stays: loadStays(cfg.Dir)}}
 	p.recheck.Store(new(loadRecheck(cfg)))
 	return p
 }
