@@ -15,6 +15,9 @@ import (
 // placement says what the two copies of a block will outlast, once this node runs with its config.
 func (r *Report) placement(cfg *config.Config, current *pb.Site) {
 	const check = "copies"
+	if current == nil { // The site is still forming, or its release can't list the stores.
+		return
+	}
 	stores := current.Staying()
 	if n := cfg.Node; n.Store != nil {
 		stores = slices.DeleteFunc(stores, func(m *pb.Member) bool { return m.Name == n.Name })

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"farsnap/internal/base/boot"
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
@@ -44,4 +46,10 @@ func TestPlacementIsJudged(t *testing.T) {
 		}, current)
 		assertFinds(t, r, c.level, c.want)
 	}
+}
+
+func TestASiteThatCannotBeReadIsNotTakenForOneStore(t *testing.T) {
+	r := &Report{}
+	r.placement(&config.Config{Destination: &config.Destination{}, Node: &config.Node{Name: "own", Store: &config.Store{}}}, nil)
+	require.Empty(t, r.Findings)
 }

@@ -179,7 +179,7 @@ func (r *Report) addStores(answers []*pb.StoreAnswer, witnesses []string) {
 			node.State = Slow
 			r.addSlow("store", node)
 		} else if runsAsAnother(a.Error, pki.Store) {
-			r.problem("upgrade it, or give it its [node.store] section back, and restart it; to drop the role, `farsnap retire` the node first; meanwhile the other stores serve its share",
+			r.problem("upgrade it, or give it its [node.store] section back, and restart it; to drop the role, `farsnap retire` the node first, and empty its node.dir; meanwhile the other stores serve its share",
 				"store %q at %s runs, but can't be used: %s", node.Name, node.Address, a.Error)
 		} else {
 			r.problem("start `farsnap node` there, or run `farsnap retire --dead "+node.Name+"`; meanwhile the other stores serve its share",

@@ -48,6 +48,9 @@ func (n *Node) hearStore(ctx context.Context, from *testimony) (news bool, err e
 		if news && (from.newest || len(custody.Lineage) == 0) {
 			takeInAmnesia(tx, header.Amnesia)
 		}
+		if news && from.newest {
+			takeInWays(tx, header.Ways)
+		}
 		if seen := header.Head; news {
 			if from.ours {
 				notePromise(tx, theirs.GetKnownAs(), header.Confirmed)

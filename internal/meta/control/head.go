@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/types/known/wrapperspb"
-
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -73,13 +71,24 @@ func (s service) Head(ctx context.Context, request *pb.HeadRequest) (*pb.HeadRep
 }
 
 // KeepWays takes the ways to a snapshot's top, if that is the head. See pb.PinReply.
+// After a restore, those of a later head stay until the site has caught up.
 func (n *Node) KeepWays(ctx context.Context, head tree.Snapshot, ways tree.Ways) error {
 	return n.member.Do(ctx, func(tx *quorum.Tx) error {
-		if encoded := []byte(ways.Encode()); getHead(tx).Same(head) && !bytes.Equal(getWays(tx), encoded) {
-			tx.Put(waysKey, wrapperspb.Bytes(encoded))
+		kept, encoded := getWays(tx), []byte(ways.Encode())
+		outdated := head.Number < min(kept.GetSince(), getRestore(tx).Seen)
+		if getHead(tx).Same(head) && !outdated && !bytes.Equal(kept.GetEncoded(), encoded) {
+			tx.Put(waysKey, &pb.HeadsWays{Encoded: encoded, Since: head.Number})
+			markUnwitnessed(tx, waysKey)
 		}
 		return nil
 	})
 }
 
-func getWays(tx *quorum.Tx) []byte { return getIfAny[wrapperspb.BytesValue](tx, waysKey).GetValue() }
+// takeInWays takes a store's, if they are of a later head than the state's.
+func takeInWays(tx *quorum.Tx, theirs *pb.HeadsWays) {
+	if theirs.GetSince() > getWays(tx).GetSince() {
+		tx.Put(waysKey, theirs)
+	}
+}
+
+func getWays(tx *quorum.Tx) *pb.HeadsWays { return getIfAny[pb.HeadsWays](tx, waysKey) }

@@ -327,3 +327,19 @@ func TestARefusedRetirementOfSeveralNodesRetiresNone(t *testing.T) {
 	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s1", "a"}, false, hang, nil), "no majority")
 	require.Len(t, n.enrol("s1", "127.0.0.1:1").Staying(), 2)
 }
+
+func TestARetirementThatWouldStopHalfWayRetiresNone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, time.Hour)
+	n := c.nodes[0]
+	n.enrol("s1", "127.0.0.1:1")
+	n.enrol("s2", "127.0.0.1:2")
+	operator := c.connect(pki.Catalog)
+	c.eventually(func(t *assert.CollectT) {
+		assert.Len(t, operator.Latest().GetStores(), 2)
+		assert.Len(t, operator.Latest().GetCatalogs(), 3)
+	})
+	c.nodes[2].stop()
+	require.ErrorContains(t, Retire(c.ctx, operator, []string{"s1", "b", "c"}, false, hang, func(string) {}), "no majority")
+	require.Len(t, n.enrol("s1", "127.0.0.1:1").Staying(), 2)
+}

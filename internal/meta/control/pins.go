@@ -59,7 +59,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 		if pin != nil && err == nil && request.Job != "" {
 			err = tie(tx, request, pin)
 		}
-		ways = getWays(tx)
+		ways = getWays(tx).GetEncoded()
 		return pin != nil, err
 	})
 	if err != nil {

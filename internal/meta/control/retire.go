@@ -91,20 +91,28 @@ func checkTogether(ctx context.Context, s *site.Site, names []string, dead bool)
 	if staying := current.Staying(); len(staying) > 0 && len(slices.DeleteFunc(slices.Clone(staying), leaves)) == 0 {
 		return fmt.Errorf("no other store could take over from %q; add one first", names)
 	}
-	rest := slices.DeleteFunc(slices.Clone(current.Catalogs), leaves)
-	if len(rest) == len(current.Catalogs) {
+	if !slices.ContainsFunc(current.Catalogs, leaves) {
 		return nil
 	}
-	serving := 0
-	for _, m := range rest {
+	seated, serving := map[string]bool{}, map[string]bool{}
+	for _, m := range current.Catalogs {
+		seated[m.Name] = true
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
 		standing, _ := site.Inquire(probe, probeTimeout, pb.NewQuorumClient(s.CatalogNode(m.Address)).Survey)
 		if cancel(); standing.GetPhase() == pb.Standing_PHASE_SERVING && !standing.OutOfTouch {
-			serving++
+			serving[m.Name] = true
 		}
 	}
-	if 2*serving <= len(rest) {
-		return fmt.Errorf("without %q only %d of %d catalog nodes would be serving, which is no majority; start or add another first", names, serving, len(rest))
+	for i, name := range names {
+		if !seated[name] {
+			continue
+		}
+		delete(seated, name)
+		delete(serving, name)
+		if 2*len(serving) <= len(seated) {
+			return fmt.Errorf("without %q only %d of %d catalog nodes would be serving, which is no majority; start or add another, or retire the dead ones first",
+				names[:i+1], len(serving), len(seated))
+		}
 	}
 	return nil
 }

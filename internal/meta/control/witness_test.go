@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/meta/quorum"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -766,4 +767,24 @@ func TestAStoreWhoseCopyIsBeingTakenInIsNotCalledSilent(t *testing.T) {
 	stores[0].slow.Store(true)
 	restore()
 	n.awaitProblem("taking in")
+}
+
+func TestTheHeadsWaysOutliveARestore(t *testing.T) {
+	t.Parallel()
+	n, stores := witnessed(t, 1)
+	n.pin("old")
+	open := n.state().Head
+	restore := n.backUpRunning()
+	n.publish(1, 2)
+	closed := tree.Ways{{{Attr: tree.Attr{Mode: 0o40700}}}}
+	require.NoError(t, settle(func() error { return n.KeepWays(n.c.ctx, n.state().Head, closed) }))
+	n.pin("later") // Its record has all that came before.
+	require.Len(t, stores[0].pins(), 2)
+	restore()
+	n.awaitVouched()
+	require.NoError(t, settle(func() error { return n.KeepWays(n.c.ctx, open, nil) }))
+	reply, err := retry(n.c.ctx, n.rpc.Pin, &pb.PinRequest{Id: uuid.NewString(), Name: "old", Owner: alice})
+	require.NoError(t, err)
+	require.NotEmpty(t, reply.HeadsWays)
+	require.EqualValues(t, closed.Encode(), reply.HeadsWays)
 }

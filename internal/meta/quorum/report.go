@@ -66,6 +66,12 @@ func (m *Member) reportOn(s *survey) *pb.ControlReport {
 				fmt.Sprintf("start it, or run `farsnap retire --dead %s` and add another", seat.Name))
 		}
 	}
+	for _, a := range s.heard() {
+		if a != s.self && a.Failure != "" && s.lists(a) && seated(s.roster().GetRetired(), a.Seat.GetName()) != nil {
+			problem(fmt.Sprintf("catalog node %q has been retired, and runs without a vote", a.Seat.GetName()),
+				"stop it, or empty its node.dir and restart it to add it again")
+		}
+	}
 	if s.self.Failure != "" {
 		cantJoin(s.self)
 	}

@@ -118,3 +118,13 @@ func TestTheNodeThatTheRestartedWaitForIsNamed(t *testing.T) {
 		require.Contains(t, problems[0].Remedy, "retire --dead c")
 	}
 }
+
+func TestARetiredNodeThatRunsAndIsListedIsNamed(t *testing.T) {
+	ab := seats("a", "b")
+	a := &pb.Standing{Seat: ab[0], Epoch: 1, Phase: pb.Standing_PHASE_SERVING, Leading: true, Roster: &pb.Roster{Seats: ab[:1], Retired: ab[1:], Revision: 2}}
+	b := &pb.Standing{Seat: ab[1], Epoch: 1, Roster: &pb.Roster{Seats: ab, Revision: 1}, Failure: errRetired("b").Error()}
+	require.Empty(t, (&Member{}).reportOn(surveyBy(a, ab)).Problems)
+	problems := (&Member{}).reportOn(surveyBy(a, ab, b)).Problems
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].What, `"b" has been retired`)
+}

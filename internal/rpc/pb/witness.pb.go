@@ -30,6 +30,7 @@ type WitnessHeader struct {
 	Amnesia       *Amnesia               `protobuf:"bytes,5,opt,name=amnesia,proto3" json:"amnesia,omitempty"`
 	RulesChanged  int64                  `protobuf:"varint,6,opt,name=rules_changed,json=rulesChanged,proto3" json:"rules_changed,omitempty"` // the revision of the last change to the rules that the pages have
 	Confirmed     int64                  `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                           // most witnesses have had this revision; it lags, so that a burst of names costs other stores few writes
+	Ways          *HeadsWays             `protobuf:"bytes,8,opt,name=ways,proto3" json:"ways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,66 @@ func (x *WitnessHeader) GetConfirmed() int64 {
 	return 0
 }
 
+func (x *WitnessHeader) GetWays() *HeadsWays {
+	if x != nil {
+		return x.Ways
+	}
+	return nil
+}
+
+// HeadsWays are the guards above the top of the newest head. See PinReply.
+type HeadsWays struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Encoded       []byte                 `protobuf:"bytes,1,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // the number of the first head that had them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadsWays) Reset() {
+	*x = HeadsWays{}
+	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadsWays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadsWays) ProtoMessage() {}
+
+func (x *HeadsWays) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadsWays.ProtoReflect.Descriptor instead.
+func (*HeadsWays) Descriptor() ([]byte, []int) {
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeadsWays) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+func (x *HeadsWays) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type WitnessSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *WitnessHeader         `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -128,7 +189,7 @@ type WitnessSummary struct {
 
 func (x *WitnessSummary) Reset() {
 	*x = WitnessSummary{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +201,7 @@ func (x *WitnessSummary) String() string {
 func (*WitnessSummary) ProtoMessage() {}
 
 func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +214,7 @@ func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSummary.ProtoReflect.Descriptor instead.
 func (*WitnessSummary) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessSummary) GetHeader() *WitnessHeader {
@@ -200,7 +261,7 @@ type WitnessRevision struct {
 
 func (x *WitnessRevision) Reset() {
 	*x = WitnessRevision{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +273,7 @@ func (x *WitnessRevision) String() string {
 func (*WitnessRevision) ProtoMessage() {}
 
 func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +286,7 @@ func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRevision.ProtoReflect.Descriptor instead.
 func (*WitnessRevision) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessRevision) GetRevision() int64 {
@@ -248,7 +309,7 @@ type WitnessPart struct {
 
 func (x *WitnessPart) Reset() {
 	*x = WitnessPart{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +321,7 @@ func (x *WitnessPart) String() string {
 func (*WitnessPart) ProtoMessage() {}
 
 func (x *WitnessPart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +334,7 @@ func (x *WitnessPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPart.ProtoReflect.Descriptor instead.
 func (*WitnessPart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessPart) GetNumber() uint32 {
@@ -317,7 +378,7 @@ type WitnessPage struct {
 
 func (x *WitnessPage) Reset() {
 	*x = WitnessPage{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +390,7 @@ func (x *WitnessPage) String() string {
 func (*WitnessPage) ProtoMessage() {}
 
 func (x *WitnessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +403,7 @@ func (x *WitnessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPage.ProtoReflect.Descriptor instead.
 func (*WitnessPage) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessPage) GetPins() []*Pin {
@@ -396,7 +457,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +469,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +482,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Custody) GetKnownAs() []byte {
@@ -463,7 +524,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +536,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v3_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +549,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetEpoch() int64 {
@@ -510,7 +571,7 @@ var File_farsnap_v3_witness_proto protoreflect.FileDescriptor
 const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/witness.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\x92\x02\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\xbd\x02\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
@@ -518,7 +579,11 @@ const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v3.CatalogSetR\awriters\x12-\n" +
 	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\x12#\n" +
 	"\rrules_changed\x18\x06 \x01(\x03R\frulesChanged\x12\x1c\n" +
-	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\"\x80\x02\n" +
+	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\x12)\n" +
+	"\x04ways\x18\b \x01(\v2\x15.farsnap.v3.HeadsWaysR\x04ways\";\n" +
+	"\tHeadsWays\x12\x18\n" +
+	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.farsnap.v3.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
@@ -578,53 +643,55 @@ func file_farsnap_v3_witness_proto_rawDescGZIP() []byte {
 	return file_farsnap_v3_witness_proto_rawDescData
 }
 
-var file_farsnap_v3_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v3_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_farsnap_v3_witness_proto_goTypes = []any{
 	(*WitnessHeader)(nil),   // 0: farsnap.v3.WitnessHeader
-	(*WitnessSummary)(nil),  // 1: farsnap.v3.WitnessSummary
-	(*WitnessRevision)(nil), // 2: farsnap.v3.WitnessRevision
-	(*WitnessPart)(nil),     // 3: farsnap.v3.WitnessPart
-	(*WitnessPage)(nil),     // 4: farsnap.v3.WitnessPage
-	(*Custody)(nil),         // 5: farsnap.v3.Custody
-	(*Span)(nil),            // 6: farsnap.v3.Span
-	nil,                     // 7: farsnap.v3.WitnessSummary.SumsEntry
-	nil,                     // 8: farsnap.v3.WitnessPage.JobsEntry
-	nil,                     // 9: farsnap.v3.WitnessPage.NamesEntry
-	nil,                     // 10: farsnap.v3.WitnessPage.SpentEntry
-	(*CatalogSet)(nil),      // 11: farsnap.v3.CatalogSet
-	(*Amnesia)(nil),         // 12: farsnap.v3.Amnesia
-	(*Pin)(nil),             // 13: farsnap.v3.Pin
-	(*Rule)(nil),            // 14: farsnap.v3.Rule
-	(*NamedPin)(nil),        // 15: farsnap.v3.NamedPin
-	(*SpentNames)(nil),      // 16: farsnap.v3.SpentNames
-	(*Empty)(nil),           // 17: farsnap.v3.Empty
+	(*HeadsWays)(nil),       // 1: farsnap.v3.HeadsWays
+	(*WitnessSummary)(nil),  // 2: farsnap.v3.WitnessSummary
+	(*WitnessRevision)(nil), // 3: farsnap.v3.WitnessRevision
+	(*WitnessPart)(nil),     // 4: farsnap.v3.WitnessPart
+	(*WitnessPage)(nil),     // 5: farsnap.v3.WitnessPage
+	(*Custody)(nil),         // 6: farsnap.v3.Custody
+	(*Span)(nil),            // 7: farsnap.v3.Span
+	nil,                     // 8: farsnap.v3.WitnessSummary.SumsEntry
+	nil,                     // 9: farsnap.v3.WitnessPage.JobsEntry
+	nil,                     // 10: farsnap.v3.WitnessPage.NamesEntry
+	nil,                     // 11: farsnap.v3.WitnessPage.SpentEntry
+	(*CatalogSet)(nil),      // 12: farsnap.v3.CatalogSet
+	(*Amnesia)(nil),         // 13: farsnap.v3.Amnesia
+	(*Pin)(nil),             // 14: farsnap.v3.Pin
+	(*Rule)(nil),            // 15: farsnap.v3.Rule
+	(*NamedPin)(nil),        // 16: farsnap.v3.NamedPin
+	(*SpentNames)(nil),      // 17: farsnap.v3.SpentNames
+	(*Empty)(nil),           // 18: farsnap.v3.Empty
 }
 var file_farsnap_v3_witness_proto_depIdxs = []int32{
-	5,  // 0: farsnap.v3.WitnessHeader.custody:type_name -> farsnap.v3.Custody
-	11, // 1: farsnap.v3.WitnessHeader.writers:type_name -> farsnap.v3.CatalogSet
-	12, // 2: farsnap.v3.WitnessHeader.amnesia:type_name -> farsnap.v3.Amnesia
-	0,  // 3: farsnap.v3.WitnessSummary.header:type_name -> farsnap.v3.WitnessHeader
-	7,  // 4: farsnap.v3.WitnessSummary.sums:type_name -> farsnap.v3.WitnessSummary.SumsEntry
-	0,  // 5: farsnap.v3.WitnessPart.header:type_name -> farsnap.v3.WitnessHeader
-	13, // 6: farsnap.v3.WitnessPage.pins:type_name -> farsnap.v3.Pin
-	8,  // 7: farsnap.v3.WitnessPage.jobs:type_name -> farsnap.v3.WitnessPage.JobsEntry
-	9,  // 8: farsnap.v3.WitnessPage.names:type_name -> farsnap.v3.WitnessPage.NamesEntry
-	10, // 9: farsnap.v3.WitnessPage.spent:type_name -> farsnap.v3.WitnessPage.SpentEntry
-	14, // 10: farsnap.v3.WitnessPage.rules:type_name -> farsnap.v3.Rule
-	6,  // 11: farsnap.v3.Custody.lineage:type_name -> farsnap.v3.Span
-	15, // 12: farsnap.v3.WitnessPage.NamesEntry.value:type_name -> farsnap.v3.NamedPin
-	16, // 13: farsnap.v3.WitnessPage.SpentEntry.value:type_name -> farsnap.v3.SpentNames
-	17, // 14: farsnap.v3.Witness.Describe:input_type -> farsnap.v3.Empty
-	2,  // 15: farsnap.v3.Witness.Read:input_type -> farsnap.v3.WitnessRevision
-	3,  // 16: farsnap.v3.Witness.Write:input_type -> farsnap.v3.WitnessPart
-	1,  // 17: farsnap.v3.Witness.Describe:output_type -> farsnap.v3.WitnessSummary
-	3,  // 18: farsnap.v3.Witness.Read:output_type -> farsnap.v3.WitnessPart
-	17, // 19: farsnap.v3.Witness.Write:output_type -> farsnap.v3.Empty
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 0: farsnap.v3.WitnessHeader.custody:type_name -> farsnap.v3.Custody
+	12, // 1: farsnap.v3.WitnessHeader.writers:type_name -> farsnap.v3.CatalogSet
+	13, // 2: farsnap.v3.WitnessHeader.amnesia:type_name -> farsnap.v3.Amnesia
+	1,  // 3: farsnap.v3.WitnessHeader.ways:type_name -> farsnap.v3.HeadsWays
+	0,  // 4: farsnap.v3.WitnessSummary.header:type_name -> farsnap.v3.WitnessHeader
+	8,  // 5: farsnap.v3.WitnessSummary.sums:type_name -> farsnap.v3.WitnessSummary.SumsEntry
+	0,  // 6: farsnap.v3.WitnessPart.header:type_name -> farsnap.v3.WitnessHeader
+	14, // 7: farsnap.v3.WitnessPage.pins:type_name -> farsnap.v3.Pin
+	9,  // 8: farsnap.v3.WitnessPage.jobs:type_name -> farsnap.v3.WitnessPage.JobsEntry
+	10, // 9: farsnap.v3.WitnessPage.names:type_name -> farsnap.v3.WitnessPage.NamesEntry
+	11, // 10: farsnap.v3.WitnessPage.spent:type_name -> farsnap.v3.WitnessPage.SpentEntry
+	15, // 11: farsnap.v3.WitnessPage.rules:type_name -> farsnap.v3.Rule
+	7,  // 12: farsnap.v3.Custody.lineage:type_name -> farsnap.v3.Span
+	16, // 13: farsnap.v3.WitnessPage.NamesEntry.value:type_name -> farsnap.v3.NamedPin
+	17, // 14: farsnap.v3.WitnessPage.SpentEntry.value:type_name -> farsnap.v3.SpentNames
+	18, // 15: farsnap.v3.Witness.Describe:input_type -> farsnap.v3.Empty
+	3,  // 16: farsnap.v3.Witness.Read:input_type -> farsnap.v3.WitnessRevision
+	4,  // 17: farsnap.v3.Witness.Write:input_type -> farsnap.v3.WitnessPart
+	2,  // 18: farsnap.v3.Witness.Describe:output_type -> farsnap.v3.WitnessSummary
+	4,  // 19: farsnap.v3.Witness.Read:output_type -> farsnap.v3.WitnessPart
+	18, // 20: farsnap.v3.Witness.Write:output_type -> farsnap.v3.Empty
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_witness_proto_init() }
@@ -641,7 +708,7 @@ func file_farsnap_v3_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_witness_proto_rawDesc), len(file_farsnap_v3_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
