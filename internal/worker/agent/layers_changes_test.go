@@ -65,6 +65,7 @@ func TestOnlyChangesAreKept(t *testing.T) {
 		"a later file in a removed one":          {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
 		"an empty directory that moves back":     {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
 		"links to a file that can't be replaced": {"", "echo job >../log; ln ../log a; ln a ../team/z", "", "echo next >../log; cat a ../team/z", "next\nnext"},
+		"a link to a colleague's kept file":      {"echo job >../bob/shared", "ln ../bob/shared a", "", "echo next >a; cat ../bob/shared", "next"},
 		"a late year":                            {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
 		"a deep path":                            {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
 		"a colleague's directory":                {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},

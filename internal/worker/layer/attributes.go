@@ -50,7 +50,7 @@ func (w *writer) setAttributes(name string, e entry) error {
 	if e.Default != nil || e.stripped || w.isOut && e.Mode.IsDir() {
 		_ = setACL(path, defaultACLXattr, e.Default) // A kept directory may have no way to store it.
 	}
-	if e.ACL == nil { // A copy may have inherited one.
+	if e.ACL == nil && (e.stripped || w.isOut || !e.Mode.IsDir()) { // A copy may have inherited one.
 		_ = unix.Removexattr(path, access.ACLXattr) // It fails where there is none.
 	}
 	return cmp.Or(os.Chmod(path, mode), w.setTime(name, e))

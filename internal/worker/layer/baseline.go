@@ -39,19 +39,21 @@ const (
 // stamp is what is known of one path.
 type stamp struct {
 	// While these two stay the same, so does a file. A job can't set them. Ctime is 0 if a write may have been under way.
-	Ino   uint64 `json:"ino,omitzero"`
-	Ctime int64  `json:"ctime_nanos,omitzero"`
-	IsDir bool   `json:"dir,omitzero"`
+	Ino        uint64 `json:"ino,omitzero"`
+	Ctime      int64  `json:"ctime_nanos,omitzero"`
+	IsDir      bool   `json:"dir,omitzero"`
+	Generation uint32 `json:"generation,omitzero"` // tells it from an earlier one with that number
 	look
 	Digest []byte `json:"digest,omitempty"`     // of a file that was copied in, or out by a step
 	Wrote  int64  `json:"wrote_nanos,omitzero"` // its ctime when a step copied those contents
+	Block  uint32 `json:"block,omitzero"`       // where they begin in the image, if that is known
 
 	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
 	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.
 	Covers bool `json:"covers,omitzero"` // The snapshot has that path too.
 	Hides  bool `json:"hides,omitzero"`  // Nothing of the snapshot shows at or below it.
 	Unsure bool `json:"unsure,omitzero"` // It hides, but the snapshot may have nothing there.
-	// Stripped is set for a directory without a default ACL, which a copy in may give the snapshot's or its parent's.
+	// Stripped is set for a directory that lacks an ACL which a copy in may give it, from the snapshot or from its parent.
 	Stripped bool `json:"stripped,omitzero"`
 
 	Due    due    `json:"due,omitzero"`
@@ -60,8 +62,14 @@ type stamp struct {
 	Saved  uint64 `json:"saved,omitzero"`  // the number of that copy
 
 	// Restyled is set if the job's last change was only to who may use the path. It has the style from before that.
-	Restyled   *style `json:"restyled,omitzero"`
-	StyleSaved uint64 `json:"style_saved,omitzero"` // the copy that saved the new style
+	Restyled   *style `json:"restyled_from,omitzero"`
+	StyledAt   int64  `json:"styled_nanos,omitzero"` // its ctime when the new style was first seen
+	StyleSaved uint64 `json:"style_saved,omitzero"`  // the copy that saved the new style
+}
+
+// hasInodeOf takes no generation for a match, since format 1 has none.
+func (s stamp) hasInodeOf(was stamp) bool {
+	return s.Ino == was.Ino && (was.Generation == 0 || s.Generation == was.Generation)
 }
 
 // style says who may use an entry.
@@ -73,8 +81,8 @@ type style struct {
 
 // keepStyle completes the stamp of a path whose contents are as they were when it had that style.
 func (s *stamp) keepStyle(was stamp, from style) {
-	if s.Restyled, s.StyleSaved = was.Restyled, was.StyleSaved; s.style != from {
-		s.Due, s.Restyled, s.StyleSaved = max(s.Due, incidental), cmp.Or(was.Restyled, &from), 0
+	if s.Restyled, s.StyledAt, s.StyleSaved = was.Restyled, was.StyledAt, was.StyleSaved; s.style != from {
+		s.Due, s.Restyled, s.StyledAt, s.StyleSaved = max(s.Due, incidental), cmp.Or(was.Restyled, &from), s.Ctime, 0
 	}
 }
 

@@ -134,7 +134,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 		under, viewErr = s.view.read(name, false)
 	}
 	isNew := isMissing(viewErr)
-	now = stamp{Ino: e.Stat.Ino, Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Own: was.Own, Saved: was.Saved}
+	now = stamp{Ino: e.Stat.Ino, Generation: e.ask(getGeneration), Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Own: was.Own, Saved: was.Saved}
 	switch {
 	case !e.isCopied():
 		was.Absent = was.Absent || !known
@@ -159,7 +159,7 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 	was, known := s.before[name]
 	// overlayfs also marks a new directory that replaces nothing. That is no removal, and must hide nothing of a later snapshot.
 	mark, err := xattr(e.file, "trusted.overlay.opaque")
-	opaque, same := string(mark) == "y", was.IsDir && was.Ino == now.Ino
+	opaque, same := string(mark) == "y", was.IsDir && now.hasInodeOf(was)
 	isNew := isMissing(viewErr) || same && was.look != look{} && !was.Covers && !was.Hides && was.Due != doubted && viewErr != nil
 	now.Hides, s.bare[name] = opaque && !isNew, opaque || isMissing(viewErr)
 	compare := func(from look) {
@@ -187,8 +187,9 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 		compare(lookOf(under))
 	}
 	s.bequests[name] = e.Default != nil
-	mayHaveHad := under.Default != nil || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental || now.Restyled != nil)
-	if now.Stripped = e.Default == nil && (mayHaveHad || s.bequests[path.Dir(name)]); now.Stripped && !was.Stripped {
+	mayGetBoth := s.bequests[path.Dir(name)] || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental || now.Restyled != nil)
+	now.Stripped = e.Default == nil && (mayGetBoth || under.Default != nil) || e.ACL == nil && (mayGetBoth || under.ACL != nil)
+	if now.Stripped && !was.Stripped {
 		now.Due = max(now.Due, incidental)
 	}
 	return err
@@ -201,15 +202,19 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 	was, known := s.before[string(e.Path)]
 	written := time.Unix(e.Stat.Mtim.Unix())
 	isPostdated := written.After(time.Unix(e.Stat.Ctim.Unix()))
+	if now.Ctime != 0 && !s.loading {
+		now.Block = e.ask(getFirstBlock)
+	}
+	hasMoved := was.Block != 0 && now.Block != 0 && now.Block != was.Block // Only that tells a repeated `cp -p` from a chmod.
 	switch now.Due = changed; {
 	case s.loading:
 		now.Digest, err = e.digest(s.buffer)
-	case was.Digest != nil && was.Ino == now.Ino && now.mayShareContents(was.look): // A link, or a chmod to the same mode, gives a new ctime.
+	case was.Digest != nil && now.hasInodeOf(was) && now.mayShareContents(was.look) && !hasMoved: // A link, or a chmod to the same mode, gives a new ctime.
 		if digest, err := e.digest(s.buffer); err == nil && bytes.Equal(digest, was.Digest) { // The copy reports a failed read.
 			now.Digest, now.Wrote, now.Due = digest, was.Wrote, was.Due
 			now.keepStyle(was, was.style)
 		}
-	case known && was.look == look{} && was.Ino == now.Ino && (written.UnixNano() <= was.Ctime || isPostdated): // Format 1 can't tell a chmod.
+	case known && was.look == look{} && now.hasInodeOf(was) && (written.UnixNano() <= was.Ctime || isPostdated): // Format 1 can't tell a chmod.
 		now.Due = doubted
 	case known && !was.Mirror && was.Due != doubted, isMissing(viewErr):
 	default:

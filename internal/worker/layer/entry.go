@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -29,7 +30,7 @@ type entry struct {
 	Default []byte // the ACL that a directory gives its new files
 
 	file     *os.File // open, for a regular file or a directory
-	stripped bool     // The kept directory's manifest vouches that it has no Default.
+	stripped bool     // The kept directory's manifest vouches that it has no other ACL.
 }
 
 type fileID struct{ dev, ino uint64 }
@@ -149,12 +150,32 @@ func (e entry) eachExtent(visit func(start int64, data io.Reader) error) error {
 	return nil
 }
 
-// digest hashes a file's contents or a link's target.
+const getGeneration, getFirstBlock = 0x80087601, 1 // FS_IOC_GETVERSION, FIBMAP
+
+// ask makes an ioctl of an open entry. It returns 0 if there is no answer.
+func (e entry) ask(request uint) uint32 {
+	answer, _ := unix.IoctlGetInt(int(e.file.Fd()), request)
+	return uint32(answer)
+}
+
+// digest hashes a file's contents or a link's target. It leaves out blocks of zeros, so holes make no difference.
 func (e entry) digest(buffer []byte) (_ []byte, err error) {
-	hash := xxh3.New()
-	add := func(start int64, data io.Reader) error {
-		_, err := io.CopyBuffer(io.MultiWriter(hash, beater{}), data, buffer)
-		return errors.Join(err, binary.Write(hash, binary.LittleEndian, start))
+	hash, zeros := xxh3.New(), [blockSize]byte{}
+	add := func(at int64, data io.Reader) error {
+		for ; ; beat() {
+			size, err := io.ReadFull(data, buffer)
+			for block := range slices.Chunk(buffer[:size], blockSize) {
+				if at += blockSize; !bytes.Equal(block, zeros[:len(block)]) {
+					_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, uint64(at))) // A hash takes all.
+					_, _ = hash.Write(block)
+				}
+			}
+			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
 	}
 	switch {
 	case !e.Mode.IsRegular():

@@ -33,11 +33,12 @@ const (
 
 // mark says which copy made a change.
 type mark struct {
-	Save    uint64 `json:"s"`
-	IsFile  bool   `json:"f,omitzero"`
-	Covers  bool   `json:"c,omitzero"`
-	Doubted bool   `json:"d,omitzero"` // Its job may not have changed the path.
-	Ctime   int64  `json:"t,omitzero"` // in its layer, or 0 for a removal
+	Save     uint64 `json:"s"`
+	IsFile   bool   `json:"f,omitzero"`
+	Covers   bool   `json:"c,omitzero"`
+	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
+	Narrowed bool   `json:"n,omitzero"` // It left the style that the contents' writer chose, and only narrowed that.
+	Ctime    int64  `json:"t,omitzero"` // in its layer, or 0 for a removal
 }
 
 // author describes one copy to a kept directory.

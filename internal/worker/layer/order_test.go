@@ -13,12 +13,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/rpc/pb"
 )
 
 // Each event is a node and what it does. A node starts at its first event, and a1 and a2 are those of one job.
 // "step" runs a script and copies, "run" only runs one, "stop" is the job's end, "miss" one that nobody saw, and "end" one with its last copy.
 func TestOverlappingChanges(t *testing.T) {
+	testenv.NeedPrograms(t, "setfacl")
 	for name, c := range map[string]struct{ events, check, want string }{
 		"a chmod of a step's file is no write": {
 			"a2 run | a1 step echo 1 >g | a2 step echo 2 >g | a1 step chmod 660 g | a1 end | a2 end", "cat g; stat -c %a g", "2 660"},
@@ -38,6 +40,22 @@ func TestOverlappingChanges(t *testing.T) {
 			"a2 run | b run | a1 step echo 1 >g | a2 step echo 2 >g | b end echo other >g | a1 end | a2 end", "cat g", "2"},
 		"a link that is there already is no newer result": {
 			"a run ln -s f g | a stop | a run sleep 0.05; ln -s f $KEEP/g | a miss | a end", "readlink g", "f"},
+		"a copy that is made again is a write": {
+			"a2 run | a1 step cp -p f g | a2 step echo worse >g | a1 step cp -p f g | a1 end | a2 end", "cat g", "old"},
+		"a job's second chmod counts": {
+			"a2 run | a1 step mkdir g | a2 step mkdir g | a1 step chmod 700 g | a1 step chmod 775 g | a1 end | a2 end", "stat -c %a g", "775"},
+		"but opens no private file either": {
+			"a run | b end umask 077; rm f; echo secret >f | a step chmod u+x f | a end chmod g+x f", "stat -c %a f", "700"},
+		"a new file doesn't date its directory's chmod": {
+			"a1 run | a2 step chmod 775 d | a1 run chmod 700 d; sleep 0.05 | a2 step touch d/new | a1 step | a1 end | a2 end", "stat -c %a d", "700"},
+		"a chmod parts no new link": {
+			"a run ln f e; ln f g | b end chmod 660 f | a end", "stat -c '%h %a' f", "3 660"},
+		"a directory that is made again is new": {
+			"a end mkdir g | b run rmdir g; mkdir -m 700 g | c end rmdir g | b end", "ls", "g"},
+		"a long ACL is no write": {
+			"a end echo old >g; truncate -s 8K g | b run setfacl -m $(seq -s, -f u:%g:r 6 24) g | c end echo new >g | b end", "head -c 3 g", "new"},
+		"a cancelled job's later rename wins": {
+			"b stop mkdir -p new/in; echo 2 >new/in/f | a stop | a end mkdir -p g/in; echo 1 >g/in/f; sleep 0.05 | b end mv new g", "cat g/in/f", "2"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
 		"a directory's chmod takes no file": {
@@ -60,6 +78,7 @@ func TestOverlappingChanges(t *testing.T) {
 			"a end touch g | b run | c step rm f g | b end echo stale >f; cp f g | c end", "ls", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			assert.Equal(t, c.want, strings.Join(strings.Fields(shell(t, play(t, strings.Split(c.events, " | ")), c.check)), " "))
 		})
 	}
@@ -108,6 +127,7 @@ func TestRandomStepsEndInTheOrderOfTheirJobs(t *testing.T) {
 			events = append(events, job+[]string{" run ", " step "}[rng.IntN(2)]+script)
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			keep := play(t, events)
 			for _, name := range names {
 				text, _ := os.ReadFile(keep + "/" + name)

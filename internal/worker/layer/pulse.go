@@ -37,14 +37,6 @@ func beat() {
 	}
 }
 
-// beater takes each write for progress.
-type beater struct{}
-
-func (beater) Write(p []byte) (int, error) {
-	beat()
-	return len(p), nil
-}
-
 // whileChanging calls progress whenever a sign has changed, until stop is called.
 func whileChanging(sign func() string, progress func()) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())

@@ -142,7 +142,7 @@ func (a *applier) isWanted(p *packet) bool {
 	case p.Stamp.Due == notDue, p.Stamp.Absent && !a.current:
 		return false
 	case p.Stamp.Due == incidental, p.Stamp.Due == doubted && p.Mode.IsDir():
-		return !others.any && !a.stylersOf(*p).any && (!a.current || !a.hasOther(*p))
+		return !others.any && (!a.stylersOf(*p).any || !p.Mode.IsDir() && p.Stat.Nlink > 1) && (!a.current || !a.hasOther(*p))
 	case others.later && (!a.late || p.Stamp.Absent), p.Mode.IsDir() && (others.later || others.mayBeLater):
 		return false
 	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.self.endFor(p.wrote())) > promptCopy) && a.hasNewer(*p):
@@ -170,6 +170,8 @@ func (a *applier) hasOther(p packet) bool {
 	isOurs := there.Stat.Mtim.Sec == p.Stat.Mtim.Sec && there.Stat.Mtim.Nsec <= p.Stat.Mtim.Nsec && there.Stat.Size == p.Stat.Size
 	if p.Target != nil { // Its copy may not have its time.
 		isOurs = bytes.Equal(there.Target, p.Target)
+	} else if p.Stat.Uid != a.order.UID { // The copy in has given it a new time.
+		isOurs = there.Stat.Size == p.Stat.Size && there.Stat.Mtim.Nano() <= p.Stat.Mtim.Nano()
 	}
 	return err == nil && !there.Mode.IsDir() && !isOurs
 }
@@ -211,7 +213,7 @@ func (a *applier) apply(p packet) error {
 		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}
 		return a.removeOne(keptPath(name))
 	}
-	a.respectStyle(&p)
+	theirs := a.respectStyle(&p)
 	err := a.enter(path.Dir(name))
 	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {
 		a.stripped[name], err = p.Stamp.Stripped, a.w.mkdir(p.entry)
@@ -221,8 +223,10 @@ func (a *applier) apply(p packet) error {
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
 		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.wrote()})
 	}
-	if err == nil && p.Stamp.Restyled != nil {
-		a.noteStyle(name, p)
+	if err == nil && theirs != nil {
+		return a.w.setAttributes(keptPath(name), *theirs)
+	} else if err == nil && p.Stamp.Restyled != nil {
+		a.noteStyle(name, p, false)
 	}
 	return err
 }

@@ -1,9 +1,13 @@
 package layer
 
+import "cmp"
+
 // A chmod, chgrp or setfacl has a history of its own, so that it neither takes another layer's contents nor loses to an earlier job.
 
+func (p packet) styledAt() int64 { return cmp.Or(p.Stamp.StyledAt, p.Stat.Ctim.Nano()) }
+
 func (a *applier) stylersOf(p packet) rivals {
-	return a.rivalsAt(a.get(string(p.Path), styled), p.Stat.Ctim.Nano())
+	return a.rivalsAt(a.get(string(p.Path), styled), p.styledAt())
 }
 
 // stylerSaw reports whether the last to change a path's style had started with a step's copy of the packet.
@@ -11,8 +15,8 @@ func (a *applier) stylerSaw(p packet) bool {
 	return !a.missed(a.get(string(p.Path), styled), p.Stamp.Saved)
 }
 
-func (a *applier) noteStyle(name string, p packet) {
-	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Ctime: p.Stat.Ctim.Nano()}
+func (a *applier) noteStyle(name string, p packet, narrowed bool) {
+	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed, Ctime: p.styledAt()}
 }
 
 // winsStyle reports whether a packet whose contents aren't wanted still has the last word on who may use its path.
@@ -23,7 +27,7 @@ func (a *applier) winsStyle(p packet) bool {
 	isDue := p.Stamp.StyleSaved == 0 || !a.current
 	for _, changed := range []aspect{itself, styled} {
 		m := a.get(string(p.Path), changed)
-		others := a.rivalsAt(m, p.Stat.Ctim.Nano())
+		others := a.rivalsAt(m, p.styledAt())
 		if others.later {
 			return false
 		}
@@ -41,8 +45,13 @@ func (a *applier) restyle(p packet) error {
 	} else if err != nil {
 		return err
 	}
-	a.noteStyle(name, p)
-	if (a.rivalsOf(a.get(name, itself)).any || a.hasOther(p)) && lookOf(there).style != *p.Stamp.Restyled {
+	wrote, last := a.get(name, itself), a.get(name, styled)
+	isAnothers := a.hasOther(p)
+	if a.rivalsOf(wrote).any { // This job may already have given those contents a style of its own.
+		isAnothers = last.Save <= wrote.Save || last.Narrowed || a.rivalsOf(last).otherJob
+	}
+	narrows := isAnothers && lookOf(there).style != *p.Stamp.Restyled
+	if a.noteStyle(name, p, narrows); narrows {
 		there.Mode = there.Mode&^0o700 | p.Mode&0o700
 		there.narrowTo(p.entry)
 		return a.w.setAttributes(keptPath(name), there)
@@ -53,11 +62,19 @@ func (a *applier) restyle(p packet) error {
 	return a.w.setAttributes(keptPath(name), p.entry)
 }
 
-// respectStyle keeps a packet from opening a path that a later chmod has closed.
-func (a *applier) respectStyle(p *packet) {
-	if others := a.stylersOf(*p); others.later || others.any && p.repeated && a.stylerSaw(*p) {
-		if there, err := a.w.read(keptPath(string(p.Path))); err == nil && there.Mode.Type() == p.Mode.Type() {
-			p.narrowTo(there)
-		}
+// respectStyle keeps a packet from opening a path that a later chmod has closed. If the packet is copied only
+// for the sake of a new link, it returns the entry whose style the file must get back.
+func (a *applier) respectStyle(p *packet) *entry {
+	others := a.stylersOf(*p)
+	if !others.any {
+		return nil
 	}
+	switch there, err := a.w.read(keptPath(string(p.Path))); {
+	case err != nil || there.Mode.Type() != p.Mode.Type() || there.Target != nil:
+	case p.Stamp.Due == incidental && !a.winsStyle(*p):
+		return &there
+	case others.later || p.repeated && a.stylerSaw(*p):
+		p.narrowTo(there)
+	}
+	return nil
 }

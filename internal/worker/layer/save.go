@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -82,6 +83,7 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 			return out, err
 		}
 		s.joinLinks()
+		s.dateRenames()
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps = s.stamps; s.hasDue() {
@@ -114,6 +116,26 @@ type sender struct {
 
 func (s *sender) hasDue() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.stamps)), func(s stamp) bool { return s.Due != notDue })
+}
+
+// dateRenames is for a cancelled job that has still renamed a directory. That moves no time but the directory's ctime.
+func (s *sender) dateRenames() {
+	renamed := map[string]int64{}
+	for _, f := range s.found {
+		name, ctime := string(f.Path), f.Stat.Ctim.Nano()
+		now, at := s.stamps[name], renamed[path.Dir(name)]
+		if !s.order.Last || now.Due != changed || name == "." {
+			continue
+		} else if at > ctime {
+			now.Wrote = at
+			s.stamps[name] = now
+		} else if ctime > s.order.At.UnixNano() && ctime != f.Stat.Mtim.Nano() {
+			at = ctime
+		}
+		if f.Mode.IsDir() {
+			renamed[name] = at
+		}
+	}
 }
 
 func (s *sender) deliver(from origin, proof *os.File) (origin, error) {

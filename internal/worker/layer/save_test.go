@@ -24,6 +24,9 @@ import (
 
 const soon, tick = 20 * time.Second, time.Millisecond
 
+// Under the race detector, each task would take a second more.
+func init() { _ = os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")) }
+
 func emptyLayer(t *testing.T) (order saveOrder, upper, keep string) {
 	testenv.NeedRoot(t)
 	keep = t.TempDir()
@@ -167,7 +170,6 @@ func TestAJobWhoseDiskLostWritesFails(t *testing.T) {
 func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top string, err error)) {
 	testenv.NeedRoot(t)
 	testenv.NeedPrograms(t, "mkfs.ext4")
-	t.Setenv("GORACE", "atexit_sleep_ms=0") // Each task would take a second more.
 	dir, lower, keep := t.TempDir(), t.TempDir(), t.TempDir()
 	s, err := Open(dir, 0, func(string) {})
 	require.NoError(t, err)
@@ -323,9 +325,9 @@ func TestTheWorkOfRemovingDirectoriesFollowsTheirNumber(t *testing.T) {
 
 func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
 	testenv.NeedPrograms(t, "setfacl", "getfacl")
-	s, _, join := plainSet(t)
+	s, keep, join := plainSet(t)
 	view := t.TempDir()
-	shell(t, view, "mkdir stripped untouched; setfacl -dm u:6:rx . stripped untouched; setfacl -m u:6:rx untouched")
+	shell(t, view, "mkdir stripped untouched; setfacl -dm u:6:rx . stripped untouched; mkdir -m 755 older; setfacl -m u:6:rx untouched older")
 	job := func(script string) string {
 		id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view})
 		require.NoError(t, err)
@@ -340,6 +342,9 @@ func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
 	} {
 		assert.Equal(t, job(script), job("true"), script)
 	}
+	before := job("true")
+	shell(t, keep, "mkdir -m 755 older") // An earlier release kept no ACLs.
+	assert.Equal(t, before, job("true"))
 }
 
 func TestJobsCopyADirectoryInTogether(t *testing.T) {
