@@ -22,4 +22,4 @@ These were without the turns. A first try throttled the check's cgroup and showe
 **Tests.** `TestCopiesDoNotWaitBehindABusyDisksFetches`, `TestPrefetchWaitsForACopyAsLongAsItsOwnDiskTook`, `TestNeitherSecondCopiesNorFetchesStarve`, `TestJobsTakeTurnsAtBulkWrites`. The check is unchanged.
 
 **Cost.** Where disks are the limit, a cold stream or `warm` with two copies gets half of their rate. It used to get nearly all, with one copy. A stream can wait over 0.5 s for a slow second store, if its owner's disk is slow too.
-A `warm` that doesn't fit in two copies leaves less of itself hydrated, since both copies are now evicted together: 218 of 250 blocks in `retire-into-full-stores`, against 244. That script's set-up now asks for 200, not 230.
+A `warm` that doesn't fit in two copies leaves less of itself hydrated, since both copies are now evicted together: 218 of 250 blocks in `retire-into-full-stores`, against 244. That script's set-up relied on the lag. Asking for 200 blocks in place of 230 made it a weak guard, as a tester showed. It now warms with one copy and lets repair fill the stores, and fails on d25255d in 4 runs of 5.
