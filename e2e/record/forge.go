@@ -93,7 +93,7 @@ var rareForgeries = []struct {
 	count, check string
 	forge        func(e *event)
 }{
-	{"outages before any restore", "hydrated-stays", func(e *event) { // The source is back before any read has ended.
+	{"outages", "hydrated-stays", func(e *event) { // The source is back before any read has ended.
 		if e.Kind == "read" {
 			e.End += time.Hour.Milliseconds()
 		}
@@ -147,6 +147,11 @@ var rareForgeries = []struct {
 			e.Err = "refused"
 		case "restore":
 			e.Backup = e.End + time.Hour.Milliseconds()
+		}
+	}},
+	{"names cleared", "claims", func(e *event) { // A name that never had a pin is refused.
+		if e.Kind == "clear" {
+			e.Name = "unused"
 		}
 	}},
 	{"names made after a restore", "claims", func(e *event) { e.Afresh = false }},
@@ -257,11 +262,12 @@ func missedForgeries(record []event, counts map[string]int) (tried int, missed [
 	return tried, missed
 }
 
-const forgedStalls = 30
+// So many stalls are forged for each kind of call, and must be caught.
+const forgedStalls, neededStalls = 10, 3
 
-// caughtStalls adds a minute to some calls, spread evenly over the time of the faults, and returns how many of them
+// caughtStalls adds a minute to some calls of a kind, spread evenly over the time of the faults, and returns how many of them
 // `no-stall` notices. The rest fall where faults explain the wait.
-func caughtStalls(record []event) int {
+func caughtStalls(record []event, kind string) int {
 	var first, last int64
 	for _, e := range record {
 		if e.Kind == "fault" && e.Site != "" {
@@ -269,9 +275,9 @@ func caughtStalls(record []event) int {
 		}
 	}
 	forged, stall := slices.Clone(record), time.Minute.Milliseconds()
-	kinds, n := []string{"list", "read", "view"}, int64(0)
+	var n int64
 	for i, e := range forged {
-		if n < forgedStalls && e.Kind == kinds[n%3] && e.Start >= first+max(last-stall-first, 0)*n/forgedStalls {
+		if n < forgedStalls && e.Kind == kind && e.Start >= first+max(last-stall-first, 0)*n/forgedStalls {
 			forged[i].End += stall
 			n++
 		}

@@ -15,6 +15,7 @@ type judge struct {
 	kinds  map[string][]event
 	views  map[int64]event
 	truths map[int64]*event            // by view
+	since  map[string]int64            // when a snapshot's truth was read, by UUID
 	leases map[string]map[string]event // by lease, then by kind
 	broken map[string][]string         // by check
 	counts map[string]int
@@ -54,9 +55,11 @@ func judgeFile(path string) int {
 		return 1
 	}
 	tried, missed := missedForgeries(record, j.counts)
-	caught := caughtStalls(record)
-	if fmt.Printf("%d of %d forged stalls were caught\n", caught, forgedStalls); caught == 0 {
-		missed = append(missed, "no-stall")
+	for _, kind := range []string{"list", "read", "view"} {
+		caught := caughtStalls(record, kind)
+		if fmt.Printf("%d of %d forged stalls of a %s were caught\n", caught, forgedStalls, kind); caught < neededStalls {
+			missed = append(missed, "no-stall of a "+kind)
+		}
 	}
 	if len(missed) > 0 {
 		fmt.Println("The record is too thin, or the judge is wrong. These checks passed a forgery:", missed)
@@ -67,14 +70,14 @@ func judgeFile(path string) int {
 }
 
 func judgeRecord(record []event) *judge {
-	j := &judge{kinds: map[string][]event{}, views: map[int64]event{}, truths: map[int64]*event{},
+	j := &judge{kinds: map[string][]event{}, views: map[int64]event{}, truths: map[int64]*event{}, since: map[string]int64{},
 		leases: map[string]map[string]event{}, broken: map[string][]string{}, counts: map[string]int{}, first: map[string]string{}, troubles: map[moment]trouble{}}
 	for _, e := range record {
 		j.kinds[e.Kind] = append(j.kinds[e.Kind], e)
 		switch e.Kind {
 		case "view":
 			j.views[e.View] = e
-		case "pin", "close", "unpin", "anchor":
+		case "pin", "close", "unpin", "anchor", "clear":
 			if j.leases[e.Lease] == nil {
 				j.leases[e.Lease] = map[string]event{}
 			}
@@ -91,6 +94,7 @@ func judgeRecord(record []event) *judge {
 	j.checkViews()
 	j.checkEnds()
 	j.checkClaims()
+	j.checkClearing()
 	j.checkOrder()
 	j.checkListings()
 	j.checkReports()
@@ -100,6 +104,7 @@ func judgeRecord(record []event) *judge {
 	j.checkVerbs()
 	j.checkInodes()
 	j.checkLosses()
+	j.checkWholeTrees()
 	j.checkDeadDisks()
 	j.checkCounters()
 	j.checkPauses()
@@ -108,11 +113,6 @@ func judgeRecord(record []event) *judge {
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)
-		}
-	}
-	for _, e := range j.kinds["lacked"] {
-		if !j.mayHaveLost(e.Site, 0, e.End) {
-			j.fail("pinned-stays", e, "whole trees weren't read within a minute, with one store down")
 		}
 	}
 	for _, e := range j.kinds["exit"] { // A daemon may give up on its own disk.

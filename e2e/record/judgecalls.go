@@ -23,6 +23,11 @@ func (j *judge) findTruths() {
 			byUUID[uuid] = byGeneration[generationOf(e.Entries)]
 		}
 	}
+	for uuid, truth := range byUUID {
+		if truth != nil {
+			j.since[uuid] = truth.End
+		}
+	}
 	for id, v := range j.views {
 		if j.truths[id] = byUUID[v.UUID]; j.truths[id] != nil && v.Subtrees != nil {
 			j.counts["views of several subtrees"]++

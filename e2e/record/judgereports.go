@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -13,7 +15,7 @@ func (j *judge) checkReports() {
 			continue
 		}
 		j.counts["reports"]++
-		if strings.Contains(e.Name, "no store has") && !j.mayHaveLost(e.Site, 0, e.End) {
+		if strings.Contains(e.Name, "no store has") && !j.explainsLoss(e) {
 			j.fail("true-status", e, "%s reports a loss: %s", e.Who, e.Name)
 		}
 		// The count starts again with each process. A report may be some seconds old.
@@ -43,6 +45,15 @@ func (j *judge) checkReports() {
 	}
 }
 
+// explainsLoss reports whether the pin that a report of a loss names may have lost files. One that the record lacks may be of any age.
+func (j *judge) explainsLoss(report event) bool {
+	named := slices.DeleteFunc(slices.Concat(j.kinds["pin"], j.kinds["view"]), func(pin event) bool {
+		return pin.Site != report.Site || !strings.Contains(report.Name, strconv.Quote(cmp.Or(pin.Name, pin.PinID))+", fail: no store has")
+	})
+	return j.mayHaveLost(report.Site, 0, report.End) &&
+		(len(named) == 0 || slices.ContainsFunc(named, func(pin event) bool { return j.mayHaveLost(pin.Site, j.heldSince(pin), report.End) }))
+}
+
 // mayScan reports whether the source had nothing to compare with in that time, or the sites had yet to catch up after that.
 func (j *judge) mayScan(start, end int64) bool {
 	return j.during(0, end, "source", "takeover") || j.during(start, end, "source", "lose-both") || slices.ContainsFunc(j.kinds["step"], func(s event) bool {
@@ -53,7 +64,7 @@ func (j *judge) mayScan(start, end int64) bool {
 func (j *judge) checkWarming() {
 	for _, e := range j.kinds["warm"] {
 		// A store that loses blocks meanwhile makes it say, rightly, that some are cold.
-		if j.mayHaveEnded(e.Lease, e.End) || j.mayHaveLost(e.Site, 0, e.End) || len(j.kinds["tight"]) > 0 ||
+		if j.mayHaveEnded(e.Lease, e.End) || j.mayHaveLost(e.Site, j.heldSince(e), e.End) || len(j.kinds["tight"]) > 0 ||
 			j.during(e.Start, e.End, e.Who, stops...) || slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
 			return f.Check == "store" && f.Site == e.Site && f.Start <= e.End && e.Start <= f.End+startingUp
 		}) {

@@ -88,7 +88,8 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) boo
 		try.Who, try.Afresh = w.name, slices.Contains(args, afresh)
 		s.rec.add(try.ended(err))
 		if err != nil && try.Afresh && strings.Contains(err.Error(), "`farsnap unpin "+l.name) {
-			_ = w.ask(forever, ada, nil, "unpin", l.name) // An agent has handed back the name's last pin. The next try shows a failure.
+			cleared := event{Kind: "clear", Site: s.name, Who: w.name, Lease: l.id, Name: l.name, Start: now()} // A restore has left the name an unclaimed pin.
+			s.rec.add(cleared.ended(w.ask(forever, ada, nil, "unpin", l.name)))
 		} else if err != nil && strings.Contains(err.Error(), afresh) {
 			if kind != "pin" {
 				refusal, err = err, nil

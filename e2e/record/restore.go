@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -48,10 +50,10 @@ func (s *site) claim(rng *rand.Rand, l *lease) bool {
 	return true
 }
 
-// restored reports whether a site was restored in that time. No name means any site.
+// restored reports whether a site was restored in that time.
 func (j *judge) restored(site string, start, end int64) bool {
 	return slices.ContainsFunc(j.kinds["restore"], func(r event) bool {
-		return (site == "" || r.Site == site) && r.Start <= end && start <= r.End
+		return r.Site == site && r.Start <= end && start <= r.End
 	})
 }
 
@@ -99,6 +101,11 @@ func (j *judge) unreadPins(hurt event) (names []string) {
 			delete(listed, pin.PinID)
 		}
 	}
+	for _, v := range j.kinds["view"] {
+		if v.Lease == "" && !j.restored(v.Site, v.Start, hurt.Start) {
+			delete(listed, v.PinID)
+		}
+	}
 	for id, name := range listed {
 		names = append(names, cmp.Or(strings.TrimPrefix(name, unclaimed), id))
 	}
@@ -128,4 +135,92 @@ func (j *judge) checkClaims() {
 			j.fail("claims", e, "%s is in the backups, and can't be claimed:", e.Lease)
 		}
 	}
+}
+
+// hadClearedPin reports whether a view has made or joined a pin of its lease's name, which the owner then ended to start afresh.
+func (j *judge) hadClearedPin(v event) bool {
+	l := j.leases[v.Lease]
+	return v.Err == "" && v.Start < l["clear"].Start && j.restored(v.Site, v.Start, l["clear"].Start) && !samePin(v, l["pin"])
+}
+
+// checkClearing judges each `unpin` that a refusal of --afresh has asked for. The name must have been asked for before a restore.
+func (j *judge) checkClearing() {
+	for _, e := range j.kinds["clear"] {
+		j.counts["names cleared"]++
+		if !slices.ContainsFunc(j.kinds["pin"], func(pin event) bool {
+			return pin.Site == e.Site && pin.Name == e.Name && j.restored(e.Site, pin.Start, e.Start)
+		}) {
+			j.fail("claims", e, "%s was refused %s, though no restore can have left it a pin", e.Lease, afresh)
+		}
+		if j.checkStall(e); e.Err != "" && !j.during(e.Start, e.End, e.Who, stops...) {
+			j.fail("verbs-wait", e, "unpin of the unclaimed pin of %s failed on %s:", e.Lease, e.Who)
+		}
+	}
+	early := slices.DeleteFunc(slices.Clone(j.kinds["view"]), func(v event) bool { return !j.hadClearedPin(v) })
+	for _, v := range early {
+		for _, old := range early {
+			if old.Lease == v.Lease && old.Start <= v.Start && !samePin(old, v) && !slices.ContainsFunc(j.kinds["clear"], func(e event) bool {
+				return e.Lease == v.Lease && old.Start < e.End && e.Start < max(old.End, v.End)
+			}) {
+				j.fail("one-tree-a-job", v, "view %d had snapshot %d", old.View, old.Number)
+			}
+		}
+	}
+}
+
+// pinAnew gives a restored site a long pin that owes nothing to the time before, so that no loss of its files has an excuse.
+func (s *site) pinAnew() {
+	for _, w := range s.workers {
+		w.stop(kill)
+		w.eraseCache()
+	}
+	s.rec.add(event{Kind: "forgotten", Site: s.name, Start: now()}.ended(nil))
+	for _, w := range s.workers {
+		w.start()
+		s.step("recovers", w.name+" starts", time.Minute, func() error { return w.ask(time.Minute, 0, nil, "pins") })
+	}
+	rng, l := s.random(s.name, "anew"), &lease{id: s.name + "-anew", name: "anew", restores: s.restores.Load()}
+	s.change(rng, "pin", l, "pin", "--json", l.name)
+	l.anchor = s.anchor(rng, l)
+	s.list(l, true)
+	s.open(view{task: task{Whole: true}, worker: s.workers[0], uid: ada, lease: l})
+}
+
+// mayBeColdAgain reports whether a restore may have taken from the stores a file that a pin had read. Even a later pin may have
+// had it from a worker's cache, unless the file is newer, the pin has warmed it since, or all caches were erased before the pin was made.
+func (j *judge) mayBeColdAgain(e, v event) bool {
+	return slices.ContainsFunc(j.kinds["restore"], func(r event) bool {
+		made := j.leases[v.Lease]["pin"].Start
+		return r.Site == v.Site && r.Start <= e.End && j.mayHaveExisted(e, v, r.End) &&
+			!slices.ContainsFunc(j.kinds["forgotten"], func(f event) bool { return f.Site == v.Site && r.End < f.Start && f.End <= made }) &&
+			!slices.ContainsFunc(j.kinds["warm"], func(w event) bool {
+				return w.Lease == v.Lease && w.Path == e.Path && w.Err == "" && r.End < w.Start && w.End < e.Start
+			})
+	})
+}
+
+// mayHaveExisted reports whether the site may have had a chunk of the call's file by that time, at any path.
+func (j *judge) mayHaveExisted(e, v event, by int64) bool {
+	truth := j.truths[v.View]
+	if truth == nil {
+		return true
+	}
+	newest := truth.Generation // A truth can be read late, but no new view is older than what its site has had.
+	for id, later := range j.views {
+		if t := j.truths[id]; t != nil && later.Site == v.Site && later.Lease == "" && by < later.Start {
+			newest = min(newest, t.Generation)
+		}
+	}
+	sums := map[uint32]bool{}
+	for _, sum := range truth.Files[filepath.Join(v.Subtree, e.Path)] {
+		sums[sum] = true
+	}
+	for _, t := range j.kinds["truth"] {
+		for _, old := range t.Files {
+			if t.Generation <= newest && slices.ContainsFunc(old, func(sum uint32) bool { return sums[sum] }) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -60,9 +60,26 @@ func (j *judge) troubleAt(at moment) trouble {
 	t.voters, voters = count("voter")
 	t.stores, stores = count("store")
 	t.mostVoters, t.halfOfStores, t.mostStores = 2*t.voters > voters, t.stores > 0 && 2*t.stores >= stores, 2*t.stores > stores
-	t.mostWitnesses = t.mostStores || 2*t.stores > maxWitnesses && len(t.hosts) > 1
+	t.mostWitnesses = t.mostStores || 2*t.stores > maxWitnesses && len(t.hosts) > 1 && j.mayBeMostWitnesses(t.machines, at)
 	j.troubles[at] = t
 	return t
+}
+
+// mayBeMostWitnesses goes by the last report before a moment and the first after it, since the witnesses may change in between.
+func (j *judge) mayBeMostWitnesses(sick map[string]bool, at moment) bool {
+	var before, after []string
+	for _, e := range j.kinds["status"] {
+		switch {
+		case e.Site != at.site || e.Witnesses == nil:
+		case e.End/1000 < at.second:
+			before = e.Witnesses
+		case at.second < e.Start/1000 && after == nil:
+			after = e.Witnesses
+		}
+	}
+	hit := slices.DeleteFunc(slices.Concat(before, after), func(name string) bool { return !sick[name] })
+	slices.Sort(hit)
+	return 2*len(slices.Compact(hit)) >= min(len(before), len(after))
 }
 
 // regrouping reports whether most voters have had a fault at once, and not all have been well since.
@@ -85,16 +102,16 @@ func (j *judge) lacksStores(at moment) bool {
 	return false
 }
 
-// mayWait reports whether docs/failures.md lets a kind of call wait, in that view or command.
-func (j *judge) mayWait(kind string, caller event, at moment) bool {
+// mayWait reports whether docs/failures.md lets a call wait, in that view or command.
+func (j *judge) mayWait(call, caller event, at moment) bool {
 	t := j.troubleAt(at)
 	if t.machines[caller.Who] || t.mostVoters { // A snapshot need only be on most voters.
 		return true
 	}
 	noSource := t.sources > min(len(j.kinds["reader"]), 1) || t.machines["link"]
 	noBlock := noSource || len(t.hosts) > 1 || t.mostStores ||
-		(t.stores > 0 || j.regrouping(at)) && j.mayHaveLost(at.site, j.heldSince(caller), at.second*1000) // All must say that it is gone.
-	switch kind {
+		(t.stores > 0 || j.regrouping(at)) && j.mayHaveLost(at.site, j.heldSince(caller), at.second*1000) && j.mayBeGone(call, caller) // All must say that it is gone.
+	switch call.Kind {
 	case "list":
 		return false
 	case "read":
@@ -116,7 +133,7 @@ func (j *judge) checkStall(e event) {
 	}
 	waited := -int(e.Idle / 1000)
 	for second := e.Start/1000 + 1; second < e.End/1000 && waited <= longestStall; second++ {
-		if !j.mayWait(e.Kind, caller, moment{caller.Site, second}) {
+		if !j.mayWait(e, caller, moment{caller.Site, second}) {
 			waited++
 		}
 	}

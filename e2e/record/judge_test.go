@@ -1,0 +1,75 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const failedRead = "input/output error"
+
+// at gives an event of site x its times, in seconds.
+func at(start, end int64, e event) event {
+	e.Site, e.Start, e.End = "x", start*1000, end*1000
+	return e
+}
+
+// restoredSite has a restore at 20 s, lease "old" with view 1 from before it, and lease "new" with view 2 from after.
+// Views 3 and 4 are theirs without the source. Only the file "changed" differs between their snapshots.
+var restoredSite = []event{
+	at(1, 2, event{Kind: "truth", UUID: "one", Generation: 1, Files: map[string][]uint32{"same": {1}, "changed": {2}}}),
+	at(3, 4, event{Kind: "pin", Lease: "old", Name: "old", PinID: "1", UUID: "one", Number: 1}),
+	at(5, 6, event{Kind: "view", View: 1, Lease: "old", UUID: "one", Number: 1}),
+	at(20, 21, event{Kind: "restore"}),
+	at(25, 26, event{Kind: "view", View: 9, UUID: "one", Number: 1}),
+	at(30, 31, event{Kind: "truth", UUID: "two", Generation: 2, Files: map[string][]uint32{"same": {1}, "changed": {3}}}),
+	at(40, 41, event{Kind: "pin", Lease: "new", Name: "new", PinID: "2", UUID: "two", Number: 2}),
+	at(50, 51, event{Kind: "view", View: 2, Lease: "new", UUID: "two", Number: 2}),
+	at(50, 51, event{Kind: "view", View: 3, Lease: "old", UUID: "one", Number: 1, Check: "hydrated-stays"}),
+	at(50, 51, event{Kind: "view", View: 4, Lease: "new", UUID: "two", Number: 2, Check: "hydrated-stays"}),
+}
+
+// stores returns nine, named a to i, each in a rack of its own.
+func stores() (all []event) {
+	for _, name := range "abcdefghi" {
+		all = append(all, event{Kind: "store", Site: "x", Who: string(name), Name: string(name)})
+	}
+	return all
+}
+
+func TestAnExcuseCoversOnlyWhatItsFaultCanCause(t *testing.T) {
+	lost := func(view int64, path string) event {
+		return at(60, 61, event{Kind: "read", View: view, Path: path, Err: failedRead})
+	}
+	report := func(pin string) event {
+		return at(60, 61, event{Kind: "status", Name: `reads of 1 evacuated pins, such as "` + pin + `", fail: no store has their blocks`})
+	}
+	warm := func(lease, err string) event {
+		return at(45, 46, event{Kind: "warm", Lease: lease, Path: "same", Err: err})
+	}
+	slow := func(path string) event { return at(60, 100, event{Kind: "read", View: 1, Path: path}) }
+	down := func(who string) event { return at(55, 105, event{Kind: "fault", Name: "kill", Who: who}) }
+	witnesses := event{Kind: "status", Witnesses: []string{"a", "b", "c", "d", "e"}}
+	naming := []event{at(50, 51, witnesses), at(110, 111, witnesses), at(60, 100, event{Kind: "try", Lease: "new"})}
+	lacked, late := at(49, 120, event{Kind: "lacked"}), func(view int64) event { return at(51, 115, event{Kind: "closed", View: view}) }
+	for name, c := range map[string]struct {
+		check           string
+		excused, broken []event
+	}{
+		"a newer file":      {"hydrated-stays", []event{lost(3, "changed"), lost(4, "same")}, []event{lost(4, "changed")}},
+		"a warmed file":     {"hydrated-stays", []event{warm("new", ""), lost(3, "same")}, []event{warm("old", ""), lost(3, "same")}},
+		"erased caches":     {"hydrated-stays", []event{at(35, 36, event{Kind: "forgotten"}), lost(3, "same")}, []event{at(35, 36, event{Kind: "forgotten"}), lost(4, "same")}},
+		"a failed warm":     {"pinned-stays", []event{warm("old", failedRead)}, []event{warm("new", failedRead)}},
+		"a whole tree":      {"pinned-stays", []event{lacked, late(3)}, []event{lacked, late(3), late(4)}},
+		"a reported loss":   {"true-status", []event{report("old")}, []event{report("new")}},
+		"a refused name":    {"claims", []event{at(60, 61, event{Kind: "clear", Name: "old"})}, []event{at(60, 61, event{Kind: "clear", Name: "new"})}},
+		"one sick store":    {"no-stall", []event{down("a"), slow("changed")}, []event{down("a"), slow("same")}},
+		"three sick stores": {"no-stall", append([]event{down("a b c")}, naming...), append([]event{down("a h i")}, naming...)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, judgeRecord(slices.Concat(stores(), restoredSite, c.excused)).broken[c.check])
+			assert.NotEmpty(t, judgeRecord(slices.Concat(stores(), restoredSite, c.broken)).broken[c.check])
+		})
+	}
+}
