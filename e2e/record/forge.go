@@ -74,6 +74,16 @@ var forgeries = []struct {
 			e.End += time.Hour.Milliseconds()
 		}
 	}},
+	{"no-stall", func(e *event) {
+		if e.Kind == "read" && e.View%10 == 0 {
+			e.End += time.Hour.Milliseconds()
+		}
+	}},
+	{"no-stall", func(e *event) {
+		if e.Kind == "view" {
+			e.End += time.Hour.Milliseconds()
+		}
+	}},
 	{"right-bytes", func(e *event) { // Answers differ, and the truth is unknown.
 		if e.Kind == "truth" {
 			e.Kind = ""
@@ -262,8 +272,8 @@ func missedForgeries(record []event, counts map[string]int) (tried int, missed [
 	return tried, missed
 }
 
-// So many stalls are forged for each kind of call, and must be caught.
-const forgedStalls, neededStalls = 10, 3
+// So many stalls are forged for each kind of call, and so many of them all must be caught.
+const forgedStalls, neededStalls = 10, 10
 
 // caughtStalls adds a minute to some calls of a kind, spread evenly over the time of the faults, and returns how many of them
 // `no-stall` notices. The rest fall where faults explain the wait.

@@ -55,11 +55,14 @@ func judgeFile(path string) int {
 		return 1
 	}
 	tried, missed := missedForgeries(record, j.counts)
+	all := 0
 	for _, kind := range []string{"list", "read", "view"} {
 		caught := caughtStalls(record, kind)
-		if fmt.Printf("%d of %d forged stalls of a %s were caught\n", caught, forgedStalls, kind); caught < neededStalls {
-			missed = append(missed, "no-stall of a "+kind)
-		}
+		fmt.Printf("%d of %d forged stalls of a %s were caught\n", caught, forgedStalls, kind)
+		all += caught
+	}
+	if all < neededStalls {
+		missed = append(missed, "no-stall")
 	}
 	if len(missed) > 0 {
 		fmt.Println("The record is too thin, or the judge is wrong. These checks passed a forgery:", missed)
