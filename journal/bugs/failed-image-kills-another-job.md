@@ -12,4 +12,4 @@
 
 **Test.** Only the script.
 
-**Cost.** Two jobs that each have such a device still fail together. One whose device isn't found, since it shows both another path and another of the file's names, goes unfailed if another job's is found.
+**Cost.** Two jobs that each have such a device [still failed together](failed-image-kills-a-job-with-its-own.md). One whose device isn't found, since it shows both another path and another of the file's names, goes unfailed if another job's is found.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/google/uuid"
@@ -51,7 +52,11 @@ func openLibrary(ctx context.Context, cfg *config.Config, v *viewEntry) (subject
 }
 
 func openMount(ctx context.Context, cfg *config.Config, v *viewEntry) (subject, func(), error) {
-	at, err := os.MkdirTemp("", "farsnap-check-view-")
+	private, err := os.MkdirTemp("", "farsnap-check-view-") // A mount that others can watch has no runner along a list.
+	at := filepath.Join(private, "view")
+	if err == nil {
+		err = os.Mkdir(at, 0o700)
+	}
 	if err != nil {
 		return nil, func() {}, err
 	}
@@ -62,6 +67,7 @@ func openMount(ctx context.Context, cfg *config.Config, v *viewEntry) (subject, 
 				return
 			}
 		}
+		_ = os.Remove(private) // It costs nothing if it stays.
 	}
 	err = withAgent(cfg, func(c *agent.Client) error {
 		pin, err := c.Mount(ctx, &pb.ViewRequest{
@@ -83,7 +89,7 @@ func openMount(ctx context.Context, cfg *config.Config, v *viewEntry) (subject, 
 	if err = unix.Fstatfs(int(top.Fd()), &system); err == nil && system.Type != unix.FUSE_SUPER_MAGIC {
 		err = errors.New("the mount has gone")
 	}
-	return mounted{directory(fmt.Sprintf("/proc/self/fd/%d", top.Fd()))}, func() { top.Close(); unmount() }, err
+	return mounted{directory(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), top.Fd()))}, func() { top.Close(); unmount() }, err
 }
 
 // statsOf returns the counters of an open view. A mount must be its agent's only one.

@@ -46,7 +46,7 @@ type guiding struct {
 	regions  chan region // nil unless the view has runners
 	given    atomic.Pointer[given]
 	lead     leading
-	guest    atomic.Bool // the runner works for another user than the view's
+	guest    atomic.Bool // another user than the view's can watch the runner
 	preluded uint64      // the last list that has had a prelude, under the lock of View.follow
 }
 
@@ -96,8 +96,8 @@ func (v *View) Guide(start func(Duty) Runner) {
 	})
 }
 
-// RunAs says for which user the next runner works.
-func (v *View) RunAs(uid uint32) { v.guide.guest.Store(uid != v.options.User) }
+// RunAs says for which user the next runner works, and whether others can watch it.
+func (v *View) RunAs(uid uint32, watched bool) { v.guide.guest.Store(watched || uid != v.options.User) }
 
 // runnersAuthor returns the author of the names that the runner may have, as in pb.FollowReply, or 0.
 func (v *View) runnersAuthor() uint64 {

@@ -2,61 +2,109 @@ package agent
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
 
-// suspects returns the uses for which a kernel thread may have read: the jobs that have had a loop device on one of their files, or else all.
-func (a *agent) suspects(m *mounted, failed string) []*use {
+// idleLooks is how often a job's busy loop device is looked at, a millisecond apart.
+const idleLooks = 100
+
+// loopDevice is its directory in sysfs.
+type loopDevice string
+
+// suspects returns the uses for which a kernel thread may have read: the jobs whose loop devices have waited for a file that failed, or else all.
+func (a *agent) suspects(m *mounted, failed fusefs.Failure) []*use {
 	a.mu.Lock()
-	all := slices.Clone(m.Uses)
+	all, blamed := slices.Clone(m.Uses), maps.Clone(m.blamed)
 	a.mu.Unlock()
-	if len(all) < 2 {
+	if len(all) < 2 && len(blamed) == 0 {
 		return all
 	}
 	found := slices.DeleteFunc(slices.Clone(all), func(u *use) bool {
-		if !u.hadLoop.Load() && !u.isHold() && u.hasLoop(failed) {
-			u.hadLoop.Store(true)
+		if u.hadLoop.Load() || u.isHold() {
+			return !u.hadLoop.Load()
+		}
+		for _, device := range u.loopDevices() {
+			if device.mayWaitFor(failed, string(u.Path)) {
+				u.hadLoop.Store(true)
+				attachment := device.read("diskseq")
+				a.mu.Lock()
+				m.blamed[device] = attachment
+				a.mu.Unlock()
+			}
 		}
 		return !u.hadLoop.Load()
 	})
-	if len(found) == 0 {
+	if len(found) == 0 && !anyStillReads(blamed) {
 		return all
 	}
 	return found
 }
 
-// hasLoop reports whether a job's processes have mounted or opened a loop device whose file lies in its view.
-// A container may show that at another path, so the quoted name of the file that has failed will do too.
-func (u *use) hasLoop(failed string) bool {
-	onView := func(device string) bool {
-		if !strings.HasPrefix(device, "/dev/loop") {
+// anyStillReads reports whether one of those devices has the same attachment, and a request. A job's reads go on for a moment after its end.
+func anyStillReads(blamed map[loopDevice]string) bool {
+	for device, attachment := range blamed {
+		if attachment != "" && device.read("diskseq") == attachment && !device.isIdle() {
+			return true
+		}
+	}
+	return false
+}
+
+func (d loopDevice) read(name string) string {
+	text, _ := os.ReadFile(filepath.Join(string(d), name)) // It may have been detached.
+	return strings.TrimSuffix(string(text), "\n")
+}
+
+func (d loopDevice) isIdle() bool {
+	return d.read("queue/iostats") == "1" && slices.Equal(strings.Fields(d.read("inflight")), []string{"0", "0"})
+}
+
+// mayWaitFor reports whether the device may have made a failed read of the view at top.
+// A container may show the file at another path, so its name will do too.
+func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
+	if file := d.read("loop/backing_file"); strconv.Quote(filepath.Base(file)) != failed.File && (failed.OnlyName || !strings.HasPrefix(file, top+"/")) {
+		return false
+	}
+	for range idleLooks { // That read is answered only after this, so a device that is ever idle didn't make it.
+		if d.isIdle() {
 			return false
 		}
-		file, _ := os.ReadFile("/sys/class/block/" + filepath.Base(device) + "/loop/backing_file") // It may have been detached.
-		return strings.HasPrefix(string(file), string(u.Path)+"/") || strconv.Quote(filepath.Base(strings.TrimSuffix(string(file), "\n"))) == failed
+		time.Sleep(time.Millisecond)
+	}
+	return true
+}
+
+// loopDevices returns those that a job's processes have mounted or opened.
+func (u *use) loopDevices() (devices []loopDevice) {
+	note := func(path string) {
+		if device := loopDevice("/sys/class/block/" + filepath.Base(path)); strings.HasPrefix(path, "/dev/loop") && !slices.Contains(devices, device) {
+			devices = append(devices, device)
+		}
 	}
 	seen := map[string]bool{}
 	for _, pid := range local.Descendants(u.Process.PID) {
 		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
-		if slices.ContainsFunc(links, func(link string) bool { path, _ := os.Readlink(link); return onView(path) }) {
-			return true
+		for _, link := range links {
+			path, _ := os.Readlink(link) // It may have been closed.
+			note(path)
 		}
 		if namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); !seen[namespace] {
 			seen[namespace] = true
 			table, _ := mounts.ReadOf(pid) // It may have ended.
 			for _, m := range table {
-				if onView(m.Source) {
-					return true
-				}
+				note(m.Source)
 			}
 		}
 	}
-	return false
+	return devices
 }

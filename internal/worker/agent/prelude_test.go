@@ -47,7 +47,7 @@ func TestACrowdLooksUpNamesWhileItsFrontIsCold(t *testing.T) {
 	r.learn(t, order[:listed])
 	r.restart(t)
 	r.feignColdCrowd(t)
-	dir := r.mount(t, alice, "--look-ahead")
+	dir := r.privateMount(t, "--look-ahead")
 	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
 	requests := func() float64 { return r.counter(t, "farsnap_fuse_requests_total") }
 	for read := 0; requests() < modules; read++ {

@@ -59,6 +59,17 @@ func (m *mounted) unheard() bool {
 	return err != nil || table.LayersOver(m.id) != nil
 }
 
+// isOpenToOthers reports whether an ordinary user but its owner may reach a `mount`, and so watch it with inotify.
+func (m *mounted) isOpenToOthers(owner uint32) bool {
+	table, err := mounts.Read()
+	for id, mount := range table {
+		if table.View(id) == m.id && mount.Mountpoint != m.master && !mounts.IsPrivate(mount.Mountpoint, owner) {
+			return true
+		}
+	}
+	return err != nil
+}
+
 // crowded reports whether the machine has more views than cores. Those then idle only while the jobs wait
 // for their bytes, and a runner would take what the jobs are about to need.
 func (rs *runners) crowded() bool {
@@ -75,6 +86,7 @@ func (rs *runners) guide(m *mounted) {
 	}
 	go rs.cores.Spare() // The job's first read then finds a recent look.
 	var failed, crowded time.Time
+	owner := m.options().User
 	m.view.Guide(func(duty view.Duty) view.Runner {
 		if time.Since(failed) < runnerRetry || duty == view.Help && time.Since(crowded) < runnerRetry || duty != view.Lead && !rs.cores.Worth() || m.unheard() {
 			return nil
@@ -102,7 +114,7 @@ func (rs *runners) guide(m *mounted) {
 			return nil
 		}
 		startedRunners.Inc()
-		m.view.RunAs(user.UID)
+		m.view.RunAs(user.UID, m.public && m.isOpenToOthers(owner))
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
 		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
 	})

@@ -204,7 +204,7 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 	}
 	t.Run("a mount, which it doesn't keep busy", func(t *testing.T) {
 		r.restart(t)
-		dir := r.mount(t, alice)
+		dir := r.privateMount(t)
 		p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
 		r.readBehindRunner(t, p, order)
 		p.in.Close()
@@ -225,6 +225,13 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 		p.read(t, r.readUntilAhead(t, p, rest)...)
 		r.end(t, p)
 	})
+}
+
+// privateMount makes one of alice's, in a directory that only she may enter.
+func (r *rig) privateMount(t *testing.T, flags ...string) string {
+	dir := r.mount(t, alice, flags...)
+	require.NoError(t, errors.Join(os.Chown(filepath.Dir(dir), alice, alice), os.Chmod(filepath.Dir(dir), 0o700)))
+	return dir
 }
 
 func TestAFrontsOrderIsLearnedThoughTheKernelAnswersIt(t *testing.T) {

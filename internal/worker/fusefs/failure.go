@@ -36,6 +36,8 @@ type Failure struct {
 	File   string // for people: a quoted path or name, or an inode's number
 	Err    error
 	Signal unix.Signal // that the reader gets in place of an error, or 0
+	// OnlyName is set if File is the quoted name of a file that has no other.
+	OnlyName bool
 	// Gap is set if the snapshot lacks that part of the tree. Whoever may write this file can cause that.
 	Gap *tree.Attr
 }
@@ -72,7 +74,7 @@ func (f *FS) fail(c *call, request []byte, err error) {
 	if c.in.Opcode == opLookup {
 		failure.File = strconv.Quote(nameAfter[fuse.InHeader](request))
 	} else {
-		failure.File = f.name(c, t)
+		failure.File, failure.OnlyName = f.name(c, t)
 	}
 	if c.in.Opcode != opRead && view.IsGap(err) {
 		failure.Gap = f.gapAt(c)
@@ -180,17 +182,17 @@ func (f *FS) signal(c *call, at position) unix.Signal {
 }
 
 // name says which file a request is for, by the path at which a thread has it if it can.
-func (f *FS) name(c *call, t thread) string {
+func (f *FS) name(c *call, t thread) (name string, only bool) {
 	ino := f.ino(c.in.NodeId)
 	if c.entry.Ino == ino {
 		if path := t.pathOf(&c.entry.Attr); path != "" {
-			return strconv.Quote(path)
+			return strconv.Quote(path), false
 		}
 	}
 	ctx, stop := context.WithTimeout(c, namingTime)
 	defer stop()
 	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" {
-		return strconv.Quote(e.Name)
+		return strconv.Quote(e.Name), e.Nlink == 1
 	}
-	return fmt.Sprint("inode ", ino.Shown())
+	return fmt.Sprint("inode ", ino.Shown()), false
 }

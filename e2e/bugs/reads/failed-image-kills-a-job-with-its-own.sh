@@ -1,0 +1,45 @@
+#!/bin/bash
+# Another job's failed read doesn't count (READ7). Two jobs of one user have one pin on a worker, and each mounts a SquashFS image from its view.
+# Part of that is lost with a broken hold. Only the first job reads that part, and both are killed.
+# In the control the first job reads the image as a file. It needs squashfs-tools.
+. "$(dirname "$0")/../lib.sh"
+command -v mksquashfs >/dev/null || broken "install squashfs-tools"
+btrfs_source 300M
+mkdir "$W/files" "$W/image"
+head -c 32M /dev/urandom >"$W/files/weights"
+echo 42 >"$DATA/input"
+must mksquashfs "$W/files" "$DATA/env.sqsh" -quiet -no-progress -processors 1
+up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 1 --rtt 5ms
+# With -o loop, mount would give both jobs one device.
+cat >"$W/mount.sh" <<'SH'
+device=$(losetup -rf --show at/env.sqsh) || exit 9
+mount -t squashfs -o ro "$device" image
+losetup -d "$device" # It goes with its mount.
+test -e image/weights
+SH
+cat >"$W/first.sh" <<'SH'
+cd "$1" && sh mount.sh && touch mounted || exit 9
+until [ -e go ]; do sleep 0.1; done
+cat "$2" >/dev/null
+SH
+cat >"$W/second.sh" <<'SH'
+cd "$1" && sh mount.sh && cat at/input >/dev/null && touch begun || exit 9
+until [ -e ended ]; do sleep 0.1; done
+cat at/input >result
+SH
+job() { LIMIT=90 on worker-0 run --pin sweep --at "$W/at" -- sh "$W/$1.sh" "$W" "${@:2}" 2>"$W/$1.said"; }
+background job second
+second=$!
+must within 30 test -e "$W/begun"
+background job first "$(control && echo at/env.sqsh || echo image/weights)"
+first=$!
+must within 30 test -e "$W/mounted"
+rm "$DATA/env.sqsh"
+must snap >/dev/null
+must on source holds break 1 >/dev/null
+touch "$W/go"
+! wait $first || broken "the first job's read didn't fail"
+sleep 4
+touch "$W/ended"
+wait $second || bug "the job whose reads all succeeded ended with $?: $(cat "$W/second.said")"
+held "the second job's result is $(cat "$W/result")"
