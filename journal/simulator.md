@@ -142,4 +142,7 @@ Each of these 65 changes failed a test, on read-ahead as it was before `columns-
 
 The model lacks joint packs, relayed listings and runners. For a quarter storm on dec6a904 it gives 21.3, 28.4 and 37.3 s (first job, median, p99), where two real runs gave 18.4, 24.6 and 32.9.
 The commit "Give the simulator joint packs, relayed listings and today's costs" gave 15.8, 23.2 and 31.5 s, with costs taken from those runs. It was reverted, since
-`TestAFrontSpendsItsFollowersBudgets` then failed in 36 of 400 runs, against none: no fill began. The cause wasn't found, and may be a race in the product that other timing shows.
+`TestAFrontSpendsItsFollowersBudgets` then failed in 36 of 400 runs, against none: no fill began.
+
+**That was the test's mistake.** A trace of a failing run shows that its front waited for only two files. The guess that shares the second wait had brought the other eight, and landed at the same simulated instant.
+If it came first, the third read was no miss, and a fill needs three. The job had all that it read, and its next wait would have begun the fill. The test's four files are now of different kinds, which no guess brings. Its bound is the same.

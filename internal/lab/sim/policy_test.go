@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -206,7 +207,8 @@ func TestAFrontSpendsItsFollowersBudgets(t *testing.T) {
 	withRig(t, Scenario{Workers: 8, Files: 1e5}, func(r rig) {
 		var files []*tree.Entry
 		r.layOut(func(t madeTree) {
-			files = append(t.files("%d", 10, 1<<10), t.files("long%d", 900, 4<<20)...)
+			// No guess brings a file of another kind, so the front must wait for each of the first four.
+			files = slices.Concat([]*tree.Entry{t.file("first", 1<<10), t.file("a.a", 1<<10), t.file("b.b", 1<<10), t.file("c.c", 1<<10)}, t.files("%d", 6, 1<<10), t.files("long%d", 900, 4<<20))
 		})
 		r.together(func(worker int) { r.readAll(worker, files[:4]) })
 		_, link := r.settled(0)
