@@ -160,4 +160,6 @@ Each file here records one design decision: the problem, the options with their 
 | [manual-against-promises](manual-against-promises.md), [remedies-followed](remedies-followed.md), [upstream-check](upstream-check.md) | The manual against the program, and the code against what it relies on |
 | [flaky-tests](flaky-tests.md) | Why tests failed by chance |
 | [set-aside](set-aside.md) | What the unreleased work after ca881442 holds, and how to bring it back |
+| [contradictions](contradictions.md) | The 34 places where the documents disagreed, and how each was settled |
+| [exceptions](exceptions.md) | The harms that the documents admitted, and what became of each |
 | [suspicions](suspicions.md) | What has become of each suspected bug |

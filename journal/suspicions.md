@@ -11,16 +11,23 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | The record's seed 180010 | Held |
 | The package and its units, installed and upgraded under systemd | Held, without a reboot |
 | Limits on views, kept paths, pin names and warm paths, at and past their figures | Held |
-| Two of three stores are retired at once, and both wait | Seen. Both say why |
-| `verify` takes 121 s beside a frozen store; `doctor` passes a floor above the disk's size | Seen once |
+| Two of three stores are retired at once, and both wait | Tried. Both give a remedy, the pin reads, and both leave once it ends |
+| `verify` takes 121 s beside a frozen store; `doctor` passes a floor above the disk's size | Fixed |
 | `evict /` waits after an upgrade from d25255d, with the link cut | Seen once |
-| A node with both roles writes below an unmounted `node.dir` before it refuses to start | Seen once |
-| An adoption that ca881442 left unfinished leaks a hold after a rotation | Seen once. Its record has no identity |
-| Holds that wait for the catalog's copy count against the budget, so later pins are evacuated for nothing | Seen once |
+| A node with both roles writes below an unmounted `node.dir` before it refuses to start | Fixed |
+| An adoption that ca881442 left unfinished leaks a hold after a rotation | Fixed |
+| Holds that wait for the catalog's copy count against the budget, so later pins are evacuated for nothing | Fixed |
 | 3 MB take over 140 s at 150 KB/s and 600 ms, also at ca881442 | Seen, untraced |
-| A `refreservation` hides a shortage from the floor; a ZFS child's rollback starts no snapshot | No time |
-| An evacuation moves a pin onto an edited btrfs hold; a lease holds up a snapshot of a read-only btrfs mount | No time |
+| A `refreservation` hides a shortage from the floor; an evacuation moves a pin onto an edited btrfs hold | Fixed |
+| A ZFS child's rollback starts no snapshot | True by reading, and left: one at once would hold the child again before the manual's `zfs rollback` |
+| A lease holds up a snapshot of a read-only btrfs mount | True by reading, for 45 s a file. Not run or fixed |
+| Small files made in a row are lost on full stores; a rule says `kept` while a small store has shed its files | Each tried once, held |
+| A lone source loses `farsnap pause` with `source.dir`; `status` doesn't say why a head's evacuation failed | Seen, no time |
+| `keep --list --wait` doesn't return while files change faster than they are fetched | Seen. Its return promises that all are hydrated, which is never so then |
+| Opening a file for writing in a layer clamps its mtime to the years 1901 to 2446 | Seen, no time |
+| Power cuts under layers | Held in 12 runs under `run`. Not tried under Slurm |
+| Upgrades from ca881442, c593eaaa, d25255d and 0640bcf, on btrfs and `directory` | Pins, hydrated and evacuated files held. Not tried with Slurm or old Go clients |
 | A fill sometimes never begins, as the simulator showed with other costs | No time |
 | The record's judge excuses too much after a restore, and passes with one forged stall of 30 caught | No time |
 | `lab check` reads a page at a time, so it can't see a short read | No time |
-| Power cuts under layers, `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
+| `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
