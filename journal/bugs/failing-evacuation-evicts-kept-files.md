@@ -10,4 +10,4 @@
 
 **Cost.** A field of `MarkState`. Meanwhile only an eighth of the margin for uneven stores is left. Beyond that limit evacuated data still comes first.
 
-The fix caused [two](unfit-rule-stops-an-older-one.md) [bugs](unfit-rule-evicts-one-that-fits.md).
+The fix caused [three](unfit-rule-stops-an-older-one.md) [other](unfit-rule-sheds-an-older-ones-files.md) [bugs](unfit-rule-evicts-one-that-fits.md).

@@ -174,7 +174,9 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		p.leave()
 	}
 	// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
-	if store.LacksRoom(err) && !s.isRepeated() && e.stillHeld(ctx, s.from) {
+	// But first copies stay until the next try, since the source may have yet to see that their hold has been pruned.
+	rescued := slices.ContainsFunc(s.parts, func(p *part) bool { return p.ahead.Load() })
+	if store.LacksRoom(err) && !s.isRepeated() && !rescued && e.stillHeld(ctx, s.from) {
 		defer e.Stores.Release(parent)
 		return cmp.Or(e.Control.AbandonMove(parent, s.pins), err)
 	}

@@ -553,3 +553,22 @@ func TestAnExpiringPinGetsOneCopyWhileItWaitsForTheSecond(t *testing.T) {
 	move.Wait()
 	assert.True(t, w.outcome(pin).arrived)
 }
+
+func TestAFirstCopyStaysThoughTheSecondFindsNoRoom(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	w.word = func() *pb.SyncReply { return &pb.SyncReply{Intact: []uint64{from, to}, Expiring: []uint64{from}} }
+	w.secondStoreUp = make(chan struct{})
+	left := len(blocks)
+	w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+		if left == 0 {
+			return store.Shortfall{}, store.ErrNoRoom
+		} else if left -= len(ids); left == 0 {
+			close(w.secondStoreUp)
+		}
+		return store.Shortfall{}, nil
+	}
+	e.Move(t.Context(), []*pb.Pin{pin})
+	require.ErrorIs(t, w.outcome(pin).err, store.ErrNoRoom)
+	assert.Empty(t, w.abandoned)
+}

@@ -29,6 +29,7 @@ type part struct {
 	cancel context.CancelFunc
 	heldUp chan struct{} // says that it is waiting for a store
 	ended  chan struct{} // lost and err are set before this is closed
+	ahead  atomic.Bool   // it has made first copies, and all have had room
 	lost   int           // blocks
 	err    error
 	left   atomic.Int64 // members
@@ -83,8 +84,11 @@ func (e *Evacuator) shipInTime(ctx context.Context, p *part) (lost int, err erro
 			}
 			began := time.Now()
 			if e.needRescue(ctx, p.members...) {
+				p.ahead.Store(true)
 				if _, err := e.shipAs(ctx, p, first); err == nil { // Otherwise ship will meet that error too.
 					return
+				} else if store.LacksRoom(err) {
+					p.ahead.Store(false)
 				}
 			}
 			rest = turn + time.Since(began)

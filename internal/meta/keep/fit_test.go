@@ -161,6 +161,20 @@ func TestARuleInTheSlackTakesNoRoomFromThoseThatFit(t *testing.T) {
 	}
 }
 
+func TestNoRuleStaysInTheSlackOnceAStoreSheds(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 60)
+	s.fit()
+	site, state := &pb.Site{Stores: []*pb.Member{{Name: "a"}}}, func(shed int64) []*pb.MarkState {
+		return []*pb.MarkState{{RoomBytes: 50 << 20, SlackBytes: 20 << 20, ShedBytes: shed}}
+	}
+	for shed := range int64(2) {
+		s.stores.note(site, state(shed))
+		s.fit()
+		assert.Equal(t, shed == 0, s.covers("1a"))
+	}
+}
+
 func TestANewLeaderAllowsForGrowthThatWasNotRecorded(t *testing.T) {
 	s := newTwoUsers(t)
 	s.resize("1a", 62)

@@ -127,6 +127,9 @@ func (f *fleet) measure(copies int64) {
 	all := int64(len(f.byName))
 	f.absent = absent / max(min(copies, all), 1)
 	f.slack = slack / 8 * 7 / max(min(copies, all), 1) // The rest is still for stores that fill unevenly.
+	if len(f.problems()) > 0 {
+		f.slack = 0
+	}
 	f.known, f.room = heard > 0 || lost == all, room/max(heard, 1)*all/max(min(copies, all), 1)
 }
 

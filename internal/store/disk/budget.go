@@ -26,8 +26,10 @@ func ruleRoom(capacity, labelled int64) int64 {
 	return max(markedLimit(capacity, labelled)-capacity/100*unevenPercent, 0)
 }
 
-// RuleSlack is what marked blocks may take beyond RuleRoom.
-func (s Stats) RuleSlack() int64 { return max(markedLimit(s.Usable, s.Kept)-s.RuleRoom, 0) }
+// RuleSlack is what marked blocks may take beyond RuleRoom, as far as evacuated ones have lowered that.
+func (s Stats) RuleSlack() int64 {
+	return max(min(markedLimit(s.Usable, s.Kept), ruleRoom(s.Usable, 0))-s.RuleRoom, 0)
+}
 
 func (s *space) jobsLimitLocked() int64 {
 	return s.ceiling/100*budgetPercent - s.pooled[kept] - s.pooled[marked]

@@ -181,3 +181,9 @@ func TestDisksShareOneBudgetForMarks(t *testing.T) {
 	eventually(t, "the disk to fail", func() bool { return s.Parts()[0].Out != nil })
 	assert.Equal(t, room, s.Stats().RuleRoom, "an absent disk unfits no rule")
 }
+
+func TestRulesGetSlackOnlyForRoomThatEvacuationHasTaken(t *testing.T) {
+	for labelled, slack := range map[int64]int64{0: 0, 250: 50, 400: 100} {
+		assert.Equal(t, slack, Stats{Usable: 1000, Kept: labelled, RuleRoom: ruleRoom(1000, labelled)}.RuleSlack())
+	}
+}
