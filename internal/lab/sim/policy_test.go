@@ -107,6 +107,7 @@ func TestReadAheadStaysWithinItsBudget(t *testing.T) {
 		}
 		stats, link := r.settled(0)
 		assert.Greater(t, stats.GuessedWireBytes, int64(1<<30))
+		assert.Less(t, stats.GuessedWireBytes, int64(2<<30))
 		assert.Less(t, link, int64(2<<30+600*block.Size))
 	})
 }
@@ -158,7 +159,7 @@ func TestLookAheadStaysWithinItsBudget(t *testing.T) {
 		r.readAll(0, files[:300])
 		stats, link := r.settled(0)
 		assert.Greater(t, link, int64(1<<30))
-		assert.Less(t, link, 2<<30+3*stats.ReadBytes)
+		assert.Less(t, link, 2<<30+2*stats.ReadBytes)
 	})
 }
 
