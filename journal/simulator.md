@@ -147,3 +147,6 @@ The commit "Give the simulator joint packs, relayed listings and today's costs" 
 **That was the test's mistake.** A trace of a failing run shows that its front waited for only two files. The guess that shares the second wait had brought the other eight, and landed at the same simulated instant.
 If it came first, the third read was no miss, and a fill needs three. The job had all that it read, and its next wait would have begun the fill. The test's four files are now of different kinds, which no guess brings. Its bound is the same.
 With those costs it then passed 400 runs of 400. They are still left out, since the other tests have had only two runs with them.
+
+`TestWithoutLookAheadOnlyOpenedFilesCross` once read 200 files. Like that it failed 15 runs of 400, each time only because no fill began; the bytes that crossed were exact. In five traced runs the first view's list had brought a third to a half of the bytes,
+and the view waited for a store 67 to 122 times. A miss doesn't count towards a fill while a list brings files, which is the likely cause. It keeps its 1,000 files.

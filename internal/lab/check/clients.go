@@ -92,6 +92,11 @@ type reader struct {
 // run has jobs going until ctx ends, and then one more. Only limit interrupts one.
 func (c *reader) run(ctx, limit context.Context, jobs func(ctx, limit context.Context)) {
 	c.record.note(event{Kind: clientStarted, Who: c.name})
+	defer func() {
+		for _, w := range c.walkers {
+			_ = w.whole.stop() // It has answered all its calls.
+		}
+	}()
 	jobs(ctx, limit)
 	for limit.Err() == nil {
 		if c.job(limit, &viewEntry{}, func(walks int) bool { return walks < lastWalks }) {
@@ -138,7 +143,7 @@ func (c *reader) job(ctx context.Context, v *viewEntry, more func(walks int) boo
 	for _, w := range c.walkers {
 		streams := c.rand.IntN(streamOdds) == 0
 		walking.Go(func() {
-			w.enter(v.ID, s)
+			w.enter(v.ID, w.readingWhole(s))
 			defer w.flush()
 			for walks := 0; more(walks); walks++ {
 				w.walk()

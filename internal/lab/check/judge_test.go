@@ -175,6 +175,7 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"an old pin whose maker's record is lost", "", func(s *sample) { s.joinLate(second(0)) }},
 		{"a pin older than its period", "never-backwards", func(s *sample) { s.joinLate(second(40)) }},
 		{"an error once a lost client may have unpinned", "", func(s *sample) { s.views[0].Period = second(-16); s.fail(read) }},
+		{"a short count in its place", "pinned-stays", func(s *sample) { s.views[0].Period, s.fail(read).Err = second(-16), errShortRead.Error() }},
 		{"an error before then", "pinned-stays", func(s *sample) { s.views[0].Period = second(-14); s.fail(read) }},
 		{"an acknowledged snapshot is lost", "applied-stays", func(s *sample) { s.note(event{Kind: applied, At: second(5), Number: 3}) }},
 		{"a second seed", "no-starting-over", func(s *sample) { s.note(event{Kind: startedOver}) }},

@@ -249,13 +249,13 @@ func (t *trial) excuse(c failure) string {
 	case v.Timeout > 0 && c.Millis >= v.Timeout.Milliseconds() && (strings.HasSuffix(c.Err, client.ErrTimeout.Error()) ||
 		v.Mount && strings.HasSuffix(c.Err, unix.EIO.Error())):
 		return "read-timeout"
-	case t.unpinned(v, at):
+	case t.unpinned(v, at) && c.Err != errShortRead.Error():
 		return "unpinned"
 	case v.Mount && after(faultDone, func(e *event) bool {
 		return e.What == wipeWorker && strings.HasPrefix(v.Client, e.Who+"/") && v.Began.Before(e.Until)
 	}):
 		return wipeWorker
-	case isRead && !t.unchanged(c) && after(holdBroken, func(e *event) bool { return v.Number <= e.Number }):
+	case isRead && c.Err != errShortRead.Error() && !t.unchanged(c) && after(holdBroken, func(e *event) bool { return v.Number <= e.Number }):
 		return "broken-hold"
 	}
 	return ""

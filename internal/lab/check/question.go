@@ -139,7 +139,7 @@ func (d directory) read(path string, p []byte, offset int64) (int, error) {
 }
 
 // mounted is a view's directory. It is read a page at a time, since a read that
-// fails after its first page would end this process, with all its clients.
+// fails after its first page would end this process, with all its clients. See wholeReads.
 type mounted struct{ directory }
 
 func (m mounted) read(path string, p []byte, offset int64) (done int, err error) {

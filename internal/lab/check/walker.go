@@ -34,6 +34,7 @@ type walker struct {
 	browsing bool
 
 	subject  subject
+	whole    wholeReads
 	batch    calls
 	listings map[string][]child
 	failures int
@@ -50,6 +51,15 @@ type file struct {
 func (w *walker) enter(view uuid.UUID, s subject) {
 	w.subject, w.batch, w.failures, w.large = s, calls{View: view}, 0, file{}
 	w.former, w.listings = w.listings, map[string][]child{}
+}
+
+// readingWhole returns s, but with each piece of a mount read in one call.
+func (w *walker) readingWhole(s subject) subject {
+	if m, isMount := s.(mounted); isMount {
+		w.whole.mounted = m
+		return &w.whole
+	}
+	return s
 }
 
 func (w *walker) flush() {
