@@ -3,6 +3,7 @@
 # is then restored from files and the other witnesses are wiped, with that worker off. Both changes are undone. In the control the first witness is wiped too.
 #   STORES=N   in place of 3
 #   OVER=1     the backup is written over the node's files, which keep their inodes
+#   OVER=last  and it has the last mark.json, as one from the node's last second does
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 btrfs_source 300M
@@ -25,6 +26,7 @@ must on worker-0 unpin ended 2>/dev/null
 others=$(witnesses | grep -vx "$stale")
 [ -z "${OVER:-}" ] || sleep 5
 each kill worker-0 catalog-0
+[ "${OVER:-}" != last ] || must cp -p "$LAB"/data/catalog-0/control/etcd-*/mark.json "$W"/backup-catalog-0/control/etcd-*/
 if [ -n "${OVER:-}" ]; then must cp -a "$W/backup-catalog-0/." "$LAB/data/catalog-0"; else restore catalog-0; fi
 each wipe $others
 ! control || each wipe "$stale"
