@@ -117,7 +117,7 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 	return gaps, nil
 }
 
-// MountPoints implements driver.Driver. It leaves out the mounts of the tree's own datasets, and what is on their snapshots.
+// MountPoints implements driver.Driver.
 func (d *Driver) MountPoints() (points []string, err error) {
 	d.mu.Lock()
 	base := d.base
@@ -126,17 +126,28 @@ func (d *Driver) MountPoints() (points []string, err error) {
 		return nil, nil
 	}
 	table, err := mounttable.Read(nil)
-	byID := indexMounts(table)
-	for _, m := range table {
-		if host := byID[m.Parent]; host != nil && driver.IsBoundOntoItself(m, host) {
-			continue
-		}
+	return foreignPoints(table, d.config.Dataset, base), err
+}
+
+// foreignPoints returns the paths of the other mounts that are in sight on a dataset and those below it.
+func foreignPoints(table []*mountinfo.Info, top, base string) (points []string) {
+	var hosts, others []*mountinfo.Info
+	onHost := map[int]bool{}
+	for _, m := range unstacked(visible(table), table) {
 		at, ok := inside(m.Mountpoint, base)
-		if _, own := inside(datasetIn(m), d.config.Dataset); ok && at != "" && !own && !strings.Contains("/"+at, "/.zfs/") {
+		if ok && atOrBelow(datasetIn(m), top) {
+			hosts = append(hosts, m)
+		} else if ok && !strings.Contains("/"+at, "/.zfs/") {
+			others, onHost[m.Parent] = append(others, m), true
+		}
+	}
+	for _, host := range slices.DeleteFunc(hosts, func(m *mountinfo.Info) bool { return !onHost[m.ID] }) {
+		for _, m := range driver.MountsOn(others, host) {
+			at, _ := inside(m.Mountpoint, base)
 			points = append(points, at)
 		}
 	}
-	return points, err
+	return points
 }
 
 // InoAt implements driver.Driver.

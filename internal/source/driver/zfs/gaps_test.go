@@ -65,3 +65,8 @@ func TestOnlyAClearWordExcludesAChild(t *testing.T) {
 	require.Equal(t, map[string]string{"": "t", "a": "t/a", "c": "t/c"}, s.paths())
 	require.Len(t, s.arrange().problems(), 1)
 }
+
+func TestACoveredMountIsNoMountPoint(t *testing.T) {
+	table := surveyOf([]string{"other /t/under", "t /t", "other /t/a/under", "t/a /t/a", "other /t/a/over", "auto /t/b", "other /t/b", "t@x /t/.zfs/snapshot/x"}).table
+	require.Equal(t, []string{"b", "a/over"}, foreignPoints(table, "t", "/t"))
+}
