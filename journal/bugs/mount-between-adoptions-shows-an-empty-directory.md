@@ -5,7 +5,6 @@
 **Cause.** The fix of [late-unmount-shows-an-empty-directory](late-unmount-shows-an-empty-directory.md) knew only the mounts that some adoption had seen.
 
 **Fix.** The source wakes at each change of the table of mounts, and notes every mount point in the tree by its path. One that went after the site's snapshot is looked up in that snapshot, with any of the three drivers.
-On ZFS only the top's first mount is watched so.
 
 **What failed.** The script's mount lasted only as long as `btrfs subvolume snapshot`, and at a load of 400 the source missed it four times of four. It now lasts 10 s, and [a mount that the source can't see](unseen-mount-shows-an-empty-directory.md) has a script of its own.
 

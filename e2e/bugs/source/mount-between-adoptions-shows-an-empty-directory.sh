@@ -2,6 +2,7 @@
 # A nested mount gives EIO, never an empty directory (LIMIT4, B1). A disk is mounted in the tree after one adoption, the site takes
 # a snapshot, and the disk is away at the next adoption. Jobs see it as empty. In the control it stays mounted.
 #   UNSEEN=1   the source is paused meanwhile
+#   BRIEF=1    the mount goes at once, which a busy source can miss
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 btrfs_source 300M
@@ -19,7 +20,7 @@ files() { job 0 -- find "$W/at/a" "$W/at/b" -type f 2>"$W/said"; }
 [ -z "${UNSEEN:-}" ] || each pause source
 must mount --bind "$W/child" "$DATA/b"
 take 2
-sleep 10
+[ -n "${UNSEEN:-}${BRIEF:-}" ] || sleep 10
 control || must umount "$DATA/b"
 [ -z "${UNSEEN:-}" ] || each resume source
 snap >/dev/null 2>&1

@@ -154,7 +154,10 @@ func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 	d.releasing.Lock()
 	defer d.releasing.Unlock()
 	for _, h := range d.state.get().Holds {
-		if !ends(h) || errors.Is(d.check(&h), errSilent) {
+		if !ends(h) {
+			continue
+		} else if errors.Is(d.check(&h), errSilent) {
+			d.state.amend(edit(&h, func(h *hold) { h.Inherited = false }))
 			continue
 		}
 		if err := d.tryRelease(ctx, &h); err != nil {

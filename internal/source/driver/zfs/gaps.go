@@ -119,14 +119,16 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 
 // MountPoints implements driver.Driver.
 func (d *Driver) MountPoints() (points []string, err error) {
-	d.mu.Lock()
-	base := d.base
-	d.mu.Unlock()
 	if d.config.Follow == "" {
 		return nil, nil
 	}
 	table, err := mounttable.Read(nil)
-	return foreignPoints(table, d.config.Dataset, base), err
+	for _, m := range table {
+		if datasetIn(m) == d.config.Dataset {
+			points = append(points, foreignPoints(table, d.config.Dataset, m.Mountpoint)...)
+		}
+	}
+	return points, err
 }
 
 // foreignPoints returns the paths of the other mounts that are in sight on a dataset and those below it.

@@ -44,10 +44,10 @@ func TestGapsAreTheFilesThatMountsCover(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, ino, found, path)
 	}
-	s.driver.config.Follow = "*"
+	s.driver.config.Follow, s.driver.base = "*", "" // as before any adoption
 	points, err := s.driver.MountPoints()
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"near", "file"}, points)
+	require.ElementsMatch(t, []string{"near", "file", "deep/far", "child/inner"}, points)
 }
 
 func TestAMountIsForeignWhateverIsUnderIt(t *testing.T) {
