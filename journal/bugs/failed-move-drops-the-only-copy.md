@@ -1,11 +1,11 @@
 # A failed move drops the only copy
 
-**Found by** the tester of the stores' fixes. A pin had its [first copy](down-store-loses-an-expiring-pin.md), and its snapshot was pruned. The second store came back without room, and the copy was freed.
+**Found by** the tester of the stores' fixes. A pin had its [first copy](down-store-loses-an-expiring-pin.md), and its snapshot was about to be pruned. The second store came back without room, and the copy was freed.
 
 **Cause.** The move was abandoned, on the source's word that the hold was still whole.
 
-**Fix.** A try that has made first copies isn't abandoned.
+**Fix.** A try that has made first copies isn't abandoned. If it has made them all, the pin records that for later tries.
 
 **Tests.** `TestAFirstCopyStaysThoughTheSecondFindsNoRoom`, and the script.
 
-**Cost.** They keep their room until the next try. If the hold is still whole then, [they go](full-store-loses-an-expiring-pin.md).
+**Cost.** A field of `Pin`. Such a pin keeps its room until it ends, though it frees nothing at the source.

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Evacuated data is never evicted while its pin lives (DIR5, PIN1). One store of two is down, so the other takes a first copy of an expiring pin, and the site
-# prunes its snapshot. The store comes back with too little room. The move then fails, and gives up the labels of the only copy. In the control it has room.
+# An expiring pin gets a first copy while only one machine has room (docs/stores.md, DIR5, PIN1). One store of two is down, so the other takes that copy. The store comes back
+# with too little room, just before the site prunes. The hold is `stillHeld`, though expiring, so the move gives up the only copy. In the control the store has room.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 copies_source
@@ -16,12 +16,12 @@ fill "$DATA/file" 1M
 must lab kill store-1
 for ((n = 3; SECONDS < end; n++)); do next "$n" && sleep 4; done
 within 20 is worker-0 '.stores.kept_bytes > 40 * 1048576' status || broken "no first copy: $(problems worker-0)"
-rm -r "${COPIES:?}"/{1,2}
 must lab start store-1
-within 15 is worker-0 '.stores.kept_bytes < 40 * 1048576' status
+control || within 60 is worker-0 '.stores.kept_bytes < 40 * 1048576' status
 kept=$(on worker-0 status --json | jq .stores.kept_bytes)
-for i in {1..14}; do fill "$DATA/other$i" 20M; done
+rm -r "${COPIES:?}"/{1,2}
+for i in {1..16}; do fill "$DATA/other$i" 20M; done
 next "$n"
-for i in {1..14}; do must job 0 --pin "other$i" -- cat "$W/at/other$i" >/dev/null 2>&1 && on worker-0 unpin "other$i" >/dev/null 2>&1; done
+for i in {1..16}; do must job 0 --pin "other$i" -- cat "$W/at/other$i" >/dev/null 2>&1 && on worker-0 unpin "other$i" >/dev/null 2>&1; done
 reads "$W/job/file" "$W/expected" || bug "the stores had kept all 40 MiB, then only $kept bytes, and the job got: $WHY"
-held "the pin reads"
+held "the pin reads, with $kept bytes kept"

@@ -69,7 +69,7 @@ func setRoute(pin *pb.Pin, next uint64, now int64) {
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		if arrived {
-			pin.KeptWhole = pin.NextHold == 0
+			pin.KeptWhole, pin.FirstCopied = pin.NextHold == 0, false
 		}
 		if arrived && pin.NextHold != 0 {
 			if pin.WholeMove != 0 {
@@ -95,6 +95,7 @@ func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
 func (n *Node) endTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
 	return inBatches(ctx, n, moving, func(tx *quorum.Tx, begun *pb.Pin) {
 		if pin := getPin(tx, begun.Id); pin != nil && pin.Hold == begun.Hold && pin.NextHold == begun.NextHold && pin.Move == begun.Move {
+			pin.FirstCopied = begun.FirstCopied
 			change(tx, pin)
 			pin.NextHold = 0
 			tx.Put(pinPrefix+pin.Id, pin)

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/block"
@@ -173,14 +175,26 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	for _, p := range s.parts {
 		p.leave()
 	}
+	ended := s.pins
+	if store.LacksRoom(err) && slices.ContainsFunc(s.parts, func(p *part) bool { return p.copied.Load() }) && !slices.ContainsFunc(s.parts, (*part).lacksFirstCopies) {
+		ended = withFirstCopies(s.pins)
+	}
 	// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
-	// But first copies stay until the next try, since the source may have yet to see that their hold has been pruned.
-	rescued := slices.ContainsFunc(s.parts, func(p *part) bool { return p.ahead.Load() })
+	// But first copies stay, since their hold won't: for good if they are whole, and otherwise until the next try.
+	rescued := slices.ContainsFunc(ended, (*pb.Pin).GetFirstCopied) || slices.ContainsFunc(s.parts, func(p *part) bool { return p.ahead.Load() })
 	if store.LacksRoom(err) && !s.isRepeated() && !rescued && e.stillHeld(ctx, s.from) {
 		defer e.Stores.Release(parent)
 		return cmp.Or(e.Control.AbandonMove(parent, s.pins), err)
 	}
-	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
+	return cmp.Or(e.Control.EndMove(parent, ended, err == nil, lostFiles && err == nil), err)
+}
+
+func withFirstCopies(pins []*pb.Pin) (marked []*pb.Pin) {
+	for _, pin := range pins {
+		pin = proto.CloneOf(pin)
+		pin.FirstCopied, marked = true, append(marked, pin)
+	}
+	return marked
 }
 
 func (e *Evacuator) stillHeld(ctx context.Context, hold uint64) bool {

@@ -30,6 +30,7 @@ type world struct {
 	answer  func(ctx context.Context, uid uint32, ids []block.ID) (store.Shortfall, error) // nil keeps everything
 	word    func() *pb.SyncReply                                                           // nil has every hold intact
 
+	lastEnded     *pb.Pin
 	secondStoreUp chan struct{} // unless nil, that store is down until this is closed
 	oneStore      bool
 	capacity      int64
@@ -114,6 +115,7 @@ func (w *world) EndMove(_ context.Context, pins []*pb.Pin, arrived, lostFiles bo
 	defer w.mu.Unlock()
 	for _, pin := range pins {
 		w.outcomes[pin.Id] = outcome{arrived: arrived, lostFiles: lostFiles}
+		w.lastEnded = pin
 	}
 	return nil
 }
@@ -569,6 +571,8 @@ func TestAFirstCopyStaysThoughTheSecondFindsNoRoom(t *testing.T) {
 		return store.Shortfall{}, nil
 	}
 	e.Move(t.Context(), []*pb.Pin{pin})
+	w.secondStoreUp = nil
+	e.Move(t.Context(), []*pb.Pin{w.lastEnded})
 	require.ErrorIs(t, w.outcome(pin).err, store.ErrNoRoom)
 	assert.Empty(t, w.abandoned)
 }

@@ -30,6 +30,7 @@ type part struct {
 	heldUp chan struct{} // says that it is waiting for a store
 	ended  chan struct{} // lost and err are set before this is closed
 	ahead  atomic.Bool   // it has made first copies, and all have had room
+	copied atomic.Bool   // it has made them all
 	lost   int           // blocks
 	err    error
 	left   atomic.Int64 // members
@@ -86,6 +87,7 @@ func (e *Evacuator) shipInTime(ctx context.Context, p *part) (lost int, err erro
 			if e.needRescue(ctx, p.members...) {
 				p.ahead.Store(true)
 				if _, err := e.shipAs(ctx, p, first); err == nil { // Otherwise ship will meet that error too.
+					p.copied.Store(true)
 					return
 				} else if store.LacksRoom(err) {
 					p.ahead.Store(false)
@@ -104,6 +106,15 @@ func (e *Evacuator) needRescue(ctx context.Context, some ...*slice) bool {
 	word, _ := e.Leader.AskSource(ctx) // Without an answer the move fails, and is tried again.
 	doomed := slices.Concat(word.GetBroken(), word.GetRescue(), word.GetExpiring())
 	return slices.ContainsFunc(some, func(s *slice) bool { return slices.Contains(doomed, s.from) })
+}
+
+func (p *part) lacksFirstCopies() bool {
+	select {
+	case <-p.ended:
+		return p.err != nil && !p.copied.Load()
+	default:
+		return !p.copied.Load()
+	}
 }
 
 // leave is called once for each member, before its move ends.

@@ -91,16 +91,17 @@ type Pin struct {
 	// which the source must keep too. Otherwise 0.
 	NextHold uint64 `protobuf:"varint,10,opt,name=next_hold,json=nextHold,proto3" json:"next_hold,omitempty"`
 	// The next three are on the scale of `revision`. The stores label a move's blocks with its number.
-	Move      int64  `protobuf:"varint,31,opt,name=move,proto3" json:"move,omitempty"`                            // of the move that has begun, through all its tries; otherwise 0
-	Moved     int64  `protobuf:"varint,32,opt,name=moved,proto3" json:"moved,omitempty"`                          // when its hold last changed
-	WholeMove int64  `protobuf:"varint,60,opt,name=whole_move,json=wholeMove,proto3" json:"whole_move,omitempty"` // of the move that keeps all of its files, since its hold may be deleted; otherwise 0
-	KeptWhole bool   `protobuf:"varint,61,opt,name=kept_whole,json=keptWhole,proto3" json:"kept_whole,omitempty"` // that move has once succeeded
-	Abandoned *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                   // it will never rely on these
-	Resumed   int64  `protobuf:"varint,34,opt,name=resumed,proto3" json:"resumed,omitempty"`                      // the revision of its last renewal after a pause
-	LostFiles bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"` // an evacuation has found that neither the source nor a store has some of its blocks
-	Replaces  string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                     // the id of the ended pin whose name it took
-	Joined    bool   `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                        // it has a subtree, and a call other than the one that made it has got it
-	Site      []byte `protobuf:"bytes,13,opt,name=site,proto3" json:"site,omitempty"`                             // the origin of the state that made it; empty if that had none yet
+	Move        int64  `protobuf:"varint,31,opt,name=move,proto3" json:"move,omitempty"`                                  // of the move that has begun, through all its tries; otherwise 0
+	Moved       int64  `protobuf:"varint,32,opt,name=moved,proto3" json:"moved,omitempty"`                                // when its hold last changed
+	WholeMove   int64  `protobuf:"varint,60,opt,name=whole_move,json=wholeMove,proto3" json:"whole_move,omitempty"`       // of the move that keeps all of its files, since its hold may be deleted; otherwise 0
+	KeptWhole   bool   `protobuf:"varint,61,opt,name=kept_whole,json=keptWhole,proto3" json:"kept_whole,omitempty"`       // that move has once succeeded
+	FirstCopied bool   `protobuf:"varint,62,opt,name=first_copied,json=firstCopied,proto3" json:"first_copied,omitempty"` // a try of its move has failed with one copy of all its files
+	Abandoned   *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                         // it will never rely on these
+	Resumed     int64  `protobuf:"varint,34,opt,name=resumed,proto3" json:"resumed,omitempty"`                            // the revision of its last renewal after a pause
+	LostFiles   bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`       // an evacuation has found that neither the source nor a store has some of its blocks
+	Replaces    string `protobuf:"bytes,11,opt,name=replaces,proto3" json:"replaces,omitempty"`                           // the id of the ended pin whose name it took
+	Joined      bool   `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                              // it has a subtree, and a call other than the one that made it has got it
+	Site        []byte `protobuf:"bytes,13,opt,name=site,proto3" json:"site,omitempty"`                                   // the origin of the state that made it; empty if that had none yet
 	// When its sharing was last set, on the scale of `revision`. Of two copies, the later counts.
 	Changed int64 `protobuf:"varint,14,opt,name=changed,proto3" json:"changed,omitempty"`
 	Shell   bool  `protobuf:"varint,15,opt,name=shell,proto3" json:"shell,omitempty"` // a shell made it for itself, so it lapses at the idle limit
@@ -249,6 +250,13 @@ func (x *Pin) GetWholeMove() int64 {
 func (x *Pin) GetKeptWhole() bool {
 	if x != nil {
 		return x.KeptWhole
+	}
+	return false
+}
+
+func (x *Pin) GetFirstCopied() bool {
+	if x != nil {
+		return x.FirstCopied
 	}
 	return false
 }
@@ -2767,7 +2775,7 @@ var File_farsnap_v3_control_proto protoreflect.FileDescriptor
 const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/control.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xf1\a\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\x94\b\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2785,7 +2793,8 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"whole_move\x18< \x01(\x03R\twholeMove\x12\x1d\n" +
 	"\n" +
-	"kept_whole\x18= \x01(\bR\tkeptWhole\x12/\n" +
+	"kept_whole\x18= \x01(\bR\tkeptWhole\x12!\n" +
+	"\ffirst_copied\x18> \x01(\bR\vfirstCopied\x12/\n" +
 	"\tabandoned\x18! \x01(\v2\x11.farsnap.v3.MovesR\tabandoned\x12\x18\n" +
 	"\aresumed\x18\" \x01(\x03R\aresumed\x12\x1d\n" +
 	"\n" +
