@@ -214,6 +214,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 		return nil, err
 	}
 	a.resume(records, devices)
+	a.releaseStrayHolds()
 	a.layers.Resume()
 	a.leases.EndOrphans()
 	pulse.Start(a.site, a.tasks)

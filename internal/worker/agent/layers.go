@@ -77,6 +77,20 @@ func (a *agent) releaseHold(id string) {
 	}
 }
 
+// releaseStrayHolds finishes for an agent that died between removing a layer and releasing its view.
+func (a *agent) releaseStrayHolds() {
+	layers := a.layers.List(0)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, m := range a.views {
+		for _, u := range m.Uses {
+			if u.ForJob && u.Process.PID == 1 && !slices.ContainsFunc(layers, func(l *pb.Layer) bool { return l.Id == u.ID }) {
+				go a.endUse(m, u)
+			}
+		}
+	}
+}
+
 // overlaysOf returns the mounts through which a thread writes over a view. They can outlast their layers' records.
 func overlaysOf(thread int, view string) []uint64 {
 	table, _ := mounts.ReadOf(thread) // The thread may have ended.

@@ -160,6 +160,18 @@ func TestTheLifeOfALayer(t *testing.T) {
 	r.awaitNothing(t)
 }
 
+// An agent removes a layer before it releases the layer's view, and may die in between.
+func TestAViewGoesThoughItsLayerWentFirst(t *testing.T) {
+	r := newWritableRig(t)
+	job := r.startToGate(t, "GATE", "--writable="+r.home+"/kept")
+	r.restart(t, func() {
+		require.NoError(t, job.Process.Kill())
+		ok(t, exec.Command("sh", "-ec", `cd "${0:?}"/layers; umount -l ./*/top ./*/disk; rm -r "${0:?}"/layers/*`, r.Data(worker)))
+	})
+	job.wait(t)
+	r.awaitNothing(t)
+}
+
 // The sample is of format 1. Its second job's copy ran out of room halfway.
 func TestAnEarlierReleasesWritesOpenWhole(t *testing.T) {
 	r := newWritableRig(t)

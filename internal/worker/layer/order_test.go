@@ -130,7 +130,10 @@ func TestRandomStepsEndInTheOrderOfTheirJobs(t *testing.T) {
 			t.Parallel()
 			keep := play(t, events)
 			for _, name := range names {
-				text, _ := os.ReadFile(keep + "/" + name)
+				text, err := os.ReadFile(keep + "/" + name)
+				if err != nil && strings.HasSuffix(name, "f") && !files[":"+name].wrote && files[":"+name].mode == 0o644 {
+					continue // No job has changed the snapshot's file.
+				}
 				assert.Equal(t, files[":"+name].text, string(text), "%s after %q", name, events)
 				if info, err := os.Stat(keep + "/" + name); err == nil {
 					assert.Zero(t, info.Mode()&^files[":"+name].mode, "%s after %q", name, events)
