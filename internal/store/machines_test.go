@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/lab/wan"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
@@ -244,4 +245,30 @@ func TestAFirstCopyNeedsNoSecondMachine(t *testing.T) {
 	r.wan.Cut()
 	r.nodes[1].start()
 	r.eventually("the second copies", func() bool { return keptOn(ids, r.nodes[1]) })
+}
+
+func TestAFirstCopyDoesNotWaitForASilentStore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	silent := r.plan()
+	cable, err := wan.Listen("127.0.0.1:0", silent.cfg.Node.Listen, wan.Options{})
+	require.NoError(t, err)
+	defer cable.Close()
+	silent.cfg.Node.Advertise = cable.Addr()
+	silent.start()
+	r.settle()
+	pins, ids := []string{r.pin()}, r.ordered(files(40, 100), silent)[:1]
+	r.read("job", ids)
+	cable.Cut()
+	up, done := r.worker.StorePeer(cable.Addr()).WhileUp(r.ctx)
+	defer done()
+	<-up.Done()
+
+	k := newPlacer(r.worker, r.control.Site(), pins)
+	k.wanted = 1
+	ctx, cancel := context.WithTimeout(r.ctx, keepTimeout*9/10) // Only a call that waits for the store meets this.
+	defer cancel()
+	_, took, err := k.call(ctx, k.ring.Order(ids[0])[0], ids, false)
+	require.NoError(t, err)
+	assert.False(t, took)
 }

@@ -6,6 +6,6 @@
 
 **Fix.** A first copy passes over the stores that answer no pings, as marks do.
 
-**Test.** The script.
+**Tests.** `TestAFirstCopyDoesNotWaitForASilentStore`, and the script.
 
 **Cost.** None.
