@@ -27,7 +27,9 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Opening a file for writing in a layer clamps its mtime to the years 1901 to 2446 | Seen, no time |
 | Power cuts under layers | Held in 12 runs under `run`. Not tried under Slurm |
 | Upgrades from ca881442, c593eaaa, d25255d and 0640bcf, on btrfs and `directory` | Pins, hydrated and evacuated files held. Not tried with Slurm or old Go clients |
-| A fill sometimes never begins, as the simulator showed with other costs | No time |
-| The record's judge excuses too much after a restore, and passes with one forged stall of 30 caught | No time |
-| `lab check` reads a page at a time, so it can't see a short read | No time |
+| A fill sometimes never begins, as the simulator showed with other costs | [The test's mistake](simulator.md). But a shuffled second pass over 200 files gets none in 15 of 400 simulated runs, which costs only time |
+| The record's judge excuses too much after a restore, and passes with one forged stall of 30 caught | [Stricter](promise-record.md). It still catches few forged stalls of reads |
+| `lab check` reads a page at a time, so it can't see a short read | Fixed |
+| A killed reader in `splice` or `sendfile` stays during an outage | Tried, held |
+| Scripts about late stores can miss their trigger; a wipe is tested only without Slurm's sweep | No time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
