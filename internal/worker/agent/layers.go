@@ -84,7 +84,7 @@ func (a *agent) releaseStrayHolds() {
 	defer a.mu.Unlock()
 	for _, m := range a.views {
 		for _, u := range m.Uses {
-			if u.ForJob && u.Process.PID == 1 && !slices.ContainsFunc(layers, func(l *pb.Layer) bool { return l.Id == u.ID }) {
+			if u.isHold() && !slices.ContainsFunc(layers, func(l *pb.Layer) bool { return l.Id == u.ID }) {
 				go a.endUse(m, u)
 			}
 		}

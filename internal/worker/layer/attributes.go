@@ -47,7 +47,7 @@ func (w *writer) setAttributes(name string, e entry) error {
 	} else if both := mode & (mode >> 3) & 0o007; !sameGroup {
 		mode = mode&^0o077 | both<<3 | both
 	}
-	if e.Default != nil || e.stripped || w.isOut && e.Mode.IsDir() {
+	if e.stripped || w.isOut && e.Mode.IsDir() {
 		_ = setACL(path, defaultACLXattr, e.Default) // A kept directory may have no way to store it.
 	}
 	if e.ACL == nil && (e.stripped || w.isOut || !e.Mode.IsDir()) { // A copy may have inherited one.

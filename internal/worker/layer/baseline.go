@@ -53,7 +53,7 @@ type stamp struct {
 	Covers bool `json:"covers,omitzero"` // The snapshot has that path too.
 	Hides  bool `json:"hides,omitzero"`  // Nothing of the snapshot shows at or below it.
 	Unsure bool `json:"unsure,omitzero"` // It hides, but the snapshot may have nothing there.
-	// Stripped is set for a directory that lacks an ACL which a copy in may give it, from the snapshot or from its parent.
+	// Stripped is set for a directory that has a default ACL, or lacks an ACL which a copy in may give it, from the snapshot or from its parent.
 	Stripped bool `json:"stripped,omitzero"`
 
 	Due    due    `json:"due,omitzero"`

@@ -188,7 +188,7 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 	}
 	s.bequests[name] = e.Default != nil
 	mayGetBoth := s.bequests[path.Dir(name)] || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental || now.Restyled != nil)
-	now.Stripped = e.Default == nil && (mayGetBoth || under.Default != nil) || e.ACL == nil && (mayGetBoth || under.ACL != nil)
+	now.Stripped = mayGetBoth || e.Default != nil || under.Default != nil || e.ACL == nil && under.ACL != nil
 	if now.Stripped && !was.Stripped {
 		now.Due = max(now.Due, incidental)
 	}
@@ -202,7 +202,7 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 	was, known := s.before[string(e.Path)]
 	written := time.Unix(e.Stat.Mtim.Unix())
 	isPostdated := written.After(time.Unix(e.Stat.Ctim.Unix()))
-	if now.Ctime != 0 && !s.loading {
+	if now.Ctime != 0 {
 		now.Block = e.ask(getFirstBlock)
 	}
 	hasMoved := was.Block != 0 && now.Block != 0 && now.Block != was.Block // Only that tells a repeated `cp -p` from a chmod.

@@ -50,7 +50,7 @@ type manifest struct {
 	Removed [][]byte `json:"removed,omitempty"`
 	// Unsure has paths that count as removed only if the base has them, which their copy had no view to ask.
 	Unsure [][]byte `json:"unsure,omitempty"`
-	// Stripped has directories that have no ACLs but those that are kept. Others may lack theirs only because those couldn't be kept.
+	// Stripped has directories whose ACLs are just those that are kept. An earlier release kept none, and let its copies inherit some.
 	Stripped [][]byte `json:"stripped,omitempty"`
 	// TopMode is the mode that a job has given the view's top. The ACLs go with it.
 	TopMode    *uint32 `json:"top_mode,omitempty"`

@@ -56,6 +56,14 @@ func TestOverlappingChanges(t *testing.T) {
 			"a end echo old >g; truncate -s 8K g | b run setfacl -m $(seq -s, -f u:%g:r 6 24) g | c end echo new >g | b end", "head -c 3 g", "new"},
 		"a cancelled job's later rename wins": {
 			"b stop mkdir -p new/in; echo 2 >new/in/f | a stop | a end mkdir -p g/in; echo 1 >g/in/f; sleep 0.05 | b end mv new g", "cat g/in/f", "2"},
+		"a chmod opens no file that its node has closed": {
+			"a1 run | a2 step echo secret >f | a2 step chmod 600 f | a1 step chmod u+x f | a1 end | a2 end", "stat -c %a f", "700"},
+		"a kept copy that is made again is a write": {
+			"a end cp -p f g | b run cp -p f g | c end echo worse >g | b end", "cat g", "old"},
+		"a directory gains no other job's ACL": {
+			"a run mkdir -m 750 d/own | b end setfacl -dm u:6:rx d | a end | c end touch d/own/new", "getfacl -as d/own", ""},
+		"no inherited default ACL is copied in": {
+			"a end touch d/new | b end setfacl -dm u:6:r $KEEP/d | c end umask 077; touch d/secret", "stat -c %a d/secret", "600"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
 		"a directory's chmod takes no file": {

@@ -47,8 +47,8 @@ func (a *applier) restyle(p packet) error {
 	}
 	wrote, last := a.get(name, itself), a.get(name, styled)
 	isAnothers := a.hasOther(p)
-	if a.rivalsOf(wrote).any { // This job may already have given those contents a style of its own.
-		isAnothers = last.Save <= wrote.Save || last.Narrowed || a.rivalsOf(last).otherJob
+	if a.rivalsOf(wrote).any { // This layer may already have given those contents a style of its own.
+		isAnothers = last.Save <= wrote.Save || last.Narrowed || a.rivalsOf(last).any
 	}
 	narrows := isAnothers && lookOf(there).style != *p.Stamp.Restyled
 	if a.noteStyle(name, p, narrows); narrows {

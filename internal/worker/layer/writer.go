@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
 )
 
 const (
@@ -107,7 +109,10 @@ func (w *writer) mkdir(e entry) error {
 				return err
 			}
 		}
-		return os.Mkdir(path, 0o700)
+		if err := os.Mkdir(path, 0o700); err != nil || w.isOut {
+			return err
+		}
+		return setACL(path, access.ACLXattr, nil) // Its parent may have got a default ACL only later.
 	})
 	return cmp.Or(err, w.setAttributes(name, e))
 }
