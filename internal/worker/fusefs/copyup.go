@@ -70,7 +70,14 @@ func (f *FS) judgeCopyUp(t thread, file *tree.Attr) error {
 
 func (t thread) overlayMounts() []*mountinfo.Info {
 	text, _ := t.read("mountinfo") // The process may have ended.
-	table, _ := mounttable.Parse(strings.NewReader(text), mountinfo.FSTypeFilter("overlay"))
+	// Each copy-up reads the table of every namespace, so few lines may be parsed.
+	var overlays strings.Builder
+	for line := range strings.Lines(text) {
+		if strings.Contains(line, " - overlay ") {
+			overlays.WriteString(line)
+		}
+	}
+	table, _ := mounttable.Parse(strings.NewReader(overlays.String()), mountinfo.FSTypeFilter("overlay"))
 	return slices.DeleteFunc(table, func(m *mountinfo.Info) bool { return agentsOverlay.MatchString(m.Mountpoint) })
 }
 
