@@ -44,9 +44,10 @@ type stamp struct {
 	IsDir      bool   `json:"dir,omitzero"`
 	Generation uint32 `json:"generation,omitzero"` // tells it from an earlier one with that number
 	look
-	Digest []byte `json:"digest,omitempty"`     // of a file that was copied in, or out by a step
-	Wrote  int64  `json:"wrote_nanos,omitzero"` // its ctime when a step copied those contents
-	Block  uint32 `json:"block,omitzero"`       // where they begin in the image, if that is known
+	Digest  []byte `json:"digest,omitempty"`       // of a file that was copied in, or out by a step
+	Wrote   int64  `json:"wrote_nanos,omitzero"`   // its ctime when a step copied those contents
+	Block   uint32 `json:"block,omitzero"`         // where they begin in the image, if that is known
+	Renamed int64  `json:"renamed_nanos,omitzero"` // when a directory above it was, after the job's end
 
 	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
 	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.

@@ -231,6 +231,9 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 			now.Due = doubted
 		}
 	}
+	if now.Mirror && e.Stat.Nlink > 1 { // Its other name may be just as in the snapshot too.
+		now.Due = max(now.Due, incidental)
+	}
 	// This tells the next survey a write from a chmod, or from a file that was only left open.
 	if wrote := e.Stat.Ctim.Nano(); now.Due == changed && now.Digest == nil && !s.last && wrote < s.began {
 		if digest, err := e.digest(s.buffer); err == nil { // The copy reports a failed read.

@@ -39,6 +39,7 @@ type mark struct {
 	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
 	Narrowed bool   `json:"n,omitzero"` // It left the style that the contents' writer chose, and only narrowed that.
 	Ctime    int64  `json:"t,omitzero"` // in its layer, or 0 for a removal
+	Renamed  int64  `json:"r,omitzero"` // as in its stamp
 }
 
 // author describes one copy to a kept directory.
@@ -130,7 +131,7 @@ func (r *referee) rivalsAt(m mark, ctime int64) rivals {
 		return rivals{}
 	}
 	// An end in the future shows a wrong clock, which must not make a job lose its writes without a word.
-	ended, otherJob := by.endFor(m.Ctime), by.Run == "" || by.Run != r.self.Run
+	ended, otherJob := by.endFor(max(m.Ctime, m.Renamed)), by.Run == "" || by.Run != r.self.Run
 	later := ended.After(r.self.endFor(ctime)) && (r.late || ended.Before(time.Now()))
 	if !otherJob && !m.Doubted { // A job's nodes end together, so there the later change wins.
 		later = m.Ctime > ctime
@@ -172,6 +173,9 @@ func (r *referee) rivalsFor(p packet) (found rivals, seen bool) {
 	}
 	for _, m := range marks {
 		others := r.rivalsAt(m, p.wrote())
+		if others.otherJob {
+			others = r.rivalsAt(m, p.placed())
+		}
 		found, seen = found.and(others), seen || others.any && !r.missed(m, p.Stamp.Saved)
 	}
 	return found, seen

@@ -64,6 +64,9 @@ func TestOverlappingChanges(t *testing.T) {
 			"a run mkdir -m 750 d/own | b end setfacl -dm u:6:rx d | a end | c end touch d/own/new", "getfacl -as d/own", ""},
 		"no inherited default ACL is copied in": {
 			"a end touch d/new | b end setfacl -dm u:6:r $KEEP/d | c end umask 077; touch d/secret", "stat -c %a d/secret", "600"},
+		"a cancelled script's chmod is no rename": {
+			"a1 run mkdir g; touch g/f; sleep 0.05 | a2 step mkdir g; echo result >g/f | a1 stop | a1 end sleep 0.05; chmod 775 g | a2 end", "cat g/f", "result"},
+		"equal files can be linked": {"a end ln -f f d/f", "stat -c %h f", "2"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
 		"a directory's chmod takes no file": {
@@ -178,7 +181,7 @@ func TestAChmodInAnEarlierReleasesLayerTakesNoResult(t *testing.T) {
 func play(t *testing.T, events []string) (keep string) {
 	s, keep, join := plainSet(t)
 	view, tops, requests := t.TempDir(), map[string]string{}, map[string]*pb.LayerRequest{}
-	shell(t, view, "umask 022; mkdir -p d/sub; echo old | tee f d/f >d/sub/f")
+	shell(t, view, "umask 022; mkdir -p d/sub; echo old | tee f d/f >d/sub/f; touch -r f d/f")
 	for _, event := range events {
 		words := strings.SplitN(event+" ", " ", 3)
 		node, verb, script := words[0], words[1], strings.TrimSpace(words[2])

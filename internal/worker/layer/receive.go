@@ -145,7 +145,7 @@ func (a *applier) isWanted(p *packet) bool {
 		return !others.any && (!a.stylersOf(*p).any || !p.Mode.IsDir() && p.Stat.Nlink > 1) && (!a.current || !a.hasOther(*p))
 	case others.later && (!a.late || p.Stamp.Absent), p.Mode.IsDir() && (others.later || others.mayBeLater):
 		return false
-	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.self.endFor(p.wrote())) > promptCopy) && a.hasNewer(*p):
+	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.self.endFor(p.placed())) > promptCopy) && a.hasNewer(*p):
 		if a.Overtaken++; a.Example == nil {
 			a.Example = p.Path[:min(len(p.Path), 300)]
 		}
@@ -160,7 +160,7 @@ func (a *applier) hasNewer(p packet) bool {
 		return false // A step's copy takes what other steps write meanwhile.
 	}
 	there, err := a.w.read(keptPath(string(p.Path)))
-	ended := a.self.endFor(p.wrote())
+	ended := a.self.endFor(p.placed())
 	return err == nil && a.hasOther(p) && time.Unix(there.Stat.Mtim.Unix()).After(ended) && time.Unix(there.Stat.Ctim.Unix()).After(ended)
 }
 
@@ -221,7 +221,7 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.wrote()})
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.wrote(), Renamed: p.Stamp.Renamed})
 	}
 	if err == nil && theirs != nil {
 		return a.w.setAttributes(keptPath(name), *theirs)

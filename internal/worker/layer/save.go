@@ -50,6 +50,9 @@ type packet struct {
 
 func (p packet) wrote() int64 { return cmp.Or(p.Stamp.Wrote, p.Stat.Ctim.Nano()) }
 
+// placed counts only between jobs. What passes for a rename may be a chmod, which must not reorder a job's own writes.
+func (p packet) placed() int64 { return max(p.wrote(), p.Stamp.Renamed) }
+
 // copyOut copies a kept layer's changes.
 func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (out outcome, err error) {
 	pipe, err := l.listen()
@@ -127,7 +130,7 @@ func (s *sender) dateRenames() {
 		if !s.order.Last || now.Due != changed || name == "." {
 			continue
 		} else if at > ctime {
-			now.Wrote = at
+			now.Renamed = at
 			s.stamps[name] = now
 		} else if ctime > s.order.At.UnixNano() && ctime != f.Stat.Mtim.Nano() {
 			at = ctime
