@@ -13,7 +13,6 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
-	"farsnap/internal/source/link"
 	"farsnap/internal/source/recovery"
 	"farsnap/internal/source/retain"
 )
@@ -183,23 +182,4 @@ func TestAJobOnALostTreeKeepsOnlyUnknownHoldsInDoubt(t *testing.T) {
 	require.Len(t, s.doubted, len(s.held), "one may have to stand in")
 	list(forked)
 	require.Equal(t, map[uuid.UUID]bool{lost: true}, s.doubted)
-}
-
-// pruned is a driver that has only some holds left.
-type pruned struct {
-	driver.Driver
-	left []driver.Snapshot
-}
-
-func (p pruned) Held(context.Context) ([]driver.Snapshot, error) { return p.left, nil }
-
-func TestPinsAreRescuedAfterTheSitesTimelyPruning(t *testing.T) {
-	s, d := pinnedSource()
-	s.cfg.Dir, s.cfg.Directory = t.TempDir(), &config.Directory{KeptFor: config.Duration(time.Hour)}
-	s.held[0].Made, s.held[1].Made = time.Now().Add(-time.Hour), time.Now()
-	s.driver, s.link = pruned{left: s.held[2:]}, link.NewServer(s.files.Open, 0, 0)
-	require.NoError(t, s.listHeld(t.Context()))
-	broken, toRescue := s.retentionLocked().Unheld(d)
-	require.Equal(t, d.Needs[:1], toRescue)
-	require.Equal(t, d.Needs[1:2], broken)
 }

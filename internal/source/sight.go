@@ -71,7 +71,7 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 			strangers = append(strangers, h)
 		}
 	}
-	var lost, broken []uuid.UUID
+	var lost []uuid.UUID
 	s.mu.Update(func() {
 		if !discover && began.Before(s.sight.at) {
 			return
@@ -83,13 +83,11 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 			case slices.ContainsFunc(held, driver.Is(h.UUID)):
 			case !before[h.UUID] || forgotten(h):
 				held = withHold(held, h)
-			case s.budgetLocked().MayBePruned(h): // Its pins get a rescue.
-				lost = append(lost, h.UUID)
 			default:
-				lost, broken = append(lost, h.UUID), append(broken, h.UUID)
+				lost = append(lost, h.UUID)
 			}
 		}
-		s.noteBrokenLocked(broken)
+		s.noteBrokenLocked(lost)
 		s.held, s.sight.at = held, began
 		s.doubtLocked(strangers)
 		s.refreshLocked()

@@ -6,6 +6,7 @@ An outage outlasted `kept_for`, and the site pruned a pin's snapshot. Its file w
 
 **Cause.** The pruning counted as `holds break`, after which a pin is never moved again.
 
-**Fix.** A snapshot that goes after half of its time isn't recorded as broken. So its pins get a rescue, as they already did if the source was down at the pruning.
+**What failed.** A snapshot that went after half of its time wasn't recorded as broken, so its pins got a rescue. The script held, but that caused
+[a loss in plain use](pruned-large-pin-takes-a-small-ones-room.md), and was undone.
 
-**Test.** `TestPinsAreRescuedAfterTheSitesTimelyPruning`.
+**Open.** Left to try: a rescue that doesn't fit gives back what it fetched from snapshots that are still held.

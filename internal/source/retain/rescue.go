@@ -20,7 +20,7 @@ import (
 // hold, and the pin must be evacuated again before that one goes. This is a rescue.
 //
 // The source asks for one unless it saw the hold break under that pin, and hasn't seen the pin on a later hold since.
-// A pin that has lost some files, or whose hold the site has pruned in time, is rescued too, since it would lose the others as they change.
+// A pin that has lost some files is rescued too, since it would lose the others as they change.
 
 // Break is given holds that are going. It returns a ledger that records those which a destination needs, or else the same one.
 func (s State) Break(going []uuid.UUID) *pb.SourceLedger {
