@@ -6,7 +6,7 @@ Found in a reading of the fix of [failed-image-kills-another-job](failed-image-k
 goes on failing page after page once its `run` has ended, and those failures were charged to the jobs that were left.
 
 **Fix.** The failed read is answered only after it has been charged, so a device that is seen idle meanwhile didn't make it. Nor did one on another name, if the file has only one.
-The view remembers the devices that it has blamed, and charges nobody while one of those still reads. `LOOP_GET_STATUS64` would give the inode, but opening the device can wait for that very read.
+The view remembers the devices that it has blamed, and charges nobody while one of those still reads [and its job has a process left](ended-jobs-image-hides-a-failed-read.md). `LOOP_GET_STATUS64` would give the inode, but opening the device can wait for that very read.
 
 **Tests.** `TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile`, `TestTheLastReadsOfAnEndedJobsLoopDeviceFailNoOtherJob`.
 

@@ -17,6 +17,6 @@ FARSNAP=$TESTED
 stop source && start source
 stop c1 s1 s2 && start c1 s1 s2
 ! control || stop s3
-must snapshot
+must within 60 snapshot # The source may have yet to listen.
 timeout -s KILL 35 diff -r "$W/job/d" "$DATA/d" || bug "with the source and two stores of three serving, cold reads gave status $?; $(problems c1 | grep -o 'meanwhile the other stores serve its share')"
 held "the worker read every file"

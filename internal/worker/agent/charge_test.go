@@ -95,12 +95,16 @@ func TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile(t *testing.T) {
 func TestTheLastReadsOfAnEndedJobsLoopDeviceFailNoOtherJob(t *testing.T) {
 	device := t.TempDir()
 	require.NoError(t, os.CopyFS(device, fstest.MapFS{"diskseq": {Data: []byte("7\n")}, "inflight": {Data: []byte("1 0")}, "queue/iostats": {Data: []byte("1")}}))
+	readers := []int{os.Getpid()}
 	suspects := func(attachment string) []*use {
-		m := &mounted{record: record{Uses: []*use{{Process: local.Process{PID: -1}}}}, blamed: map[loopDevice]string{loopDevice(device): attachment}}
+		m := &mounted{record: record{Uses: []*use{{Process: local.Process{PID: -1}}}}, blamed: map[loopDevice]blame{loopDevice(device): {attachment, readers}}}
 		return (&agent{}).suspects(m, fusefs.Failure{})
 	}
 	assert.Empty(t, suspects("7"))
 	assert.Len(t, suspects("6"), 1, "it is now another's")
+	readers[0] = -1
+	assert.Len(t, suspects("7"), 1, "its job is gone, so another that shares it is reading")
+	readers[0] = os.Getpid()
 	require.NoError(t, os.WriteFile(device+"/inflight", []byte("0 0"), 0o600))
 	assert.Len(t, suspects("7"), 1)
 }

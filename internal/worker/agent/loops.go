@@ -21,6 +21,12 @@ const idleLooks = 100
 // loopDevice is its directory in sysfs.
 type loopDevice string
 
+// blame is a failed read that was traced to a loop device.
+type blame struct {
+	attachment string // tells one from the next
+	processes  []int  // of the job that was charged
+}
+
 // suspects returns the uses for which a kernel thread may have read: the jobs whose loop devices have waited for a file that failed, or else all.
 func (a *agent) suspects(m *mounted, failed fusefs.Failure) []*use {
 	a.mu.Lock()
@@ -36,9 +42,9 @@ func (a *agent) suspects(m *mounted, failed fusefs.Failure) []*use {
 		for _, device := range u.loopDevices() {
 			if device.mayWaitFor(failed, string(u.Path)) {
 				u.hadLoop.Store(true)
-				attachment := device.read("diskseq")
+				b := blame{device.read("diskseq"), local.Descendants(u.Process.PID)}
 				a.mu.Lock()
-				m.blamed[device] = attachment
+				m.blamed[device] = b
 				a.mu.Unlock()
 			}
 		}
@@ -50,10 +56,11 @@ func (a *agent) suspects(m *mounted, failed fusefs.Failure) []*use {
 	return found
 }
 
-// anyStillReads reports whether one of those devices has the same attachment, and a request. A job's reads go on for a moment after its end.
-func anyStillReads(blamed map[loopDevice]string) bool {
-	for device, attachment := range blamed {
-		if attachment != "" && device.read("diskseq") == attachment && !device.isIdle() {
+// anyStillReads reports whether one of those devices has the same attachment, a request and a process of its job, which may read on for a moment after the job's end.
+func anyStillReads(blamed map[loopDevice]blame) bool {
+	runs := func(pid int) bool { _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); return err == nil } // A zombie has none.
+	for device, b := range blamed {
+		if b.attachment != "" && device.read("diskseq") == b.attachment && !device.isIdle() && slices.ContainsFunc(b.processes, runs) {
 			return true
 		}
 	}

@@ -32,8 +32,8 @@ type mounted struct {
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
 	public     bool       // it is a `mount`
-	// blamed has the loop devices to which failed reads were traced, with what tells one attachment from the next.
-	blamed map[loopDevice]string
+	// blamed has the loop devices to which failed reads were traced.
+	blamed map[loopDevice]blame
 }
 
 // findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
@@ -107,7 +107,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 }
 
 func (a *agent) newMounted(id string, r record) *mounted {
-	return &mounted{record: r, id: id, master: filepath.Join(a.viewsDir, id), blamed: map[loopDevice]string{}}
+	return &mounted{record: r, id: id, master: filepath.Join(a.viewsDir, id), blamed: map[loopDevice]blame{}}
 }
 
 func (a *agent) serveLocked(m *mounted, device *os.File) {
