@@ -4,4 +4,4 @@
 
 **Cause,** by reading. Since b1f2486f no try of a move is abandoned once the pin has a whole first copy, so a partial second copy stays too.
 
-**Open.** No fix was tried. Undoing that commit would [lose the large pin's only copy](failed-move-drops-the-only-copy.md). The script is expected to fail.
+**Open.** No fix was tried. Undoing that commit would [lose the large pin's only copy](failed-move-drops-the-only-copy.md). The script isn't on `open.txt`, since its trigger isn't certain: of eight runs at once on a busy machine, none lost a file, though seven kept over 160 MiB.
