@@ -98,6 +98,19 @@ func (r *Reader) Links(ino tree.Ino) (links []tree.Link, err error) {
 	return links, err
 }
 
+// LinkedAfter reports whether an entry's name has come to its inode, or a symlink has changed, since that snapshot,
+// which the catalog needn't still have. What changed in snapshots that it skipped counts as changed in the next that it took.
+func (r *Reader) LinkedAfter(e *tree.Entry, number uint64) (after bool, err error) {
+	key := fileKey(nil, e.Ino, e.Link)
+	if e.IsSymlink() {
+		key = nameKey(nil, e.Link)
+	}
+	err = r.points.versions(key, func(written, _ uint64, _ []byte) {
+		after = after || number < written && written <= r.snapshot.Number
+	})
+	return after, err
+}
+
 // Inos calls fn, in order and while it returns true, for the inode numbers in use
 // from first to last. fn mustn't use r.
 func (r *Reader) Inos(first, last tree.Ino, fn func(tree.Ino) bool) error {

@@ -8,5 +8,5 @@
 
 **Tests.** `TestARuleThatOutgrowsItsRoomByAMoveKeepsWhatItHad`, and the script.
 
-**Cost.** A field of `Rule`. The leader notes 1,024 names, and records the first 32 for the next. A rule still keeps nothing if it is too large without those, if a `chmod`
-has opened the files to it, or if the move came while no leader had counted it.
+**Cost.** A field of `Rule`. The leader records 32 names for the next; [more have a later fix](many-moved-files-unkeep-a-rule.md). A rule still keeps nothing if it outgrows its room
+because a `chmod` has opened old files to it.

@@ -1,6 +1,6 @@
 #!/bin/bash
-# A rule that outgrows its room keeps those of its files that are unchanged (KEEP1, docs/warming.md). Here `mv incoming/* env/` brings one 2,000 files, of which
-# `noteArrival` notes 1,024. With FILES=100 it lasts until the next leader, who hears of 32. In the control their directory is moved.
+# A rule that outgrows its room keeps those of its files that are unchanged (KEEP1, docs/warming.md). Here `mv incoming/* env/` brings one 2,000 files,
+# or $FILES, and then the leader restarts. In the control their directory is moved.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/rules.bash"
 btrfs_source 1G

@@ -1,39 +1,33 @@
 package keep
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 )
 
 // A move or a changed link can bring a rule more old files than it has room for, and their versions don't tell
-// them from those that it had. So it notes the names that have arrived since it last fitted, and can leave those out.
+// them from those that it had. So it can leave out the names that have arrived since it last fitted.
+//
+// A catalog knows when each name came, however many there are, but takes all that it got in one catch-up for equally new.
+// So the rule first tries without the few that it has noted, which the state has for the next leader.
 
-// The state has the first recordedArrivals, for the next leader.
-const maxArrivals, recordedArrivals = 1024, 32
+const maxArrivals = 32
 
-// arrivals has the hashes of those names, each with its place in their order.
-type arrivals map[uint32]int
+// omission is which names the index leaves out of an outgrown rule.
+type omission int
 
-func arrivalsOf(recorded []uint32) arrivals {
-	a := arrivals{}
-	for i, hash := range recorded {
-		a[hash] = i
-	}
-	return a
-}
+const (
+	noNames omission = iota
+	notedArrivals
+	allArrivals
+)
 
 func hashOf(link tree.Link) uint32 {
 	return uint32(xxh3.HashStringSeed(link.Name, uint64(link.Parent)))
-}
-
-func (a arrivals) toRecord() []uint32 {
-	hashes := slices.SortedFunc(maps.Keys(a), func(x, y uint32) int { return cmp.Compare(a[x], a[y]) })
-	return hashes[:min(len(hashes), recordedArrivals)]
 }
 
 // noteArrival takes a name that the rule has read, as it was and as it is.
@@ -42,18 +36,16 @@ func (r *rule) noteArrival(link tree.Link, old, now *tree.Attr) {
 	if now.IsSymlink() {
 		leadsElsewhere = now.Target != old.Target
 	}
-	if _, known := r.arrivals[hashOf(link)]; known || !leadsElsewhere || len(r.arrivals) == maxArrivals || now.IsRegular() && now.Stub().Version.Number > r.fitted {
-		return
+	newContents := now.IsRegular() && now.Stub().Version.Number > r.fitted
+	if leadsElsewhere && !newContents && len(r.arrivals) < maxArrivals && !slices.Contains(r.arrivals, hashOf(link)) {
+		r.arrivals = append(slices.Clip(r.arrivals), hashOf(link)) // The state may share them.
 	}
-	if r.arrivals == nil {
-		r.arrivals = arrivals{}
-	}
-	r.arrivals[hashOf(link)] = len(r.arrivals)
 }
 
-func (r *rule) leavesOut(link tree.Link) (out bool) {
-	if r.withoutArrivals {
-		_, out = r.arrivals[hashOf(link)]
+// leavesOut takes an entry of that reader's snapshot.
+func (r *rule) leavesOut(in *catalog.Reader, e *tree.Entry) (bool, error) {
+	if r.omits == allArrivals {
+		return in.LinkedAfter(e, r.upTo)
 	}
-	return out
+	return r.omits == notedArrivals && slices.Contains(r.arrivals, hashOf(e.Link)), nil
 }

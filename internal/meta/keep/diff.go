@@ -64,7 +64,7 @@ func (x *index) change(before *catalog.Reader, link tree.Link, deadline time.Tim
 			continue
 		}
 		if x.watchers.drop(s, link.Name); old.IsRegular() {
-			err = cmp.Or(err, x.visit(s, &old, s.removeFile))
+			err = cmp.Or(err, x.visitIn(before, s, &old, s.removeFile))
 		}
 		passed = append(passed, s)
 	}

@@ -88,7 +88,7 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	head := t.index.snapshot.Number
 	mayFit := r.tried != head && time.Now().After(r.retry) || r.lacked.within(limit)
 	if r.top == nil && (r.unfit == nil || mayFit) || r.upTo != 0 && r.counted() && mayFit {
-		t.recount(r, 0, false)
+		t.recount(r, 0, noNames)
 	}
 	if r.upTo != 0 && r.promised > 0 {
 		limit.room = max(limit.room, r.mostPromised())
@@ -101,17 +101,20 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	case r.top == nil:
 	case need.room > limit.room && !r.inNeed && (claim{need.room - r.links.unsorted, need.memory + maxNamesInNeed*nameBytes}).within(limit):
 		r.inNeed = true
-		t.recount(r, r.upTo, r.withoutArrivals)
+		t.recount(r, r.upTo, r.omits)
 	case !need.within(limit):
 		if r.upTo == 0 {
 			r.lacked, r.tried, r.retry = need, head, time.Now().Add(max(leastRecount, recountRest*r.worked))
 			r.outgrown, r.fitted = r.lack(need, limit), cmp.Or(r.fitted, head-1)
 		}
 		if r.upTo == 0 && r.promised > 0 && r.fitted > 0 && !r.onTrial() {
-			t.recount(r, r.fitted, false)
+			t.recount(r, r.fitted, noNames)
 			return
-		} else if r.upTo != 0 && !r.withoutArrivals && len(r.arrivals) > 0 {
-			t.recount(r, r.upTo, true)
+		} else if r.upTo != 0 && r.omits == noNames && len(r.arrivals) > 0 {
+			t.recount(r, r.upTo, notedArrivals)
+			return
+		} else if r.upTo != 0 && r.omits != allArrivals && r.promised > 0 {
+			t.recount(r, r.upTo, allArrivals)
 			return
 		}
 		t.forget(r)
@@ -128,10 +131,10 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	}
 }
 
-func (t *term) recount(r *rule, upTo uint64, withoutArrivals bool) {
+func (t *term) recount(r *rule, upTo uint64, omits omission) {
 	t.forget(r)
 	paths, _ := pb.UnpackPaths(r.packed) // Change has checked them.
-	r.worked, r.upTo, r.withoutArrivals = 0, upTo, withoutArrivals
+	r.worked, r.upTo, r.omits = 0, upTo, omits
 	t.index.begin(r, paths)
 }
 

@@ -2,6 +2,7 @@ package keep
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -124,8 +125,42 @@ func TestARuleThatOutgrowsItsRoomByAMoveKeepsWhatItHad(t *testing.T) {
 			assert.Less(t, s.ordered[0].promised, int64(31<<20), when)
 			promise := s.ordered[0].promiseToRecord()
 			s.elect(promise.PromisedBytes, 0)
-			s.ordered[0].fitted, s.ordered[0].arrivals = promise.FittedIn, arrivalsOf(promise.Arrivals)
+			s.ordered[0].fitted, s.ordered[0].arrivals = promise.FittedIn, promise.Arrivals
 		}
+	}
+}
+
+func TestARuleThatOutgrowsItsRoomByManyMovesKeepsWhatItHad(t *testing.T) {
+	for _, kind := range []uint32{syscall.S_IFREG, syscall.S_IFDIR} {
+		s := newTwoUsers(t)
+		s.resize("1a", 30)
+		var moved []tree.Ino
+		for i := range 1200 {
+			name := fmt.Sprint("m", i)
+			s.files[name] = s.model.Add(s.files["3"], name, kind)
+			if moved = append(moved, s.files[name]); kind == syscall.S_IFDIR {
+				s.resize(name, 0)
+				s.files[name] = s.model.Add(s.files[name], "f", syscall.S_IFREG)
+			}
+			s.resize(name, 1)
+		}
+		s.fit()
+		for i, ino := range moved {
+			s.model.Rename(ino, tree.Link{Parent: s.files["1"], Name: fmt.Sprint("m", i)})
+		}
+		for _, when := range []string{"at first", "under the next leader"} {
+			assert.Equal(t, []bool{false, true}, s.fit(), when)
+			require.True(t, s.covers("1a"), when)
+			assert.Equal(t, int64(30<<20), s.ordered[0].distinct().bytes, when)
+			promise := s.ordered[0].promiseToRecord()
+			s.elect(promise.PromisedBytes, 0)
+			s.ordered[0].fitted, s.ordered[0].arrivals = promise.FittedIn, promise.Arrivals
+		}
+		s.fit()
+		s.ordered[0].retry = time.Now().Add(time.Hour) // So it follows the next diff.
+		s.model.Rename(moved[100], tree.Link{Parent: s.files["3"], Name: "back"})
+		s.fit()
+		assert.Equal(t, int64(30<<20), s.ordered[0].distinct().bytes, "what it never counted has left")
 	}
 }
 

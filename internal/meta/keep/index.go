@@ -155,8 +155,13 @@ func (x *index) list(s *step, after string, all bool, found func(*tree.Entry)) (
 
 // visit gives a listing one entry. A regular file leads to no further step.
 func (x *index) visit(s *step, e *tree.Entry, found func(*tree.Entry)) error {
-	if s.rule.leavesOut(e.Link) {
-		return nil
+	return x.visitIn(x.reader, s, e, found)
+}
+
+// visitIn is visit for an entry of another snapshot.
+func (x *index) visitIn(in *catalog.Reader, s *step, e *tree.Entry, found func(*tree.Entry)) error {
+	if out, err := s.rule.leavesOut(in, e); out || err != nil {
+		return err
 	}
 	x.at, x.name, x.found = s, e.Name, found
 	return s.each(e)
@@ -204,15 +209,16 @@ func (t ruleTree) Lookup(_ context.Context, dir tree.Ino, name string) (tree.Ent
 		t.at.rule.memory = indexBytes + 1 // It then doesn't fit.
 		return tree.Entry{}, errLookups
 	}
-	link := tree.Link{Parent: dir, Name: name}
-	if t.watchers.add(t.at, link); t.at.rule.leavesOut(link) {
-		return tree.Entry{}, fs.ErrNotExist
-	}
+	t.watchers.add(t.at, tree.Link{Parent: dir, Name: name})
 	e, err := t.reader.Lookup(dir, name)
-	if err == nil && e.IsCovered() {
-		err = glob.ErrGap
+	if err != nil {
+		return e, err
+	} else if out, err := t.at.rule.leavesOut(t.reader, &e); out || err != nil {
+		return tree.Entry{}, cmp.Or(err, fs.ErrNotExist)
+	} else if e.IsCovered() {
+		return e, glob.ErrGap
 	}
-	return e, err
+	return e, nil
 }
 
 func (t ruleTree) List(_ context.Context, dir tree.Ino, each func(*tree.Entry) error) error {

@@ -222,7 +222,7 @@ func (t *term) adoptLocked(stored control.Rules, paths map[string][]byte) {
 		case r != nil && r.unfit == nil && r.matchesAs(now, packed):
 			r.Rule, rules[key] = now, r // So a script may repeat its `keep` for nothing.
 		case packed != nil:
-			rules[key] = &rule{Rule: now, key: key, packed: packed, promised: now.PromisedBytes, fitted: now.FittedIn, arrivals: arrivalsOf(now.Arrivals), recorded: now}
+			rules[key] = &rule{Rule: now, key: key, packed: packed, promised: now.PromisedBytes, fitted: now.FittedIn, arrivals: now.Arrivals, recorded: now}
 		}
 	}
 	for key, r := range t.rules {

@@ -87,31 +87,39 @@ func (s *step) addFile(e *tree.Entry) {
 		s.countLoose(e, t)
 		return
 	}
-	if s.known == nil {
-		s.known = map[fileKey]int{}
-	}
 	f := l.files[key]
 	if f.names++; f.names == 1 {
 		f.tally = t
 		l.change(key.dir, dirCount{some: t})
 	}
 	l.files[key] = f
+	if s.countNames(1); s.each == nil {
+		s.looked = append(s.looked, key)
+		return
+	} else if s.known == nil {
+		s.known, s.rule.memory = map[fileKey]int{}, s.rule.memory+mapBytes
+	}
 	s.known[key]++
-	s.countNames(1)
 }
 
 // removeFile undoes addFile.
 func (s *step) removeFile(e *tree.Entry) {
 	t := tallyOf(&e.Attr).negated()
-	if s.count(t); s.known[keyOf(e)] > 0 {
-		s.forgetName(keyOf(e))
-	} else {
+	key := keyOf(e)
+	if s.count(t); s.known[key] == 0 {
 		s.countLoose(e, t)
+		return
+	}
+	s.forgetName(key)
+	if s.known[key]--; s.known[key] == 0 {
+		delete(s.known, key)
 	}
 }
 
 func (s *step) countNames(n int) {
-	if s.each != nil {
+	if s.each == nil {
+		s.rule.memory += int64(n) * foundBytes
+	} else {
 		s.rule.links.names += n
 		s.rule.memory += int64(n) * nameBytes
 	}
@@ -142,9 +150,6 @@ func (s *step) forgetName(key fileKey) {
 		delete(l.files, key)
 		l.change(key.dir, dirCount{some: f.negated()})
 	}
-	if s.known[key]--; s.known[key] == 0 {
-		delete(s.known, key)
-	}
 	s.countNames(-1)
 }
 
@@ -155,6 +160,13 @@ func (s *step) forgetFiles() {
 			s.forgetName(key)
 		}
 	}
+	for _, key := range s.looked {
+		s.forgetName(key)
+	}
+	if s.known != nil {
+		s.rule.memory -= mapBytes
+	}
+	s.known, s.looked = nil, nil
 	s.addLoose(s.loose.negated())
 	s.rule.links.unsorted -= s.unsorted
 	s.unsorted = 0

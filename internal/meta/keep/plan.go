@@ -7,8 +7,8 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// About how much memory a step takes with its directory's entry, and a watch.
-const stepBytes, watchBytes = 512, 128
+// About how much memory a step takes with its directory's entry, a watch, a file that a step has looked up, and a small map.
+const stepBytes, watchBytes, foundBytes, mapBytes = 512, 128, 256, 512
 
 // blockOverhead is what a store spends on a block beside its bytes.
 const blockOverhead = block.HeaderSize + 128
@@ -53,7 +53,8 @@ type step struct {
 	below         map[string][]*step // by the entry that led to them
 	found         []file             // by the lookups
 	own           tally
-	known         map[fileKey]int // its part of rule.links
+	known         map[fileKey]int // a listing's part of rule.links
+	looked        []fileKey       // the lookups' part, which goes only as a whole
 	loose         tally           // of own, what isn't among those
 	unsorted      int64           // see links
 	watches       []watch
@@ -91,10 +92,19 @@ func (s *step) count(t tally) {
 func (s *step) add(name string, next *step) *step {
 	if s.below == nil {
 		s.below = map[string][]*step{}
+		s.rule.memory += s.belowBytes()
 	}
 	r := s.rule
 	next.rule, s.below[name], r.todo, r.memory = r, append(s.below[name], next), append(r.todo, next), r.memory+stepBytes
 	return next
+}
+
+// belowBytes is what the map of the following steps takes. A listing's is in stepBytes, since most directories have none.
+func (s *step) belowBytes() int64 {
+	if s.below == nil || s.each != nil {
+		return 0
+	}
+	return mapBytes
 }
 
 // walk visits the step and all that follow from it. It doesn't recurse, since a tree can be of any depth.
@@ -142,7 +152,7 @@ func (w watchers) undo(top *step) {
 		}
 		s.count(s.own.negated())
 		s.forgetFiles()
-		if s.rule.memory -= watchBytes * int64(len(s.watches)); s != top {
+		if s.rule.memory -= watchBytes*int64(len(s.watches)) + s.belowBytes(); s != top {
 			s.dropped, s.rule.memory = true, s.rule.memory-stepBytes
 		}
 		s.watches, s.below, s.found, s.after, s.done = nil, nil, nil, "", false

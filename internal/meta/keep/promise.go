@@ -32,7 +32,7 @@ func (r *rule) promiseToRecord() *pb.Rule {
 	var fitted uint64
 	var arrived []uint32
 	if r.outgrown != nil {
-		fitted, arrived = r.fitted, r.arrivals.toRecord()
+		fitted, arrived = r.fitted, r.arrivals
 	}
 	off := r.promised - r.recorded.GetPromisedBytes()
 	same := fitted == r.recorded.GetFittedIn() && slices.Equal(arrived, r.recorded.GetArrivals())

@@ -26,9 +26,9 @@ type rule struct {
 	recorded  *pb.Rule // what the state has of those two
 	upTo      uint64   // unless 0, the index leaves out contents that are newer than this snapshot
 
-	arrivals        arrivals
-	withoutArrivals bool // the index leaves those out too
-	inNeed          bool // see maxNamesInNeed
+	arrivals []uint32 // see arrivals.go
+	omits    omission
+	inNeed   bool // see maxNamesInNeed
 
 	indexed  int64       // its memory when it was last counted
 	outgrown *pb.Problem // why it has no room for more than it had
