@@ -8,7 +8,7 @@
 
 **Script.** `e2e/bugs/reads/gap-in-a-shared-directory-exits-0.sh`.
 
-**Fix.** A mount's gap goes by its mount point alone, which a user must be able to write. Only a nested subvolume goes by its directory, so root's subvolume in a shared directory still passes for a user's.
+**Fix.** A mount's gap goes by its mount point alone, which a user must be able to write. Only a nested subvolume goes by its directory, and [later by its owner too](roots-subvolume-in-a-shared-directory-exits-0.md).
 
 **Test.** `TestAMountsGapGoesByItsMountPointAndASubvolumesByItsDirectory`.
 

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -9,6 +10,9 @@ import (
 // snapshot lacks. It keeps its other xattrs, and any names that the mount hides, so that only its
 // own entry changes when the mount goes. A mount can cover any other kind of file too.
 var gapXattr = Xattr{UnreadableXattr, "nested"}
+
+// gapOwnerXattr has the uid that owned a nested subvolume when the source listed the snapshot, which itself doesn't show that.
+const gapOwnerXattr = "farsnap.owner"
 
 // IsUnreadable reports whether listing a directory, or looking up a name in it, is an error.
 func (a *Attr) IsUnreadable() bool {
@@ -27,10 +31,38 @@ func (a *Attr) IsCovered() bool { return a.IsGap() && !a.IsDir() }
 func (a *Attr) SetGap(gap bool) {
 	switch {
 	case gap && !a.IsUnreadable():
-		a.Xattrs = append(slices.Clip(a.Xattrs), gapXattr)
-		slices.SortFunc(a.Xattrs, func(a, b Xattr) int { return strings.Compare(a.Name, b.Name) })
+		a.putXattr(gapXattr)
 	case !gap && a.IsGap():
-		i := slices.Index(a.Xattrs, gapXattr)
-		a.Xattrs = slices.Concat(a.Xattrs[:i], a.Xattrs[i+1:])
+		a.dropXattrs(UnreadableXattr, gapOwnerXattr)
 	}
+}
+
+// GapOwner returns the owner of the nested subvolume that a gap stands for, if the source found one.
+func (a *Attr) GapOwner() (uid uint32, known bool) {
+	text, _, _ := a.Xattr(gapOwnerXattr) // Without it, nothing parses.
+	number, err := strconv.ParseUint(text, 10, 32)
+	return uint32(number), err == nil
+}
+
+// SetGapOwner changes only a gap. It doesn't write to the old slice of xattrs.
+func (a *Attr) SetGapOwner(uid uint32) {
+	if a.IsGap() {
+		a.putXattr(Xattr{gapOwnerXattr, strconv.FormatUint(uint64(uid), 10)})
+	}
+}
+
+func (a *Attr) putXattr(x Xattr) {
+	a.dropXattrs(x.Name)
+	a.Xattrs = append(a.Xattrs, x)
+	slices.SortFunc(a.Xattrs, func(a, b Xattr) int { return strings.Compare(a.Name, b.Name) })
+}
+
+func (a *Attr) dropXattrs(names ...string) {
+	var kept []Xattr
+	for _, x := range a.Xattrs {
+		if !slices.Contains(names, x.Name) {
+			kept = append(kept, x)
+		}
+	}
+	a.Xattrs = kept
 }

@@ -30,6 +30,8 @@ type Gaps struct {
 	Paths map[tree.Ino]string
 	// MadeUp, if set, is asked about each directory with a higher number, from several goroutines.
 	MadeUp func(tree.Link) (path string, isGap bool)
+	// Owner, if set, is asked in the same way whose such a gap is now. It may have been deleted.
+	Owner func(tree.Link) (uid uint32, known bool)
 }
 
 // IsExcluded reports whether a gap of the tree at top should show as the snapshot has it, and give no errors.

@@ -39,28 +39,42 @@ func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, 
 			}
 			return found && !driver.IsExcluded(p.cfg.ExcludeNested, gaps.Top, path)
 		}
+		mark := func(f *driver.File) ([]tree.Xattr, bool) {
+			a := tree.Attr{Xattrs: f.Attr.Xattrs}
+			if a.SetGap(isGap(f)); a.IsGap() && f.Attr.Ino >= tree.FirstMadeUp && gaps.Owner != nil {
+				if uid, known := gaps.Owner(f.Links[0]); known {
+					a.SetGapOwner(uid)
+				}
+			}
+			return a.Xattrs, !slices.Equal(a.Xattrs, f.Attr.Xattrs)
+		}
 		if mode == catalog.Full {
-			return produce(marking(isGap, emit))
+			return produce(marking(mark, emit))
 		}
 		base, err := p.catalog.At(p.catalog.Before(next.Number).Version())
 		if err != nil {
 			return err
 		}
 		defer base.Close()
-		return markChanges(ctx, base, slices.AppendSeq(slices.Collect(maps.Keys(gaps.Paths)), maps.Keys(missed)), isGap, produce, emit)
+		return markChanges(ctx, base, slices.AppendSeq(slices.Collect(maps.Keys(gaps.Paths)), maps.Keys(missed)), mark, produce, emit)
 	}
 }
 
-// marking gives each file the mark that isGap says it should have.
-func marking(isGap func(*driver.File) bool, emit driver.Emit) driver.Emit {
+// marker returns a file's xattrs with the marks that it should have, and whether it had others.
+type marker func(*driver.File) (xattrs []tree.Xattr, changed bool)
+
+// marking gives each file its marks.
+func marking(mark marker, emit driver.Emit) driver.Emit {
 	return func(files []driver.File) error {
 		own := false
 		for i := range files {
-			if f := &files[i]; len(f.Links) > 0 && isGap(f) != f.Attr.IsGap() {
+			if len(files[i].Links) == 0 {
+				continue
+			} else if xattrs, changed := mark(&files[i]); changed {
 				if !own {
 					files, own = slices.Clone(files), true
 				}
-				files[i].Attr.SetGap(!f.Attr.IsGap())
+				files[i].Attr.Xattrs = xattrs
 			}
 		}
 		return emit(files)
@@ -68,7 +82,7 @@ func marking(isGap func(*driver.File) bool, emit driver.Emit) driver.Emit {
 }
 
 // markChanges also emits, from the base, the files of which only the mark changes.
-func markChanges(ctx context.Context, base *catalog.Reader, gaps []tree.Ino, isGap func(*driver.File) bool, produce producer, emit driver.Emit) error {
+func markChanges(ctx context.Context, base *catalog.Reader, gaps []tree.Ino, mark marker, produce producer, emit driver.Emit) error {
 	unchanged := map[tree.Ino]bool{} // those that are or were gaps, until produce emits them
 	note := func(ino tree.Ino) bool {
 		unchanged[ino] = true
@@ -81,7 +95,7 @@ func markChanges(ctx context.Context, base *catalog.Reader, gaps []tree.Ino, isG
 		return err
 	}
 	var mu sync.Mutex
-	err := produce(marking(isGap, func(files []driver.File) error {
+	err := produce(marking(mark, func(files []driver.File) error {
 		mu.Lock()
 		for i := range files {
 			delete(unchanged, files[i].Attr.Ino)
@@ -101,10 +115,11 @@ func markChanges(ctx context.Context, base *catalog.Reader, gaps []tree.Ino, isG
 			return err
 		}
 		f := driver.File{Attr: e.Attr, Links: []tree.Link{e.Link}, SameContents: true}
-		if f.Attr.SetGap(isGap(&f)); f.Attr.IsGap() == e.IsGap() {
+		xattrs, changed := mark(&f)
+		if !changed {
 			continue
 		}
-		f.Attr.Version = tree.Version{}
+		f.Attr.Xattrs, f.Attr.Version = xattrs, tree.Version{}
 		if f.Links, err = base.Links(ino); err != nil {
 			return err
 		}

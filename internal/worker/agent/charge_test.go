@@ -55,7 +55,7 @@ func TestAGapFailsNoJobIfAnotherUserMayHaveMadeIt(t *testing.T) {
 		owner, mode uint32
 		fails       bool
 	}{{0, 0o755, true}, {jobsUser, 0o755, true}, {jobsUser + 1, 0o755, false}, {0, 0o1777, false}, {jobsUser, 0o775, false}} {
-		gap := &tree.Attr{UID: c.owner, Mode: c.mode}
+		gap := []tree.Attr{{UID: jobsUser + 1}, {UID: c.owner, Mode: c.mode}}
 		u := charged(t, fusefs.Failure{Gap: gap}, &use{Process: local.Process{PID: 77}}).Uses[0]
 		assert.Equal(t, c.fails, u.Failure != "", c)
 		assert.Equal(t, !c.fails, u.Gap != "", c)

@@ -56,7 +56,7 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 		// Whoever asks for a timeout expects errors, but must be told why a reader got a signal.
 		expected := m.ReadTimeout > 0 && !u.ForJob && failure.Signal == 0
 		first := &u.Failure
-		if failure.Gap != nil && u.othersMayChange(failure.Gap) {
+		if failure.Gap != nil && !slices.ContainsFunc(failure.Gap, u.othersCantChange) {
 			first = &u.Gap
 		}
 		if u.isMount() && (!expected || !errors.Is(failure.Err, view.ErrTimeout)) {
@@ -85,9 +85,9 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 	<-saving.Done()
 }
 
-// othersMayChange reports whether an ordinary user but the use's own may mount on a directory, or make a subvolume in it.
-func (u *use) othersMayChange(dir *tree.Attr) bool {
-	return dir.UID != 0 && dir.UID != u.Owner.GetUid() || dir.Mode&(unix.S_IWGRP|unix.S_IWOTH) != 0
+// othersCantChange reports whether only root or the use's own user may write a file.
+func (u *use) othersCantChange(file tree.Attr) bool {
+	return (file.UID == 0 || file.UID == u.Owner.GetUid()) && file.Mode&(unix.S_IWGRP|unix.S_IWOTH) == 0
 }
 
 // usesOfLocked returns the uses that a reader belongs to, given its ancestry and its mounts.

@@ -38,8 +38,8 @@ type Failure struct {
 	Signal unix.Signal // that the reader gets in place of an error, or 0
 	// OnlyName is set if File is the quoted name of a file that has no other.
 	OnlyName bool
-	// Gap is set if the snapshot lacks that part of the tree. Whoever may write this file can cause that.
-	Gap *tree.Attr
+	// Gap is set if the snapshot lacks that part of the tree. Whoever may write all of these files can cause that.
+	Gap []tree.Attr
 }
 
 // Watch takes the mount's device number, and has report called with each failure
@@ -82,19 +82,22 @@ func (f *FS) fail(c *call, request []byte, err error) {
 	f.report(failure)
 }
 
-// gapAt returns what a user must be able to write, to make a request's gap: a mount's own
-// mount point, or the directory of a nested subvolume, whose owner a snapshot doesn't show.
-func (f *FS) gapAt(c *call) *tree.Attr {
+// gapAt returns what a user must be able to write, to make a request's gap: a mount's own mount point,
+// or a nested subvolume's directory and, if its owner is known, a file that stands for that.
+func (f *FS) gapAt(c *call) []tree.Attr {
 	gap := c.entry
 	if !gap.IsCovered() || c.in.Opcode != opLookup {
 		if f.find(c, c.in.NodeId, &gap) != nil || !gap.IsGap() {
 			return nil
 		}
 	}
+	owner, known := gap.GapOwner()
 	if gap.Ino >= tree.FirstMadeUp && f.find(c, f.node(gap.Parent), &gap) != nil {
 		return nil
+	} else if known {
+		return []tree.Attr{gap.Attr, {UID: owner}}
 	}
-	return &gap.Attr
+	return []tree.Attr{gap.Attr}
 }
 
 // readsOnePage is true for the request that a reader makes for itself, once read-ahead has failed it.

@@ -27,6 +27,7 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 		path := pathIn(s.top, max(uint64(l.Parent), topInode), l.Name)
 		return path, !slices.ContainsFunc(*d.dirs.Load(), func(dir *os.File) bool { return isAt(d.config, path, dir.Name()) })
 	}}
+	gaps.Owner = func(l tree.Link) (uint32, bool) { return d.ownerOfNested(id, l) }
 	points, err := driver.MountPointsIn(d.config.Subvolume)
 	if len(points) == 0 {
 		return gaps, err
@@ -46,6 +47,23 @@ func (d *Driver) Gaps(_ context.Context, id uuid.UUID) (driver.Gaps, error) {
 		}
 	}
 	return gaps, nil
+}
+
+// ownerOfNested goes by the subvolume's id, which no rename or mount changes. No error there may stop a snapshot.
+func (d *Driver) ownerOfNested(id uuid.UUID, l tree.Link) (uid uint32, known bool) {
+	s, err := d.find(id)
+	if err != nil {
+		return 0, false
+	}
+	defer s.top.Close()
+	subvolume, isNested, _ := lookUpName(s.top, max(uint64(l.Parent), topInode), l.Name)
+	if !isNested {
+		return 0, false
+	}
+	c := newCursor(s.top, subvolume, key{topInode, kindInode, 0}, 0)
+	defer c.close()
+	top, _ := inodeAt(c, topInode)
+	return top.uid(), top.exists()
 }
 
 // MountPoints implements driver.Driver.
@@ -116,27 +134,29 @@ func pathIn(top *os.File, dir uint64, name string) string {
 func lookUp(top *os.File, path string) (object uint64, err error) {
 	object = topInode
 	for name := range strings.SplitSeq(path, "/") {
-		if object, err = lookUpName(top, object, name); object == 0 {
-			break
+		var isNested bool
+		if object, isNested, err = lookUpName(top, object, name); object == 0 || isNested {
+			return 0, err
 		}
 	}
-	return object, err
+	return object, nil
 }
 
-func lookUpName(top *os.File, dir uint64, name string) (uint64, error) {
+// lookUpName returns an inode, the id of a nested subvolume, or zero.
+func lookUpName(top *os.File, dir uint64, name string) (child uint64, isNested bool, _ error) {
 	hash := ^crc32.Update(1, crc32.MakeTable(crc32.Castagnoli), []byte(name)) // btrfs_name_hash
 	k := key{dir, kindName, uint64(hash)}
 	c := newCursor(top, 0, k, 0)
 	defer c.close()
 	if !c.at(k) {
-		return 0, c.err
+		return 0, false, c.err
 	}
 	for data := c.data; len(data) > 0; {
 		e, rest, err := decodeEntry(data)
-		if err != nil || string(e.name) == name && !e.subvolume {
-			return e.child, err
+		if err != nil || string(e.name) == name {
+			return e.child, e.subvolume, err
 		}
 		data = rest
 	}
-	return 0, nil
+	return 0, false, nil
 }

@@ -52,6 +52,7 @@ func (i *inodeItem) transid() uint64    { return le.Uint64(i[8:]) }
 func (i *inodeItem) size() int64        { return int64(le.Uint64(i[16:])) }
 func (i *inodeItem) allocated() uint64  { return le.Uint64(i[24:]) }
 func (i *inodeItem) nlink() uint32      { return le.Uint32(i[40:]) }
+func (i *inodeItem) uid() uint32        { return le.Uint32(i[44:]) }
 func (i *inodeItem) mode() uint32       { return le.Uint32(i[52:]) }
 func (i *inodeItem) ctime() tree.Time   { return timeAt(i[124:]) }
 func (i *inodeItem) mtime() tree.Time   { return timeAt(i[136:]) }
@@ -71,7 +72,7 @@ func timeAt(b []byte) tree.Time { return tree.Time{Sec: int64(le.Uint64(b)), Nse
 func (i *inodeItem) attr(object, sectorSize uint64) tree.Attr {
 	a := tree.Attr{
 		FileID: tree.FileID{Ino: inoOf(object), Gen: i.generation()},
-		Mode:   i.mode(), UID: le.Uint32(i[44:]), GID: le.Uint32(i[48:]), Nlink: i.nlink(),
+		Mode:   i.mode(), UID: i.uid(), GID: le.Uint32(i[48:]), Nlink: i.nlink(),
 		Size:   i.size(),
 		Blocks: int64((i.allocated() + sectorSize - 1) &^ (sectorSize - 1) >> 9),
 		Mtime:  i.mtime(), Ctime: i.ctime(),
