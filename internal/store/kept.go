@@ -343,14 +343,19 @@ const (
 func (set pinSet) need(claim disk.Claim) need {
 	move, verdict := claim.Move(), unneeded
 	for _, id := range claim.Pins() {
-		// An heir relies on no move that its model has abandoned, unless a restore has made that forget its earlier ones.
-		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) || set.inherited[id] && pin.GetAbandoned().GetAfter() == 0 {
+		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) || set.inherited[id] && !freesHeirs(pin) {
 			return needed
 		} else if pin == nil && !set.complete {
 			verdict = unknown
 		}
 	}
 	return verdict
+}
+
+// freesHeirs reports whether the heirs of a pin, which is nil if it has ended, can do without the moves that it has abandoned.
+// They can if those followed its last arrival, or if it is on its own snapshot, which the source had whole when it gave them up.
+func freesHeirs(model *pb.Pin) bool {
+	return model != nil && (model.Abandoned.GetAfter() != 0 || model.Hold == model.Snapshot.GetNumber())
 }
 
 // livePins asks only for the pins of those claims.

@@ -262,11 +262,14 @@ func TestBlocksOnAStoreThatIsDownAreNotReportedLost(t *testing.T) {
 }
 
 func TestAnHeirKeepsNoMoveThatItsModelHasAbandoned(t *testing.T) {
-	set := pinSetOf(&pb.PinsReply{Inherited: []string{"model"}, Pins: []*pb.Pin{{Id: "model", Abandoned: &pb.Moves{After: 5, Last: 9}}}})
+	set := pinSetOf(&pb.PinsReply{Inherited: []string{"model"}, Pins: []*pb.Pin{{Id: "model", Snapshot: &pb.Snapshot{Number: 1}, Hold: 2, Abandoned: &pb.Moves{After: 5, Last: 9}}}})
 	assert.Equal(t, needed, set.need("model\nmove:4"))
 	assert.Equal(t, unneeded, set.need("model\nmove:7"))
 	set.byID["model"].Abandoned.After = 0
 	assert.Equal(t, needed, set.need("model\nmove:4"))
+	set.byID["model"].Hold = 1
+	assert.Equal(t, unneeded, set.need("model\nmove:4"), "it has never been evacuated")
+	assert.Equal(t, needed, set.need("model\nmove:10"))
 }
 
 func TestThirdCopiesGoThoughTheShareIsFull(t *testing.T) {
