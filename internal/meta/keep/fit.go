@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +31,7 @@ func (c claim) within(limit claim) bool { return c.room <= limit.room && c.memor
 // fitLocked deals out the room: first what is promised, and then the rest, oldest rule first.
 func (t *term) fitLocked(ctx context.Context) {
 	unpromised, owed := t.stores.room, map[uint32]int64{} // to each user's rules that have yet to be dealt with
-	measured := t.stores.room > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.stores.byName)), func(s *standing) bool { return s.MarkState == nil })
+	measured := t.stores.measured()
 	for _, r := range t.ordered {
 		if r.overdrawn = r.promised > unpromised && measured; !r.overdrawn {
 			unpromised -= r.promised

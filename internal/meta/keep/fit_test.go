@@ -196,6 +196,18 @@ func TestARuleInTheSlackTakesNoRoomFromThoseThatFit(t *testing.T) {
 	}
 }
 
+func TestNoPromiseEndsWhileADiskOrAStoreIsAway(t *testing.T) {
+	for _, away := range []*standing{{MarkState: &pb.MarkState{AbsentBytes: 20 << 20}}, {MarkState: &pb.MarkState{}, lost: true}} {
+		s := newTwoUsers(t)
+		s.resize("1a", 60)
+		s.fit()
+		s.stores = fleet{room: 50 << 20, absent: away.AbsentBytes, byName: map[string]*standing{"a": away}}
+		s.resize("2a", 1)
+		assert.Equal(t, []bool{true, false}, s.fit(), "nor is a new one made")
+		assert.True(t, s.covers("1a"))
+	}
+}
+
 func TestNoRuleStaysInTheSlackOnceAStoreSheds(t *testing.T) {
 	s := newTwoUsers(t)
 	s.resize("1a", 60)

@@ -133,6 +133,17 @@ func (f *fleet) measure(copies int64) {
 	f.known, f.room = heard > 0 || lost == all, room/max(heard, 1)*all/max(min(copies, all), 1)
 }
 
+// measured reports whether the room is known well enough to end a promise. It isn't while a store or a
+// disk is away: its evacuated data then counts where it was, and again where it has been copied.
+func (f *fleet) measured() bool {
+	for _, s := range f.byName {
+		if s.MarkState == nil || s.lost || s.AbsentBytes > 0 {
+			return false
+		}
+	}
+	return f.room > 0
+}
+
 // problems names the stores that have evicted what a rule covers.
 func (f *fleet) problems() (problems []*pb.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(f.byName)) {
