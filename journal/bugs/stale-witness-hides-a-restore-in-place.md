@@ -13,4 +13,4 @@ Restored nodes also count when the newest disk is that of a minority which kept 
 
 **The cost.** One small synced file a second at most on each catalog node, which nothing waits for.
 
-**Left.** [A backup from the node's last second](stale-witness-hides-a-last-second-backup.md).
+A backup from the node's last second [needed more](stale-witness-hides-a-last-second-backup.md).

@@ -132,7 +132,7 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 // confirm finishes the changes that enough stores have, and chooses the voters. It returns what the rest wait for.
 func (k *keeper) confirm(tx *quorum.Tx, custody *pb.Custody, chosen []string, stores standings) *pb.Problem {
 	confirmed := func(p pending) bool {
-		return confirms(custody, func(name string) bool { return stores[name].has >= p.revision })
+		return !k.unmarked && confirms(custody, func(name string) bool { return stores[name].has >= p.revision })
 	}
 	cleared, newest := 0, int64(0)
 	for key, p := range k.pending {
@@ -158,14 +158,20 @@ func (k *keeper) confirm(tx *quorum.Tx, custody *pb.Custody, chosen []string, st
 		custody.Voters = custody.NextVoters
 	}
 	custody.NextVoters = nextVoters(custody.Voters, chosen, stores.well)
-	if confirms(custody, stores.well) {
-		return nil
+	switch {
+	case !confirms(custody, stores.well):
+		return &pb.Problem{
+			What: "too few stores can record changes, so new snapshots, new names and `unpin` wait for " +
+				some(without(custody.Voters, stores.well)),
+			Remedy: "start the stores or mend their disks, or run `farsnap retire --dead` on those whose disks are lost",
+		}
+	case k.unmarked:
+		return &pb.Problem{
+			What:   "too few catalog nodes can replace their mark.json, so new snapshots, new names and `unpin` wait",
+			Remedy: "start the catalog nodes, or mend the disks of their node.dir",
+		}
 	}
-	return &pb.Problem{
-		What: "too few stores can record changes, so new snapshots, new names and `unpin` wait for " +
-			some(without(custody.Voters, stores.well)),
-		Remedy: "start the stores or mend their disks, or run `farsnap retire --dead` on those whose disks are lost",
-	}
+	return nil
 }
 
 // votersMark tells one change of the voters from another.

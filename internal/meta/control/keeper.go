@@ -42,6 +42,7 @@ type keeper struct {
 	confirmed   int64 // see pb.WitnessHeader
 	confirmedAt time.Time
 	pending     map[string]pending // by the key that has changed
+	unmarked    bool               // a backup that lacks one of those could pass for the catalog nodes' own files
 	waiting     time.Time          // since when the oldest of those, or the doubt, has waited
 
 	mu     monitor.Monitor
@@ -189,6 +190,10 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 	}
 	k.notePending(marks, latest.header.Revision)
 	k.mu.Update(func() { k.record, k.readAt, k.urgent = latest, began, len(k.pending) > 0 })
+	if k.unmarked { // The stores write meanwhile.
+		k.unmarked = k.n.member.Mark(ctx) != nil
+		monitor.Signal(k.wake)
+	}
 	return nil
 }
 
@@ -205,8 +210,7 @@ func (k *keeper) notePending(marks map[string]uint64, revision int64) {
 	for key, mark := range marks {
 		p, known := before[key]
 		if !known || p.mark != mark {
-			p = pending{mark, revision, time.Now()}
-			monitor.Signal(k.wake) // The stores may have it already.
+			p, k.unmarked = pending{mark, revision, time.Now()}, true
 		}
 		if k.pending[key] = p; k.waiting.IsZero() || p.since.Before(k.waiting) {
 			k.waiting = p.since

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -176,6 +177,23 @@ func TestOneStaleWitnessDoesNotVouchForRestoredFiles(t *testing.T) {
 	restore()
 	n.sourceAgrees()
 	n.requireRefused(&pb.PinRequest{Name: "train"}, pb.NamesUnknown)
+}
+
+func TestANameIsConfirmedOnlyAfterTheMarkHasChanged(t *testing.T) {
+	t.Parallel()
+	n, _ := witnessed(t, 3)
+	mark := func() string {
+		paths, _ := filepath.Glob(filepath.Join(n.cfg.Node.Dir, "*", "etcd-*", "mark.json"))
+		require.Len(t, paths, 1)
+		data, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		return string(data)
+	}
+	for i := range 10 {
+		backup := mark()
+		n.pin(fmt.Sprint("job-", i))
+		require.NotEqual(t, backup, mark(), "a backup without that name would pass for the node's own files")
+	}
 }
 
 func TestABriefCopyShowsImagesOfAllWitnessesThatLackAName(t *testing.T) {

@@ -17,22 +17,22 @@ func (m *Member) confirm(ctx context.Context, e *etcd) error {
 	if last := e.confirmed.Load(); last != nil && maps.Equal(*last, voters) && majority(len(voters)) >= needed {
 		return nil
 	}
-	if len(m.confirmers(ctx, seats, voters, needed)) < needed {
+	if len(m.confirmers(ctx, seats, voters, needed, false)) < needed {
 		return errAgain
 	}
 	e.confirmed.Store(&voters)
 	return nil
 }
 
-// confirmers returns the names of seats that have logged all that is committed, as soon
-// as there are enough of them, or all have answered.
-func (m *Member) confirmers(ctx context.Context, seats []*pb.Seat, voters map[string]uint64, enough int) map[string]bool {
+// confirmers returns the names of seats that have logged all that is committed, and marked it if that
+// is asked for, as soon as there are enough of them, or all have answered.
+func (m *Member) confirmers(ctx context.Context, seats []*pb.Seat, voters map[string]uint64, enough int, marked bool) map[string]bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan *pb.Seat, len(seats))
 	for _, seat := range seats {
 		go func() {
-			if m.askToConfirm(ctx, seat, voters[seat.Name]) != nil {
+			if m.askToConfirm(ctx, seat, &pb.ConfirmRequest{MemberId: voters[seat.Name], Marked: marked}) != nil {
 				seat = nil
 			}
 			answers <- seat
@@ -60,16 +60,15 @@ func (m *Member) HandOver(ctx context.Context, to string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*CallTimeout)
 	defer cancel()
-	if err := m.askToConfirm(ctx, seat, voter); err != nil {
+	if err := m.askToConfirm(ctx, seat, &pb.ConfirmRequest{MemberId: voter}); err != nil {
 		return err
 	}
 	return e.MoveLeader(ctx, uint64(e.MemberID()), voter)
 }
 
-func (m *Member) askToConfirm(ctx context.Context, seat *pb.Seat, voter uint64) error {
-	request := &pb.ConfirmRequest{MemberId: voter}
+func (m *Member) askToConfirm(ctx context.Context, seat *pb.Seat, request *pb.ConfirmRequest) error {
 	switch {
-	case voter == 0:
+	case request.MemberId == 0:
 		return ErrUnavailable
 	case seat.Name == m.seat.Name:
 		_, err := service{m: m}.Confirm(ctx, request)
@@ -91,6 +90,9 @@ func (s service) Confirm(ctx context.Context, request *pb.ConfirmRequest) (*pb.E
 		if e.LinearizableReadNotify(ctx) != nil {
 			return nil, ErrUnavailable
 		}
+	}
+	if request.Marked && !e.awaitMark(ctx) {
+		return nil, ErrUnavailable
 	}
 	return &pb.Empty{}, nil
 }

@@ -72,7 +72,7 @@ func (d *disk) adopt(e *etcd, returning bool) error {
 			return err
 		}
 	}
-	if err := saveMark(e.Cfg.DataDir); err != nil {
+	if err := saveMark(e.Cfg.DataDir, 0); err != nil {
 		return err
 	}
 	// Even if saving fails, the file may name the new directory.
@@ -134,6 +134,6 @@ func (d *disk) read() (*saved, error) {
 		d.pointer = pointer{}
 		return &saved{}, nil
 	}
-	s.restored = mayBeRestored(dir)
+	s.restored = mayBeRestored(dir, s.index)
 	return s, nil
 }

@@ -62,6 +62,7 @@ type etcd struct {
 	lastRoster atomic.Pointer[pb.Roster]         // as watchDatabase last read it
 	callers    sync.Map                          // by member's name; see noteCaller
 	log        changeLog
+	marks      marks
 	counting   sync.Mutex // see Tx.Count
 
 	reading sync.RWMutex // keeps the database open under its readers

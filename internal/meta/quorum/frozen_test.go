@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv/frozen"
 )
 
@@ -19,6 +22,7 @@ func TestFrozen(t *testing.T) {
 		Write: func(t *testing.T, dir string) {
 			member, _, earlyDB := history(t, never)
 			require.NoError(t, os.WriteFile(datadir.ToBackendFileName(member), earlyDB, 0o600))
+			require.NoError(t, saveMark(member, 5))
 			require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Dir(member))))
 		},
 		Read: func(t *testing.T, dir string) error {
@@ -31,6 +35,15 @@ func TestFrozen(t *testing.T) {
 			require.Positive(t, s.epoch)
 			require.NotNil(t, seated(s.roster.GetSeats(), "a"))
 			require.Len(t, s.values, 3)
+			var marked mark
+			if err := durable.Load(filepath.Join(dir, d.pointer.Dir, markName), markFormat, &marked); errors.Is(err, fs.ErrNotExist) {
+				require.False(t, s.restored, "an earlier release made no mark")
+			} else {
+				require.NoError(t, err)
+				require.NotEmpty(t, marked.File)
+				require.EqualValues(t, 5, marked.Index)
+				require.True(t, s.restored, "the sample is a copy")
+			}
 			for _, key := range []string{"kept", "absent"} {
 				value, err := unseal(key, s.values[key])
 				require.NoError(t, err)

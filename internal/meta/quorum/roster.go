@@ -175,7 +175,7 @@ func (m *Member) able(ctx context.Context, s *survey, leaving string) (map[strin
 		a := s.at(seat) // One that missed the survey may only be busy, and is asked again.
 		return a != nil && (a.Phase != pb.Standing_PHASE_SERVING || a.OutOfTouch)
 	})
-	able := m.confirmers(limited, rest, voters, needed)
+	able := m.confirmers(limited, rest, voters, needed, false)
 	hopeful := slices.DeleteFunc(rest, func(seat *pb.Seat) bool { return s.at(seat) == nil && !able[seat.Name] })
 	if len(able) < needed && (len(hopeful) >= needed || ctx.Err() != nil) {
 		return nil, ErrUnavailable // One that isn't only slow will soon say that it is out of touch.

@@ -659,6 +659,7 @@ func (x *AdmitReply) GetRetired() bool {
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Marked        bool                   `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"` // also wait until a restore of any earlier backup would show
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +699,13 @@ func (x *ConfirmRequest) GetMemberId() uint64 {
 		return x.MemberId
 	}
 	return 0
+}
+
+func (x *ConfirmRequest) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
 }
 
 var File_farsnap_v3_quorum_proto protoreflect.FileDescriptor
@@ -762,9 +770,10 @@ const file_farsnap_v3_quorum_proto_rawDesc = "" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x1a;\n" +
 	"\rPeerUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"E\n" +
 	"\x0eConfirmRequest\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x04R\bmemberId2\xd5\x02\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x16\n" +
+	"\x06marked\x18\x02 \x01(\bR\x06marked2\xd5\x02\n" +
 	"\x06Quorum\x121\n" +
 	"\x06Survey\x12\x11.farsnap.v3.Empty\x1a\x14.farsnap.v3.Standing\x129\n" +
 	"\x05Admit\x12\x18.farsnap.v3.AdmitRequest\x1a\x16.farsnap.v3.AdmitReply\x126\n" +
