@@ -112,6 +112,8 @@ func (f *follower) Release(ctx context.Context, id uuid.UUID) error {
 	return f.fileSystem.Release(ctx, id)
 }
 
+func (f *follower) Same(a, b uuid.UUID) bool { return a == b }
+
 func (f *follower) Recognizes(id uuid.UUID) bool { return slices.Contains(f.held(), id) }
 
 func (f *follower) Rehold(_ context.Context, s driver.Snapshot, _ driver.Listing) (err error) {

@@ -488,8 +488,8 @@ func TestPinsOnAHeadOutliveItsPruning(t *testing.T) {
 	require.Equal(t, "2020-01-01\n", string(got))
 }
 
-func TestARestoredSourceAdoptsItsSnapshotAgainOnTheOperatorsWord(t *testing.T) {
-	t.Parallel()
+// restoredBelowWhatWasShown has published copy 3, lost its place, and given the newest that is left the number 2 before the store is back.
+func restoredBelowWhatWasShown(t *testing.T, meanwhile string) *copies {
 	a := newCopies(t)
 	restore := a.backUpBoth()
 	for _, name := range []string{"2", "3"} {
@@ -498,7 +498,7 @@ func TestARestoredSourceAdoptsItsSnapshotAgainOnTheOperatorsWord(t *testing.T) {
 	}
 	require.NoError(t, a.Kill("store-0"))
 	require.NoError(t, a.Kill(lab.Source))
-	a.shell("rm -r copies/.farsnap-copy-* holds/3")
+	a.shell("rm -r copies/.farsnap-copy-* holds/3; " + meanwhile)
 	restore()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		holds, _ := a.Command(lab.Source, "holds").Output()
@@ -506,7 +506,21 @@ func TestARestoredSourceAdoptsItsSnapshotAgainOnTheOperatorsWord(t *testing.T) {
 	}, hang, 100*time.Millisecond)
 
 	require.NoError(t, a.Start(t.Context(), "store-0"))
+	return a
+}
+
+func TestARestoredSourceAdoptsAgainTheSnapshotThatTheStoresHaveSeen(t *testing.T) {
+	t.Parallel()
+	a := restoredBelowWhatWasShown(t, "")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.EqualValues(t, 4, a.report().Newest.GetNumber()) }, hang, 100*time.Millisecond)
+}
+
+func TestARestoredSourceAdoptsItsSnapshotAgainOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	a := restoredBelowWhatWasShown(t, "rm -r copies/3; rm -rf holds/2")
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Contains(t, fmt.Sprint(a.report().Problems), "--allow-older") }, hang, 100*time.Millisecond)
+	a.Run(lab.Source, "snapshot", "--wait")
+	require.EqualValues(t, 2, a.report().Newest.GetNumber(), "an older copy mustn't pass the one that was shown")
 	a.Run(lab.Source, "snapshot", "--wait", "--allow-older")
 	require.EqualValues(t, 4, a.report().Newest.GetNumber())
 }

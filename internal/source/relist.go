@@ -23,11 +23,13 @@ import (
 // A catalog takes a tree at any free number, so a pin may be heard of at any time.
 
 // hearSeenLocked keeps a number that a destination's witnesses have seen from being given again.
-func (s *daemon) hearSeenLocked(seen uint64) {
-	if seen <= s.loop.seen {
+func (s *daemon) hearSeenLocked(req *pb.SyncRequest) {
+	seen := req.Seen
+	id, _ := uuid.FromBytes(req.SeenUuid) // Without one, it is uuid.Nil.
+	if seen < s.loop.seen || seen == s.loop.seen && (id == uuid.Nil || s.loop.seenUUID != uuid.Nil) {
 		return
 	}
-	s.loop.seen, s.loop.taken = seen, max(s.loop.taken, seen)
+	s.loop.seen, s.loop.seenUUID, s.loop.taken = seen, id, max(s.loop.taken, seen)
 	if seen > s.history.Newest().Number || s.reusedLocked() {
 		s.loop.requested = true
 		s.mu.NotifyLocked()
@@ -63,7 +65,7 @@ func (s *daemon) reusedLocked() bool {
 
 // takeFunc returns the driver's way to the next snapshot. If the shelter was lost too, a site whose witnesses spoke
 // only after the offer starts no job until it has a higher number, and a driver that follows may have nothing new to give that to.
-// An old catalog is helped so only on the operator's word: the snapshots that it has missed may have been deleted.
+// An old catalog is helped so only if its newest is the one that was shown, or on the operator's word: the snapshots that it has missed may have been deleted.
 // For the same reason, an outdated snapshot is adopted again only if no later number was given.
 func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	repeater, ok := s.driver.(driver.Reholder)
@@ -72,7 +74,7 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	defer s.mu.Unlock()
 	newest := s.history.Newest().Number
 	isLast := s.sheltered.made && newest > 0 && newest >= max(s.loop.taken, s.ledger.Highest, s.sheltered.number)
-	if ok && (s.beganEmptyLocked() || s.loop.allowOlder) && newest < s.loop.seen || outdated && isLast {
+	if ok && (s.newestMayPassLocked(repeater) || s.loop.allowOlder) && newest < s.loop.seen || outdated && isLast {
 		return repeater.TakeAgain
 	} else if rechecker := s.publisher.Rechecker(); rechecker != nil && newest >= max(s.loop.taken, s.ledger.Highest) {
 		return rechecker.TakeAgain
@@ -80,9 +82,13 @@ func (s *daemon) takeFunc() func(context.Context) (driver.Snapshot, error) {
 	return s.driver.Take
 }
 
+func (s *daemon) newestMayPassLocked(d driver.Reholder) bool {
+	return s.beganEmptyLocked() || d.Same(s.history.Newest().UUID, s.loop.seenUUID)
+}
+
 // behindProblemsLocked asks for that word.
 func (s *daemon) behindProblemsLocked() []*pb.Problem {
-	if _, follows := s.driver.(driver.Reholder); !follows || !s.loop.looked || s.loop.recovering || s.beganEmptyLocked() || s.history.Newest().Number >= s.loop.seen {
+	if d, follows := s.driver.(driver.Reholder); !follows || !s.loop.looked || s.loop.recovering || s.newestMayPassLocked(d) || s.history.Newest().Number >= s.loop.seen {
 		return nil
 	}
 	return []*pb.Problem{{

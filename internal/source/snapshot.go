@@ -47,13 +47,14 @@ type loopState struct {
 
 	recovering    bool // a recovery is due, or under way
 	recoveryBegan time.Time
-	recovered     bool   // a Reholder has been through one
-	taken         uint64 // the highest number that the catalog and the ledger may lack, which the next must pass
-	seen          uint64 // the highest that a destination's witnesses have shown
-	afresh        uint64 // the number with which this run began an empty catalog, if it did
-	young         bool   // the ledger said so at the start, and the catalog is still that one
-	relisting     bool   // the round is listing pinned holds again, and none of them is an offer
-	unshared      bool   // the newest snapshot is no offer yet: see awaitReader
+	recovered     bool      // a Reholder has been through one
+	taken         uint64    // the highest number that the catalog and the ledger may lack, which the next must pass
+	seen          uint64    // the highest that a destination's witnesses have shown
+	seenUUID      uuid.UUID // the snapshot that had it, if they know
+	afresh        uint64    // the number with which this run began an empty catalog, if it did
+	young         bool      // the ledger said so at the start, and the catalog is still that one
+	relisting     bool      // the round is listing pinned holds again, and none of them is an offer
+	unshared      bool      // the newest snapshot is no offer yet: see awaitReader
 
 	gap       uint64             // the first of the gaps, as last seen
 	restoring bool               // the backup is replacing a catalog, so no destination is answered

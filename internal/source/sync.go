@@ -163,7 +163,7 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t re
 		s.beginRecoveryLocked(name, c)
 		return &pb.SyncReply{Lend: true}
 	}
-	s.hearSeenLocked(req.Seen)
+	s.hearSeenLocked(req)
 	s.noteYoungLocked(req)
 	s.hearLocked(name, c, req, t)
 	d := cmp.Or(s.ledger.Destinations[name], &pb.DestinationLedger{})

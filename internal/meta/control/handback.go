@@ -59,6 +59,7 @@ func (n *Node) hearStore(ctx context.Context, from *testimony) (news bool, err e
 				seen = 0
 			}
 			n.witness(tx, seen, from.who, from.ours && theirs != nil)
+			noteSeen(tx, from)
 		}
 		return true, nil
 	})

@@ -145,7 +145,8 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 		}
 		span = thisSpan(tx)
 		next, custody := getNext(tx).Number, getCustody(tx)
-		header = &pb.WitnessHeader{Revision: span.Last, Head: max(getHead(tx).Number, next, getRestore(tx).Seen), Custody: custody, Writers: getCatalogSet(tx), Ways: getWays(tx)}
+		header = &pb.WitnessHeader{Revision: span.Last, Custody: custody, Writers: getCatalogSet(tx), Ways: getWays(tx)}
+		header.Head, header.HeadUuid = mayHaveShown(tx)
 		header.Amnesia, header.RulesChanged, header.Confirmed = getAmnesia(tx), getInt(tx, rulesKey), getInt(tx, confirmedKey)
 		if seen, marks = k.pager.read(tx), map[string]uint64{}; next != 0 {
 			marks[nextKey] = next

@@ -25,6 +25,7 @@ const (
 	headKey       = "head"
 	siteKey       = "site"
 	restoreKey    = "restore"
+	seenKey       = "seen"
 	heardKey      = "heard"
 	vouchedKey    = "vouched"
 	agreedKey     = "agreed"

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -64,6 +65,32 @@ func (n *Node) witness(tx *quorum.Tx, seen uint64, who string, lostPin bool) (cu
 		n.startGrace(tx, restore)
 	}
 	return head >= restore.Seen
+}
+
+// noteSeen keeps a store's word on which snapshot had its head's number. A restored source may have given that number to none, or its tree a lower one.
+func noteSeen(tx *quorum.Tx, from *testimony) {
+	theirs, ours := &pb.Snapshot{Number: from.header.Head, Uuid: from.header.HeadUuid}, getIfAny[pb.Snapshot](tx, seenKey)
+	known := ours.GetNumber() == theirs.Number && !from.newest
+	if len(theirs.Uuid) > 0 && !known && theirs.Number > getHead(tx).Number && theirs.Number >= getRestore(tx).Seen {
+		tx.Put(seenKey, theirs)
+	}
+}
+
+// seenUUID is that of Restore.Seen, or nil.
+func seenUUID(tx *quorum.Tx) []byte {
+	if noted := getIfAny[pb.Snapshot](tx, seenKey); noted.GetNumber() == getRestore(tx).Seen {
+		return noted.GetUuid()
+	}
+	return nil
+}
+
+// mayHaveShown returns the newest snapshot that a job has got, or is about to.
+func mayHaveShown(tx *quorum.Tx) (number uint64, id []byte) {
+	newest := cmp.Or(getIfAny[pb.Snapshot](tx, nextKey), getIfAny[pb.Snapshot](tx, headKey))
+	if seen := getRestore(tx).Seen; seen > newest.GetNumber() {
+		return seen, seenUUID(tx)
+	}
+	return newest.GetNumber(), newest.GetUuid()
 }
 
 // dismissed reports whether the operator has called that high-water mark false. It

@@ -22,6 +22,7 @@ type State struct {
 	Head     tree.Snapshot
 	Next     tree.Snapshot // about to be the head, if any is
 	Seen     uint64        // the newest snapshot that any witness has shown, if that is above the head
+	SeenUUID []byte        // its, if a store has said
 	Pins     pinset.Set    // as stored, so without what only a list of pins shows
 	Catalogs []*pb.Member  // those that vote
 	Mirrors  []*pb.Member
@@ -65,7 +66,7 @@ func (n *Node) getState(tx *quorum.Tx) State {
 	state.Unwitnessed, state.Confirmed, state.AllStores = unwitnessed(tx, headKey), getInt(tx, confirmedKey), inEpoch(tx, allStoresKey)
 	state.Replaced, state.CatalogSet, state.Epoch = replaced(tx), getCatalogSet(tx), tx.Founded().UnixMicro()
 	if restore.Seen > state.Head.Number {
-		state.Seen = restore.Seen
+		state.Seen, state.SeenUUID = restore.Seen, seenUUID(tx)
 	}
 	return state
 }

@@ -168,7 +168,7 @@ func (r *Replica) syncRequest(state *control.State, history tree.History) *pb.Sy
 	request := &pb.SyncRequest{
 		Destination: r.cfg.Destination.Name, Head: pb.FromSnapshot(state.Head), Complete: state.Complete,
 		Catalog: pb.FromHistory(history),
-		Needs:   needsOf(state.Pins, history), NewestPin: newest, Site: state.Site, Seen: state.Seen,
+		Needs:   needsOf(state.Pins, history), NewestPin: newest, Site: state.Site, Seen: state.Seen, SeenUuid: state.SeenUUID,
 		Unvouched: state.Unanswered, Unwitnessed: state.Unwitnessed, CatalogSet: state.CatalogSet, Epoch: state.Epoch,
 	}
 	if len(state.Site) == 0 { // It may be a second site of its name, and mustn't speak for the first.

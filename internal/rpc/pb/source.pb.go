@@ -39,6 +39,7 @@ type SyncRequest struct {
 	Checked       bool        `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
 	Site          []byte      `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`                               // tells two destinations with one name apart
 	Seen          uint64      `protobuf:"varint,12,opt,name=seen,proto3" json:"seen,omitempty"`                              // the highest number that any witness has seen, which no new snapshot may get
+	SeenUuid      []byte      `protobuf:"bytes,16,opt,name=seen_uuid,json=seenUuid,proto3" json:"seen_uuid,omitempty"`       // of `seen`, if a store knows it
 	Unvouched     bool        `protobuf:"varint,13,opt,name=unvouched,proto3" json:"unvouched,omitempty"`                    // the witnesses have yet to answer, so `seen` and `needs` may be too low
 	Roll          []string    `protobuf:"bytes,14,rep,name=roll,proto3" json:"roll,omitempty"`                               // the last reply's, for a source that has lost it
 	CatalogSet    *CatalogSet `protobuf:"bytes,70,opt,name=catalog_set,json=catalogSet,proto3" json:"catalog_set,omitempty"` // the caller's; an earlier release sends none
@@ -161,6 +162,13 @@ func (x *SyncRequest) GetSeen() uint64 {
 		return x.Seen
 	}
 	return 0
+}
+
+func (x *SyncRequest) GetSeenUuid() []byte {
+	if x != nil {
+		return x.SeenUuid
+	}
+	return nil
 }
 
 func (x *SyncRequest) GetUnvouched() bool {
@@ -1882,7 +1890,7 @@ var File_farsnap_v3_source_proto protoreflect.FileDescriptor
 const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v3/source.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x15farsnap/v3/link.proto\x1a\x18farsnap/v3/control.proto\x1a\x19farsnap/v3/machines.proto\"\xf8\x04\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x15farsnap/v3/link.proto\x1a\x18farsnap/v3/control.proto\x1a\x19farsnap/v3/machines.proto\"\x95\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\x12&\n" +
@@ -1897,7 +1905,8 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\achecked\x18\n" +
 	" \x01(\bR\achecked\x12\x12\n" +
 	"\x04site\x18\v \x01(\fR\x04site\x12\x12\n" +
-	"\x04seen\x18\f \x01(\x04R\x04seen\x12\x1c\n" +
+	"\x04seen\x18\f \x01(\x04R\x04seen\x12\x1b\n" +
+	"\tseen_uuid\x18\x10 \x01(\fR\bseenUuid\x12\x1c\n" +
 	"\tunvouched\x18\r \x01(\bR\tunvouched\x12\x12\n" +
 	"\x04roll\x18\x0e \x03(\tR\x04roll\x127\n" +
 	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v3.CatalogSetR\n" +

@@ -31,6 +31,7 @@ type WitnessHeader struct {
 	RulesChanged  int64                  `protobuf:"varint,6,opt,name=rules_changed,json=rulesChanged,proto3" json:"rules_changed,omitempty"` // the revision of the last change to the rules that the pages have
 	Confirmed     int64                  `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                           // most witnesses have had this revision; it lags, so that a burst of names costs other stores few writes
 	Ways          *HeadsWays             `protobuf:"bytes,8,opt,name=ways,proto3" json:"ways,omitempty"`
+	HeadUuid      []byte                 `protobuf:"bytes,9,opt,name=head_uuid,json=headUuid,proto3" json:"head_uuid,omitempty"` // of `head`, if the state knows it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +118,13 @@ func (x *WitnessHeader) GetConfirmed() int64 {
 func (x *WitnessHeader) GetWays() *HeadsWays {
 	if x != nil {
 		return x.Ways
+	}
+	return nil
+}
+
+func (x *WitnessHeader) GetHeadUuid() []byte {
+	if x != nil {
+		return x.HeadUuid
 	}
 	return nil
 }
@@ -571,7 +579,7 @@ var File_farsnap_v3_witness_proto protoreflect.FileDescriptor
 const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/witness.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\xbd\x02\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\xda\x02\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
@@ -580,7 +588,8 @@ const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\x12#\n" +
 	"\rrules_changed\x18\x06 \x01(\x03R\frulesChanged\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\x12)\n" +
-	"\x04ways\x18\b \x01(\v2\x15.farsnap.v3.HeadsWaysR\x04ways\";\n" +
+	"\x04ways\x18\b \x01(\v2\x15.farsnap.v3.HeadsWaysR\x04ways\x12\x1b\n" +
+	"\thead_uuid\x18\t \x01(\fR\bheadUuid\";\n" +
 	"\tHeadsWays\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"\x80\x02\n" +

@@ -43,6 +43,8 @@ type Reholder interface {
 	// Recognizes reports whether the driver once gave that UUID to a snapshot that
 	// still seems to be there.
 	Recognizes(id uuid.UUID) bool
+	// Same reports whether two UUIDs prove that they were given to one snapshot, as by two runs that knew nothing of each other.
+	Same(a, b uuid.UUID) bool
 	// Rehold holds that snapshot again, with the file ids in its listing. It answers ErrGone
 	// if the snapshot was deleted or changed. After any other error, the source calls again
 	// every few seconds. Calls overlap no Take, and one comes before the first.

@@ -51,6 +51,11 @@ func (d *Driver) Recognizes(id uuid.UUID) bool {
 	return len(d.locate(id, matches)) > 0
 }
 
+// Same implements driver.Reholder.
+func (*Driver) Same(a, b uuid.UUID) bool {
+	return a != uuid.Nil && bytes.HasPrefix(a[:], b[:placeBytes+digestBytes])
+}
+
 // Rehold implements driver.Reholder. It walks the whole snapshot.
 func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) error {
 	if err := d.manifests.mend(); err != nil {
