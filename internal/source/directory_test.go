@@ -524,3 +524,21 @@ func TestARestoredSourceAdoptsItsSnapshotAgainOnTheOperatorsWord(t *testing.T) {
 	a.Run(lab.Source, "snapshot", "--wait", "--allow-older")
 	require.EqualValues(t, 4, a.report().Newest.GetNumber())
 }
+
+func TestTheStatusNamesASlowRound(t *testing.T) {
+	t.Parallel()
+	a := &copies{ashford: &ashford{t: t}, dir: t.TempDir()}
+	a.shell("mkdir data copies")
+	a.publish("1")
+	hold := []string{"sh", "-c", "while [ -e " + a.dir + "/slow ]; do sleep 0.1; done"}
+	a.Lab = labtest.Up(t, lab.Options{
+		Directory: &config.Directory{Follow: a.dir + "/copies/*", Hold: hold, Release: []string{"true"}},
+		Catalogs:  1, Stores: 1, Interval: config.Duration(time.Second),
+	})
+	named := func() bool { return strings.Contains(fmt.Sprint(a.report().Notes), "The next snapshot has taken") }
+	a.shell("touch slow")
+	a.publish("2")
+	require.Eventually(t, named, 30*time.Second+hang, 200*time.Millisecond)
+	a.shell("rm slow")
+	require.Eventually(t, func() bool { return !named() }, hang, 200*time.Millisecond)
+}

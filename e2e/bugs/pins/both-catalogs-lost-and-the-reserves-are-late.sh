@@ -1,9 +1,11 @@
 #!/bin/bash
 # As remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy, with the stores down until the source could have begun again from
 # snapshot 1, which the pin has for another tree. Breaks PIN1. In the control the stores stay up.
+#   PLACE=lost   the second place is lost too
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
+. "$(dirname "$0")/../helpers/late.bash"
 copies_source
 fill "$DATA/f" && publish 1001
 read_only_copies
@@ -14,13 +16,14 @@ must snap >/dev/null
 
 control || { each pause worker-0 && each kill store-0 store-1; }
 each wipe source catalog-0
+lose_place
 each start source catalog-0
 if ! control; then
-	within 25 head_is 1 catalog-0 # A source that knows of the site waits for its stores.
+	early_head 1 catalog-0
 	each resume worker-0
 	sleep 4 # The agent hands the pin back.
 	each start store-0 store-1
 fi
 LIMIT=90 on worker-0 run --at "$W/at" -- cmp "$W/at/f" "$W/truth/1002/f" || bug "no new job reads the newest tree: $(problems catalog-0)"
-reads "$W/job/f" "$W/truth/1001/f" 60 || bug "nobody ended the pin, and its read gave: $WHY"
-held "the pin reads"
+old_pin_reads 1001
+held "${WHY:-the pin reads}"
