@@ -1,7 +1,7 @@
 #!/bin/bash
 # Another job's failed read doesn't count (READ7). Two jobs of one user have one pin on a worker. The first mounts a SquashFS image from its
-# writable view, and removes the file there. Part of the image is lost with a broken hold. Only the first job reads that part, and both are killed:
-# the device's file is now "env.sqsh (deleted)", so mayWaitFor (agent/loops.go) passes over it. The control removes nothing. It needs squashfs-tools.
+# writable view, and removes the file there. Part of the image is lost with a broken hold. Only the first job reads that part, and only it may fail,
+# though the device's file is now "env.sqsh (deleted)". The control removes nothing. It needs squashfs-tools.
 . "$(dirname "$0")/../lib.sh"
 command -v mksquashfs >/dev/null || broken "install squashfs-tools"
 btrfs_source 300M

@@ -80,6 +80,8 @@ func TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile(t *testing.T) {
 		{"/at/env.sqsh", "  0   0", "1", true, false},
 		{"/at/env.sqsh", "  0   0", "0", true, true},
 		{"/container/env.sqsh", "  1   0", "1", true, true},
+		{"/at/env.sqsh (deleted)", "  1   0", "1", true, true},
+		{"/at/other.sqsh (deleted)", "  1   0", "1", true, false},
 		{"/at/other.sqsh", "  1   0", "1", true, false},
 		{"/at/link.sqsh", "  1   0", "1", false, true},
 		{"/local/other.sqsh", "  1   0", "1", false, false},

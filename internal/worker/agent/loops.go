@@ -77,9 +77,11 @@ func (d loopDevice) isIdle() bool {
 }
 
 // mayWaitFor reports whether the device may have made a failed read of the view at top.
-// A container may show the file at another path, so its name will do too.
+// A container may show the file at another path, so its name will do too, also once a job has removed that from its layer.
 func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
-	if file := d.read("loop/backing_file"); strconv.Quote(filepath.Base(file)) != failed.File && (failed.OnlyName || !strings.HasPrefix(file, top+"/")) {
+	file := d.read("loop/backing_file")
+	isNamed := func(path string) bool { return strconv.Quote(filepath.Base(path)) == failed.File }
+	if !isNamed(file) && !isNamed(strings.TrimSuffix(file, " (deleted)")) && (failed.OnlyName || !strings.HasPrefix(file, top+"/")) {
 		return false
 	}
 	for range idleLooks { // That read is answered only after this, so a device that is ever idle didn't make it.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"log/slog"
 	"runtime"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/mounts"
 	"farsnap/internal/worker/runner"
 )
@@ -19,6 +22,8 @@ const (
 	overlayNewsKernel = 6_007
 	// runnerRetry follows a runner that couldn't start, or a crowded machine.
 	runnerRetry = time.Minute
+	// privacyInterval is how often a runner's `mount` is looked for in other users' reach.
+	privacyInterval = time.Second
 )
 
 var startedRunners = promauto.NewCounter(prometheus.CounterOpts{
@@ -59,15 +64,17 @@ func (m *mounted) unheard() bool {
 	return err != nil || table.LayersOver(m.id) != nil
 }
 
-// isOpenToOthers reports whether an ordinary user but its owner may reach a `mount`, and so watch it with inotify.
-func (m *mounted) isOpenToOthers(owner uint32) bool {
-	table, err := mounts.Read()
-	for id, mount := range table {
-		if table.View(id) == m.id && mount.Mountpoint != m.master && !mounts.IsPrivate(mount.Mountpoint, owner) {
-			return true
+// isPrivate reports whether no ordinary user but its owner can reach a `mount`, and so watch it with inotify.
+func (m *mounted) isPrivate(owner uint32) bool { return mounts.ShowsOnlyTo(m.id, fusefs.Top, owner) }
+
+// endOnceOpen kills a runner that has its user's names, if others come to reach its `mount`.
+func (m *mounted) endOnceOpen(ctx context.Context, r *runner.Runner, owner uint32) {
+	for monitor.Sleep(ctx, privacyInterval) {
+		if !m.isPrivate(owner) {
+			r.Kill()
+			return
 		}
 	}
-	return err != nil
 }
 
 // crowded reports whether the machine has more views than cores. Those then idle only while the jobs wait
@@ -114,8 +121,13 @@ func (rs *runners) guide(m *mounted) {
 			return nil
 		}
 		startedRunners.Inc()
-		m.view.RunAs(user.UID, m.public && m.isOpenToOthers(owner))
+		watched := m.public && !m.isPrivate(owner)
+		m.view.RunAs(user.UID, watched)
+		seated, leave := context.WithCancel(context.Background())
+		if m.public && !watched {
+			go m.endOnceOpen(seated, r, owner)
+		}
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
-		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
+		return seatedRunner{r, func() { leave(); dismiss(); rs.seats.Release(1) }}
 	})
 }

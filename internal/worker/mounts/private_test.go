@@ -23,7 +23,7 @@ func TestAPathIsPrivateOnlyBelowADirectoryThatKeepsOthersOut(t *testing.T) {
 		private bool
 	}{{user, 0o700, true}, {0, 0o744, true}, {user, 0o710, false}, {user, 0o701, false}, {user + 1, 0o700, false}} {
 		require.NoError(t, errors.Join(os.Chown(dir, c.owner, c.owner), os.Chmod(dir, c.mode)))
-		assert.Equal(t, c.private, IsPrivate(dir+"/jobs/view", user), c)
-		assert.False(t, IsPrivate(dir, user), "a mount hides its own mount point")
+		assert.Equal(t, c.private, Table{}.closedAbove(dir+"/jobs/view", user) != nil, c)
+		assert.Empty(t, Table{}.closedAbove(dir, user), "a mount hides its own mount point")
 	}
 }

@@ -77,13 +77,15 @@ func (t Table) Shows(view, path string) bool {
 }
 
 // ShowsDir reports whether any mount is of a directory in a view's root, or of something below that.
-func (t Table) ShowsDir(view, name string) bool {
+func (t Table) ShowsDir(view, name string) bool { return len(t.ofDir(view, name)) > 0 }
+
+func (t Table) ofDir(view, name string) (ids []uint64) {
 	for id, mount := range t {
 		if t.View(id) == view && strings.HasPrefix(mount.Root+"/", "/"+name+"/") {
-			return true
+			ids = append(ids, id)
 		}
 	}
-	return false
+	return ids
 }
 
 // HasViewNear reports whether a view is mounted on, above or below a path within a mount.

@@ -179,11 +179,16 @@ func (r *Runner) News(read func(tree.Link)) {
 	}
 }
 
-// Close ends the runner, and doesn't wait for that.
-func (r *Runner) Close() {
+// Kill ends the process, and doesn't wait for that. It may be called at any time.
+func (r *Runner) Kill() {
 	if r.cmd != nil && r.cmd.Process != nil {
 		_ = r.cmd.Process.Kill() // It may have ended.
 	}
+}
+
+// Close kills the runner, and frees what the agent has of it.
+func (r *Runner) Close() {
+	r.Kill()
 	r.errands.Close()
 	unix.Close(r.notes)
 	unix.Close(r.watches)
