@@ -186,8 +186,8 @@ func (s *daemon) releaseUnwanted(ctx context.Context) error {
 }
 
 // noteBrokenLocked is given holds that are going, and records those that a destination needs.
-func (s *daemon) noteBrokenLocked(going []uuid.UUID) {
-	if next := s.retentionLocked().Break(going); next != s.ledger {
+func (s *daemon) noteBrokenLocked(going []uuid.UUID, pruned ...uuid.UUID) {
+	if next := s.retentionLocked().Break(going, pruned...); next != s.ledger {
 		s.ledger = next
 		_ = s.saveLocked(next) // Breaking doesn't wait for the disk, and the status shows the failure.
 	}

@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/ledger"
+	"farsnap/internal/source/link"
 	"farsnap/internal/source/recovery"
 	"farsnap/internal/source/retain"
 )
@@ -182,4 +183,27 @@ func TestAJobOnALostTreeKeepsOnlyUnknownHoldsInDoubt(t *testing.T) {
 	require.Len(t, s.doubted, len(s.held), "one may have to stand in")
 	list(forked)
 	require.Equal(t, map[uuid.UUID]bool{lost: true}, s.doubted)
+}
+
+// pruned is a driver that has only some holds left.
+type pruned struct {
+	driver.Driver
+	left []driver.Snapshot
+}
+
+func (p pruned) Held(context.Context) ([]driver.Snapshot, error) { return p.left, nil }
+
+func TestPinsAreRescuedAfterTheSitesTimelyPruning(t *testing.T) {
+	s, d := pinnedSource()
+	s.cfg.Dir, s.cfg.Directory = t.TempDir(), &config.Directory{KeptFor: config.Duration(time.Hour)}
+	s.held[0].Made, s.held[1].Made = time.Now().Add(-time.Hour), time.Now()
+	s.driver, s.link = pruned{left: s.held[2:]}, link.NewServer(s.files.Open, 0, 0)
+	require.NoError(t, s.listHeld(t.Context()))
+	broken, toRescue := s.retentionLocked().Unheld(d)
+	require.Equal(t, d.Needs[:1], toRescue)
+	require.Equal(t, d.Needs[1:2], broken)
+	require.Equal(t, []uint64{d.Needs[0].Hold}, s.retentionLocked().Pruned(d))
+
+	s.noteBrokenLocked(s.retentionLocked().WithRescues(map[uuid.UUID]bool{s.held[0].UUID: true}))
+	require.False(t, s.retentionLocked().Rescuable(d.Needs[0]), "the operator has broken its stand-in")
 }

@@ -197,6 +197,11 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 				"snapshot %d is no longer held: jobs %s get errors for files that have changed since and weren't hydrated", need.Hold, joblist.Quote(need.Pins))
 		}
 		for _, need := range toRescue {
+			if s.retentionLocked().IsPruned(need) {
+				add("keep the link up, and see `farsnap status` at the destination, which saves what it still can",
+					"snapshot %d is no longer held: jobs %s get errors for files that have changed since and aren't on the stores", need.Hold, joblist.Quote(need.Pins))
+				continue
+			}
 			add("keep the link up; the destination says if any files are lost",
 				"snapshot %d was released earlier, and the destination has yet to check that its stores have the files of jobs %s", need.Hold, joblist.Quote(need.Pins))
 		}

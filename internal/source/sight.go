@@ -71,7 +71,7 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 			strangers = append(strangers, h)
 		}
 	}
-	var lost []uuid.UUID
+	var lost, pruned []uuid.UUID
 	s.mu.Update(func() {
 		if !discover && began.Before(s.sight.at) {
 			return
@@ -83,11 +83,13 @@ func (s *daemon) look(ctx context.Context, discover bool) error {
 			case slices.ContainsFunc(held, driver.Is(h.UUID)):
 			case !before[h.UUID] || forgotten(h):
 				held = withHold(held, h)
+			case s.budgetLocked().MayBePruned(h):
+				lost, pruned = append(lost, h.UUID), append(pruned, h.UUID)
 			default:
 				lost = append(lost, h.UUID)
 			}
 		}
-		s.noteBrokenLocked(lost)
+		s.noteBrokenLocked(lost, pruned...)
 		s.held, s.sight.at = held, began
 		s.doubtLocked(strangers)
 		s.refreshLocked()

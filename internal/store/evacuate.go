@@ -61,12 +61,16 @@ type Move struct {
 	Pins   []string
 	// Rescue says that the pins' hold is gone or can't stay, so that one copy is better than waiting for a second store.
 	Rescue bool
-	// FirstCopy asks for only that, while another call waits for the second.
+	// FirstCopy asks for one copy on any site, under labels of its own. The stores add no second.
 	FirstCopy bool
 }
 
 func (m Move) lines() []string {
-	return append(slices.Clip(m.Pins), disk.UserLine(m.UID), disk.MoveLine(m.Number))
+	lines := append(slices.Clip(m.Pins), disk.UserLine(m.UID), disk.MoveLine(m.Number))
+	if m.FirstCopy {
+		return append(lines, disk.FirstCopyLine)
+	}
+	return lines
 }
 
 // Shortfall is the blocks that Keep has passed over.
@@ -90,14 +94,10 @@ func (k Keeper) Keep(ctx context.Context, move Move, ids []block.ID, waiting fun
 		if err != nil {
 			return Shortfall{}, err
 		}
-		if lacksSecondStore(current) && !move.Rescue {
+		if lacksSecondStore(current) && !move.Rescue && !move.FirstCopy {
 			return Shortfall{}, ErrOneStore
 		}
-		p := newPlacer(k.Site, current, move.lines())
-		if move.FirstCopy {
-			p.wanted = 1
-		}
-		placed, err := p.keep(ctx, ids, false)
+		placed, err := newPlacer(k.Site, current, move.lines()).keep(ctx, ids, false)
 		if !LacksRoom(err) || crowded.IsZero() {
 			crowded = time.Now()
 		}
@@ -175,8 +175,11 @@ type placer struct {
 }
 
 func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
-	stores := current.Staying()
-	return &placer{site: s, pins: pins, wanted: keptCopies, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}, full: map[int]bool{}}
+	stores, wanted := current.Staying(), keptCopies
+	if slices.Contains(pins, disk.FirstCopyLine) {
+		wanted = 1
+	}
+	return &placer{site: s, pins: pins, wanted: wanted, stores: stores, ring: pb.RingOf(stores), revision: current.Revision, silence: map[int]error{}, full: map[int]bool{}}
 }
 
 // placement is what became of the blocks that were out of the ordinary.

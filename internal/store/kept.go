@@ -140,6 +140,7 @@ func (s *Store) repairKept(ctx context.Context) {
 			maps.DeleteFunc(checked, func(_ disk.Claim, c checkedClaim) bool { return c.seated == nil || doubts != before })
 		}
 		claims := s.disk.Claims()
+		maps.DeleteFunc(claims, func(claim disk.Claim, _ int) bool { return claim.IsFirstCopy() }) // Their moves are still being tried.
 		var failure, loss error
 		for claim, labels := range claims {
 			if !r.retiring && (now != state || labels != checked[claim].labels && labels == earlier[claim]) {
@@ -335,15 +336,16 @@ type pinSet struct {
 type need int
 
 const (
-	unneeded need = iota // each of a claim's pins has ended, or has abandoned its move
+	unneeded need = iota // each of a claim's pins has ended, has abandoned its move, or has outgrown its first copy
 	unknown
 	needed
 )
 
 func (set pinSet) need(claim disk.Claim) need {
-	move, verdict := claim.Move(), unneeded
+	move, first, verdict := claim.Move(), claim.IsFirstCopy(), unneeded
+	relies := func(pin *pb.Pin) bool { return first && pin.NeedsFirstCopy(move) || !first && !pin.HasAbandoned(move) }
 	for _, id := range claim.Pins() {
-		if pin := set.byID[id]; pin != nil && !pin.HasAbandoned(move) || set.inherited[id] && !freesHeirs(pin) {
+		if pin := set.byID[id]; pin != nil && relies(pin) || set.inherited[id] && !freesHeirs(pin) {
 			return needed
 		} else if pin == nil && !set.complete {
 			verdict = unknown

@@ -272,6 +272,13 @@ func TestAnHeirKeepsNoMoveThatItsModelHasAbandoned(t *testing.T) {
 	assert.Equal(t, needed, set.need("model\nmove:10"))
 }
 
+func TestAWholeFirstCopyStaysWhenItsSecondIsAbandoned(t *testing.T) {
+	set := pinSetOf(&pb.PinsReply{Pins: []*pb.Pin{{Id: "job", Abandoned: &pb.Moves{Last: 9}, FirstCopies: &pb.Moves{After: 6, Last: 8}}}})
+	assert.Equal(t, needed, set.need("copies:1\njob\nmove:7"))
+	assert.Equal(t, unneeded, set.need("copies:1\njob\nmove:4"))
+	assert.Equal(t, unneeded, set.need("job\nmove:7"))
+}
+
 func TestThirdCopiesGoThoughTheShareIsFull(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 2, func(r *rig) { r.capacity = 8 << 20 })

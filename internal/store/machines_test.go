@@ -244,7 +244,10 @@ func TestAFirstCopyNeedsNoSecondMachine(t *testing.T) {
 	require.True(t, keptOn(ids, r.nodes[0]))
 	r.wan.Cut()
 	r.nodes[1].start()
-	r.eventually("the second copies", func() bool { return keptOn(ids, r.nodes[1]) })
+	r.settle()
+	require.Empty(t, r.nodes[1].disk.Claims(), "part of a second copy could take another pin's room")
+	r.eventually("the second copies", func() bool { return r.keepOnce(Move{Pins: pins}, ids) == nil })
+	require.True(t, keptOn(ids, r.nodes[1]))
 }
 
 func TestAFirstCopyDoesNotWaitForASilentStore(t *testing.T) {

@@ -4,9 +4,7 @@
 
 **Cause.** The move waited for the second copy of its first batch, so the rest never crossed.
 
-**Fix.** While a move waits for a store, and its hold is expiring or gone, the other stores keep one copy of all its files. The move still ends only with two.
+**Fix.** If its hold is expiring or gone, a move [first has one copy kept](../room-for-evacuation.md) of all its files. It still ends only with two.
+If the store stays down until the snapshot that the pin is moving to expires too, the move begins again for the head.
 
-**Tests.** `TestAnExpiringPinGetsOneCopyWhileItWaitsForTheSecond`, `TestAFirstCopyNeedsNoSecondMachine`, and the script.
-
-**Cost.** A waiting move asks the source every 5 s. If the store stays down until the snapshot that the pin is moving to is pruned too, files that have changed since that one are still lost.
-Going on to a later one would give up a hold for a single copy.
+**Tests.** `TestAnExpiringPinGetsOneCopyWhileItWaitsForTheSecond`, `TestAMoveThatWaitsBeginsAgainOnceAHoldExpires`, `TestAFirstCopyNeedsNoSecondMachine`, and the script.

@@ -4,8 +4,8 @@
 
 **Cause.** The move was abandoned, on the source's word that the hold was still whole.
 
-**Fix.** A try that has made first copies isn't abandoned. If it has made them all, the pin records that for later tries.
+**Fix.** The pin records a whole first copy, which [outlasts an abandonment](../room-for-evacuation.md).
 
-**Tests.** `TestAFirstCopyStaysThoughTheSecondFindsNoRoom`, and the script.
+**Tests.** `TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment`, `TestWhatAMoveKeepsWhenRoomIsShort`, and the script.
 
 **Cost.** A field of `Pin`. Such a pin keeps its room until it ends, though it frees nothing at the source.

@@ -2,6 +2,8 @@
 
 **Found by** a tester of the fixes to evacuation. One store of three was down for a while. A pin of 100 MiB then kept 153 MiB, and a later one of 30 MiB got `EIO` once the site had pruned it. It holds at 3f3afe6d, so it is a regression.
 
-**Cause,** by reading. Since b1f2486f no try of a move is abandoned once the pin has a whole first copy, so a partial second copy stays too.
+**Cause.** First and second copies had the same labels. Since b1f2486f no try was abandoned once the pin had a whole first copy, so a partial second stayed too, and the stores' repair added to it.
 
-**Open.** No fix was tried. Undoing that commit would [lose the large pin's only copy](failed-move-drops-the-only-copy.md). The script isn't on `open.txt`, since its trigger isn't certain: of eight runs at once on a busy machine, none lost a file, though seven kept over 160 MiB.
+**Fix.** [First copies have labels of their own](../room-for-evacuation.md), so the second are given back alone.
+
+**Tests.** `TestWhatAMoveKeepsWhenRoomIsShort`, `TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment`, `TestAWholeFirstCopyStaysWhenItsSecondIsAbandoned`, `TestAFirstCopyNeedsNoSecondMachine`, and the script.

@@ -6,7 +6,10 @@ An outage outlasted `kept_for`, and the site pruned a pin's snapshot. Its file w
 
 **Cause.** The pruning counted as `holds break`, after which a pin is never moved again.
 
-**What failed.** A snapshot that went after half of its time wasn't recorded as broken, so its pins got a rescue. The script held, but that caused
-[a loss in plain use](pruned-large-pin-takes-a-small-ones-room.md), and was undone.
+**What failed.** Rescuing such pins, with nothing else changed, caused [a loss in plain use](pruned-large-pin-takes-a-small-ones-room.md), and was undone.
 
-**Open.** Left to try: a rescue that doesn't fit gives back what it fetched from snapshots that are still held.
+**Fix.** The ledger lists the holds that the site deleted after half of their time. Their pins get a rescue, which [gives back its room](../room-for-evacuation.md) if it doesn't fit.
+
+**Tests.** `TestPinsAreRescuedAfterTheSitesTimelyPruning`, `TestWhatAMoveKeepsWhenRoomIsShort`, and the script.
+
+**Cost.** An optional field in the ledger, and one in `SyncReply`.

@@ -6,6 +6,6 @@ A pin that didn't fit was pruned. Its rescue filled its user's share for good, s
 
 **Cause.** The fix of [outage-ends-a-pins-evacuation-for-good](outage-ends-a-pins-evacuation-for-good.md) rescued pruned pins. A rescue that fails gives no room back, since it may have the only copies.
 
-**Fix.** That fix was undone. Its bug takes an outage of half of `kept_for`, and this one no fault.
+**Fix.** That fix was first undone. Now a pruned pin's rescue [gives back what isn't whole](../room-for-evacuation.md).
 
-**Test.** The script.
+**Tests.** `TestWhatAMoveKeepsWhenRoomIsShort`, and the script.

@@ -69,7 +69,7 @@ func setRoute(pin *pb.Pin, next uint64, now int64) {
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		if arrived {
-			pin.KeptWhole, pin.FirstCopied = pin.NextHold == 0, false
+			pin.KeptWhole, pin.FirstCopied, pin.FirstCopies = pin.NextHold == 0, false, nil
 		}
 		if arrived && pin.NextHold != 0 {
 			if pin.WholeMove != 0 {
@@ -82,22 +82,34 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 	})
 }
 
-// AbandonMove is EndMove for pins that haven't arrived, and whose holds the source has just seen
-// whole. The stores may then free all that any try has kept for them since they got those holds.
+// AbandonMove is EndMove for pins that haven't arrived, and have forgotten no move. The stores may then
+// free all that any try has kept for them since they got their holds, but for their whole first copies.
 func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		pin.Move, pin.KeptWhole, pin.Abandoned = 0, false, &pb.Moves{After: pin.Moved, Last: revision(tx)}
 	})
 }
 
-// endTry leaves a pin alone if its holds or its move have changed since: the source
-// or the stores may have released what they were.
+// NoteFirstCopies records that this try has one copy of all that the pins would lose. That replaces any earlier try's.
+func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
+	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		pin.FirstCopied, pin.FirstCopies = false, &pb.Moves{After: pin.Move - 1, Last: revision(tx)}
+	})
+}
+
 func (n *Node) endTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
+	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		change(tx, pin)
+		pin.NextHold = 0
+	})
+}
+
+// changeTry leaves a pin alone if its holds or its move have changed since: the source
+// or the stores may have released what they were.
+func (n *Node) changeTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
 	return inBatches(ctx, n, moving, func(tx *quorum.Tx, begun *pb.Pin) {
 		if pin := getPin(tx, begun.Id); pin != nil && pin.Hold == begun.Hold && pin.NextHold == begun.NextHold && pin.Move == begun.Move {
-			pin.FirstCopied = begun.FirstCopied
 			change(tx, pin)
-			pin.NextHold = 0
 			tx.Put(pinPrefix+pin.Id, pin)
 		}
 	})

@@ -29,3 +29,31 @@ func TestAWholeMoveIsGivenUpOnceItsPinHasALaterHold(t *testing.T) {
 	require.True(t, n.pins().Pins[0].HasAbandoned(whole))
 	require.False(t, n.pins().Pins[0].HasAbandoned(later))
 }
+
+func TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	pins := []*pb.Pin{n.pin("job")}
+	n.publish(1, 2)
+	arrive := func(ctx context.Context, moving []*pb.Pin) error { return n.EndMove(ctx, moving, true, false) }
+	var tries []int64
+	try := func(steps ...func(context.Context, []*pb.Pin) error) (needed []bool) {
+		var moving []*pb.Pin
+		require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(c.ctx, pins); return err }))
+		tries = append(tries, moving[0].Move)
+		require.True(t, n.pins().Pins[0].NeedsFirstCopy(moving[0].Move))
+		for _, step := range steps {
+			require.NoError(t, settle(func() error { return step(c.ctx, moving) }))
+		}
+		for _, move := range tries {
+			needed = append(needed, n.pins().Pins[0].NeedsFirstCopy(move))
+		}
+		return needed
+	}
+	require.Equal(t, []bool{true}, try(n.NoteFirstCopies, n.AbandonMove))
+	require.True(t, n.pins().Pins[0].HasAbandoned(tries[0]), "its second copies go")
+	require.Equal(t, []bool{true, false}, try(n.AbandonMove))
+	require.Equal(t, []bool{false, false, true}, try(n.NoteFirstCopies, n.AbandonMove))
+	require.Equal(t, []bool{false, false, false, false}, try(n.NoteFirstCopies, arrive))
+}

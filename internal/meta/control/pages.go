@@ -180,7 +180,7 @@ func putOnPage(page *pb.WitnessPage, id string, pin *pb.Pin) {
 	}
 	if pin != nil {
 		pin.Hold, pin.NextHold, pin.Joined = 0, 0, false
-		pin.Move, pin.Moved, pin.WholeMove, pin.KeptWhole, pin.FirstCopied, pin.Abandoned = 0, 0, 0, false, false, nil
+		pin.Move, pin.Moved, pin.WholeMove, pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.Abandoned = 0, 0, 0, false, false, nil, nil
 		page.Pins = slices.Insert(page.Pins, i, pin)
 	}
 }

@@ -4,6 +4,10 @@
 //
 // That must be repeated for later heads, for as long as the pin lasts: a file
 // that was unchanged at the first evacuation may be overwritten afterwards.
+//
+// When room is short, one rule says who gets it (journal/room-for-evacuation.md). A pin whose hold is
+// gone or expiring gets one copy of everything before a second of anything. Each of those passes is
+// whole or gives its room back, and what is whole stays.
 package evacuate
 
 import (
@@ -14,8 +18,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog"
@@ -34,6 +36,8 @@ const (
 var (
 	// ErrPinsEnded ends a move that nobody needs any more.
 	ErrPinsEnded = errors.New("its pins have ended")
+	// ErrOvertaken ends a try that must begin again at once, since a hold has become endangered.
+	ErrOvertaken = errors.New("a snapshot that it relies on may soon be deleted")
 	// ErrUnreadable is the failure of a move that has kept all that could be read.
 	ErrUnreadable = errors.New("the source can't read some blocks, and the stores have all the others")
 )
@@ -51,6 +55,7 @@ type Stores interface {
 type Control interface {
 	BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
+	NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
 	AbandonMove(ctx context.Context, moving []*pb.Pin) error
 }
@@ -59,6 +64,8 @@ type Control interface {
 type Leader interface {
 	// AskSource returns the source's answer to a call that began after this one.
 	AskSource(ctx context.Context) (*pb.SyncReply, error)
+	// Known returns the source's last answer, if any, and the head.
+	Known() (word *pb.SyncReply, head uint64)
 	// Live reports whether any of the pins still needs its move.
 	Live(pinIDs []string) bool
 	// Waiting says why some pins' move is held up, or with nil that it no longer is.
@@ -93,7 +100,7 @@ type slice struct {
 	route
 	pins    []*pb.Pin
 	parts   []*part
-	shipped chan *part // gets each of those when it has ended
+	shipped [2]chan *pass // by copies; gets each part's when it has ended
 }
 
 func slicesOf(pins []*pb.Pin) (all []*slice) {
@@ -116,9 +123,9 @@ func (s *slice) pinIDs() (ids []string) {
 	return ids
 }
 
-// isRepeated reports whether the stores have once had all of this move's files. If it now lacks room, that is only for further copies.
-func (s *slice) isRepeated() bool {
-	return s.to == 0 && slices.ContainsFunc(s.pins, (*pb.Pin).GetKeptWhole)
+// needsFirstCopy is false for pins whose files the stores have all kept already.
+func (s *slice) needsFirstCopy(word *pb.SyncReply) bool {
+	return endangers(word, s.from) && slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return !pin.KeptWhole })
 }
 
 func (s *slice) explain(err error) error {
@@ -147,10 +154,10 @@ func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin func(cont
 	turns := make(chan struct{}, partsAtOnce)
 	parts := divide(ctx, all)
 	for _, s := range all {
-		s.shipped = make(chan *part, len(s.parts))
+		s.shipped = [2]chan *pass{make(chan *pass, len(s.parts)), make(chan *pass, len(s.parts))}
 	}
 	for _, p := range parts {
-		e.start(ctx, p, turns)
+		e.prepare(ctx, p, turns)
 	}
 	for _, s := range all {
 		moves.Go(func() { e.Leader.Ended(s.pins, s.explain(e.move(ctx, s))) })
@@ -161,55 +168,73 @@ func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin func(cont
 func (e *Evacuator) move(parent context.Context, s *slice) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
+	word, _ := e.Leader.Known()
+	urgent := s.needsFirstCopy(word)
 	go func() {
 		for ids := s.pinIDs(); monitor.Sleep(ctx, pollEvery); {
 			if !e.Leader.Live(ids) {
 				cancel(ErrPinsEnded)
+			} else if e.isOvertaken(s, urgent) {
+				cancel(ErrOvertaken)
 			}
 		}
 	}()
-	lostFiles, err := e.secure(ctx, s)
+	var lostFiles bool
+	var err error
+	if urgent {
+		err = e.copyOnce(ctx, s)
+	}
+	if err == nil {
+		lostFiles, err = e.secure(ctx, s)
+	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	for _, p := range s.parts {
 		p.leave()
 	}
-	ended := s.pins
-	if store.LacksRoom(err) && slices.ContainsFunc(s.parts, func(p *part) bool { return p.copied.Load() }) && !slices.ContainsFunc(s.parts, (*part).lacksFirstCopies) {
-		ended = withFirstCopies(s.pins)
-	}
-	// What can't all be kept frees nothing at the source, and would only take the room of pins that fit.
-	// But first copies stay, since their hold won't: for good if they are whole, and otherwise until the next try.
-	rescued := slices.ContainsFunc(ended, (*pb.Pin).GetFirstCopied) || slices.ContainsFunc(s.parts, func(p *part) bool { return p.ahead.Load() })
-	if store.LacksRoom(err) && !s.isRepeated() && !rescued && e.stillHeld(ctx, s.from) {
+	if store.LacksRoom(err) && e.mayAbandon(parent, s) {
 		defer e.Stores.Release(parent)
 		return cmp.Or(e.Control.AbandonMove(parent, s.pins), err)
 	}
-	return cmp.Or(e.Control.EndMove(parent, ended, err == nil, lostFiles && err == nil), err)
+	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
 }
 
-func withFirstCopies(pins []*pb.Pin) (marked []*pb.Pin) {
-	for _, pin := range pins {
-		pin = proto.CloneOf(pin)
-		pin.FirstCopied, marked = true, append(marked, pin)
+// isOvertaken reports whether a new try would make first copies that this one doesn't.
+func (e *Evacuator) isOvertaken(s *slice, urgent bool) bool {
+	word, head := e.Leader.Known()
+	if !urgent {
+		return s.needsFirstCopy(word)
 	}
-	return marked
+	return head > s.to && endangers(word, s.to) && slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
 }
 
-func (e *Evacuator) stillHeld(ctx context.Context, hold uint64) bool {
+func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
+	if _, err := s.ship(ctx, firstCopy); err != nil && !errors.Is(err, ErrUnreadable) {
+		return err
+	}
+	return e.Control.NoteFirstCopies(ctx, s.pins)
+}
+
+// mayAbandon is false if ordinary labels may have the only copies of all of a pin's files: by its own
+// record, or from a move that a restore has made it forget.
+func (e *Evacuator) mayAbandon(ctx context.Context, s *slice) bool {
+	keptWhole := slices.ContainsFunc(s.pins, (*pb.Pin).GetKeptWhole)
+	if keptWhole && s.to == 0 || slices.ContainsFunc(s.pins, (*pb.Pin).GetFirstCopied) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, turn)
 	defer cancel()
 	word, _ := e.Leader.AskSource(ctx)
-	return slices.Contains(word.GetIntact(), hold)
+	return slices.Contains(word.GetIntact(), s.from) || !keptWhole && slices.Contains(word.GetPruned(), s.from)
 }
 
 // secure returns once the old hold may go: the source has just seen the next one whole, and
 // the stores have all else that the pins can reach, but for what is lost whatever they do.
 func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err error) {
-	lossy, err := s.await(ctx)
+	lossy, err := s.ship(ctx, bothCopies)
 	// The one copy that was made to rescue another slice is too few to give up a hold for.
-	if err == nil && slices.ContainsFunc(s.parts, func(p *part) bool { return p.move.Rescue }) && !e.needRescue(ctx, s) {
+	if err == nil && slices.ContainsFunc(s.parts, func(p *part) bool { return p.single.Load() }) && !e.needRescue(ctx, s) {
 		return false, store.ErrOneStore
 	}
 	// A source that restarts has no word on the broken hold of a pin that has lost files.
@@ -234,18 +259,21 @@ func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err e
 	return len(lossy) > 0, err
 }
 
-// await returns the parts that have lost blocks, once all have ended or one has failed.
-func (s *slice) await(ctx context.Context) (lossy []*part, unreadable error) {
+// ship returns the parts that have lost blocks, once all have ended that pass or one has failed.
+func (s *slice) ship(ctx context.Context, c copies) (lossy []*part, unreadable error) {
+	for _, p := range s.parts {
+		p.begin(c)
+	}
 	for range s.parts {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case p := <-s.shipped:
+		case p := <-s.shipped[c]:
 			if p.err != nil && !errors.Is(p.err, ErrUnreadable) {
 				return nil, p.err
 			}
 			if unreadable = cmp.Or(unreadable, p.err); p.lost > 0 {
-				lossy = append(lossy, p)
+				lossy = append(lossy, p.part)
 			}
 		}
 	}

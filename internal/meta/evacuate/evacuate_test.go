@@ -30,7 +30,6 @@ type world struct {
 	answer  func(ctx context.Context, uid uint32, ids []block.ID) (store.Shortfall, error) // nil keeps everything
 	word    func() *pb.SyncReply                                                           // nil has every hold intact
 
-	lastEnded     *pb.Pin
 	secondStoreUp chan struct{} // unless nil, that store is down until this is closed
 	oneStore      bool
 	capacity      int64
@@ -41,6 +40,9 @@ type world struct {
 	moves     map[uint32][]int64 // the numbers of each user's calls
 	abandoned []string           // pins
 	released  []string           // those that were abandoned when the stores were last told
+	known     *pb.SyncReply
+	head      uint64
+	steps     []string // of all moves, without repeats
 	outcomes  map[string]outcome
 	dead      bool
 	labels    int
@@ -54,9 +56,14 @@ type outcome struct {
 func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, waiting func(error)) (short store.Shortfall, err error) {
 	if w.secondStoreUp != nil && !move.FirstCopy {
 		waiting(assert.AnError)
-		<-w.secondStoreUp
+		select {
+		case <-w.secondStoreUp:
+		case <-ctx.Done():
+			return short, ctx.Err()
+		}
 	}
-	if w.oneStore && !move.Rescue {
+	w.step(map[bool]string{true: "one copy", false: "two copies"}[move.FirstCopy])
+	if w.oneStore && !move.Rescue && !move.FirstCopy {
 		return short, store.ErrOneStore
 	} else if w.answer != nil {
 		short, err = w.answer(ctx, move.UID, ids)
@@ -99,7 +106,38 @@ func (w *world) Release(context.Context) {
 	w.released = slices.Clone(w.abandoned)
 }
 
+func (w *world) step(name string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.steps = slices.Compact(append(w.steps, name))
+}
+
+func (w *world) hasDone(step string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Contains(w.steps, step)
+}
+
+func (w *world) Known() (*pb.SyncReply, uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.known, w.head
+}
+
+// say gives the source's word for good.
+func (w *world) say(word *pb.SyncReply, head uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.known, w.head = word, head
+}
+
+func (w *world) NoteFirstCopies(context.Context, []*pb.Pin) error {
+	w.step("noted")
+	return nil
+}
+
 func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
+	w.step("abandoned")
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, pin := range pins {
@@ -115,7 +153,6 @@ func (w *world) EndMove(_ context.Context, pins []*pb.Pin, arrived, lostFiles bo
 	defer w.mu.Unlock()
 	for _, pin := range pins {
 		w.outcomes[pin.Id] = outcome{arrived: arrived, lostFiles: lostFiles}
-		w.lastEnded = pin
 	}
 	return nil
 }
@@ -139,6 +176,8 @@ func (w *world) outcome(pin *pb.Pin) outcome {
 func (w *world) AskSource(context.Context) (*pb.SyncReply, error) {
 	if w.word != nil {
 		return w.word(), nil
+	} else if known, _ := w.Known(); known != nil {
+		return known, nil
 	}
 	word := &pb.SyncReply{}
 	for _, s := range w.catalog.Snapshots() {
@@ -536,43 +575,4 @@ func TestAPinWhoseHoldsTreeIsLostMovesFromItsOwnSnapshot(t *testing.T) {
 	e.Move(t.Context(), []*pb.Pin{pin})
 	require.Equal(t, outcome{arrived: true}, stores.outcome(pin))
 	require.Equal(t, lostByMove(tree.Root, states[0], states[0], states[2]), stores.kept[pin.Id])
-}
-
-func TestAnExpiringPinGetsOneCopyWhileItWaitsForTheSecond(t *testing.T) {
-	e, w := newEvacuator(t)
-	pin, blocks := onePin(t, e)
-	w.word = func() *pb.SyncReply { return &pb.SyncReply{Intact: []uint64{from, to}, Expiring: []uint64{from}} }
-	w.secondStoreUp = make(chan struct{})
-	var move sync.WaitGroup
-	move.Go(func() { e.Move(t.Context(), []*pb.Pin{pin}) })
-	assert.Eventually(t, func() bool {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		return len(w.kept["job"]) == len(blocks)
-	}, time.Minute, time.Millisecond)
-	assert.False(t, w.outcome(pin).arrived)
-	close(w.secondStoreUp)
-	move.Wait()
-	assert.True(t, w.outcome(pin).arrived)
-}
-
-func TestAFirstCopyStaysThoughTheSecondFindsNoRoom(t *testing.T) {
-	e, w := newEvacuator(t)
-	pin, blocks := onePin(t, e)
-	w.word = func() *pb.SyncReply { return &pb.SyncReply{Intact: []uint64{from, to}, Expiring: []uint64{from}} }
-	w.secondStoreUp = make(chan struct{})
-	left := len(blocks)
-	w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
-		if left == 0 {
-			return store.Shortfall{}, store.ErrNoRoom
-		} else if left -= len(ids); left == 0 {
-			close(w.secondStoreUp)
-		}
-		return store.Shortfall{}, nil
-	}
-	e.Move(t.Context(), []*pb.Pin{pin})
-	w.secondStoreUp = nil
-	e.Move(t.Context(), []*pb.Pin{w.lastEnded})
-	require.ErrorIs(t, w.outcome(pin).err, store.ErrNoRoom)
-	assert.Empty(t, w.abandoned)
 }

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
 )
 
@@ -26,18 +26,32 @@ type part struct {
 	tooMany bool
 
 	move   store.Move
-	cancel context.CancelFunc
-	heldUp chan struct{} // says that it is waiting for a store
-	ended  chan struct{} // lost and err are set before this is closed
-	ahead  atomic.Bool   // it has made first copies, and all have had room
-	copied atomic.Bool   // it has made them all
-	lost   int           // blocks
-	err    error
+	passes [2]pass // by copies
+	begin  func(copies)
+	stop   func()       // returns once no pass is under way
+	heldUp atomic.Bool  // it is waiting for a store
+	single atomic.Bool  // the site has only one store, which has taken its pair
 	left   atomic.Int64 // members
 }
 
-// start ships a part in the background, until its last member leaves.
-func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
+// copies says what a pass over a part's files asks of the stores.
+type copies int
+
+const (
+	firstCopy copies = iota
+	bothCopies
+)
+
+// pass is made once for all members, when the first of them needs it.
+type pass struct {
+	once sync.Once
+	part *part
+	lost int // blocks
+	err  error
+}
+
+// prepare lets the members ship a part in the background, until the last of them leaves.
+func (e *Evacuator) prepare(ctx context.Context, p *part, turns chan struct{}) {
 	for _, s := range p.members {
 		p.move.UID = s.uid
 		for _, pin := range s.pins {
@@ -45,82 +59,57 @@ func (e *Evacuator) start(ctx context.Context, p *part, turns chan struct{}) {
 			p.move.Pins, p.move.Number = append(p.move.Pins, pin.Id), max(p.move.Number, pin.Move)
 		}
 	}
-	p.ended, p.heldUp = make(chan struct{}), make(chan struct{}, 1)
-	ctx, p.cancel = context.WithCancel(ctx)
-	go func() {
-		select {
-		case <-ctx.Done():
-			p.err = ctx.Err()
-		case turns <- struct{}{}:
-			giveWay := sync.OnceFunc(func() { <-turns })
-			timer := time.AfterFunc(turn, giveWay)
-			if p.lost, p.err = e.shipInTime(ctx, p); errors.Is(p.err, store.ErrOneStore) && e.needRescue(ctx, p.members...) {
-				p.move.Rescue = true
-				p.lost, p.err = e.ship(ctx, p)
-			}
-			timer.Stop()
-			giveWay()
-		}
-		for _, s := range p.members {
-			s.shipped <- p
-		}
-		close(p.ended)
-	}()
-}
-
-// shipInTime is ship. While that waits for a store, and a hold can't wait with it, the others keep one copy of everything.
-func (e *Evacuator) shipInTime(ctx context.Context, p *part) (lost int, err error) {
-	var ahead sync.WaitGroup
-	defer ahead.Wait()
+	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	first := p.move
-	first.FirstCopy = true
-	ahead.Go(func() {
-		for rest := time.Duration(0); monitor.Sleep(ctx, rest); {
-			select {
-			case <-ctx.Done():
-				return
-			case <-p.heldUp:
-			}
-			began := time.Now()
-			if e.needRescue(ctx, p.members...) {
-				p.ahead.Store(true)
-				if _, err := e.shipAs(ctx, p, first); err == nil { // Otherwise ship will meet that error too.
-					p.copied.Store(true)
-					return
-				} else if store.LacksRoom(err) {
-					p.ahead.Store(false)
+	p.stop = func() { cancel(); running.Wait() }
+	p.begin = func(c copies) {
+		pass := &p.passes[c]
+		pass.once.Do(func() {
+			running.Go(func() {
+				pass.part = p
+				pass.lost, pass.err = e.shipInTurn(ctx, p, c, turns)
+				for _, s := range p.members {
+					s.shipped[c] <- pass
 				}
-			}
-			rest = turn + time.Since(began)
-		}
-	})
-	return e.ship(ctx, p)
+			})
+		})
+	}
 }
 
-// needRescue reports whether the source says that the hold of any of the slices is gone, or soon will be.
+func (e *Evacuator) shipInTurn(ctx context.Context, p *part, c copies, turns chan struct{}) (lost int, err error) {
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case turns <- struct{}{}:
+	}
+	giveWay := sync.OnceFunc(func() { <-turns })
+	defer giveWay()
+	defer time.AfterFunc(turn, giveWay).Stop()
+	move := p.move
+	move.FirstCopy = c == firstCopy
+	if lost, err = e.shipAs(ctx, p, move); errors.Is(err, store.ErrOneStore) && e.needRescue(ctx, p.members...) {
+		p.single.Store(true)
+		return e.ship(ctx, p)
+	}
+	return lost, err
+}
+
+// needRescue asks the source whether any of the slices is endangered.
 func (e *Evacuator) needRescue(ctx context.Context, some ...*slice) bool {
 	ctx, cancel := context.WithTimeout(ctx, doubtLimit)
 	defer cancel()
 	word, _ := e.Leader.AskSource(ctx) // Without an answer the move fails, and is tried again.
-	doomed := slices.Concat(word.GetBroken(), word.GetRescue(), word.GetExpiring())
-	return slices.ContainsFunc(some, func(s *slice) bool { return slices.Contains(doomed, s.from) })
+	return slices.ContainsFunc(some, func(s *slice) bool { return endangers(word, s.from) })
 }
 
-func (p *part) lacksFirstCopies() bool {
-	select {
-	case <-p.ended:
-		return p.err != nil && !p.copied.Load()
-	default:
-		return !p.copied.Load()
-	}
+// endangers reports whether the source says that a hold is gone, or soon will be.
+func endangers(word *pb.SyncReply, hold uint64) bool {
+	return slices.Contains(word.GetBroken(), hold) || slices.Contains(word.GetRescue(), hold) || slices.Contains(word.GetExpiring(), hold)
 }
 
 // leave is called once for each member, before its move ends.
 func (p *part) leave() {
 	if p.left.Add(1) == int64(len(p.members)) {
-		p.cancel()
-		<-p.ended
+		p.stop()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/store"
@@ -28,7 +27,9 @@ type shipment struct {
 
 // ship has the stores keep the part's files, and counts the blocks that exist nowhere.
 func (e *Evacuator) ship(ctx context.Context, p *part) (lost int, err error) {
-	return e.shipAs(ctx, p, p.move)
+	move := p.move
+	move.Rescue = p.single.Load()
+	return e.shipAs(ctx, p, move)
 }
 
 func (e *Evacuator) shipAs(ctx context.Context, p *part, move store.Move) (lost int, err error) {
@@ -126,7 +127,7 @@ func (out *shipment) keep(ctx context.Context, ids []block.ID) (store.Shortfall,
 	waited := false
 	waiting := func(why error) {
 		waited = true
-		monitor.Signal(out.part.heldUp)
+		out.part.heldUp.Store(why != nil)
 		for _, s := range out.part.members {
 			out.Leader.Waiting(s.pins, s.explain(why))
 		}

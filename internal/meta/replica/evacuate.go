@@ -218,7 +218,8 @@ func (v *evacuation) Ended(pins []*pb.Pin, err error) {
 			took, length := time.Since(v.began[pin.Id]), time.Duration(0)
 			if err == nil {
 				length = max(shortestWholeRest, wholeRest*took)
-			} else if v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) {
+				delete(v.failed[pin.Hold], pin.Id) // After a whole move it is still on that hold.
+			} else if v.ctx.Err() == nil && !errors.Is(err, evacuate.ErrPinsEnded) && !errors.Is(err, evacuate.ErrOvertaken) {
 				v.failLocked(pin, err)
 				length = min(v.rests[pin.Hold].length, max(longestRest, futileRest*took))
 			}
@@ -260,6 +261,15 @@ func (v *evacuation) Live(pinIDs []string) bool {
 		_, whole := v.whole[id]
 		return pin != nil && (!whole || pin.Hold == v.state.Head.Number) // With a later head, what has changed must come first.
 	})
+}
+
+func (v *evacuation) Known() (word *pb.SyncReply, head uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.lastSync != nil {
+		word = v.lastSync.reply
+	}
+	return word, v.state.Head.Number
 }
 
 func (v *evacuation) AskSource(ctx context.Context) (reply *pb.SyncReply, err error) {
@@ -325,7 +335,7 @@ func (r *Replica) stuckLocked() *pb.Problem {
 	}
 	wanted := map[uint64]bool{}
 	for _, pins := range r.state.Pins.Groups() {
-		if r.dueLocked(pins, r.lastSync.reply.Evacuate) {
+		if r.dueLocked(pins, r.lastSync.reply.Evacuate) || slices.Contains(r.lastSync.reply.Expiring, pins.Hold) {
 			wanted[pins.Hold] = true
 		}
 	}

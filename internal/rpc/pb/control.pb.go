@@ -95,7 +95,8 @@ type Pin struct {
 	Moved       int64  `protobuf:"varint,32,opt,name=moved,proto3" json:"moved,omitempty"`                                // when its hold last changed
 	WholeMove   int64  `protobuf:"varint,60,opt,name=whole_move,json=wholeMove,proto3" json:"whole_move,omitempty"`       // of the move that keeps all of its files, since its hold may be deleted; otherwise 0
 	KeptWhole   bool   `protobuf:"varint,61,opt,name=kept_whole,json=keptWhole,proto3" json:"kept_whole,omitempty"`       // that move has once succeeded
-	FirstCopied bool   `protobuf:"varint,62,opt,name=first_copied,json=firstCopied,proto3" json:"first_copied,omitempty"` // a try of its move has failed with one copy of all its files
+	FirstCopied bool   `protobuf:"varint,62,opt,name=first_copied,json=firstCopied,proto3" json:"first_copied,omitempty"` // as first_copies, but in ordinary labels, so it abandons nothing; no longer set
+	FirstCopies *Moves `protobuf:"bytes,63,opt,name=first_copies,json=firstCopies,proto3" json:"first_copies,omitempty"`  // their labels for one copy have all that it would lose, and outlast an abandonment
 	Abandoned   *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                         // it will never rely on these
 	Resumed     int64  `protobuf:"varint,34,opt,name=resumed,proto3" json:"resumed,omitempty"`                            // the revision of its last renewal after a pause
 	LostFiles   bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`       // an evacuation has found that neither the source nor a store has some of its blocks
@@ -259,6 +260,13 @@ func (x *Pin) GetFirstCopied() bool {
 		return x.FirstCopied
 	}
 	return false
+}
+
+func (x *Pin) GetFirstCopies() *Moves {
+	if x != nil {
+		return x.FirstCopies
+	}
+	return nil
 }
 
 func (x *Pin) GetAbandoned() *Moves {
@@ -2775,7 +2783,7 @@ var File_farsnap_v3_control_proto protoreflect.FileDescriptor
 const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/control.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\x94\b\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xca\b\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2794,7 +2802,8 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"whole_move\x18< \x01(\x03R\twholeMove\x12\x1d\n" +
 	"\n" +
 	"kept_whole\x18= \x01(\bR\tkeptWhole\x12!\n" +
-	"\ffirst_copied\x18> \x01(\bR\vfirstCopied\x12/\n" +
+	"\ffirst_copied\x18> \x01(\bR\vfirstCopied\x124\n" +
+	"\ffirst_copies\x18? \x01(\v2\x11.farsnap.v3.MovesR\vfirstCopies\x12/\n" +
 	"\tabandoned\x18! \x01(\v2\x11.farsnap.v3.MovesR\tabandoned\x12\x18\n" +
 	"\aresumed\x18\" \x01(\x03R\aresumed\x12\x1d\n" +
 	"\n" +
@@ -3093,76 +3102,77 @@ var file_farsnap_v3_control_proto_goTypes = []any{
 var file_farsnap_v3_control_proto_depIdxs = []int32{
 	37, // 0: farsnap.v3.Pin.snapshot:type_name -> farsnap.v3.Snapshot
 	3,  // 1: farsnap.v3.Pin.owner:type_name -> farsnap.v3.Owner
-	2,  // 2: farsnap.v3.Pin.abandoned:type_name -> farsnap.v3.Moves
-	0,  // 3: farsnap.v3.Pin.sharing:type_name -> farsnap.v3.Sharing
-	3,  // 4: farsnap.v3.PinRequest.owner:type_name -> farsnap.v3.Owner
-	0,  // 5: farsnap.v3.PinRequest.sharing:type_name -> farsnap.v3.Sharing
-	6,  // 6: farsnap.v3.PinRequest.seen:type_name -> farsnap.v3.NameState
-	1,  // 7: farsnap.v3.PinRequest.shown:type_name -> farsnap.v3.Pin
-	1,  // 8: farsnap.v3.PinReply.pin:type_name -> farsnap.v3.Pin
-	8,  // 9: farsnap.v3.PinReply.source:type_name -> farsnap.v3.SourceNews
-	37, // 10: farsnap.v3.SourceNews.newest:type_name -> farsnap.v3.Snapshot
-	10, // 11: farsnap.v3.WorkersReply.workers:type_name -> farsnap.v3.Worker
-	1,  // 12: farsnap.v3.RenewRequest.pins:type_name -> farsnap.v3.Pin
-	1,  // 13: farsnap.v3.RenewRequest.shown:type_name -> farsnap.v3.Pin
-	8,  // 14: farsnap.v3.RenewReply.source:type_name -> farsnap.v3.SourceNews
-	3,  // 15: farsnap.v3.UnpinRequest.caller:type_name -> farsnap.v3.Owner
-	6,  // 16: farsnap.v3.UnpinRequest.seen:type_name -> farsnap.v3.NameState
-	35, // 17: farsnap.v3.UnpinRequest.uses:type_name -> farsnap.v3.UnpinRequest.UsesEntry
-	1,  // 18: farsnap.v3.PinsReply.pins:type_name -> farsnap.v3.Pin
-	37, // 19: farsnap.v3.PinsReply.head:type_name -> farsnap.v3.Snapshot
-	36, // 20: farsnap.v3.JobsReply.pin_ids:type_name -> farsnap.v3.JobsReply.PinIdsEntry
-	37, // 21: farsnap.v3.HeadReply.head:type_name -> farsnap.v3.Snapshot
-	38, // 22: farsnap.v3.News.waiting:type_name -> farsnap.v3.Problem
-	25, // 23: farsnap.v3.Site.catalogs:type_name -> farsnap.v3.Member
-	25, // 24: farsnap.v3.Site.mirrors:type_name -> farsnap.v3.Member
-	25, // 25: farsnap.v3.Site.stores:type_name -> farsnap.v3.Member
-	23, // 26: farsnap.v3.Site.move:type_name -> farsnap.v3.Move
-	24, // 27: farsnap.v3.Move.to:type_name -> farsnap.v3.CatalogSet
-	24, // 28: farsnap.v3.CatalogSet.successor:type_name -> farsnap.v3.CatalogSet
-	29, // 29: farsnap.v3.ControlReport.catalogs:type_name -> farsnap.v3.CatalogHealth
-	37, // 30: farsnap.v3.ControlReport.head:type_name -> farsnap.v3.Snapshot
-	38, // 31: farsnap.v3.ControlReport.problems:type_name -> farsnap.v3.Problem
-	1,  // 32: farsnap.v3.NamedPin.lost:type_name -> farsnap.v3.Pin
-	4,  // 33: farsnap.v3.Control.Pin:input_type -> farsnap.v3.PinRequest
-	11, // 34: farsnap.v3.Control.Renew:input_type -> farsnap.v3.RenewRequest
-	13, // 35: farsnap.v3.Control.Unpin:input_type -> farsnap.v3.UnpinRequest
-	5,  // 36: farsnap.v3.Control.Find:input_type -> farsnap.v3.FindRequest
-	15, // 37: farsnap.v3.Control.Pins:input_type -> farsnap.v3.PinsRequest
-	39, // 38: farsnap.v3.Control.Jobs:input_type -> farsnap.v3.Empty
-	18, // 39: farsnap.v3.Control.Untie:input_type -> farsnap.v3.UntieRequest
-	19, // 40: farsnap.v3.Control.Head:input_type -> farsnap.v3.HeadRequest
-	39, // 41: farsnap.v3.Control.WatchSite:input_type -> farsnap.v3.Empty
-	39, // 42: farsnap.v3.Control.WatchNews:input_type -> farsnap.v3.Empty
-	39, // 43: farsnap.v3.Control.ReadSite:input_type -> farsnap.v3.Empty
-	25, // 44: farsnap.v3.Control.Enrol:input_type -> farsnap.v3.Member
-	25, // 45: farsnap.v3.Control.EnrolMirror:input_type -> farsnap.v3.Member
-	26, // 46: farsnap.v3.Control.Retire:input_type -> farsnap.v3.RetireRequest
-	27, // 47: farsnap.v3.Control.Dismiss:input_type -> farsnap.v3.DismissRequest
-	23, // 48: farsnap.v3.Control.Moved:input_type -> farsnap.v3.Move
-	39, // 49: farsnap.v3.Control.Workers:input_type -> farsnap.v3.Empty
-	7,  // 50: farsnap.v3.Control.Pin:output_type -> farsnap.v3.PinReply
-	12, // 51: farsnap.v3.Control.Renew:output_type -> farsnap.v3.RenewReply
-	14, // 52: farsnap.v3.Control.Unpin:output_type -> farsnap.v3.UnpinReply
-	6,  // 53: farsnap.v3.Control.Find:output_type -> farsnap.v3.NameState
-	16, // 54: farsnap.v3.Control.Pins:output_type -> farsnap.v3.PinsReply
-	17, // 55: farsnap.v3.Control.Jobs:output_type -> farsnap.v3.JobsReply
-	39, // 56: farsnap.v3.Control.Untie:output_type -> farsnap.v3.Empty
-	20, // 57: farsnap.v3.Control.Head:output_type -> farsnap.v3.HeadReply
-	22, // 58: farsnap.v3.Control.WatchSite:output_type -> farsnap.v3.Site
-	21, // 59: farsnap.v3.Control.WatchNews:output_type -> farsnap.v3.News
-	22, // 60: farsnap.v3.Control.ReadSite:output_type -> farsnap.v3.Site
-	22, // 61: farsnap.v3.Control.Enrol:output_type -> farsnap.v3.Site
-	39, // 62: farsnap.v3.Control.EnrolMirror:output_type -> farsnap.v3.Empty
-	39, // 63: farsnap.v3.Control.Retire:output_type -> farsnap.v3.Empty
-	39, // 64: farsnap.v3.Control.Dismiss:output_type -> farsnap.v3.Empty
-	39, // 65: farsnap.v3.Control.Moved:output_type -> farsnap.v3.Empty
-	9,  // 66: farsnap.v3.Control.Workers:output_type -> farsnap.v3.WorkersReply
-	50, // [50:67] is the sub-list for method output_type
-	33, // [33:50] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	2,  // 2: farsnap.v3.Pin.first_copies:type_name -> farsnap.v3.Moves
+	2,  // 3: farsnap.v3.Pin.abandoned:type_name -> farsnap.v3.Moves
+	0,  // 4: farsnap.v3.Pin.sharing:type_name -> farsnap.v3.Sharing
+	3,  // 5: farsnap.v3.PinRequest.owner:type_name -> farsnap.v3.Owner
+	0,  // 6: farsnap.v3.PinRequest.sharing:type_name -> farsnap.v3.Sharing
+	6,  // 7: farsnap.v3.PinRequest.seen:type_name -> farsnap.v3.NameState
+	1,  // 8: farsnap.v3.PinRequest.shown:type_name -> farsnap.v3.Pin
+	1,  // 9: farsnap.v3.PinReply.pin:type_name -> farsnap.v3.Pin
+	8,  // 10: farsnap.v3.PinReply.source:type_name -> farsnap.v3.SourceNews
+	37, // 11: farsnap.v3.SourceNews.newest:type_name -> farsnap.v3.Snapshot
+	10, // 12: farsnap.v3.WorkersReply.workers:type_name -> farsnap.v3.Worker
+	1,  // 13: farsnap.v3.RenewRequest.pins:type_name -> farsnap.v3.Pin
+	1,  // 14: farsnap.v3.RenewRequest.shown:type_name -> farsnap.v3.Pin
+	8,  // 15: farsnap.v3.RenewReply.source:type_name -> farsnap.v3.SourceNews
+	3,  // 16: farsnap.v3.UnpinRequest.caller:type_name -> farsnap.v3.Owner
+	6,  // 17: farsnap.v3.UnpinRequest.seen:type_name -> farsnap.v3.NameState
+	35, // 18: farsnap.v3.UnpinRequest.uses:type_name -> farsnap.v3.UnpinRequest.UsesEntry
+	1,  // 19: farsnap.v3.PinsReply.pins:type_name -> farsnap.v3.Pin
+	37, // 20: farsnap.v3.PinsReply.head:type_name -> farsnap.v3.Snapshot
+	36, // 21: farsnap.v3.JobsReply.pin_ids:type_name -> farsnap.v3.JobsReply.PinIdsEntry
+	37, // 22: farsnap.v3.HeadReply.head:type_name -> farsnap.v3.Snapshot
+	38, // 23: farsnap.v3.News.waiting:type_name -> farsnap.v3.Problem
+	25, // 24: farsnap.v3.Site.catalogs:type_name -> farsnap.v3.Member
+	25, // 25: farsnap.v3.Site.mirrors:type_name -> farsnap.v3.Member
+	25, // 26: farsnap.v3.Site.stores:type_name -> farsnap.v3.Member
+	23, // 27: farsnap.v3.Site.move:type_name -> farsnap.v3.Move
+	24, // 28: farsnap.v3.Move.to:type_name -> farsnap.v3.CatalogSet
+	24, // 29: farsnap.v3.CatalogSet.successor:type_name -> farsnap.v3.CatalogSet
+	29, // 30: farsnap.v3.ControlReport.catalogs:type_name -> farsnap.v3.CatalogHealth
+	37, // 31: farsnap.v3.ControlReport.head:type_name -> farsnap.v3.Snapshot
+	38, // 32: farsnap.v3.ControlReport.problems:type_name -> farsnap.v3.Problem
+	1,  // 33: farsnap.v3.NamedPin.lost:type_name -> farsnap.v3.Pin
+	4,  // 34: farsnap.v3.Control.Pin:input_type -> farsnap.v3.PinRequest
+	11, // 35: farsnap.v3.Control.Renew:input_type -> farsnap.v3.RenewRequest
+	13, // 36: farsnap.v3.Control.Unpin:input_type -> farsnap.v3.UnpinRequest
+	5,  // 37: farsnap.v3.Control.Find:input_type -> farsnap.v3.FindRequest
+	15, // 38: farsnap.v3.Control.Pins:input_type -> farsnap.v3.PinsRequest
+	39, // 39: farsnap.v3.Control.Jobs:input_type -> farsnap.v3.Empty
+	18, // 40: farsnap.v3.Control.Untie:input_type -> farsnap.v3.UntieRequest
+	19, // 41: farsnap.v3.Control.Head:input_type -> farsnap.v3.HeadRequest
+	39, // 42: farsnap.v3.Control.WatchSite:input_type -> farsnap.v3.Empty
+	39, // 43: farsnap.v3.Control.WatchNews:input_type -> farsnap.v3.Empty
+	39, // 44: farsnap.v3.Control.ReadSite:input_type -> farsnap.v3.Empty
+	25, // 45: farsnap.v3.Control.Enrol:input_type -> farsnap.v3.Member
+	25, // 46: farsnap.v3.Control.EnrolMirror:input_type -> farsnap.v3.Member
+	26, // 47: farsnap.v3.Control.Retire:input_type -> farsnap.v3.RetireRequest
+	27, // 48: farsnap.v3.Control.Dismiss:input_type -> farsnap.v3.DismissRequest
+	23, // 49: farsnap.v3.Control.Moved:input_type -> farsnap.v3.Move
+	39, // 50: farsnap.v3.Control.Workers:input_type -> farsnap.v3.Empty
+	7,  // 51: farsnap.v3.Control.Pin:output_type -> farsnap.v3.PinReply
+	12, // 52: farsnap.v3.Control.Renew:output_type -> farsnap.v3.RenewReply
+	14, // 53: farsnap.v3.Control.Unpin:output_type -> farsnap.v3.UnpinReply
+	6,  // 54: farsnap.v3.Control.Find:output_type -> farsnap.v3.NameState
+	16, // 55: farsnap.v3.Control.Pins:output_type -> farsnap.v3.PinsReply
+	17, // 56: farsnap.v3.Control.Jobs:output_type -> farsnap.v3.JobsReply
+	39, // 57: farsnap.v3.Control.Untie:output_type -> farsnap.v3.Empty
+	20, // 58: farsnap.v3.Control.Head:output_type -> farsnap.v3.HeadReply
+	22, // 59: farsnap.v3.Control.WatchSite:output_type -> farsnap.v3.Site
+	21, // 60: farsnap.v3.Control.WatchNews:output_type -> farsnap.v3.News
+	22, // 61: farsnap.v3.Control.ReadSite:output_type -> farsnap.v3.Site
+	22, // 62: farsnap.v3.Control.Enrol:output_type -> farsnap.v3.Site
+	39, // 63: farsnap.v3.Control.EnrolMirror:output_type -> farsnap.v3.Empty
+	39, // 64: farsnap.v3.Control.Retire:output_type -> farsnap.v3.Empty
+	39, // 65: farsnap.v3.Control.Dismiss:output_type -> farsnap.v3.Empty
+	39, // 66: farsnap.v3.Control.Moved:output_type -> farsnap.v3.Empty
+	9,  // 67: farsnap.v3.Control.Workers:output_type -> farsnap.v3.WorkersReply
+	51, // [51:68] is the sub-list for method output_type
+	34, // [34:51] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_control_proto_init() }

@@ -118,8 +118,16 @@ func (p *Pin) Job() string { return cmp.Or(p.Name, p.Id) }
 
 // HasAbandoned reports whether the pin will never rely on what was kept for that move. One without a number is never abandoned.
 func (p *Pin) HasAbandoned(move int64) bool {
-	return p.Abandoned.GetAfter() < move && move <= p.Abandoned.GetLast()
+	return p.Abandoned.has(move)
 }
+
+// NeedsFirstCopy reports whether the pin may rely on the single copies that were kept for that move.
+func (p *Pin) NeedsFirstCopy(move int64) bool {
+	hasTwo := p.KeptWhole || 0 < move && move <= p.Moved
+	return !hasTwo && (!p.HasAbandoned(move) || p.FirstCopies.has(move))
+}
+
+func (m *Moves) has(move int64) bool { return m.GetAfter() < move && move <= m.GetLast() }
 
 // ChangesPin reports whether the request sets what only a pin's owner may.
 func (r *PinRequest) ChangesPin() bool {

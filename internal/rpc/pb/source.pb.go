@@ -576,6 +576,7 @@ type SyncReply struct {
 	// restore, and must be again, whatever the budget.
 	Rescue        []uint64 `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
 	Expiring      []uint64 `protobuf:"varint,50,rep,packed,name=expiring,proto3" json:"expiring,omitempty"`                       // holds that the site will soon delete, whether or not their pins have left
+	Pruned        []uint64 `protobuf:"varint,70,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`                           // those of `rescue` that the site deleted before any of their pins had left them
 	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                                       // the source waits for calls to Lend
 	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                                // replication has stopped
 	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`             // the last that the source heard of; absent once it is checked
@@ -672,6 +673,13 @@ func (x *SyncReply) GetRescue() []uint64 {
 func (x *SyncReply) GetExpiring() []uint64 {
 	if x != nil {
 		return x.Expiring
+	}
+	return nil
+}
+
+func (x *SyncReply) GetPruned() []uint64 {
+	if x != nil {
+		return x.Pruned
 	}
 	return nil
 }
@@ -1666,6 +1674,7 @@ type SourceLedger struct {
 	Broken        [][]byte `protobuf:"bytes,3,rep,name=broken,proto3" json:"broken,omitempty"`
 	Identity      string   `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"` // of the file, which no copy of it has
 	Spared        []*Need  `protobuf:"bytes,5,rep,name=spared,proto3" json:"spared,omitempty"`     // for each of `broken`, the pins that had been evacuated from it
+	Pruned        [][]byte `protobuf:"bytes,70,rep,name=pruned,proto3" json:"pruned,omitempty"`    // those of `broken` that the site deleted after half of `kept_for`
 	Young         bool     `protobuf:"varint,7,opt,name=young,proto3" json:"young,omitempty"`      // the catalog began empty, and no site's stores have yet shown its numbers to be free
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1732,6 +1741,13 @@ func (x *SourceLedger) GetIdentity() string {
 func (x *SourceLedger) GetSpared() []*Need {
 	if x != nil {
 		return x.Spared
+	}
+	return nil
+}
+
+func (x *SourceLedger) GetPruned() [][]byte {
+	if x != nil {
+		return x.Pruned
 	}
 	return nil
 }
@@ -1942,7 +1958,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v3.HeldJobR\x05value:\x028\x01\"H\n" +
 	"\aHeldJob\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v3.ClaimR\x05claim\x12\x14\n" +
-	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xcd\x04\n" +
+	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xe5\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x04path\x12!\n" +
@@ -1951,7 +1967,8 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
 	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x16\n" +
 	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x1a\n" +
-	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x12\n" +
+	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x16\n" +
+	"\x06pruned\x18F \x03(\x04R\x06pruned\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
 	"\bconflict\x18\a \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\x122\n" +
 	"\n" +
@@ -2043,13 +2060,14 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\"\xd2\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\"\xea\x02\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v3.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
 	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12(\n" +
-	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v3.NeedR\x06spared\x12\x14\n" +
+	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v3.NeedR\x06spared\x12\x16\n" +
+	"\x06pruned\x18F \x03(\fR\x06pruned\x12\x14\n" +
 	"\x05young\x18\a \x01(\bR\x05young\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +

@@ -30,6 +30,9 @@ func (s Budget) hasSpent(h driver.Snapshot, part float64) bool {
 	return s.keptFor() > 0 && !h.Made.IsZero() && s.Now.Sub(h.Made).Seconds() > part*s.keptFor().Seconds()
 }
 
+// MayBePruned reports whether a snapshot's deletion would be the site's routine, and no word to give up its pins.
+func (s Budget) MayBePruned(h driver.Snapshot) bool { return s.hasSpent(h, evacuateAfter) }
+
 // expires is hasSpent for the hold of that number.
 func (s Budget) expires(hold uint64, part float64) bool {
 	snapshot, _ := s.History.Numbered(hold)

@@ -20,10 +20,11 @@ import (
 // hold, and the pin must be evacuated again before that one goes. This is a rescue.
 //
 // The source asks for one unless it saw the hold break under that pin, and hasn't seen the pin on a later hold since.
-// A pin that has lost some files is rescued too, since it would lose the others as they change.
+// A pin that has lost some files, or whose hold the site has pruned, is rescued too, since it would lose the others as they change.
 
-// Break is given holds that are going. It returns a ledger that records those which a destination needs, or else the same one.
-func (s State) Break(going []uuid.UUID) *pb.SourceLedger {
+// Break is given holds that are going, and those of them that the site has pruned. It returns a ledger that records
+// those which a destination needs, or else the same one.
+func (s State) Break(going []uuid.UUID, pruned ...uuid.UUID) *pb.SourceLedger {
 	needed := map[uuid.UUID]bool{s.History.Newest().UUID: true}
 	for _, name := range ledger.Destinations(s.Ledger) {
 		d := s.Ledger.Destinations[name]
@@ -41,8 +42,13 @@ func (s State) Break(going []uuid.UUID) *pb.SourceLedger {
 	s.Ledger.Spared = slices.DeleteFunc(s.Ledger.Spared, func(old *pb.Need) bool {
 		return !s.IsBroken(s.HoldOf(old)) || slices.Contains(going, s.HoldOf(old))
 	})
+	s.Ledger.Pruned = slices.DeleteFunc(s.Ledger.Pruned, func(id []byte) bool {
+		return len(id) != len(uuid.Nil) || !needed[uuid.UUID(id)] || slices.Contains(going, uuid.UUID(id))
+	})
 	for _, id := range going {
-		s.Ledger.Broken = append(s.Ledger.Broken, id[:])
+		if s.Ledger.Broken = append(s.Ledger.Broken, id[:]); slices.Contains(pruned, id) {
+			s.Ledger.Pruned = append(s.Ledger.Pruned, id[:])
+		}
 	}
 	return s.Spare()
 }
@@ -103,8 +109,28 @@ type pinName struct {
 
 func nameOf(pin *pb.Claim) pinName { return pinName{pin.Job, pin.Uid, pin.Snapshot} }
 
-// Rescuable reports whether a need that isn't held may have a pin whose files the stores have.
+// Rescuable reports whether the pins of a need that isn't held are to be evacuated all the same.
 func (s State) Rescuable(need *pb.Need) bool {
+	return s.IsPruned(need) || s.mayBeEvacuated(need)
+}
+
+// IsPruned reports whether the site has deleted a hold in its routine, before any of the pins had left it.
+func (s State) IsPruned(need *pb.Need) bool {
+	return hasID(s.Ledger.GetPruned(), s.HoldOf(need)) && !s.mayBeEvacuated(need)
+}
+
+// Pruned returns those of a destination's holds.
+func (s State) Pruned(d *pb.DestinationLedger) (holds []uint64) {
+	for _, need := range d.GetNeeds() {
+		if s.IsPruned(need) {
+			holds = append(holds, need.Hold)
+		}
+	}
+	return holds
+}
+
+// mayBeEvacuated reports whether a need that isn't held may have a pin whose files the stores have.
+func (s State) mayBeEvacuated(need *pb.Need) bool {
 	id := s.HoldOf(need)
 	broken, spared := s.IsBroken(id), s.spared(id)
 	// A pin that is only counted, then or now, may be any of its snapshot's. A needless rescue loses nothing.
@@ -118,8 +144,10 @@ func (s State) Rescuable(need *pb.Need) bool {
 }
 
 // IsBroken reports whether a hold went while a destination needed it.
-func (s State) IsBroken(id uuid.UUID) bool {
-	return slices.ContainsFunc(s.Ledger.GetBroken(), func(broken []byte) bool { return bytes.Equal(broken, id[:]) })
+func (s State) IsBroken(id uuid.UUID) bool { return hasID(s.Ledger.GetBroken(), id) }
+
+func hasID(ids [][]byte, id uuid.UUID) bool {
+	return slices.ContainsFunc(ids, func(other []byte) bool { return bytes.Equal(other, id[:]) })
 }
 
 // WithRescues adds the snapshots that those stand in for, or the next hold would take their place.

@@ -65,6 +65,12 @@ func (c Claim) Move() int64 {
 	return 0
 }
 
+// FirstCopyLine is the line of a claim whose blocks are to have only one copy.
+const FirstCopyLine = "copies:1"
+
+// IsFirstCopy reports whether the claim has that line.
+func (c Claim) IsFirstCopy() bool { return slices.Contains(c.Lines(), FirstCopyLine) }
+
 // Lines returns what NewClaim was given.
 func (c Claim) Lines() []string { return strings.Split(string(c), "\n") }
 

@@ -1,0 +1,89 @@
+package evacuate
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
+)
+
+func expiring(holds ...uint64) *pb.SyncReply {
+	return &pb.SyncReply{Intact: []uint64{from, to}, Expiring: holds}
+}
+
+func TestWhatAMoveKeepsWhenRoomIsShort(t *testing.T) {
+	pruned := &pb.SyncReply{Intact: []uint64{to}, Broken: []uint64{from}, Rescue: []uint64{from}, Pruned: []uint64{from}}
+	restored := &pb.SyncReply{Intact: []uint64{to}, Rescue: []uint64{from}}
+	for name, c := range map[string]struct {
+		word    *pb.SyncReply
+		copies  float64 // that there is room for
+		earlier bool    // ordinary labels have its first copy
+		want    []string
+	}{
+		"held":                   {word: expiring(), copies: 0.5, want: []string{"two copies", "abandoned"}},
+		"expiring, and fits":     {word: expiring(from), copies: 2, want: []string{"one copy", "noted", "two copies"}},
+		"expiring, fits once":    {word: expiring(from), copies: 1.5, want: []string{"one copy", "noted", "two copies", "abandoned"}},
+		"expiring, doesn't fit":  {word: expiring(from), copies: 0.5, want: []string{"one copy", "abandoned"}},
+		"with an earlier record": {word: expiring(from), copies: 0.5, earlier: true, want: []string{"one copy"}},
+		"pruned, fits once":      {word: pruned, copies: 1.5, want: []string{"one copy", "noted", "two copies", "abandoned"}},
+		"pruned, doesn't fit":    {word: pruned, copies: 0.5, want: []string{"one copy", "abandoned"}},
+		"restored":               {word: restored, copies: 1.5, want: []string{"one copy", "noted", "two copies"}},
+	} {
+		e, w := newEvacuator(t)
+		pin, blocks := onePin(t, e)
+		pin.FirstCopied = c.earlier
+		w.say(c.word, to)
+		room := int(c.copies * float64(len(blocks)))
+		w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+			room -= len(ids)
+			return store.Shortfall{}, map[bool]error{true: store.ErrNoRoom}[room < 0]
+		}
+		e.Move(t.Context(), []*pb.Pin{pin})
+		assert.Equal(t, c.want, w.steps, name)
+		assert.Equal(t, c.copies == 2, w.outcome(pin).arrived, name)
+	}
+}
+
+func TestAnExpiringPinGetsOneCopyWhileItWaitsForTheSecond(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, blocks := onePin(t, e)
+	w.say(expiring(from), to)
+	w.secondStoreUp = make(chan struct{})
+	var move sync.WaitGroup
+	move.Go(func() { e.Move(t.Context(), []*pb.Pin{pin}) })
+	require.Eventually(t, func() bool { return w.hasDone("noted") }, time.Minute, time.Millisecond)
+	assert.Equal(t, blocks, w.kept["job"])
+	assert.False(t, w.outcome(pin).arrived)
+	close(w.secondStoreUp)
+	move.Wait()
+	assert.True(t, w.outcome(pin).arrived)
+}
+
+// waited is a leader that hears something new once a move waits for a store.
+type waited struct {
+	*world
+	news func()
+}
+
+func (w waited) Waiting([]*pb.Pin, error) { w.news() }
+
+func TestAMoveThatWaitsBeginsAgainOnceAHoldExpires(t *testing.T) {
+	for _, words := range [][2]*pb.SyncReply{{expiring(), expiring(from)}, {expiring(from), expiring(from, to)}} {
+		e, w := newEvacuator(t)
+		pin, _ := onePin(t, e)
+		w.say(words[0], to)
+		w.secondStoreUp, e.Leader = make(chan struct{}), waited{w, func() { w.say(words[1], to+1) }}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		e.Move(ctx, []*pb.Pin{pin})
+		cancel()
+		require.ErrorIs(t, w.outcome(pin).err, ErrOvertaken)
+		require.Empty(t, w.abandoned)
+	}
+}
