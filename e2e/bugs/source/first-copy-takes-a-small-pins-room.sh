@@ -10,16 +10,17 @@ fill "$DATA/small/file" 30M && cp "$DATA/small/file" "$W/expected"
 head -c 100M /dev/urandom | split -b 8K -a 4 - "$DATA/large/"
 copy 1
 up --source "directory:$COPIES/*" --catalogs 1 --stores 3 --workers 1 --rtt 2ms --store-capacity 200MiB 2>/dev/null
+taken=0
 must view large 0 --pin large --subtree large
 next() { echo "$1" >"$DATA/version" && copy "$1" && must snap >/dev/null; }
 kept() { on catalog-0 status --json | jq '(.stores.kept_bytes // 0) / 1048576 | floor'; }
 rm -r "${DATA:?}/large" && next 2
 control || must lab kill store-2
 reconfigure source -e "s/^kept_for.*/kept_for = '20s'/" -e "s/^interval.*/interval = '2s'/"
-control || { within 30 eval '[ "$(kept)" -ge 100 ]'; sleep 2; must lab start store-2; }
+control || { must within 180 eval '[ "$(kept)" -ge 103 ]'; sleep 10; must lab start store-2; }
 must within 120 eval 'problems | grep -q "evacuate snapshot 1.*share"'
-sleep 3
-taken=$(kept)
+# One copy takes 103 MiB. Each new try takes more for a while.
+within 120 eval 'taken=$(kept) && [ "$taken" -lt 110 ]' || bug "a failed evacuation of 100 MiB keeps $taken"
 
 next 3
 must view job 0 --pin job --subtree small
