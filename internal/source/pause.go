@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/durable"
+	"farsnap/internal/catalog/backup"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/reign"
@@ -29,6 +31,8 @@ const (
 	pauseFile   = "paused.json"
 	pauseFormat = 1
 	pauseFolder = "pause" // in a reign's folder
+	// keptPauseFile is a single source's copy, in its shelter.
+	keptPauseFile = ".farsnap-paused.json"
 )
 
 var errPaused = errors.New("replication is paused; `farsnap resume` ends that")
@@ -40,6 +44,7 @@ type pauseRecord struct {
 type pauseState struct {
 	saving    sync.Mutex
 	sinceUnix atomic.Int64
+	recorded  bool // source.dir has a record; under saving
 	// bequeath, if any, leaves a record for the next taker, whose copy of source.dir may be old.
 	bequeath func(pauseRecord) error
 }
@@ -48,11 +53,38 @@ func (p *pauseState) on() bool { return p.sinceUnix.Load() != 0 }
 
 func (p *pauseState) load(dir string) error {
 	r := pauseRecord{p.sinceUnix.Load()}
-	if err := durable.Load(filepath.Join(dir, pauseFile), pauseFormat, &r); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; delete that file to start without a pause", err)
+	err := durable.Load(filepath.Join(dir, pauseFile), pauseFormat, &r)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; delete that file, and then see in `farsnap status` whether there is a pause", err)
 	}
+	p.recorded = err == nil
 	p.sinceUnix.Store(r.SinceUnix)
 	return nil
+}
+
+// shelter brings a single source's copy up to date, or goes by that if source.dir has no record.
+func (p *pauseState) shelter(dir, sourceDir string) error {
+	if p.bequeath != nil {
+		return nil
+	}
+	var kept pauseRecord
+	path := filepath.Join(dir, keptPauseFile)
+	if err := durable.Load(path, pauseFormat, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+		return err
+	}
+	p.saving.Lock()
+	if !p.recorded && kept.SinceUnix != 0 {
+		p.sinceUnix.Store(kept.SinceUnix)
+		p.recorded = savePause(sourceDir, kept) == nil // Otherwise the next pass tries again.
+	}
+	own := pauseRecord{p.sinceUnix.Load()}
+	p.saving.Unlock()
+	if own == kept {
+		return nil
+	} else if own.SinceUnix == 0 { // This needs no room.
+		return cmp.Or(os.Remove(path), durable.SyncDir(dir))
+	}
+	return backup.WithRoom(dir, func() error { return durable.Save(path, pauseFormat, own) })
 }
 
 // inherit comes after load. The last taker's record, if it left one, replaces that of source.dir,
@@ -94,8 +126,9 @@ func (p *pauseState) set(dir string, on bool) (changed bool, err error) {
 	}
 	if changed = on != p.on(); p.bequeath != nil {
 		err = p.bequeath(r)
-	} else if changed {
+	} else if changed || !p.recorded {
 		err = savePause(dir, r)
+		p.recorded = p.recorded || err == nil
 	}
 	if err == nil {
 		p.sinceUnix.Store(r.SinceUnix)
@@ -111,7 +144,8 @@ func (s *daemon) Pause(ctx context.Context, req *pb.PauseRequest) (*pb.PauseRepl
 	} else if changed {
 		slog.Warn("the operator has paused or resumed replication", "paused", req.Paused, "by", wire.Asker(ctx))
 	}
-	s.holding.Lock() // A snapshot that is being taken comes before the answer.
+	_ = s.syncShelter(ctx) // The status shows a failure, and a refusal ends the daemon.
+	s.holding.Lock()       // A snapshot that is being taken comes before the answer.
 	defer s.holding.Unlock()
 	s.mu.Update(func() { s.loop.requested = s.loop.requested || changed && !req.Paused })
 	return &pb.PauseReply{Changed: changed}, nil

@@ -6,15 +6,41 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
 )
 
+const frozenPause = `{"format":1,"state":{"since_unix":1799446065},"checksum":"e410a08446fcd9db"}`
+
 func TestAFrozenPauseLoadsAndADamagedOneIsNotTakenForNone(t *testing.T) {
-	const frozen = `{"format":1,"state":{"since_unix":1799446065},"checksum":"e410a08446fcd9db"}`
 	var p pauseState
 	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, pauseFile), []byte(frozen), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, pauseFile), []byte(frozenPause), 0o600))
 	require.NoError(t, p.load(dir))
 	require.EqualValues(t, 1799446065, p.sinceUnix.Load())
-	require.NoError(t, os.WriteFile(filepath.Join(dir, pauseFile), []byte(frozen[:30]), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, pauseFile), []byte(frozenPause[:30]), 0o600))
 	require.ErrorContains(t, p.load(dir), "delete that file")
+}
+
+func TestAPauseOutlastsSourceDir(t *testing.T) {
+	shelter := t.TempDir()
+	start := func(dir string) *pauseState {
+		s := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}
+		require.NoError(t, s.pause.load(dir))
+		require.NoError(t, s.shelterPass(t.Context(), shelter))
+		return &s.pause
+	}
+	set := func(on bool) {
+		dir := t.TempDir()
+		_, err := start(dir).set(dir, on)
+		require.NoError(t, err)
+		require.Equal(t, on, start(dir).on(), "source.dir's record counts")
+		require.Equal(t, on, start(t.TempDir()).on())
+	}
+	set(true)
+	set(false)
+
+	require.NoError(t, os.WriteFile(filepath.Join(shelter, ".farsnap-paused.json"), []byte(frozenPause), 0o600))
+	require.EqualValues(t, 1799446065, start(t.TempDir()).sinceUnix.Load())
 }

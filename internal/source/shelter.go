@@ -26,7 +26,7 @@ import (
 // The shelter is the source's second place for its state, which outlasts its directory. It is in
 // source.catalog_copy, or else beside the holds, and a source that has none doesn't run.
 //
-// This file keeps the roll and the highest number there. Package catalogcopy keeps the catalog's copy.
+// This file keeps the roll, the highest number and the pause there. Package catalogcopy keeps the catalog's copy.
 // The shelter's disk may be full, unmounted or hung. That stops nothing else, and shows in the status.
 
 const keptRollFile = ".farsnap-destinations.json"
@@ -161,7 +161,7 @@ func (s *daemon) keepShelter(ctx context.Context) (refusal error) {
 				st.refusal = refusal
 			} else if ctx.Err() == nil {
 				s.failures.Note("keep the source's state in its second place", "mend the disk of source.catalog_copy, or of the snapshots, or make room there; "+
-					"till then retirements and the highest snapshot number are forgotten if source.dir is lost", err)
+					"till then a pause, retirements and the highest snapshot number are forgotten if source.dir is lost", err)
 			}
 		})
 		due := func() bool { return st.asked > pass || s.keepsRoll() && !slices.Equal(roll, s.roll) }
@@ -201,11 +201,13 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 	})
 	if err != nil {
 		return err
-	} else if !s.keepsRoll() {
+	}
+	pauseErr := s.pause.shelter(dir, s.cfg.Dir)
+	if !s.keepsRoll() {
 		if backup.Footprint(dir) == 0 { // It may have been destroyed, and made again by this pass.
 			s.mu.Update(s.backup.ForgetLocked)
 		}
-		return os.MkdirAll(filepath.Join(dir, backup.RoomName), 0o700) // ZFS keeps no empty shelter.
+		return cmp.Or(os.MkdirAll(filepath.Join(dir, backup.RoomName), 0o700), pauseErr) // ZFS keeps no empty shelter.
 	}
 	err = backup.WithRoom(dir, func() error { return ledger.RaiseGiven(dir, number) })
 	if len(roll) > 0 && !slices.Equal(roll, kept) {
@@ -214,7 +216,7 @@ func (s *daemon) shelterPass(ctx context.Context, dir string) error {
 	if err == nil {
 		s.dropRollBesideConfig()
 	}
-	return err
+	return cmp.Or(err, pauseErr)
 }
 
 // oldNamesFile has the names of pins that an earlier release kept. Nothing reads it.
@@ -222,7 +224,7 @@ const oldNamesFile = ".farsnap-names.json"
 
 // EmptyShelter removes what a source that has ended for good kept beside its holds.
 func EmptyShelter(dir string) error {
-	return errors.Join(catalogcopy.Remove(dir), publish.RemoveWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)))
+	return errors.Join(catalogcopy.Remove(dir), publish.RemoveWays(dir), os.RemoveAll(filepath.Join(dir, oldNamesFile)), os.RemoveAll(filepath.Join(dir, keptPauseFile)))
 }
 
 // loadGiven goes by the catalog's copy until there is such a file.
