@@ -156,3 +156,43 @@ func TestARestartForgetsNoMount(t *testing.T) {
 	require.Eventually(t, func() bool { return knows(cfg.Dir) }, time.Minute, 10*time.Millisecond)
 	require.True(t, knows("testdata/mounts-1"))
 }
+
+func TestAMountThatWentDuringAStopIsForgotten(t *testing.T) {
+	dir := t.TempDir()
+	l := &pointLog{stays: loadStays(dir)}
+	l.note(time.Now(), []string{"b"})
+	require.NoError(t, l.save(dir))
+
+	l = &pointLog{stays: loadStays(dir)}
+	l.note(time.Now(), nil)
+	require.Empty(t, l.during(time.Now().Add(time.Second), time.Now().Add(time.Second)))
+	require.NoError(t, l.save(dir))
+	require.Empty(t, loadStays(dir))
+}
+
+// replacer is a mounter whose "b" has been renamed to "c", and made anew.
+type replacer struct{ *mounter }
+
+func (replacer) InoAt(uuid.UUID, string) (tree.Ino, error) { return 8, nil }
+
+func (replacer) Changes(_ context.Context, _, _ uuid.UUID, emit driver.Emit) error {
+	return emit([]driver.File{
+		{Attr: tree.Attr{FileID: tree.FileID{Ino: 7}, Mode: 0o40755}, Links: []tree.Link{{Parent: tree.Root, Name: "c"}}},
+		{Attr: tree.Attr{FileID: tree.FileID{Ino: 8}, Mode: 0o40755}, Links: []tree.Link{{Parent: tree.Root, Name: "b"}}},
+	})
+}
+
+func TestASnapshotJustAfterARenameHasNoGapAtTheOldPath(t *testing.T) {
+	m := replacer{&mounter{nested: &nested{dir: t.TempDir()}, points: map[tree.Ino]string{7: "b"}}}
+	p := New(&config.Source{Dir: t.TempDir()}, m, newCatalogless(t, m).catalog)
+	p.points.note(time.Now(), []string{"b"})
+	require.True(t, nextHasGap(t, p, driver.Age{Time: time.Now()}))
+	m.points = map[tree.Ino]string{7: "c"}
+	require.True(t, nextHasGap(t, p, driver.Age{Time: time.Now()}))
+	r, err := p.catalog.At(p.catalog.Newest().Version())
+	require.NoError(t, err)
+	defer r.Close()
+	plain, err := r.Resolve("b")
+	require.NoError(t, err)
+	require.False(t, plain.IsGap())
+}

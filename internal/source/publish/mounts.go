@@ -59,7 +59,8 @@ func (p *Publisher) WatchMounts(ctx context.Context) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() {
-		for saves := stuck.New("source.dir", closeWatch, 1); monitor.Sleep(ctx, renameLooks); {
+		for saves, more := stuck.New("source.dir", closeWatch, 1), true; more; {
+			more = monitor.Sleep(ctx, renameLooks)
 			// The next try makes up for a failure, and the status names a disk that fails.
 			_ = saves.Do(context.WithoutCancel(ctx), func() error { return p.points.save(p.cfg.Dir) })
 		}
@@ -139,6 +140,9 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		delete(points, path)
 	}
 	for path, m := range points {
+		if m.Seen.Before(made) && p.hasMoved(last, path, now) {
+			continue
+		}
 		ino, err := p.driver.InoAt(next.UUID, path)
 		if err != nil {
 			return nil, err
@@ -161,6 +165,19 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 	l.byGap = byGap
 	l.lookLocked(next.Taken, true)
 	return missed, nil
+}
+
+// hasMoved reports whether the gap that a snapshot had at that path is a gap elsewhere now. A rename
+// is noticed only at the next look, and another directory may have taken the path by then.
+func (p *Publisher) hasMoved(last tree.Snapshot, path string, now driver.Gaps) bool {
+	base, err := p.catalog.At(last.Version())
+	if err != nil {
+		return false
+	}
+	defer base.Close()
+	e, err := base.Resolve(path)
+	_, elsewhere := now.Paths[e.Ino]
+	return err == nil && e.IsGap() && elsewhere
 }
 
 // formerGaps returns a snapshot's gaps that are none now, and which of them are empty directories.

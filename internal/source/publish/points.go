@@ -29,7 +29,7 @@ type pointLog struct {
 	mu      sync.Mutex
 	looked  time.Time
 	stays   map[string][]stay // oldest first
-	unsaved bool              // a stay has begun or ended
+	unsaved bool              // a stay has begun, ended or been forgotten
 }
 
 type savedPoint struct {
@@ -53,18 +53,17 @@ func loadStays(dir string) map[string][]stay {
 
 // save does nothing unless there is news.
 func (l *pointLog) save(dir string) error {
-	var saved []savedPoint
 	l.mu.Lock()
+	if !l.unsaved {
+		l.mu.Unlock()
+		return nil
+	}
+	saved := []savedPoint{}
 	for path, stays := range l.stays {
-		if l.unsaved {
-			saved = append(saved, savedPoint{[]byte(path), slices.Clone(stays)})
-		}
+		saved = append(saved, savedPoint{[]byte(path), slices.Clone(stays)})
 	}
 	l.unsaved = false
 	l.mu.Unlock()
-	if saved == nil {
-		return nil
-	}
 	err := durable.Save(filepath.Join(dir, pointsFile), pointsFormat, saved)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -103,6 +102,7 @@ func (l *pointLog) during(from, to time.Time) map[string]stay {
 	points := map[string]stay{}
 	for path, stays := range l.stays {
 		stays = slices.DeleteFunc(stays, func(s stay) bool { return !s.Missed.IsZero() && s.Missed.Before(from) })
+		l.unsaved = l.unsaved || len(stays) < len(l.stays[path])
 		if l.stays[path] = stays; len(stays) == 0 {
 			delete(l.stays, path)
 		} else if !stays[0].After.After(to) {
