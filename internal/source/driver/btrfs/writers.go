@@ -38,6 +38,9 @@ type writeWait struct {
 	mount *os.File // anything on the file system
 	live  uint64   // the subvolume's id, or 0 if it has been deleted
 	any   atomic.Bool
+	// leased has the generation of each file whose lease has been asked for, by inode number.
+	// They are waited for at the end, so that the times of silent holders run out together.
+	leased sync.Map
 }
 
 func (w *writers) begin(mount *os.File, origin uuid.UUID) (*writeWait, error) {
@@ -61,9 +64,18 @@ func (w *writeWait) await(object uint64, item *inodeItem) error {
 		return nil
 	}
 	w.any.Store(true)
+	err := w.awaitFile(object, item.generation(), unix.O_NONBLOCK)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		w.leased.Store(object, item.generation())
+		return nil
+	}
+	return err
+}
+
+func (w *writeWait) awaitFile(object, generation uint64, flags int) error {
 	w.waiting.Store(object, time.Now())
 	defer w.waiting.Delete(object)
-	err := w.passLock(object, item.generation())
+	err := w.passLock(object, generation, flags)
 	if err != nil && !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("wait for the writers of inode %d: %w", object, err)
 	}
@@ -71,7 +83,7 @@ func (w *writeWait) await(object uint64, item *inodeItem) error {
 }
 
 // passLock takes a live file's lock, and changes nothing.
-func (w *writeWait) passLock(object, generation uint64) error {
+func (w *writeWait) passLock(object, generation uint64, flags int) error {
 	fd, err := openByHandle(w.mount, w.live, object, generation, unix.O_PATH)
 	if err != nil {
 		return err
@@ -83,7 +95,7 @@ func (w *writeWait) passLock(object, generation uint64) error {
 	}
 	// A read-only mount refuses too soon. Looking for data locks the extents, which a writer has too.
 	// That is second best, since opening the file breaks a write lease.
-	f, err := os.Open(path)
+	f, err := os.OpenFile(path, os.O_RDONLY|flags, 0)
 	if err != nil {
 		return err
 	}
@@ -119,7 +131,18 @@ func (w *writeWait) end() error {
 	if !w.any.Load() {
 		return nil
 	}
+	if err := w.awaitLeased(); err != nil {
+		return err
+	}
 	return Flush(w.mount)
+}
+
+func (w *writeWait) awaitLeased() (err error) {
+	w.leased.Range(func(object, generation any) bool {
+		err = w.awaitFile(object.(uint64), generation.(uint64), 0)
+		return err == nil
+	})
+	return err
 }
 
 // AwaitWrites returns once no write can land in the read-only snapshot that dir is in.
@@ -134,6 +157,9 @@ func AwaitWrites(ctx context.Context, dir *os.File) error {
 		err = eachInode(dir, 0, func(object uint64, item *inodeItem) error {
 			return errors.Join(ctx.Err(), w.await(object, item))
 		})
+	}
+	if err == nil {
+		err = w.awaitLeased()
 	}
 	if err != nil && !errors.Is(err, fs.ErrPermission) { // Without root, the flush is all that can be done.
 		return err
