@@ -647,3 +647,21 @@ A tester who wrote none of them made these runs. A second judge agreed with the 
 | 220001 | 10,552 | 5, 0, 8 | Passed, with one restore |
 
 Seed 220001: `-sparse=false -leaks=false -for 3m -stores 4 -faults restore-site,restore-site,kill-agent,pause,link-cut,offline,offline,kill`
+
+## With hydrated files known
+
+- **`no-stall`** no longer lets a read wait for the source if jobs have had all of its file from that snapshot, and no store is sick. It knows nothing of other snapshots' reads, nor of any after a restore.
+- **`verifies`.** Seed 230002 broke it. A pin without a name ended 4 s before the voters alone were restored, and came back. A takeover had cost it files, so `verify` was right to name it. The judge now allows that for 20 s after such a pin's end, if a hold was broken. The same record then passed.
+
+| Seed, on 84d9a039 | Checked calls | Forged stalls caught: listings, reads, views | Reads, before | Result |
+|---|---|---|---|---|
+| 210001 | 14,049 | 10, 3, 9 | 0 | Passed |
+| 230001 | 4,397 | 5, 2, 2 | 2 | Broke nothing, but too thin to pass |
+| 230002 | 51,319 | 9, 0, 10 | | Broke `verifies`, as above |
+| 230003 | 10,155 | 10, 8, 10 | 2 | Passed |
+
+All had `-sparse=false -leaks=false`, and seed 210001 also `-caches`.
+
+- 230001: `-for 210s -overlap 3 -stores 4 -dirs 2 -tight -delay 30ms -faults usual,full-disk,stalled-disk,lose-disk,retire,evict,flip-bits`
+- 230002: `-for 180s -stores 5 -caches -crowd 4 -faults restore-site,restore-site,takeover,break,lose-catalogs,lose-both,kill,pause,cut`
+- 230003: `-for 180s -delay 30ms -library -longest 60s -faults link-cut,link-cut,kill-source,pause-source,kill,pause,cut,power,snapshot`

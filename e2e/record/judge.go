@@ -22,6 +22,7 @@ type judge struct {
 	first  map[string]string // answers that have no truth, by snapshot and place
 
 	troubles map[moment]trouble
+	supplies map[shownFile][]event // the reads that got something, by their ends; nil until it is needed
 }
 
 // startingUp is how many milliseconds a fault counts for after its end, when a daemon has only just been started.

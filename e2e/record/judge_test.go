@@ -73,3 +73,49 @@ func TestAnExcuseCoversOnlyWhatItsFaultCanCause(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAReadThatMayBeColdWaitsForTheSource(t *testing.T) {
+	site := append(stores(),
+		at(1, 2, event{Kind: "truth", UUID: "one", Files: map[string][]uint32{"f": {1, 2}}}),
+		at(3, 4, event{Kind: "view", View: 1, UUID: "one"}),
+		at(3, 4, event{Kind: "view", View: 2, UUID: "two"}),
+		at(55, 105, event{Kind: "fault", Name: "kill", Who: "source"}),
+		at(60, 100, event{Kind: "read", View: 1, Path: "f", Count: 1, Sums: []uint32{1}}))
+	had := func(view int64, first int) event {
+		return at(10, 11, event{Kind: "read", View: view, Path: "f", First: first, Count: 1, Sums: []uint32{uint32(first + 1)}})
+	}
+	lost := func(start int64) event {
+		return at(start, start+1, event{Kind: "fault", Name: "lose-disk", Check: "store", Who: "a"})
+	}
+	stalls := func(more ...event) []string { return judgeRecord(slices.Concat(site, more)).broken["no-stall"] }
+	assert.NotEmpty(t, stalls(had(1, 0), had(1, 1), lost(30)))
+	assert.Empty(t, stalls(had(1, 0)), "half of the file")
+	assert.Empty(t, stalls(had(2, 0), had(2, 1)), "another snapshot's file")
+	for name, excuse := range map[string]event{
+		"a fresh copy's disk": lost(15),
+		"a sick store":        at(55, 105, event{Kind: "fault", Name: "kill", Who: "a"}),
+		"a restore":           at(5, 6, event{Kind: "restore"}),
+		"an eviction":         at(5, 6, event{Kind: "try", Name: "evict"}),
+		"small stores":        {Kind: "tight"},
+		"one copy":            {Kind: "one-copy"},
+	} {
+		assert.Empty(t, stalls(had(1, 0), had(1, 1), excuse), name)
+	}
+}
+
+func TestVerifyMayNameAnEndedPinOnlyIfARestoreCanHaveBroughtItBack(t *testing.T) {
+	site := slices.Concat(restoredSite, []event{
+		at(60, 61, event{Kind: "view", View: 5, PinID: "5", UUID: "two", Number: 2}),
+		at(60, 65, event{Kind: "closed", View: 5}),
+		at(200, 201, event{Kind: "pins", Entries: map[string]string{"5": ""}}),
+		at(202, 203, event{Kind: "hurt", Name: "5", Count: 1}),
+	})
+	broken := at(100, 101, event{Kind: "fault", Name: "break", Who: "source"})
+	restore := func(start int64) event {
+		return at(start, start+1, event{Kind: "fault", Name: "lose-catalogs/restore", Who: "x-catalog0"})
+	}
+	finds := func(more ...event) []string { return judgeRecord(slices.Concat(site, more)).broken["verifies"] }
+	assert.Empty(t, finds(broken, restore(70)))
+	assert.NotEmpty(t, finds(broken, restore(90)), "the witnesses had its end")
+	assert.NotEmpty(t, finds(restore(70)), "its hold is whole")
+}

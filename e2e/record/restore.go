@@ -102,7 +102,7 @@ func (j *judge) unreadPins(hurt event) (names []string) {
 		}
 	}
 	for _, v := range j.kinds["view"] {
-		if v.Lease == "" && !j.restored(v.Site, v.Start, hurt.Start) {
+		if v.Lease == "" && !j.restored(v.Site, v.Start, hurt.Start) && !j.mayBeBackWithoutItsHold(v, hurt.Start) {
 			delete(listed, v.PinID)
 		}
 	}
@@ -110,6 +110,16 @@ func (j *judge) unreadPins(hurt event) (names []string) {
 		names = append(names, cmp.Or(strings.TrimPrefix(name, unclaimed), id))
 	}
 	return names
+}
+
+// mayBeBackWithoutItsHold reports whether voters were put back from backups that may have had a view's own pin, and its hold was broken.
+// The end of a pin without a name waits for no witness.
+func (j *judge) mayBeBackWithoutItsHold(v event, by int64) bool {
+	closed := slices.IndexFunc(j.kinds["closed"], func(e event) bool { return e.View == v.View })
+	return closed >= 0 && j.mayHaveLost(v.Site, j.heldSince(v), by) && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
+		return strings.HasSuffix(f.Name, "/restore") && strings.Contains(f.Who, v.Site+"-catalog") &&
+			v.Start <= f.Start && f.Start <= j.kinds["closed"][closed].End+longestStall*1000
+	})
 }
 
 // checkClaims has each claim return the very pin that was made, unless the backups lack it.

@@ -109,7 +109,8 @@ func (j *judge) mayWait(call, caller event, at moment) bool {
 		return true
 	}
 	noSource := t.sources > min(len(j.kinds["reader"]), 1) || t.machines["link"]
-	noBlock := noSource || len(t.hosts) > 1 || t.mostStores ||
+	needsSource := noSource && (call.Kind != "read" || t.stores > 0 || !j.isHydrated(call, at)) // A sick store may have the only copy so far.
+	noBlock := needsSource || len(t.hosts) > 1 || t.mostStores ||
 		(t.stores > 0 || j.regrouping(at)) && j.mayHaveLost(at.site, j.heldSince(caller), at.second*1000) && j.mayBeGone(call, caller) // All must say that it is gone.
 	switch call.Kind {
 	case "list":
