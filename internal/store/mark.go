@@ -47,6 +47,8 @@ func (m marksService) State(context.Context, *pb.Empty) (*pb.MarkState, error) {
 	for _, d := range m.s.disk.Parts() {
 		if d.Out != nil {
 			state.AbsentBytes += d.RuleRoom
+		} else {
+			state.ShortBytes += d.RuleShortage()
 		}
 	}
 	return state, nil

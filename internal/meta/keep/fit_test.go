@@ -208,6 +208,20 @@ func TestNoPromiseEndsWhileADiskOrAStoreIsAway(t *testing.T) {
 	}
 }
 
+func TestAFullFileSystemEndsAPromiseOnlyOnSeveralStores(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 60)
+	s.fit()
+	site := &pb.Site{Copies: 2, Stores: []*pb.Member{{Name: "a"}, {Name: "b"}}}
+	sound, full := &pb.MarkState{RoomBytes: 100 << 20}, &pb.MarkState{ShortBytes: 100 << 20}
+	s.stores.note(site, []*pb.MarkState{sound, full})
+	s.resize("2a", 1)
+	assert.Equal(t, []bool{true, false}, s.fit(), "but it backs no new one")
+	s.stores.note(site, []*pb.MarkState{full, {RoomBytes: 10 << 20, ShortBytes: 90 << 20}})
+	s.fit()
+	assert.False(t, s.covers("1a"))
+}
+
 func TestNoRuleStaysInTheSlackOnceAStoreSheds(t *testing.T) {
 	s := newTwoUsers(t)
 	s.resize("1a", 60)

@@ -28,7 +28,7 @@ const (
 type fleet struct {
 	known    bool
 	room     int64 // for one copy of all rules' files
-	absent   int64 // of that, on disks that are out of use
+	absent   int64 // of that, on disks that are out of use, or that others have filled
 	slack    int64 // beyond that, in which rules may keep what they have
 	byName   map[string]*standing
 	revision int64
@@ -116,13 +116,19 @@ func (f *fleet) note(site *pb.Site, states []*pb.MarkState) (due bool) {
 // each reboot would take all protection from the newest rules.
 func (f *fleet) measure(copies int64) {
 	var room, slack, absent, heard, lost int64
+	var short []int64
 	for _, s := range f.byName {
 		if s.MarkState != nil {
-			slack += s.SlackBytes
+			slack, short = slack+s.SlackBytes, append(short, s.ShortBytes)
 			room, absent, heard = room+s.RoomBytes, absent+s.AbsentBytes, heard+1
 		} else if s.lost {
 			lost++
 		}
+	}
+	// A file system that has filled on one store is that store's fault, like a failed disk. What several lack, the site lacks.
+	if slices.Sort(short); len(short) > 1 {
+		alone := short[len(short)-1] - short[len(short)-2]
+		room, absent = room+alone, absent+alone
 	}
 	all := int64(len(f.byName))
 	f.absent = absent / max(min(copies, all), 1)

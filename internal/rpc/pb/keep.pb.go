@@ -590,6 +590,7 @@ type MarkState struct {
 	ShedBytes     int64                  `protobuf:"varint,3,opt,name=shed_bytes,json=shedBytes,proto3" json:"shed_bytes,omitempty"`        // of marked blocks evicted for lack of room, in this process
 	AbsentBytes   int64                  `protobuf:"varint,80,opt,name=absent_bytes,json=absentBytes,proto3" json:"absent_bytes,omitempty"` // of room_bytes, on disks that are out of use
 	SlackBytes    int64                  `protobuf:"varint,10,opt,name=slack_bytes,json=slackBytes,proto3" json:"slack_bytes,omitempty"`    // what marked blocks may take beyond that room
+	ShortBytes    int64                  `protobuf:"varint,81,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // that room_bytes lacks, since its file systems have less room than its capacity
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +656,13 @@ func (x *MarkState) GetAbsentBytes() int64 {
 func (x *MarkState) GetSlackBytes() int64 {
 	if x != nil {
 		return x.SlackBytes
+	}
+	return 0
+}
+
+func (x *MarkState) GetShortBytes() int64 {
+	if x != nil {
+		return x.ShortBytes
 	}
 	return 0
 }
@@ -848,7 +856,7 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\rfetched_bytes\x18\x06 \x01(\x03R\ffetchedBytes\"\x1e\n" +
 	"\n" +
 	"RuledFiles\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x9f\x01\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xc0\x01\n" +
 	"\tMarkState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1d\n" +
 	"\n" +
@@ -858,7 +866,9 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\fabsent_bytes\x18P \x01(\x03R\vabsentBytes\x12\x1f\n" +
 	"\vslack_bytes\x18\n" +
 	" \x01(\x03R\n" +
-	"slackBytes\"\x99\x02\n" +
+	"slackBytes\x12\x1f\n" +
+	"\vshort_bytes\x18Q \x01(\x03R\n" +
+	"shortBytes\"\x99\x02\n" +
 	"\tKeepOrder\x12.\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x1a.farsnap.v3.KeepOrder.VerbR\x04verb\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +

@@ -31,6 +31,9 @@ func (s Stats) RuleSlack() int64 {
 	return max(min(markedLimit(s.Usable, s.Kept), ruleRoom(s.Usable, 0))-s.RuleRoom, 0)
 }
 
+// RuleShortage is how much more RuleRoom the disk would have, if it could use all of its capacity.
+func (p Part) RuleShortage() int64 { return max(ruleRoom(p.Capacity, p.Kept)-p.RuleRoom, 0) }
+
 func (s *space) jobsLimitLocked() int64 {
 	return s.ceiling/100*budgetPercent - s.pooled[kept] - s.pooled[marked]
 }
