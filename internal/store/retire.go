@@ -42,7 +42,7 @@ func (s *Store) noteRetiring(ctx context.Context, failure error) {
 // leaveSite counts only the copies that their stores have just read from their disks.
 func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 	// Keep has been refused here since before now, so this sees every label that can be read.
-	added := s.disk.Stats().LabelsAdded
+	before, labelsUnread := s.disk.Stats(), s.disk.LabelsUnread()
 	if err := s.handOverKept(ctx, r); err != nil {
 		s.heldUp.Store(true)
 		return err
@@ -68,8 +68,10 @@ func (s *Store) leaveSite(ctx context.Context, r *roster) error {
 	if err := cmp.Or(err, unread); err != nil {
 		return err
 	}
-	if s.disk.Stats().LabelsAdded != added {
-		return errors.New("it has found more evacuated data, which it hands over next")
+	// A disk that was out of use at any time may have been passed over.
+	if now := s.disk.Stats(); now.LabelsAdded != before.LabelsAdded || now.Changes != before.Changes || labelsUnread != nil {
+		s.heldUp.Store(true)
+		return errors.New("it may have found more evacuated data, which it hands over next")
 	}
 	_, err = s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
 	return err

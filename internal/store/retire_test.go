@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -113,6 +114,41 @@ func TestALabelThatBecomesReadableDuringAHandOverIsHandedOverToo(t *testing.T) {
 	r.settle()
 	n.retire()
 	assert.Equal(t, ids, heir.labelled())
+}
+
+func TestADiskThatWakesDuringAHandOverHasItsLabelsHandedOverToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	n, ids := r.nodes[0], files(40, 1000)
+	var hanging atomic.Bool
+	woken := make(chan struct{})
+	wake := sync.OnceFunc(func() { close(woken) })
+	defer wake()
+	n.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, "disk-1") && hanging.Load() {
+			<-woken
+		}
+		return nil
+	}))
+	n.giveDisks(2)
+	r.settle()
+	r.evacuate(ids, r.pin())
+	hanging.Store(true)
+	r.eventually("the disk to count as hung", func() bool { return n.disk.LabelsUnread() != nil })
+
+	heir := r.plan()
+	heir.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// The hand-over has it check the blocks of the other disk.
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") && n.roster.Load().retiring {
+			wake()
+			assert.Eventually(t, func() bool { return n.disk.LabelsUnread() == nil }, hang, time.Millisecond)
+		}
+		return nil
+	}))
+	heir.start()
+	r.eventually("the heir to have the other disk's", func() bool { return len(heir.labelled()) == len(n.labelled()) })
+	n.retire()
+	assert.Equal(t, len(ids), len(heir.labelled()))
 }
 
 func TestAStoreThatIsLeftOutDoesNotEndItsNamesakesRetirement(t *testing.T) {
