@@ -3,7 +3,7 @@
 The first design copied whatever had a new ctime, whenever a copy happened to run. That lost results in plain use, so the saving was rebuilt on three rules.
 
 1. **A change is a difference from what the job started with.** A survey compares `upper` with the baseline and with the view, and records what is due before anything is copied.
-2. **Copies give what they would in the order of their jobs' ends.** `DIR` remembers, for each path, the last copy that changed it.
+2. **Copies give what they would in the order of their jobs' ends.** `DIR` remembers, for each path, the last copy that changed it, and [when](order-of-changes.md).
 3. **A layer has one recorded stage, and one run.**
 
 | Question | Chosen | Not chosen |

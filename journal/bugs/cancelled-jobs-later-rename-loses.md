@@ -3,6 +3,6 @@
 - **Found by** the tester of the fixes to layers.
 - **How it showed.** `DIR` got a checkpoint that was mixed of two tasks.
 - **Cause.** Each file was dated by its own ctime, which its directory's rename doesn't move.
-- **Fix.** A new directory whose ctime alone has moved since the cancellation dates the files below it. A later new name in that directory hides the rename.
+- **Fix.** A rename has a span, as in [the model](../order-of-changes.md).
 - **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/cancelled-jobs-later-rename-loses.sh`.
 - **Cost.** None.

@@ -5,4 +5,4 @@
 - **Cause.** All of a cancelled job's files were dated by its last write to any.
 - **Fix.** Each is dated by the job's end or its own last write, whichever is later.
 - **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/cut-off-nodes-job-undoes-its-rerun.sh`.
-- **Cost.** A removal after the cancellation counts from the cancellation.
+- **Cost.** A change that may have come before or after the rerun leaves the cancelled job's layer unsaved.

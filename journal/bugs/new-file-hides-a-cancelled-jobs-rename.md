@@ -3,6 +3,6 @@
 - **Found by** the second tester of the fixes to layers.
 - **How it shows.** Of two cancelled jobs, the later renames a directory into place and adds a file to it. `DIR` gets a mix of both.
 - **Cause.** The new file moves the directory's ctime and mtime, which were the rename's only trace.
-- **Test.** `e2e/bugs/layers/new-file-hides-a-cancelled-jobs-rename.sh`.
-
-Open, and no fix was tried. It came with [dating each file by itself](cut-off-nodes-job-undoes-its-rerun.md). That stays, since the old bug destroyed a completed job's result.
+- **Fix.** The rename has a span, as in [the model](../order-of-changes.md), and the job that ended later wins.
+- **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/new-file-hides-a-cancelled-jobs-rename.sh`.
+- **Cost.** None.

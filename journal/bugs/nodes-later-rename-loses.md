@@ -3,6 +3,6 @@
 - **Found by** the second tester of the fixes to layers.
 - **How it shows.** A script renames a directory into place after another node has written one of that name. `DIR` gets a mix of both, and the job succeeds.
 - **Cause.** A file is dated by its own ctime, which its directory's rename doesn't move.
-- **Test.** `e2e/bugs/layers/nodes-later-rename-loses.sh`.
-
-Open. No fix was built. Dating files by their directory's ctime would let a script's `chmod` of it put old files over other nodes' results. A rename also sets the parent's time, which may tell the two apart.
+- **Fix.** The kernel tells the agent of the rename, as in [the model](../order-of-changes.md). If the agent has missed that, the job fails.
+- **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/nodes-later-rename-loses.sh`.
+- **Cost.** A fanotify group for each kept layer of a job on several nodes. After a restart of the agent, such a job can fail if two nodes leave different files at one path.

@@ -4,5 +4,5 @@
 - **How it showed.** Both jobs succeeded, and `DIR` had the old contents again.
 - **Cause.** A baseline of format 1 has no digests, so any new ctime counted as a write.
 - **Fix.** Such a file is in doubt unless its modification time shows a write. It then replaces no other job's.
-- **Test.** `TestAChmodInAnEarlierReleasesLayerTakesNoResult` and `e2e/bugs/upgrade/running-jobs-chmod-undoes-a-newer-result.sh`.
+- **Test.** `TestAnEarlierReleasesLayerNeitherTakesNorLosesAResultInSilence` and `e2e/bugs/upgrade/running-jobs-chmod-undoes-a-newer-result.sh`.
 - **Cost.** That job fails, and its layer stays unsaved.

@@ -3,6 +3,7 @@ package layer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/zeebo/xxh3"
@@ -16,6 +17,7 @@ import (
 type baseline struct {
 	origin
 	stamps map[string]stamp
+	seen   int64 // when the survey for those began
 }
 
 // origin is the state of a kept directory that a layer started from.
@@ -44,10 +46,13 @@ type stamp struct {
 	IsDir      bool   `json:"dir,omitzero"`
 	Generation uint32 `json:"generation,omitzero"` // tells it from an earlier one with that number
 	look
-	Digest  []byte `json:"digest,omitempty"`       // of a file that was copied in, or out by a step
-	Wrote   int64  `json:"wrote_nanos,omitzero"`   // its ctime when a step copied those contents
-	Block   uint32 `json:"block,omitzero"`         // where they begin in the image, if that is known
-	Renamed int64  `json:"renamed_nanos,omitzero"` // when a directory above it was, after the job's end
+	Digest []byte `json:"digest,omitempty"`     // of a file that was copied in, or out by a step
+	Wrote  int64  `json:"wrote_nanos,omitzero"` // its ctime when a step copied those contents
+	Block  uint32 `json:"block,omitzero"`       // where they begin in the image, if that is known
+	// Between these times a file got its contents and path, or a directory its path. A removal has only the second.
+	From  int64 `json:"from_nanos,omitzero"`
+	By    int64 `json:"by_nanos,omitzero"`
+	Links int   `json:"links,omitzero"` // a file's other names
 
 	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
 	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.
@@ -57,15 +62,17 @@ type stamp struct {
 	// Stripped is set for a directory that has a default ACL, or lacks an ACL which a copy in may give it, from the snapshot or from its parent.
 	Stripped bool `json:"stripped,omitzero"`
 
-	Due    due    `json:"due,omitzero"`
-	Clears bool   `json:"clears,omitzero"` // That it hides is a part of what is due.
-	Own    bool   `json:"own,omitzero"`    // An earlier copy has saved it as this job's change.
-	Saved  uint64 `json:"saved,omitzero"`  // the number of that copy
+	Due          due    `json:"due,omitzero"`
+	Clears       bool   `json:"clears,omitzero"`         // That it hides is a part of what is due.
+	Own          bool   `json:"own,omitzero"`            // An earlier copy has saved it as this job's change.
+	Saved        uint64 `json:"saved,omitzero"`          // the number of that copy
+	SavedInDoubt bool   `json:"saved_in_doubt,omitzero"` // That copy took it for doubted, so it isn't Own.
 
 	// Restyled is set if the job's last change was only to who may use the path. It has the style from before that.
-	Restyled   *style `json:"restyled_from,omitzero"`
-	StyledAt   int64  `json:"styled_nanos,omitzero"` // its ctime when the new style was first seen
-	StyleSaved uint64 `json:"style_saved,omitzero"`  // the copy that saved the new style
+	Restyled     *style `json:"restyled_from,omitzero"`
+	StyledAt     int64  `json:"styled_nanos,omitzero"`        // It had its style by then.
+	StyledWithin int64  `json:"styled_within_nanos,omitzero"` // It may have got that so much earlier.
+	StyleSaved   uint64 `json:"style_saved,omitzero"`         // the copy that saved the new style
 }
 
 // hasInodeOf takes no generation for a match, since format 1 has none.
@@ -82,7 +89,7 @@ type style struct {
 
 // keepStyle completes the stamp of a path whose contents are as they were when it had that style.
 func (s *stamp) keepStyle(was stamp, from style) {
-	if s.Restyled, s.StyledAt, s.StyleSaved = was.Restyled, was.StyledAt, was.StyleSaved; s.style != from {
+	if s.Restyled, s.StyledAt, s.StyledWithin, s.StyleSaved = was.Restyled, was.StyledAt, was.StyledWithin, was.StyleSaved; s.style != from {
 		s.Due, s.Restyled, s.StyledAt, s.StyleSaved = max(s.Due, incidental), cmp.Or(was.Restyled, &from), s.Ctime, 0
 	}
 }
@@ -114,6 +121,7 @@ func (l look) mayShareContents(was look) bool {
 type storedBaseline struct {
 	origin
 	Entries []storedStamp `json:"entries"`
+	Seen    int64         `json:"seen_nanos,omitzero"`
 }
 
 type storedStamp struct {
@@ -124,7 +132,7 @@ type storedStamp struct {
 func loadBaseline() (baseline, error) {
 	var stored storedBaseline
 	err := durable.LoadSince(baselineFile, 1, format, &stored)
-	b := baseline{stored.origin, map[string]stamp{}}
+	b := baseline{stored.origin, map[string]stamp{}, stored.Seen}
 	for _, e := range stored.Entries {
 		b.stamps[string(e.Path)] = e.stamp
 	}
@@ -140,7 +148,7 @@ func (b baseline) save(disk string) error {
 }
 
 func (b baseline) write() error {
-	stored := storedBaseline{origin: b.origin}
+	stored := storedBaseline{origin: b.origin, Seen: b.seen}
 	for name, stamp := range b.stamps {
 		stored.Entries = append(stored.Entries, storedStamp{[]byte(name), stamp})
 	}
@@ -152,4 +160,11 @@ func fileTime() int64 {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // It fails only for a bad clock.
 	return now.Nano()
+}
+
+// awaitTick returns once earlier changes have earlier ctimes than later ones.
+func awaitTick() {
+	for asked := time.Now(); fileTime() <= asked.UnixNano() && time.Since(asked) < time.Second; {
+		time.Sleep(time.Millisecond)
+	}
 }

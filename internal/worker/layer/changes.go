@@ -19,6 +19,8 @@ const maxScans = 4
 type survey struct {
 	disk    string // the top of the layer's image
 	before  map[string]stamp
+	seen    int64 // when the survey for those began
+	heard   testimony
 	view    *lower
 	since   time.Time // the job's start
 	loading bool      // The job has yet to start, so nothing is its change.
@@ -30,10 +32,11 @@ type survey struct {
 	stamps   map[string]stamp
 	bare     map[string]bool // the directories in which nothing of the snapshot shows
 	bequests map[string]bool // those that have a default ACL
+	latest   int64           // the ctime of the layer's last change
 	restless bool            // A path that seems to have gone may only have been renamed.
 }
 
-// found is an entry of the upper directory. The handle opens a regular file, whatever its name is by then.
+// found is an entry of the upper directory. The handle opens a regular file or directory, whatever its name is by then.
 type found struct {
 	entry
 	handle unix.FileHandle
@@ -42,8 +45,8 @@ type found struct {
 // run scans until no directory has changed, since a scan misses a file that is renamed meanwhile, by another
 // step or by a process that has outlived the job.
 func (s *survey) run() error {
-	for asked := time.Now(); !s.last && fileTime() <= asked.UnixNano() && time.Since(asked) < time.Second; {
-		time.Sleep(time.Millisecond) // Earlier changes then have earlier ctimes than later ones.
+	if !s.last {
+		awaitTick()
 	}
 	s.began, s.buffer = fileTime(), make([]byte, bufferSize)
 	if err := syncFileSystem(s.disk); err != nil { // A write to a mapping changes the ctime only if its page was clean.
@@ -76,7 +79,7 @@ func (s *survey) scan() error {
 	top.Path, s.found, s.stamps, s.bare, s.bequests = []byte("."), nil, map[string]stamp{}, map[string]bool{}, map[string]bool{}
 	visit := func(e entry) (err error) {
 		name, f := string(e.Path), found{entry: e}
-		if f.file = nil; e.Mode.IsRegular() {
+		if f.file = nil; e.file != nil {
 			if f.handle, _, err = unix.NameToHandleAt(int(e.file.Fd()), "", unix.AT_EMPTY_PATH); err != nil {
 				return os.NewSyscallError("name_to_handle_at", err)
 			}
@@ -200,6 +203,7 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 		now.Ctime = 0
 	}
 	was, known := s.before[string(e.Path)]
+	now.Links = max(int(e.Stat.Nlink)-1, 0)
 	written := time.Unix(e.Stat.Mtim.Unix())
 	isPostdated := written.After(time.Unix(e.Stat.Ctim.Unix()))
 	if now.Ctime != 0 {
@@ -285,5 +289,5 @@ var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err err
 	if err := s.run(); err != nil {
 		return none, err
 	}
-	return none, baseline{o.Origin, s.stamps}.write()
+	return none, baseline{o.Origin, s.stamps, s.began}.write()
 })

@@ -104,6 +104,7 @@ func (s *Set) conclude(l *layer) {
 func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
 	defer s.release(l.id)
 	out, err := s.save(l, to, s.stateOf(l).Ended, true)
+	l.witness.stop()
 	if err == nil || !l.isKept() && !l.isOrphan() {
 		err = cmp.Or(s.remove(l), err)
 	} else {
@@ -163,6 +164,8 @@ func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, e
 		err = fmt.Errorf("%w; what is left is in %q, so check it, and run `farsnap layers discard %s`", errTorn, order.Keep, l.id)
 	case torn:
 		err = fmt.Errorf("%w; %s", errTorn, remedy)
+	case out.Unordered:
+		err = fmt.Errorf("another node or job has changed %q too, and nothing tells which came later, so %d of the job's changes were left out of %q, and all else was copied; %s", out.Example, out.Overtaken, order.Keep, remedy)
 	case out.Overtaken > 0:
 		err = fmt.Errorf("%q has changed since, so %d of the job's files, such as %q, were left out, and all else was copied; %s", order.Keep, out.Overtaken, out.Example, remedy)
 	}
@@ -198,6 +201,7 @@ func Stop(agentDir string) error {
 
 func (s *Set) remove(l *layer) error {
 	defer s.release(l.id)
+	l.witness.stop()
 	if err := s.withdraw(l); err != nil {
 		return err
 	}

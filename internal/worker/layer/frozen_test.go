@@ -29,7 +29,7 @@ func TestFrozen(t *testing.T) {
 		UID: 1001, GIDs: []uint32{50, 1001}, View: "view", Size: MinSize, Since: time.Unix(1_800_000_000, 0).UTC(),
 		Process: local.Process{PID: 2, Started: 3}, JobFile: "/agent/slurm/4.json", Keep: []byte("/home/\xff"), Base: base,
 	}
-	noted := baseline{origin{Kept: uuid.UUID{2}}, map[string]stamp{"a": {Ino: 11, Ctime: 12, IsDir: true}, "a/\xff": {Ino: 13, Ctime: 14}}}
+	noted := baseline{origin{Kept: uuid.UUID{2}}, map[string]stamp{"a": {Ino: 11, Ctime: 12, IsDir: true}, "a/\xff": {Ino: 13, Ctime: 14}}, 0}
 	listed := manifest{ID: uuid.UUID{2}, Base: base, Removed: [][]byte{[]byte("a/\xfe")}}
 	first := sample{record{Spec: spec}, noted, listed, history{map[uint64]author{}, map[uint64]mark{}}}
 	second := first
@@ -38,10 +38,21 @@ func TestFrozen(t *testing.T) {
 	second.baseline = baseline{origin{uuid.UUID{2}, 3}, map[string]stamp{
 		"a": {Ino: 11, Ctime: 12, look: look{style{0o100640, 50, 5}, 6, [2]int64{7, 8}}, Digest: []byte{9}, Mirror: true, Covers: true, Due: doubted, Own: true},
 		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
-	}}
+	}, 0}
 	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4
 	second.history = history{map[uint64]author{4: {Layer: "id", Run: "run", At: spec.Since}}, map[uint64]mark{keyOf("b", cleared): {Save: 4}}}
 	second.history.notePut("a/b", mark{Save: 4, IsFile: true, Covers: true})
+	third := second
+	third.record.Run, third.record.Guarded = "styled", true
+	third.baseline.stamps = map[string]stamp{"c": {
+		Ino: 11, Ctime: 12, IsDir: true, Generation: 13, Wrote: 14, Block: 15, Stripped: true, Saved: 2, Restyled: &style{0o40750, 50, 5}, StyledAt: 16, StyleSaved: 3,
+	}}
+	third.manifest.Stripped, third.manifest.TopACL, third.manifest.TopDefault = [][]byte{[]byte("c")}, []byte{1}, []byte{2}
+	third.history = history{
+		map[uint64]author{4: {Layer: "id", Run: "styled", Start: 3, At: spec.Since, Lingers: true}},
+		map[uint64]mark{keyOf("c", itself): {Save: 4, Doubted: true, Ctime: 5, Renamed: 6}, keyOf("c", styled): {Save: 4, Narrowed: true}, keyOf("run/c", replaced): {Save: 4}},
+	}
+	byRun, latest := map[string]sample{"": first, "run": second, "styled": third}, third
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{
@@ -49,12 +60,12 @@ func TestFrozen(t *testing.T) {
 			defer t.Chdir(start)
 			require.NoError(t, os.MkdirAll(filepath.Join(dir, "kept", ownDir), 0o700))
 			t.Chdir(dir + "/kept")
-			require.NoError(t, kept{manifest: second.manifest}.saveManifest())
-			require.NoError(t, second.history.saveHistory())
+			require.NoError(t, kept{manifest: latest.manifest}.saveManifest())
+			require.NoError(t, latest.history.saveHistory())
 			require.NoError(t, os.MkdirAll(dir+"/layers/id", 0o700))
 			t.Chdir(dir + "/layers/id")
-			require.NoError(t, second.baseline.write())
-			require.NoError(t, (&layer{Spec: second.record.Spec}).write(second.record.state))
+			require.NoError(t, latest.baseline.write())
+			require.NoError(t, (&layer{Spec: latest.record.Spec}).write(latest.record.state))
 		},
 		Read: func(t *testing.T, dir string) error {
 			defer t.Chdir(start)
@@ -62,9 +73,9 @@ func TestFrozen(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			want, l := second, s.layers["id"]
+			l := s.layers["id"]
+			want := byRun[l.Run]
 			if durable.Load(l.path(recordFile), 1, &Spec{}) == nil {
-				want = first
 				want.record.state = state{Stage: unsaved, Ended: l.Ended, Failure: l.Failure}
 			}
 			require.Equal(t, want.record, record{l.Spec, l.state})

@@ -29,6 +29,8 @@ const (
 	styled         // only who may use it
 	// replaced keeps the mark of a run on several nodes, when another job changes the path. The run precedes the path.
 	replaced
+	linked // It was copied as one of several names of a file.
+	made   // the style of a new directory, or of a new file that was changed after its write, for the job's other nodes
 )
 
 // mark says which copy made a change.
@@ -38,8 +40,18 @@ type mark struct {
 	Covers   bool   `json:"c,omitzero"`
 	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
 	Narrowed bool   `json:"n,omitzero"` // It left the style that the contents' writer chose, and only narrowed that.
-	Ctime    int64  `json:"t,omitzero"` // in its layer, or 0 for a removal
-	Renamed  int64  `json:"r,omitzero"` // as in its stamp
+	Ctime    int64  `json:"t,omitzero"` // The change came no earlier. It is 0 for a removal.
+	Renamed  int64  `json:"r,omitzero"` // Against other jobs, no earlier than this either. It is only read.
+	By       int64  `json:"b,omitzero"` // The change may have come as late as that.
+}
+
+func (m mark) span() span { return span{m.Ctime, max(m.Ctime, m.By)} }
+
+func (m mark) during(at span) mark {
+	if m.Ctime = at.From; at.To > at.From {
+		m.By = at.To
+	}
+	return m
 }
 
 // author describes one copy to a kept directory.
@@ -49,14 +61,25 @@ type author struct {
 	Start uint64    `json:"start,omitzero"` // the last save that its layer started with
 	At    time.Time `json:"at"`             // when its job or step ended
 	// Lingers says that a scheduler gave that time. A cancelled job may still write, and each such change has its own time.
-	Lingers bool `json:"lingers,omitzero"`
+	Lingers bool  `json:"lingers,omitzero"`
+	Since   int64 `json:"since,omitzero"`  // when its layer was made
+	Latest  int64 `json:"latest,omitzero"` // the ctime of that layer's last change
 }
 
-func (a author) endFor(ctime int64) time.Time {
-	if changed := time.Unix(0, ctime); a.Lingers && changed.After(a.At) {
-		return changed
+// counts returns when a change counts against other jobs' changes.
+func (a author) counts(change span) span {
+	if !a.Lingers {
+		change = span{}
 	}
-	return a.At
+	return change.andThen(moment(a.At.UnixNano()))
+}
+
+// lastActive is as much of a job's real end as its layer shows.
+func (a author) lastActive() int64 { return a.counts(moment(a.Latest)).To }
+
+// ranBeside is false if either began after the other's end, as a cancelled job's rerun does.
+func (a author) ranBeside(b author) bool {
+	return a.Since < b.At.UnixNano() && b.Since < a.At.UnixNano()
 }
 
 // history says who last changed each path of a kept directory. With it, copies that run in any order
@@ -92,8 +115,14 @@ func (h history) get(name string, a aspect) mark { return h.Marks[keyOf(name, a)
 // notePut also marks the directories above a path.
 func (h history) notePut(name string, m mark) {
 	h.Marks[keyOf(name, itself)] = m
-	for dir := path.Dir(name); dir != "." && (h.get(dir, within).Save != m.Save || h.get(dir, within).Ctime < m.Ctime); dir = path.Dir(dir) {
-		h.Marks[keyOf(dir, within)] = mark{Save: m.Save, Ctime: m.Ctime}
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		at := m.span()
+		if last := h.get(dir, within); last.Save == m.Save {
+			if at = at.andThen(last.span()); at == last.span() {
+				return
+			}
+		}
+		h.Marks[keyOf(dir, within)] = mark{Save: m.Save}.during(at)
 	}
 }
 
@@ -103,10 +132,11 @@ type rivals struct {
 	otherJob   bool // not just another node of this one
 	later      bool // it ended later
 	mayBeLater bool // likewise, but its change is in doubt
+	unordered  bool // nothing tells which came later
 }
 
 func (r rivals) and(o rivals) rivals {
-	return rivals{r.any || o.any, r.otherJob || o.otherJob, r.later || o.later, r.mayBeLater || o.mayBeLater}
+	return rivals{r.any || o.any, r.otherJob || o.otherJob, r.later || o.later, r.mayBeLater || o.mayBeLater, r.unordered || o.unordered}
 }
 
 // referee reads a history for one copy.
@@ -124,23 +154,32 @@ type heritage struct {
 	cleared []mark
 }
 
-// rivalsAt judges a mark against a change of this layer's with that ctime.
-func (r *referee) rivalsAt(m mark, ctime int64) rivals {
-	by := r.Authors[m.Save]
+// rivalsAt orders a mark against a change of this layer's.
+func (r *referee) rivalsAt(m mark, ours span) rivals {
+	by, theirs := r.Authors[m.Save], m.span()
 	if m.Save <= r.start || by.Layer == r.self.Layer {
 		return rivals{}
 	}
-	// An end in the future shows a wrong clock, which must not make a job lose its writes without a word.
-	ended, otherJob := by.endFor(max(m.Ctime, m.Renamed)), by.Run == "" || by.Run != r.self.Run
-	later := ended.After(r.self.endFor(ctime)) && (r.late || ended.Before(time.Now()))
-	if !otherJob && !m.Doubted { // A job's nodes end together, so there the later change wins.
-		later = m.Ctime > ctime
+	otherJob := by.Run == "" || by.Run != r.self.Run
+	byEnds := otherJob || m.Doubted // A job's nodes end together, so there the later change wins.
+	switch {
+	case byEnds:
+		theirs, ours = by.counts(theirs.andThen(moment(m.Renamed))), r.self.counts(ours)
+	case theirs.From == 0 || ours.From == 0: // No node's removal takes another's file.
+		theirs, ours = moment(theirs.From), moment(ours.From)
 	}
-	return rivals{true, otherJob, later && !m.Doubted, later && m.Doubted}
+	later := theirs.From > ours.To
+	unordered := !later && theirs.To > ours.From
+	if unordered && otherJob && by.ranBeside(r.self) {
+		later, unordered = by.lastActive() > r.self.lastActive(), false
+	}
+	// An end in the future shows a wrong clock, which must not make a job lose its writes without a word.
+	later = later && (!byEnds || r.late || theirs.From < time.Now().UnixNano())
+	return rivals{true, otherJob, later && !m.Doubted, later && m.Doubted, unordered}
 }
 
-// rivalsOf is for a removal. That has no time, and takes no file that its node never saw.
-func (r *referee) rivalsOf(m mark) rivals { return r.rivalsAt(m, 0) }
+// isRivals reports whether another layer has made a mark since this one started.
+func (r *referee) isRivals(m mark) bool { return r.rivalsAt(m, span{}).any }
 
 func (r *referee) inherited(dir string) heritage {
 	found, known := r.above[dir]
@@ -172,10 +211,7 @@ func (r *referee) rivalsFor(p packet) (found rivals, seen bool) {
 		marks = append(marks, r.get(name, within))
 	}
 	for _, m := range marks {
-		others := r.rivalsAt(m, p.wrote())
-		if others.otherJob {
-			others = r.rivalsAt(m, p.placed())
-		}
+		others := r.rivalsAt(m, p.changed())
 		found, seen = found.and(others), seen || others.any && !r.missed(m, p.Stamp.Saved)
 	}
 	return found, seen

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -108,6 +109,7 @@ type layer struct {
 	unallocated bool      // Its size isn't set aside yet.
 	allocated   time.Time // when this agent set it aside
 	whole, gone bool
+	witness     *witness                // of a kept layer that this agent has made for a job of several nodes
 	unreadable  atomic.Int64            // of its last copy
 	interrupt   context.CancelCauseFunc // ends the copy that is under way
 
@@ -245,6 +247,12 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 		}
 		if err := durable.SyncDir(filepath.Dir(l.dir)); err != nil {
 			return err
+		}
+	}
+	if l.isKept() && r.Nodes > 1 {
+		var err error
+		if l.witness, err = newWitness(l.path(diskDir)); err != nil {
+			slog.Warn("a layer's changes can be dated only roughly", "layer", l.id, "error", err)
 		}
 	}
 	if r.Hold != nil {

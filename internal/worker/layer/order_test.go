@@ -1,11 +1,13 @@
 package layer
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +20,8 @@ import (
 )
 
 // Each event is a node and what it does. A node starts at its first event, and a1 and a2 are those of one job.
-// "step" runs a script and copies, "run" only runs one, "stop" is the job's end, "miss" one that nobody saw, and "end" one with its last copy.
+// "step" runs a script and copies, "run" only runs one, "stop" is the job's end (of all jobs for the node "*"), "miss" one that nobody saw, and "end" one with its last copy.
+// "deaf" ends the node's witness, as a restart of the agent does. "refused" is a last copy that can't tell an order.
 func TestOverlappingChanges(t *testing.T) {
 	testenv.NeedPrograms(t, "setfacl")
 	for name, c := range map[string]struct{ events, check, want string }{
@@ -66,6 +69,46 @@ func TestOverlappingChanges(t *testing.T) {
 			"a end touch d/new | b end setfacl -dm u:6:r $KEEP/d | c end umask 077; touch d/secret", "stat -c %a d/secret", "600"},
 		"a cancelled script's chmod is no rename": {
 			"a1 run mkdir g; touch g/f; sleep 0.05 | a2 step mkdir g; echo result >g/f | a1 stop | a1 end sleep 0.05; chmod 775 g | a2 end", "cat g/f", "result"},
+		"a cancelled job's later removal wins": {
+			"z end touch g; mkdir e; touch e/f | a deaf | b deaf | * stop | a end echo 1|tee g e/f >d/f | b end rm -r g d e", "ls", ""},
+		"and its earlier one loses": {
+			"z end touch g | a deaf | b deaf | * stop | b run rm g | a end echo 1 >g | b end", "cat g", "1"},
+		"a removal that may have come before the rerun takes nothing": {
+			"z end touch g | a deaf | a stop rm g | b end echo whole >g | a refused touch log", "cat g", "whole"},
+		"a new file hides no cancelled job's rename": {
+			"a deaf | b deaf mkdir new; echo 2 >new/f | * stop | a end mkdir g; echo 1 >g/f | b end mv new g; touch g/e", "cat g/f", "2"},
+		"a node's later rename wins": {
+			"a1 run mkdir new; echo 2 >new/f | a2 step mkdir g; echo 1 >g/f | a1 end mv new g; touch g/e e | a2 end", "cat g/f", "2"},
+		"or is refused if nobody heard it": {
+			"a1 deaf mkdir new; echo 2 >new/f | a2 step mkdir g; echo 1 >g/f | a1 refused mv new g", "cat g/f", "1"},
+		"new files are no rename": {
+			"a1 run mkdir g; echo 1 >g/f | a2 step mkdir g; echo 2 >g/f | a1 end touch g/e e | a2 end", "cat g/f", "2"},
+		"equal files need no order": {
+			"a1 deaf mkdir g; echo 1 >g/f | a2 step mkdir g; echo 1 >g/f | a1 end touch g/e e | a2 end", "ls g", "e f"},
+		"a script's new file undoes no later chmod": {
+			"a1 run chmod g+w d | a2 step chmod 700 d | a1 end touch d/log | a2 end", "stat -c %a d", "700"},
+		"nor if nobody heard when that was": {
+			"a1 deaf chmod g+w d | a2 step chmod 700 d | a1 refused touch d/log", "ls d; stat -c %a d", "log 700"},
+		"nor of a new directory": {
+			"a1 run mkdir -m 775 g | a2 step mkdir g; chmod 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
+		"nor if the new file is copied first": {
+			"a1 run mkdir -m 775 g | a2 run mkdir g; chmod 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
+		"nor of the top": {
+			"a1 run chmod 775 . | a2 step chmod 700 . | a1 end touch log | a2 end | b end stat -c %a . >mode", "cat mode", "700"},
+		"a script's chmod or link brings no draft back": {
+			"a1 run echo draft|tee e >g | a2 step echo final|tee e >g | a1 end chmod 600 g; ln e h | a2 end", "cat e g h; stat -c %a g", "final final draft 600"},
+		"nor is that chmod lost if it is copied first": {
+			"a1 run echo draft >g | a2 run echo final >g | a1 end chmod 600 g | a2 end", "cat g; stat -c %a g", "final 600"},
+		"a file's later rename or link wins": {
+			"a1 run echo 2|tee x >y | a2 step echo 1|tee e >g | a1 end mv x e; ln y g; rm y | a2 end", "cat e g", "2 2"},
+		"a later chmod parts no link": {
+			"z end echo old >g | a run chmod 660 g | b end ln g e | a end", "stat -c '%h %a' e", "2 660"},
+		"nor a chmod after two nodes' links": {
+			"z end echo old >g | a1 step ln g a | a2 step ln g e | a1 end chmod 660 g | a2 end", "stat -c '%h %a' e", "3 660"},
+		"a link doesn't date a chmod": {
+			"z end echo old >g | a1 run chmod 664 g | a2 step chmod 600 g | a1 end ln g e | a2 end", "stat -c %a e g", "600 600"},
+		"a later link parts no link": {
+			"z end echo old >g | a run ln g a | b end ln g e | a end", "stat -c %h e", "3"},
 		"equal files can be linked": {"a end ln -f f d/f", "stat -c %h f", "2"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
@@ -103,7 +146,7 @@ func TestRandomStepsEndInTheOrderOfTheirJobs(t *testing.T) {
 		mode           fs.FileMode
 		wrote, changed bool
 	}
-	for seed := range uint64(12) {
+	for seed := range seeds(12) {
 		rng, live, names := rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c"}, []string{"f", "d/f", "g", "d/g"}
 		events := []string{"z end echo old | tee g >d/g", "a run", "b run", "c run"}
 		files := map[string]*version{} // by job and name, and by name alone for the kept directory
@@ -154,17 +197,73 @@ func TestRandomStepsEndInTheOrderOfTheirJobs(t *testing.T) {
 	}
 }
 
-func TestAChmodInAnEarlierReleasesLayerTakesNoResult(t *testing.T) {
-	s, keep, join := plainSet(t)
-	start := func(script string) (top string, end func() string) {
-		id, top, err := join(Spec{JobFile: t.TempDir()})
-		require.NoError(t, err)
-		shell(t, top, script)
-		return top, func() string { return s.End(0, &pb.LayerRequest{Id: id}).Failure }
+// seeds lets FARSNAP_SEEDS ask for more.
+func seeds(usual uint64) uint64 {
+	asked, _ := strconv.ParseUint(os.Getenv("FARSNAP_SEEDS"), 10, 64)
+	return max(usual, asked)
+}
+
+// The nodes of one job take turns, or else cancelled jobs write their last words one after another. A plain directory gets
+// the same scripts. A copy may be refused only on nodes that have no witness.
+func TestRandomRenamesLinksAndChmodsAreLikeAPlainDirectory(t *testing.T) {
+	const prepare = "mkdir -p d/sub; for name in d/g e t; do echo old >$name; done"
+	const describe = "find . ! -path './.farsnap*' ! -name f ! -name sub ! -name . ! -path './new*' " +
+		`\( -type d -printf '%p %m\n' -o -printf '%p %m %n ' -exec cat {} \; \) | sort`
+	for seed := range seeds(18) {
+		rng, areJobs, deaf := rand.New(rand.NewPCG(seed, 1)), seed%3 == 0, seed%3 != 1
+		nodes, events, scripts := []string{"a1", "a2", "a3"}, []string{"z end " + prepare}, []string{prepare}
+		if areJobs {
+			nodes = []string{"a", "b", "c"}
+		}
+		add := func(node, verb, script string) {
+			script = strings.NewReplacer("NEW", "new"+node, "N", fmt.Sprint(len(events)), "MODE", fmt.Sprintf("%o", 0o700+len(events))).Replace(script)
+			events, scripts = append(events, node+" "+verb+" "+script), append(scripts, cmp.Or(script, "true"))
+		}
+		const stage = "mkdir NEW; echo N >NEW/x; echo N >NEW/y"
+		kinds := []string{
+			`mkdir -p latest; mv latest aside; mv NEW latest; find aside -name 'log*' -exec mv {} latest \; ; rm -r aside; ` + stage,
+			"echo N >NEW/x", "mkdir -p latest; echo N >latest/x", "mkdir -p latest; echo N >latest/logN", "echo N >logN", "echo N >d/logN",
+			"echo N >d/g", "echo N >e", "cp -p NEW/y e", "mv NEW/y d/g; echo N >NEW/y", "chmod MODE d", "chmod MODE t", "ln t linkN", "chmod u+w d/g e",
+		}
+		if areJobs {
+			kinds = append(kinds[:len(kinds)-1], "rm -f e", "rm -f d/g")
+		}
+		for _, node := range nodes {
+			add(node, map[bool]string{true: "deaf", false: "run"}[deaf], stage)
+		}
+		if areJobs {
+			events = append(events, "* stop")
+		}
+		for turn := range 12 {
+			node, verb := nodes[turn/4], "run"
+			if !areJobs {
+				node, verb = nodes[rng.IntN(len(nodes))], []string{"run", "run", "step"}[rng.IntN(3)]
+			}
+			add(node, verb, kinds[rng.IntN(len(kinds))])
+		}
+		for _, i := range rng.Perm(len(nodes)) {
+			add(nodes[i], "end", "")
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			plain := t.TempDir()
+			shell(t, plain, "umask 022; "+strings.Join(scripts, "\n"))
+			keep, refused := playUntilRefused(t, events)
+			if refused == "" {
+				assert.Equal(t, shell(t, plain, describe), shell(t, keep, describe), "%q", events)
+			} else {
+				assert.True(t, deaf && !areJobs, "%s after %q", refused, events)
+				t.Log("refused")
+			}
+		})
 	}
-	_, end := start("echo old >result")
-	require.Empty(t, end())
-	top, endOlder := start("chmod 600 result")
+}
+
+// oldJob runs a script in a layer whose baseline has format 1.
+func oldJob(t *testing.T, join func(Spec) (string, string, error), script string) *pb.LayerRequest {
+	id, top, err := join(Spec{JobFile: t.TempDir()})
+	require.NoError(t, err)
+	shell(t, top, script)
 	t.Chdir(top + "/..")
 	b, err := loadBaseline()
 	require.NoError(t, err)
@@ -172,41 +271,84 @@ func TestAChmodInAnEarlierReleasesLayerTakesNoResult(t *testing.T) {
 		b.stamps[name] = stamp{Ino: now.Ino, Ctime: now.Ctime, IsDir: now.IsDir}
 	}
 	require.NoError(t, b.write())
-	_, end = start("echo new >result")
-	require.Empty(t, end())
-	assert.Contains(t, endOlder(), "has changed since")
-	assert.Equal(t, "new", shell(t, keep, "cat result"))
+	return &pb.LayerRequest{Id: id}
+}
+
+func TestAnEarlierReleasesLayerNeitherTakesNorLosesAResultInSilence(t *testing.T) {
+	s, keep, join := plainSet(t)
+	start := func(script string) (end func()) {
+		id, top, err := join(Spec{JobFile: t.TempDir()})
+		require.NoError(t, err)
+		shell(t, top, script)
+		return func() { require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure) }
+	}
+	start("echo best >best; echo old | tee model >result")()
+	chmod, restore := oldJob(t, join, "chmod 600 result"), oldJob(t, join, "cp -p best model")
+	end := start("echo new | tee model >result")
+	require.Empty(t, s.Save(0, restore).Failure)
+	end()
+	assert.Contains(t, s.Save(0, restore).Failure, "has changed since")
+	assert.Contains(t, s.End(0, restore).Failure, "has changed since")
+	assert.Contains(t, s.End(0, chmod).Failure, "has changed since")
+	assert.Equal(t, "new\nnew", shell(t, keep, "cat model result"))
 }
 
 func play(t *testing.T, events []string) (keep string) {
+	keep, refused := playUntilRefused(t, events)
+	require.Empty(t, refused)
+	return keep
+}
+
+func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
+	const unordered = "nothing tells which came later"
 	s, keep, join := plainSet(t)
 	view, tops, requests := t.TempDir(), map[string]string{}, map[string]*pb.LayerRequest{}
 	shell(t, view, "umask 022; mkdir -p d/sub; echo old | tee f d/f >d/sub/f; touch -r f d/f")
 	for _, event := range events {
 		words := strings.SplitN(event+" ", " ", 3)
 		node, verb, script := words[0], words[1], strings.TrimSpace(words[2])
-		if requests[node] == nil {
+		if node == "*" {
+			now := time.Now().UnixNano()
+			for _, r := range requests {
+				r.EndedUnixNanos = now
+			}
+			awaitTick()
+			continue
+		} else if requests[node] == nil {
 			id, top, err := join(Spec{JobFile: t.TempDir(), Run: node[:1], Lower: view})
 			require.NoError(t, err)
 			tops[node], requests[node] = top, &pb.LayerRequest{Id: id}
 		}
-		if verb == "open" {
+		l := s.find(0, requests[node])
+		switch verb {
+		case "open":
 			file, err := os.OpenFile(tops[node]+"/"+script, os.O_WRONLY, 0)
 			require.NoError(t, err)
 			t.Cleanup(func() { file.Close() })
 			continue
+		case "deaf":
+			l.witness.stop()
 		}
+		l.witness.testify() // The script's events are then heard in their turn, however slow the machine is.
 		shell(t, tops[node], "umask 022; KEEP='"+keep+"'; "+script)
+		l.witness.testify()
+		awaitTick()
 		switch verb {
 		case "step":
-			require.Empty(t, s.Save(0, requests[node]).Failure)
+			refused = s.Save(0, requests[node]).Failure
 		case "stop":
 			requests[node].EndedUnixNanos = time.Now().UnixNano()
 		case "miss":
-			s.markEnded(s.find(0, requests[node]), time.Time{})
+			s.markEnded(l, time.Time{})
 		case "end":
-			require.Empty(t, s.End(0, requests[node]).Failure)
+			refused = s.End(0, requests[node]).Failure
+		case "refused":
+			require.Contains(t, s.End(0, requests[node]).Failure, unordered)
+		}
+		if refused != "" {
+			require.Contains(t, refused, unordered)
+			break
 		}
 	}
-	return keep
+	return keep, refused
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -26,6 +27,7 @@ const promptCopy = 10 * time.Second
 type receiveOrder struct {
 	Save   saveOrder
 	Origin origin
+	Latest int64 // the ctime of the layer's last change
 }
 
 type receipt struct {
@@ -56,12 +58,12 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	}
 	defer top.Close()
 	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves}
-	a.passed, a.entered, a.stripped = map[string]entry{}, map[string]bool{}, map[string]bool{}
+	a.passed, a.entered, a.stripped, a.clears = map[string]entry{}, map[string]bool{}, map[string]bool{}, map[string]span{}
 	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
 	}
-	self := author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && o.Save.JobFile != ""}
+	self := author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && o.Save.JobFile != "", o.Save.Since.UnixNano(), o.Latest}
 	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
@@ -85,7 +87,7 @@ type applier struct {
 	entered  map[string]bool  // those that were needed all the same
 	stripped map[string]bool  // of each directory that it has written
 	running  []string         // the names in startsDir
-	clears   []string
+	clears   map[string]span  // the snapshot's directories that the job has removed, and when
 	failed   failures
 }
 
@@ -103,17 +105,14 @@ func (a *applier) receive(conn *local.Conn) error {
 			continue
 		}
 		p.file = conn.Take()
-		wanted := a.isWanted(&p)
-		if wanted || a.winsStyle(p) {
+		act, copies := a.choose(&p)
+		if act != nil {
 			if err := a.begin(); err != nil {
 				return err
-			} else if wanted {
-				a.failed.add(p.Path, a.apply(p))
-			} else {
-				a.failed.add(p.Path, a.restyle(p))
 			}
+			a.failed.add(p.Path, act(p))
 		}
-		if !wanted && p.Mode.IsDir() {
+		if !copies && p.Mode.IsDir() {
 			a.passed[string(p.Path)] = p.entry
 		}
 		p.file.Close()
@@ -127,6 +126,22 @@ func (a *applier) receive(conn *local.Conn) error {
 	}
 }
 
+// choose returns what to do with a packet, if anything, and whether that copies it.
+func (a *applier) choose(p *packet) (act func(packet) error, copies bool) {
+	switch wanted := a.isWanted(p); {
+	case a.disputesStyle(*p):
+		a.leaveOut(p.Path, true)
+		return a.narrow, false
+	case wanted:
+		return a.apply, true
+	case a.winsStyle(*p):
+		return a.restyle, false
+	case a.closesLater(*p):
+		return a.narrow, false
+	}
+	return nil, false
+}
+
 // isWanted decides whether a packet changes the directory. Nothing older or unchanged may replace another's write.
 func (a *applier) isWanted(p *packet) bool {
 	others, seen := a.rivalsFor(*p)
@@ -137,20 +152,71 @@ func (a *applier) isWanted(p *packet) bool {
 	isUndone := others.otherJob || others.any && p.Mode.IsRegular() || a.stylersOf(*p).otherJob && !a.stylerSaw(*p)
 	if p.Stamp.Own && (!a.current || a.order.Last && !a.order.Late && isUndone && !seen) {
 		p.repeated, p.Stamp.Due = p.Stamp.Due < changed, changed
+	} else if p.Stamp.SavedInDoubt && others.otherJob && !seen { // Any copy says so, since the last can't fail the job.
+		p.Stamp.Due = max(p.Stamp.Due, doubted)
 	}
 	switch {
 	case p.Stamp.Due == notDue, p.Stamp.Absent && !a.current:
 		return false
 	case p.Stamp.Due == incidental, p.Stamp.Due == doubted && p.Mode.IsDir():
-		return !others.any && (!a.stylersOf(*p).any || !p.Mode.IsDir() && p.Stat.Nlink > 1) && (!a.current || !a.hasOther(*p))
+		return !others.any && (!a.stylersOf(*p).any || !p.Mode.IsDir() && p.Stat.Nlink > 1) && (!a.current || !a.hasOther(*p) && !a.sharesCopy(*p))
 	case others.later && (!a.late || p.Stamp.Absent), p.Mode.IsDir() && (others.later || others.mayBeLater):
 		return false
-	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater, (a.late || time.Since(a.self.endFor(p.placed())) > promptCopy) && a.hasNewer(*p):
-		if a.Overtaken++; a.Example == nil {
-			a.Example = p.Path[:min(len(p.Path), 300)]
-		}
+	case others.later, p.Stamp.Due == doubted && others.any, others.mayBeLater:
+		a.leaveOut(p.Path, false)
+	case others.unordered && a.differs(*p):
+		a.leaveOut(p.Path, true)
+	case (a.late || time.Since(a.endFor(*p)) > promptCopy) && a.hasNewer(*p):
+		a.leaveOut(p.Path, false)
+	default:
+		return true
+	}
+	return false
+}
+
+func (a *applier) endFor(p packet) time.Time { return time.Unix(0, a.self.counts(p.changed()).To) }
+
+// leaveOut makes the copy fail, once it has done all else.
+func (a *applier) leaveOut(name []byte, unordered bool) {
+	if a.Overtaken++; a.Example == nil {
+		a.Example, a.Unordered = name[:min(len(name), 300)], unordered
+	}
+}
+
+// differs is false if a packet's path is as the packet has it, so that no order matters. A directory's style is judged apart.
+func (a *applier) differs(p packet) bool {
+	name := keptPath(string(p.Path))
+	there, err := a.w.read(name)
+	switch {
+	case name == ".":
+		return a.TopMode == nil || *a.TopMode != p.Stat.Mode&0o3777 || !bytes.Equal(a.TopACL, p.ACL) || !bytes.Equal(a.TopDefault, p.Default)
+	case p.Stamp.Absent:
+		return !isMissing(err)
+	case err != nil || there.Mode.Type() != p.Mode.Type():
+		return true
+	case !p.Mode.IsRegular():
+		return !bytes.Equal(there.Target, p.Target)
+	case there.Stat.Size != p.Stat.Size || !a.keepsStyle(p, there):
+		return true
+	}
+	if there.file, err = a.w.open(name, os.O_RDONLY|unix.O_NONBLOCK); err != nil {
+		return true
+	}
+	defer there.file.Close()
+	theirs, theirErr := there.digest(a.w.buffer)
+	ours, err := p.digest(a.w.buffer)
+	return cmp.Or(theirErr, err) != nil || !bytes.Equal(theirs, ours)
+}
+
+// sharesCopy is for a file whose contents are unchanged. If its copy has got names since the job's start, that stays, since some may be another layer's.
+func (a *applier) sharesCopy(p packet) bool {
+	name := string(p.Path)
+	if a.get(name, linked).Save <= a.start || a.w.links[p.id()] != "" {
+		return false
+	} else if there, err := a.w.read(keptPath(name)); err != nil || there.Mode.Type() != p.Mode.Type() {
 		return false
 	}
+	a.w.links[p.id()] = keptPath(name)
 	return true
 }
 
@@ -160,7 +226,7 @@ func (a *applier) hasNewer(p packet) bool {
 		return false // A step's copy takes what other steps write meanwhile.
 	}
 	there, err := a.w.read(keptPath(string(p.Path)))
-	ended := a.self.endFor(p.placed())
+	ended := a.endFor(p)
 	return err == nil && a.hasOther(p) && time.Unix(there.Stat.Mtim.Unix()).After(ended) && time.Unix(there.Stat.Ctim.Unix()).After(ended)
 }
 
@@ -203,14 +269,14 @@ func (a *applier) apply(p packet) error {
 	name := string(p.Path)
 	if name == "." {
 		if p.Stamp.Due > incidental || !a.current {
-			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}
+			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}.during(p.changed())
 			a.TopACL, a.TopDefault = p.ACL, p.Default
 		}
 		return closeLike(a.w.top, p.entry, a.order.Guarded)
 	}
 	a.keepRunsMark(name)
 	if p.Stamp.Absent {
-		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}
+		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}.during(p.changed())
 		return a.removeOne(keptPath(name))
 	}
 	theirs := a.respectStyle(&p)
@@ -221,7 +287,13 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed, Ctime: p.wrote(), Renamed: p.Stamp.Renamed})
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed}.during(p.changed()))
+	}
+	if err == nil && !p.Mode.IsDir() && p.Stat.Nlink > 1 {
+		a.Marks[keyOf(name, linked)] = mark{Save: a.Saves}
+	}
+	if err == nil && p.hasNewStyle() && a.self.Run != "" {
+		a.Marks[keyOf(name, made)] = mark{Save: a.Saves}.during(p.styled())
 	}
 	if err == nil && theirs != nil {
 		return a.w.setAttributes(keptPath(name), *theirs)
@@ -283,14 +355,13 @@ func (a *applier) hide(p packet) {
 	} else {
 		a.Removed = append(a.Removed, p.Path)
 	}
-	if name := string(p.Path); p.Stamp.Clears && a.current && !a.rivalsOf(a.get(name, cleared)).later {
-		a.Marks[keyOf(name, cleared)] = mark{Save: a.Saves}
-		a.clears = append(a.clears, name)
+	if name, at := string(p.Path), (span{To: p.changed().To}); p.Stamp.Clears && a.current && !a.rivalsAt(a.get(name, cleared), at).later {
+		a.Marks[keyOf(name, cleared)], a.clears[name] = mark{Save: a.Saves}.during(at), at
 	}
 }
 
 // clear removes earlier jobs' versions of the snapshot's files from a directory that this job has removed. Their new files stay, since it never saw those.
-func (a *applier) clear(dir string) error {
+func (a *applier) clear(dir string, at span) error {
 	file, err := a.w.open(keptPath(dir), os.O_RDONLY|unix.O_DIRECTORY)
 	if isMissing(err) {
 		return nil
@@ -304,13 +375,15 @@ func (a *applier) clear(dir string) error {
 			return nil
 		}
 		m, chmod := a.get(string(e.Path), itself), a.get(string(e.Path), styled)
-		isSnapshots := chmod.Covers && a.rivalsOf(chmod).any
-		if others := a.rivalsOf(m); others.otherJob && !others.later && m.Covers || (e.Mode.IsDir() || isSnapshots) && m.Save <= a.start {
+		isSnapshots := chmod.Covers && a.isRivals(chmod)
+		if others := a.rivalsAt(m, at); others.unordered && m.Covers {
+			a.leaveOut(e.Path, true)
+		} else if others.otherJob && !others.later && m.Covers || (e.Mode.IsDir() || isSnapshots) && m.Save <= a.start {
 			doomed = append(doomed, keptPath(string(e.Path)))
 		}
 		return nil
 	}
-	if !a.w.made[keptPath(dir)] && !a.rivalsOf(a.get(dir, itself)).later {
+	if others := a.rivalsAt(a.get(dir, itself), at); !a.w.made[keptPath(dir)] && !others.later && !others.unordered {
 		doomed = append(doomed, keptPath(dir))
 	}
 	err = walk(file, dir, consider)
@@ -335,9 +408,9 @@ func (a *applier) noteStripped() {
 // finish records what was done, even if that isn't all. The marker goes only once all is on disk.
 func (a *applier) finish(gotAll bool) error {
 	if a.begun {
-		for _, dir := range a.clears {
+		for _, dir := range slices.Sorted(maps.Keys(a.clears)) {
 			if gotAll && a.failed.count == 0 {
-				a.failed.add([]byte(dir), a.clear(dir))
+				a.failed.add([]byte(dir), a.clear(dir, a.clears[dir]))
 			}
 		}
 		a.noteStripped()

@@ -1,13 +1,83 @@
 package layer
 
-import "cmp"
+import (
+	"cmp"
+	"os"
+)
 
 // A chmod, chgrp or setfacl has a history of its own, so that it neither takes another layer's contents nor loses to an earlier job.
 
-func (p packet) styledAt() int64 { return cmp.Or(p.Stamp.StyledAt, p.Stat.Ctim.Nano()) }
+func (p packet) styled() span {
+	by := cmp.Or(p.Stamp.StyledAt, p.Stat.Ctim.Nano())
+	return span{by - p.Stamp.StyledWithin, by}
+}
 
 func (a *applier) stylersOf(p packet) rivals {
-	return a.rivalsAt(a.get(string(p.Path), styled), p.styledAt())
+	return a.rivalsAt(a.get(string(p.Path), styled), p.styled())
+}
+
+// hasNewStyle is for a new directory or new contents, whose style may be of another time than they are.
+func (p packet) hasNewStyle() bool {
+	return p.Stamp.Due == changed && !p.Stamp.Absent && !p.repeated && string(p.Path) != "." && (p.Mode.IsDir() || p.styled().To > p.changed().To)
+}
+
+// makersOf returns the job's other nodes that have made the path too.
+func (a *applier) makersOf(p packet) rivals {
+	if makers := a.rivalsAt(a.get(string(p.Path), made), p.styled()); !makers.otherJob {
+		return makers
+	}
+	return rivals{}
+}
+
+// closesLater reports whether a packet that has lost its path to another layer's got its style after that.
+func (a *applier) closesLater(p packet) bool {
+	others := a.lastStylersOf(p)
+	if !p.Mode.IsDir() {
+		others = others.and(a.rivalsAt(a.get(string(p.Path), itself), p.styled()))
+	}
+	return p.hasNewStyle() && others.any && !others.later && !others.otherJob
+}
+
+func (a *applier) lastStylersOf(p packet) rivals { return a.stylersOf(p).and(a.makersOf(p)) }
+
+// keepsStyle reports whether a packet's copy would be open to the same users as a kept entry. It tries that
+// out, since a kept directory can't have every group and ACL.
+func (a *applier) keepsStyle(p packet, there entry) bool {
+	create := func(name string) error { return os.WriteFile(name, nil, 0o600) }
+	if p.Mode.IsDir() {
+		create = func(name string) error { return os.Mkdir(name, 0o700) }
+	}
+	defer func() { _ = a.w.remove(partFile, os.Remove) }() // The next use tries again.
+	failure := cmp.Or(a.w.remove(partFile, os.Remove), create(partFile), a.w.setAttributes(partFile, p.entry))
+	trial, err := a.w.read(partFile)
+	return cmp.Or(failure, err) == nil && lookOf(trial).style == lookOf(there).style
+}
+
+// disputesStyle reports whether another layer has given a path another style, and nothing tells which came later.
+func (a *applier) disputesStyle(p packet) bool {
+	isDue := p.Stamp.Restyled != nil && p.Stamp.StyleSaved == 0
+	if p.Stamp.Due == changed {
+		isDue = p.Mode.IsDir() && p.hasNewStyle()
+	}
+	if !isDue {
+		return false
+	} else if others := a.lastStylersOf(p); !others.unordered || others.later {
+		return false
+	}
+	there, err := a.w.read(keptPath(string(p.Path)))
+	return err == nil && there.Mode.Type() == p.Mode.Type() && there.Target == nil && !a.keepsStyle(p, there)
+}
+
+// narrow closes a path that stays as another layer has it to those whom this one keeps out.
+func (a *applier) narrow(p packet) error {
+	there, err := a.w.read(keptPath(string(p.Path)))
+	if isMissing(err) || err == nil && (there.Mode.Type() != p.Mode.Type() || there.Target != nil) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	there.narrowTo(p.entry)
+	return a.w.setAttributes(string(there.Path), there)
 }
 
 // stylerSaw reports whether the last to change a path's style had started with a step's copy of the packet.
@@ -16,7 +86,7 @@ func (a *applier) stylerSaw(p packet) bool {
 }
 
 func (a *applier) noteStyle(name string, p packet, narrowed bool) {
-	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed, Ctime: p.styledAt()}
+	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed}.during(p.styled())
 }
 
 // winsStyle reports whether a packet whose contents aren't wanted still has the last word on who may use its path.
@@ -27,7 +97,7 @@ func (a *applier) winsStyle(p packet) bool {
 	isDue := p.Stamp.StyleSaved == 0 || !a.current
 	for _, changed := range []aspect{itself, styled} {
 		m := a.get(string(p.Path), changed)
-		others := a.rivalsAt(m, p.styledAt())
+		others := a.rivalsAt(m, p.styled())
 		if others.later {
 			return false
 		}
@@ -47,8 +117,8 @@ func (a *applier) restyle(p packet) error {
 	}
 	wrote, last := a.get(name, itself), a.get(name, styled)
 	isAnothers := a.hasOther(p)
-	if a.rivalsOf(wrote).any { // This layer may already have given those contents a style of its own.
-		isAnothers = last.Save <= wrote.Save || last.Narrowed || a.rivalsOf(last).any
+	if a.isRivals(wrote) { // This layer may already have given those contents a style of its own.
+		isAnothers = last.Save <= wrote.Save || last.Narrowed || a.isRivals(last)
 	}
 	narrows := isAnothers && lookOf(there).style != *p.Stamp.Restyled
 	if a.noteStyle(name, p, narrows); narrows {
@@ -65,7 +135,7 @@ func (a *applier) restyle(p packet) error {
 // respectStyle keeps a packet from opening a path that a later chmod has closed. If the packet is copied only
 // for the sake of a new link, it returns the entry whose style the file must get back.
 func (a *applier) respectStyle(p *packet) *entry {
-	others := a.stylersOf(*p)
+	others := a.lastStylersOf(*p)
 	if !others.any {
 		return nil
 	}
@@ -73,7 +143,7 @@ func (a *applier) respectStyle(p *packet) *entry {
 	case err != nil || there.Mode.Type() != p.Mode.Type() || there.Target != nil:
 	case p.Stamp.Due == incidental && !a.winsStyle(*p):
 		return &there
-	case others.later || p.repeated && a.stylerSaw(*p):
+	case others.later || others.unordered || p.repeated && a.stylerSaw(*p):
 		p.narrowTo(there)
 	}
 	return nil

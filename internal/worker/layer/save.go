@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -31,6 +30,7 @@ type saveOrder struct {
 	Last, Late bool
 	// Elsewhere is set if the user has named the directory for this copy.
 	Elsewhere, HasProof bool
+	Heard               testimony
 }
 
 // outcome counts the files that a copy has left out.
@@ -38,6 +38,7 @@ type outcome struct {
 	Unreadable int64 // The user may not read them.
 	Overtaken  int64 // The kept directory has newer ones, or may have.
 	Example    []byte
+	Unordered  bool // Nothing tells whether the example or its rival came later.
 }
 
 // packet is one path on its way out of a layer. One without a path is the last.
@@ -48,10 +49,19 @@ type packet struct {
 	repeated bool // The receiver takes it again, though a step has saved it.
 }
 
-func (p packet) wrote() int64 { return cmp.Or(p.Stamp.Wrote, p.Stat.Ctim.Nano()) }
-
-// placed counts only between jobs. What passes for a rename may be a chmod, which must not reorder a job's own writes.
-func (p packet) placed() int64 { return max(p.wrote(), p.Stamp.Renamed) }
+// changed returns when the packet's path became what it is.
+func (p packet) changed() span {
+	switch dated := (span{p.Stamp.From, p.Stamp.By}); {
+	case p.Stamp.Absent:
+		return dated
+	case string(p.Path) == ".":
+		return p.styled()
+	case p.Mode.IsDir() || dated.To == 0:
+		return moment(cmp.Or(p.Stamp.Wrote, p.Stat.Ctim.Nano())).andThen(dated)
+	default:
+		return dated
+	}
+}
 
 // copyOut copies a kept layer's changes.
 func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (out outcome, err error) {
@@ -61,7 +71,11 @@ func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (o
 	}
 	defer pipe.Close()
 	order.ID, order.Dir, order.HasProof = l.id, l.dir, proof != nil
+	order.Heard = l.witness.testify()
 	err = saver.run(ctx, order, &out, nil, nil, proof, pipe)
+	if err == nil && out.Overtaken == 0 {
+		l.witness.forget(order.Heard.Until)
+	}
 	return out, err
 }
 
@@ -81,15 +95,15 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 	}
 	view, proof := &lower{path: o.Lower}, inheritedProof(o.HasProof)
 	for round := 1; ; round++ {
-		s := sender{survey: survey{disk: disk, before: b.stamps, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
+		s := sender{survey: survey{disk: disk, before: b.stamps, seen: b.seen, heard: o.Heard, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
 		if err := s.run(); err != nil {
 			return out, err
 		}
 		s.joinLinks()
-		s.dateRenames()
+		s.date()
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
-		if b.stamps = s.stamps; s.hasDue() {
+		if b.stamps, b.seen = s.stamps, s.began; s.hasDue() {
 			if err := b.save(disk); err != nil && !o.Last {
 				return out, err
 			}
@@ -121,26 +135,6 @@ func (s *sender) hasDue() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.stamps)), func(s stamp) bool { return s.Due != notDue })
 }
 
-// dateRenames is for a cancelled job that has still renamed a directory. That moves no time but the directory's ctime.
-func (s *sender) dateRenames() {
-	renamed := map[string]int64{}
-	for _, f := range s.found {
-		name, ctime := string(f.Path), f.Stat.Ctim.Nano()
-		now, at := s.stamps[name], renamed[path.Dir(name)]
-		if !s.order.Last || now.Due != changed || name == "." {
-			continue
-		} else if at > ctime {
-			now.Renamed = at
-			s.stamps[name] = now
-		} else if ctime > s.order.At.UnixNano() && ctime != f.Stat.Mtim.Nano() {
-			at = ctime
-		}
-		if f.Mode.IsDir() {
-			renamed[name] = at
-		}
-	}
-}
-
 func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -151,9 +145,11 @@ func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 		return from, err
 	}
 	var got receipt
+	order := receiveOrder{s.order, from, s.latest}
+	order.Save.Heard = testimony{}
 	received := make(chan error)
 	go func() {
-		err := receiver.run(context.Background(), receiveOrder{s.order, from}, &got, new(s.order.user()), theirs, proof, pulse.pipe)
+		err := receiver.run(context.Background(), order, &got, new(s.order.user()), theirs, proof, pulse.pipe)
 		theirs.Close()
 		received <- err
 	}()
@@ -163,7 +159,7 @@ func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 	if theirErr := <-received; err == nil || isHangUp(err) {
 		err = cmp.Or(theirErr, err, left.err())
 	}
-	s.Overtaken, s.Example, s.number = got.Overtaken, got.Example, got.Number
+	s.Overtaken, s.Example, s.Unordered, s.number = got.Overtaken, got.Example, got.Unordered, got.Number
 	return got.origin, err
 }
 
@@ -176,7 +172,7 @@ func (s *sender) sendAll(left *failures) error {
 		return err
 	}
 	defer disk.Close()
-	for _, f := range s.found {
+	for _, f := range s.newLinksLast() {
 		if s.stamps[string(f.Path)].Absent {
 			continue
 		}
@@ -196,6 +192,19 @@ func (s *sender) sendAll(left *failures) error {
 		last.Stamp.Due = changed
 	}
 	return json.NewEncoder(s.conn).Encode(last)
+}
+
+// newLinksLast lets a file's new names lead to the copy that an old one has.
+func (s *sender) newLinksLast() (all []found) {
+	var links []found
+	for _, f := range s.found {
+		if !f.Mode.IsDir() && f.Stat.Nlink > 1 && s.stamps[string(f.Path)].Due > incidental {
+			links = append(links, f)
+		} else {
+			all = append(all, f)
+		}
+	}
+	return append(all, links...)
 }
 
 func (s *sender) sendFound(disk *os.File, f found) error {
@@ -240,8 +249,8 @@ func (s *sender) send(e entry) error {
 func (s *sender) settle() {
 	for _, name := range s.sent {
 		now := s.stamps[name]
-		if now.Due == changed {
-			now.Saved = s.number
+		if now.Due == changed || now.Due == doubted && !now.IsDir {
+			now.Saved, now.SavedInDoubt = s.number, now.Due == doubted
 		}
 		if now.Restyled != nil {
 			now.StyleSaved = cmp.Or(now.StyleSaved, s.number)
