@@ -92,6 +92,10 @@ func (l *locator) locate(path string) (view, within string) {
 	for names := glob.Split(path); at != "" && len(l.mounts) > 0; names = names[1:] {
 		// Once in a view, the rest is for the agent, which knows globs and permissions.
 		if m, inside, found := l.mountOf(at); found && (len(names) == 0 || names[0] != "..") {
+			if point, rest := l.viewAhead(at, names); rest != nil {
+				at, names = point, rest
+				continue
+			}
 			return m.view, strings.Join(append(glob.Split(m.root+"/"+inside), names...), "/") + glob.LastSlash(path)
 		}
 		var next localEntry
@@ -114,6 +118,18 @@ func (l *locator) locate(path string) (view, within string) {
 		}
 	}
 	return "", path
+}
+
+// viewAhead returns the mount point of the next view that the names lead to from dir, and the names from that one's on, or nil.
+// A mount point's path has no symbolic links, so this looks nothing up in the view around it.
+func (l *locator) viewAhead(dir string, names []string) (point string, rest []string) {
+	for point, rest = dir, names; len(l.mounts) > 1 && len(rest) > 0 && rest[0] != ".."; rest = rest[1:] {
+		point = filepath.Join(point, rest[0])
+		if look := l.mounts[point]; look != nil && point != dir && look().view != "" {
+			return point, rest
+		}
+	}
+	return "", nil
 }
 
 // mayBeFromTop reports whether a path would count from the top of the tree, if it led into no view.

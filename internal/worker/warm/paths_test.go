@@ -97,3 +97,17 @@ func TestAPathAboveAJobsSubtreeMeansTheJobsView(t *testing.T) {
 		assert.Equal(t, want, view+" "+within, path)
 	}
 }
+
+func TestAPathMeansTheInnermostViewOnItsWay(t *testing.T) {
+	views := map[string]func() mount{}
+	for point, view := range map[string]string{"/at": "outer", "/at/a/p": "inner", "/at/a/p/q": "third", "/at/hidden": ""} {
+		views[point] = func() mount { return mount{view: view} }
+	}
+	l := &locator{mounts: views, here: "/at"}
+	for path, want := range map[string]string{
+		"a/p/input": "inner input", "./a/p": "inner ", "a/p/q/*": "third *", "a/other": "outer a/other", "hidden/x": "outer hidden/x", "x/../a/p": "outer x/../a/p",
+	} {
+		view, within := l.locate(path)
+		assert.Equal(t, want, view+" "+within, path)
+	}
+}
