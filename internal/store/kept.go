@@ -53,24 +53,13 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ho
 	}
 	for err == nil && len(ids) > 0 {
 		var lacking []block.ID
-		labelled := time.Now()
-		lacking, err = s.obtain(ctx, ids, func(r *pb.Reply) error {
-			if err := send(r); err != nil || time.Since(labelled) < s.timing.keptLost {
-				return err
-			}
-			missing, err := s.label(claim, ids, terms)
-			if err == nil && repair && len(missing) == len(ids) {
-				return errUnheard
-			}
-			ids, labelled = missing, time.Now()
-			return err
-		})
+		ids, lacking, err = s.obtainLabelling(ctx, claim, terms, ids, send)
 		if errors.Is(err, errUnheard) {
 			return send(&pb.Reply{Rest: &pb.BlockReply{Failed: block.PackIDs(ids)}})
 		} else if err == nil {
 			sought := len(ids)
-			ids, err = s.label(claim, slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(lacking, id) }), terms)
-			if err == nil && len(ids) == sought { // A disk that takes writes and fails reads would be given them for ever.
+			ids, err = s.label(claim, ids, terms)
+			if err == nil && len(ids) == sought && len(lacking) == 0 { // A disk that takes writes and fails reads would be given them for ever.
 				err = s.disk.Stats().ReadFailure
 			}
 		} else if !repair && s.disk.WriteFailure() != nil && s.disk.ShareSpent() {
@@ -78,6 +67,32 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ho
 		}
 	}
 	return err
+}
+
+// obtainLabelling obtains blocks, and labels some as they come. It returns the others, apart from those that
+// can't be had. A repair that gets nowhere ends with errUnheard: soon if somebody can't be asked, and otherwise only before its caller would give up.
+func (s *Store) obtainLabelling(ctx context.Context, claim disk.Claim, terms disk.Terms, ids []block.ID, send func(*pb.Reply) error) (left, lacking []block.ID, err error) {
+	left, judged := slices.Clone(ids), map[block.ID]bool{}
+	isJudged := func(id block.ID) bool { return judged[id] }
+	labelled, advanced, blindSpots := time.Now(), time.Now(), s.blindSpots.Load()
+	lacking, err = s.obtain(ctx, ids, func(r *pb.Reply) (err error) {
+		verdicts, _ := block.UnpackIDs(slices.Concat(r.Rest.GetGone(), r.Rest.GetFailed())) // This store has packed them.
+		for _, id := range verdicts {
+			judged[id] = true
+		}
+		if err := send(r); err != nil || time.Since(labelled) < s.timing.keptLost {
+			return err
+		}
+		sought := len(left)
+		left, err = s.label(claim, slices.DeleteFunc(left, isJudged), terms)
+		if labelled = time.Now(); err != nil || len(left) < sought {
+			advanced = labelled
+		} else if terms.PastUserShare && (s.blindSpots.Load() != blindSpots || time.Since(advanced) > repairTimeout/2) {
+			return errUnheard
+		}
+		return err
+	})
+	return slices.DeleteFunc(left, isJudged), lacking, err
 }
 
 // copyFrom takes blocks from the store that asks for their repair. That may not be among their likely

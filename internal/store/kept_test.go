@@ -242,6 +242,20 @@ func TestBlocksOfAnEndedPinAreNotReportedLost(t *testing.T) {
 	})
 }
 
+func TestALossIsReportedThoughTheSourceIsSlowToConfirmIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	ids, pin := files(2, 10_000), r.pin()
+	r.evacuate(ids, pin)
+	r.nodes[0].wipe()
+	r.nodes[1].kill()
+	r.nodes[1].spoil("*.seg")
+	r.doom(ids, slowly{driver.ErrGone})
+	r.nodes[0].start()
+	r.nodes[1].start()
+	r.nodes[1].awaitProblem("both copies of 2 blocks are lost")
+}
+
 func TestBlocksOnAStoreThatIsDownAreNotReportedLost(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1)

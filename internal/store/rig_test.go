@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/block"
@@ -83,8 +85,11 @@ func files(n int, size int64) (ids []block.ID) {
 // origin is the source's file system.
 type origin struct {
 	reads atomic.Int64
-	fates sync.Map // tree.Ino -> an error, or a channel that opening waits on
+	fates sync.Map // tree.Ino -> an error, a slowly, or a channel that opening waits on
 }
+
+// slowly is an error that opening takes long to find.
+type slowly struct{ err error }
 
 type originFile struct {
 	*origin
@@ -95,6 +100,9 @@ func (o *origin) open(ctx context.Context, stub tree.Stub) (driver.Reader, error
 	switch fate, _ := o.fates.Load(stub.Ino); fate := fate.(type) {
 	case error:
 		return nil, fate
+	case slowly:
+		monitor.Sleep(ctx, 3*pb.Heartbeat)
+		return nil, cmp.Or(ctx.Err(), fate.err)
 	case chan struct{}:
 		select {
 		case <-fate:

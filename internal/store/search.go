@@ -73,7 +73,11 @@ func (s *Store) search(ctx context.Context) {
 		case <-s.flights.refused:
 		case <-next.C:
 		}
-		calls := time.Duration(s.runRound(ctx, s.flights.due(tick, s.sourceUnreachable(ctx))))
+		unreachable := s.sourceUnreachable(ctx)
+		if unreachable {
+			s.blindSpots.Add(1)
+		}
+		calls := time.Duration(s.runRound(ctx, s.flights.due(tick, unreachable)))
 		next.Reset(max(tick, calls*tick/searchCallsPerTick))
 		monitor.Sleep(ctx, calls*tick/promptCallsPerTick)
 	}
@@ -225,6 +229,9 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 		if ok && f.decided.CompareAndSwap(false, true) {
 			s.end(f, frame, false, nil)
 		}
+	}
+	if doubt != nil || len(unread) > 0 {
+		s.blindSpots.Add(1)
 	}
 	var waits error
 	var lost []*flight

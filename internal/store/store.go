@@ -104,6 +104,7 @@ type Store struct {
 	regroupWaits atomic.Bool   // for room, or for a store
 	keptMoves    atomic.Int64  // rises when regroup has given evacuated frames to their stores
 	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
+	blindSpots   atomic.Int64  // rises whenever a search can't ask the source, or some store or disk
 	keptDue      atomic.Bool
 	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
 	offeredAt    atomic.Int64 // the disk's count of doubts that repairCopies has acted on
