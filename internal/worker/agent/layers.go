@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -94,7 +95,19 @@ func (a *agent) releaseStrayHolds() {
 // overlaysOf returns the mounts through which a thread writes over a view. They can outlast their layers' records.
 func overlaysOf(thread int, view string) []uint64 {
 	table, _ := mounts.ReadOf(thread) // The thread may have ended.
-	return table.LayersOver(view)
+	ids := table.LayersOver(view)
+	// After a chroot below a mount's top, the thread's table lacks that mount.
+	var root unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/root", thread), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &root) != nil || table[root.Mnt_id] != nil {
+		return ids
+	}
+	own, _ := mounts.Read() // It then has no layer to find.
+	for _, id := range own.LayersOver(view) {
+		if own[id].Major == int(root.Dev_major) && own[id].Minor == int(root.Dev_minor) {
+			return append(ids, root.Mnt_id)
+		}
+	}
+	return ids
 }
 
 // layerService implements pb.LayersServer.

@@ -44,6 +44,8 @@ func newOddWritableRig(t *testing.T) writableRig {
 		write(t, top+"/bob/notes", 0o600, bob, nil)
 		require.NoError(t, os.Chown(top+"/bob/notes", bob, alice))
 		setACL(t, top+"/bob/notes", 2, alice, 6, 0)
+		require.NoError(t, os.Chown(mkdir(t, top+"/granted-group", 0o750, alice), alice, bob))
+		require.NoError(t, os.Chmod(top+"/granted-group", 0o750|os.ModeSetgid))
 		mkdir(t, mkdir(t, top+"/closed", 0o700, alice)+"/open", 0o755, alice)
 	})
 	return writableRig{r, emptyDir(t, alice), emptyDir(t, alice)}
@@ -140,7 +142,33 @@ func TestALayerAnswersAsTheSourceWould(t *testing.T) {
 		refused(t, r.job(script, "--writable"), "Too many links")
 		refused(t, r.job(script, "--writable="+emptyDir(t, alice)), "Too many links")
 	})
-	t.Run("nor at any other change", func(t *testing.T) {
+	t.Run("nor after a chroot", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		asRoot := func(program string) *exec.Cmd {
+			return r.farsnap(root, "run", "--at", r.at, "--writable", "--writable-size=32MiB", "--", "sh", "-c", python(`os.chdir("`+r.at+`/alice"); os.chroot("."); `+program))
+		}
+		refused(t, asRoot(`os.open("linked", os.O_RDWR)`), "Too many links")
+		refused(t, asRoot(`m = mmap.mmap(os.open("f", 0), 0, prot=mmap.PROT_READ); os.open("f", os.O_RDWR)`), "Text file busy")
+	})
+	t.Run("a mapping misses no write though its first thread has ended", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		const program = `import ctypes, threading
+def work():
+    while ") Z " not in open("/proc/self/stat").read(): pass
+    m = mmap.mmap(os.open("alice/f", 0), 0, prot=mmap.PROT_READ)
+    os._exit(os.system("echo new >alice/f") != 0)
+threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)`
+		refused(t, r.job(python(program), "--writable"), "Text file busy")
+	})
+	t.Run("a directory keeps a group that its user isn't in", func(t *testing.T) {
+		const look = "; touch granted-group/new/f; stat -c '%a %g' granted-group granted-group/new granted-group/new/f"
+		keep := "--writable=" + emptyDir(t, alice)
+		first := ok(t, r.job("umask 077; mkdir granted-group/new"+look, keep))
+		for range 2 {
+			assert.Equal(t, first, ok(t, r.job("umask 077; rm granted-group/new/f"+look, keep)))
+		}
+	})
+	t.Run("hard links part at no other change", func(t *testing.T) {
 		testenv.NeedPrograms(t, "python3")
 		for script, said := range map[string]string{
 			"chmod 600 linked":                   "Operation not permitted",

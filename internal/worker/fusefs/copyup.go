@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -68,6 +67,12 @@ func (f *FS) judgeCopyUp(t thread, file *tree.Attr) error {
 	return nil
 }
 
+// root follows the thread's root directory, which decides what its table of mounts has.
+func (t thread) root() (unix.Statx_t, error) {
+	return cachedStat(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/root", t))
+}
+
+// overlayMounts also has the mount of the thread's root, of whatever type, since the table lacks that after a chroot.
 func (t thread) overlayMounts() []*mountinfo.Info {
 	text, _ := t.read("mountinfo") // The process may have ended.
 	// Each copy-up reads the table of every namespace, so few lines may be parsed.
@@ -78,27 +83,37 @@ func (t thread) overlayMounts() []*mountinfo.Info {
 		}
 	}
 	table, _ := mounttable.Parse(strings.NewReader(overlays.String()), mountinfo.FSTypeFilter("overlay"))
+	if root, err := t.root(); err == nil && !slices.ContainsFunc(table, func(m *mountinfo.Info) bool { return uint64(m.ID) == root.Mnt_id }) {
+		table = append(table, &mountinfo.Info{ID: int(root.Mnt_id), Major: int(root.Dev_major), Minor: int(root.Dev_minor)})
+	}
 	return slices.DeleteFunc(table, func(m *mountinfo.Info) bool { return agentsOverlay.MatchString(m.Mountpoint) })
 }
 
 // isMappedThrough reports whether any process maps a file in an overlay, in whichever namespace. Private mappings count
 // only on request, since every program and library has one, and may be renamed or linked while it runs.
 func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr, orPrivately bool) bool {
-	byNamespace := map[string][]uint64{}
+	byRoot := map[[2]uint64][]uint64{}
 	for _, process := range threadsIn("/proc") {
-		namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process))
+		root, err := process.root()
+		if err != nil { // Its first thread may have ended alone.
+			others := process.siblings()
+			for i := 0; i < len(others) && err != nil; i++ {
+				process = others[i]
+				root, err = process.root()
+			}
+		}
 		if err != nil {
 			continue
 		}
-		mounts, known := byNamespace[namespace]
+		mounts, known := byRoot[[2]uint64{root.Mnt_id, root.Ino}]
 		if !known {
 			for _, m := range process.overlayMounts() {
 				if m.Major == overlay.Major && m.Minor == overlay.Minor {
 					mounts = append(mounts, uint64(m.ID))
 				}
 			}
-			if process.readStart("mountinfo") != "" { // One that has ended meanwhile says nothing of the others.
-				byNamespace[namespace] = mounts
+			if _, err := process.root(); err == nil { // One that has ended meanwhile says nothing of the others.
+				byRoot[[2]uint64{root.Mnt_id, root.Ino}] = mounts
 			}
 		}
 		if mounts != nil && process.hasMapping(file, mounts, orPrivately) {

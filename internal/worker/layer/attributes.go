@@ -24,7 +24,7 @@ func (e entry) attr() *tree.Attr {
 	return attr
 }
 
-// setAttributes leaves other users' files as they are. The user can always read a copy, and enter
+// setAttributes leaves other users' files as they are, but for a directory that root has restyled. The user can always read a copy, and enter
 // and change a copied directory. No copy is setuid, since its contents may be another user's,
 // and none is open to a user whom its original keeps out.
 func (w *writer) setAttributes(name string, e entry) error {
@@ -34,7 +34,7 @@ func (w *writer) setAttributes(name string, e entry) error {
 	}
 	defer file.Close()
 	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil || int(stat.Uid) != os.Geteuid() {
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil || int(stat.Uid) != os.Geteuid() && (!e.restored || os.Geteuid() != 0) {
 		return err
 	}
 	path, mode := local.PathOf(file), e.Mode.Perm()|0o400
@@ -42,7 +42,7 @@ func (w *writer) setAttributes(name string, e entry) error {
 		mode |= 0o700 | e.Mode&(fs.ModeSetgid|fs.ModeSticky)
 	}
 	sameGroup := stat.Gid == e.Stat.Gid || os.Chown(path, -1, int(e.Stat.Gid)) == nil
-	if e.ACL != nil && (!sameGroup || unix.Setxattr(path, access.ACLXattr, e.ACL, 0) != nil) {
+	if e.ACL != nil && (!sameGroup || setACL(path, access.ACLXattr, e.ACL) != nil) {
 		mode &^= 0o077
 	} else if both := mode & (mode >> 3) & 0o007; !sameGroup {
 		mode = mode&^0o077 | both<<3 | both
@@ -51,14 +51,25 @@ func (w *writer) setAttributes(name string, e entry) error {
 		_ = setACL(path, defaultACLXattr, e.Default) // A kept directory may have no way to store it.
 	}
 	if e.ACL == nil && (e.stripped || w.isOut || !e.Mode.IsDir()) { // A copy may have inherited one.
-		_ = unix.Removexattr(path, access.ACLXattr) // It fails where there is none.
+		_ = setACL(path, access.ACLXattr, nil) // It fails where there can be none.
 	}
-	return cmp.Or(os.Chmod(path, mode), w.setTime(name, e))
+	return cmp.Or(changeMode(path, mode), w.setTime(name, e))
 }
 
-// setACL removes one for nil.
+// changeMode leaves a mode that is right, since the kernel takes the setgid bit of a group that the caller isn't in.
+func changeMode(path string, mode fs.FileMode) error {
+	if info, err := os.Stat(path); err == nil && info.Mode()&^fs.ModeType == mode&^fs.ModeType {
+		return nil
+	}
+	return os.Chmod(path, mode)
+}
+
+// setACL removes one for nil. Like changeMode, it leaves one that is right.
 func setACL(path, name string, acl []byte) error {
-	if acl != nil {
+	there := make([]byte, len(acl)+1)
+	if size, err := unix.Getxattr(path, name, there); err == nil && bytes.Equal(there[:size], acl) || acl == nil && errors.Is(err, unix.ENODATA) {
+		return nil
+	} else if acl != nil {
 		return os.NewSyscallError("setxattr", unix.Setxattr(path, name, acl, 0))
 	} else if err := unix.Removexattr(path, name); !errors.Is(err, unix.ENODATA) {
 		return os.NewSyscallError("removexattr", err)

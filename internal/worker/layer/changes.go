@@ -141,7 +141,8 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 	switch {
 	case !e.isCopied():
 		was.Absent = was.Absent || !known
-		now = stamp{Absent: true, Hides: !isNew}.after(was)
+		isCopyUp := under.Mode.Type() == e.Mode.Type() && under.Stat.Rdev == e.Stat.Rdev && !was.Hides // of the snapshot's own pipe or socket
+		now = stamp{Absent: true, Hides: !isNew && !isCopyUp}.after(was)
 	case e.Mode.IsDir():
 		err = s.judgeDir(e, under, viewErr, &now)
 	default:

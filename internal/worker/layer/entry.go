@@ -31,6 +31,7 @@ type entry struct {
 
 	file     *os.File // open, for a regular file or a directory
 	stripped bool     // The kept directory's manifest vouches that it has no other ACL.
+	restored bool     // The manifest has its original style.
 }
 
 type fileID struct{ dev, ino uint64 }

@@ -52,7 +52,15 @@ func TestFrozen(t *testing.T) {
 		map[uint64]author{4: {Layer: "id", Run: "styled", Start: 3, At: spec.Since, Lingers: true}},
 		map[uint64]mark{keyOf("c", itself): {Save: 4, Doubted: true, Ctime: 5, Renamed: 6}, keyOf("c", styled): {Save: 4, Narrowed: true}, keyOf("run/c", replaced): {Save: 4}},
 	}
-	byRun, latest := map[string]sample{"": first, "run": second, "styled": third}, third
+	latest := third
+	latest.record.Run, latest.baseline.seen = "dated", 10
+	latest.baseline.stamps = map[string]stamp{"d": {Ino: 11, From: 12, By: 13, Links: 1, SavedInDoubt: true, StyledAt: 16, StyledWithin: 2}}
+	latest.manifest.TopGroup, latest.manifest.Originals = new(uint32(50)), []original{{[]byte("c"), os.ModeDir | 0o750, 50, []byte{1}, []byte{2}, style{0o40700, 1001, 0}}}
+	latest.history = history{
+		map[uint64]author{4: {Layer: "id", At: spec.Since, Since: 7, Latest: 8}},
+		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, Ctime: 5, By: 6}},
+	}
+	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": latest}
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{

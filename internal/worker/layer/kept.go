@@ -51,9 +51,11 @@ type manifest struct {
 	// Unsure has paths that count as removed only if the base has them, which their copy had no view to ask.
 	Unsure [][]byte `json:"unsure,omitempty"`
 	// Stripped has directories whose ACLs are just those that are kept. An earlier release kept none, and let its copies inherit some.
-	Stripped [][]byte `json:"stripped,omitempty"`
-	// TopMode is the mode that a job has given the view's top. The ACLs go with it.
+	Stripped  [][]byte   `json:"stripped,omitempty"`
+	Originals []original `json:"originals,omitempty"` // in the order of their paths
+	// TopMode is the mode that a job has given the view's top. The group and ACLs go with it.
 	TopMode    *uint32 `json:"top_mode,omitempty"`
+	TopGroup   *uint32 `json:"top_group,omitempty"`
 	TopACL     []byte  `json:"top_acl,omitempty"`
 	TopDefault []byte  `json:"top_default,omitempty"`
 	// Saves counts the copies that have changed the directory.
@@ -105,8 +107,10 @@ func openKept(dir string, proof *os.File, base Base, how int) (k kept, err error
 	} else if len(names) > 0 && !slices.Contains(names, ownDir) {
 		return k, errors.New("it has files that no job kept there; give a new or empty directory")
 	}
-	if err := os.MkdirAll(ownDir, 0o755); err != nil {
+	if err := os.MkdirAll(ownDir, 0o700); err != nil {
 		return k, err
+	} else if info, err := os.Lstat(ownDir); err == nil && info.IsDir() { // An earlier release left it open, and so each file on its way in.
+		_ = changeMode(ownDir, info.Mode()&^0o077) // It fails where there are no modes.
 	}
 	if k.lock, err = k.root.OpenFile(lockFile, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return k, err

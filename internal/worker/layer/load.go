@@ -1,7 +1,6 @@
 package layer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -129,19 +127,30 @@ func (k *kept) settleUnsure(view *writer, base Base) error {
 
 // replay repeats the kept writes through the overlay, so the kernel checks each as it would a job's.
 func (k kept) replay(w *writer) error {
-	var top unix.Stat_t
-	if err := unix.Fstat(int(w.top.Fd()), &top); err != nil {
+	defer unix.Umask(unix.Umask(0))
+	at := local.PathOf(w.top)
+	top, err := readEntry(at+"/", false)
+	if err != nil {
 		return err
-	} else if int(top.Uid) != os.Geteuid() {
+	} else if int(top.Stat.Uid) != os.Geteuid() && (os.Geteuid() != 0 || k.TopMode == nil) {
 		return k.replayBelow(w)
 	}
-	at := local.PathOf(w.top)
+	mode := *cmp.Or(k.TopMode, &top.Stat.Mode)&0o7777 | 0o500
 	if k.TopMode != nil {
 		if err := cmp.Or(setACL(at, access.ACLXattr, k.TopACL), setACL(at, defaultACLXattr, k.TopDefault)); err != nil {
 			return err
 		}
+		if group := *cmp.Or(k.TopGroup, &top.Stat.Gid); group != top.Stat.Gid && os.Chown(at, -1, int(group)) != nil {
+			mode &^= unix.S_ISGID | 0o077 // The user has left that group.
+		}
 	}
-	return cmp.Or(unix.Chmod(at, top.Mode|0o700), k.replayBelow(w), unix.Chmod(at, *cmp.Or(k.TopMode, &top.Mode)|0o500))
+	last := fs.FileMode(mode & 0o777)
+	for bit, flag := range map[uint32]fs.FileMode{unix.S_ISUID: fs.ModeSetuid, unix.S_ISGID: fs.ModeSetgid, unix.S_ISVTX: fs.ModeSticky} {
+		if mode&bit != 0 {
+			last |= flag
+		}
+	}
+	return cmp.Or(changeMode(at, last|0o700), k.replayBelow(w), changeMode(at, last))
 }
 
 func (k kept) replayBelow(w *writer) error {
@@ -166,7 +175,7 @@ func (k kept) replayBelow(w *writer) error {
 	err := k.walkJobs(func(e entry) error {
 		name := string(e.Path)
 		if e.Mode.IsDir() {
-			_, e.stripped = slices.BinarySearchFunc(k.Stripped, e.Path, bytes.Compare)
+			k.restore(&e)
 			return cmp.Or(w.mkdir(e), removeIn(name))
 		}
 		err := w.remove(name, removeAll)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"os"
+	"syscall"
 	"time"
 
 	"farsnap/internal/worker/mounts"
@@ -64,6 +66,11 @@ func (v *lower) read(name string, open bool) (_ entry, err error) {
 
 // isCopyOf reports whether a file or link of the upper directory is a copy-up of the view's, with the same contents.
 func (v *lower) isCopyOf(e, under entry, buffer []byte) (bool, error) {
+	// A copy-up clamps the time to those that ext4 has.
+	const earliest, latest = math.MinInt32, math.MaxInt32 + 3<<32
+	if seconds := under.Stat.Mtim.Sec; seconds <= earliest || seconds >= latest {
+		under.Stat.Mtim = syscall.Timespec{Sec: min(max(seconds, earliest), latest)}
+	}
 	if !lookOf(e).mayShareContents(lookOf(under)) || e.Stat.Uid != under.Stat.Uid || !bytes.Equal(e.Target, under.Target) {
 		return false, nil
 	} else if !e.Mode.IsRegular() {

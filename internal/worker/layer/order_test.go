@@ -109,7 +109,13 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end echo old >g | a1 run chmod 664 g | a2 step chmod 600 g | a1 end ln g e | a2 end", "stat -c %a e g", "600 600"},
 		"a later link parts no link": {
 			"z end echo old >g | a run ln g a | b end ln g e | a end", "stat -c %h e", "3"},
-		"equal files can be linked": {"a end ln -f f d/f", "stat -c %h f", "2"},
+		"root's chmod of another's directory lasts": {
+			"a end chmod 700 bobs | b end touch bobs/new | c end stat -c %a bobs >mode", "cat mode; stat -c %a bobs", "700 700"},
+		"the top's group lasts":                 {"a end chgrp 50 . | b end stat -c %g . >group", "cat group", "50"},
+		"a chmod removes no pipe":               {"a end chmod 600 pipe | b end ls pipe >found", "cat found", "pipe"},
+		"but its removal lasts":                 {"a step chmod 600 pipe | a end rm pipe | b end test -e pipe || touch gone", "ls", "gone"},
+		"nobody else sees a file on its way in": {"a run chmod 755 $KEEP/.farsnap-layer | a end touch g", "stat -c %a .farsnap-layer", "700"},
+		"equal files can be linked":             {"a end ln -f f d/f", "stat -c %h f", "2"},
 		"a chmod saves nothing from a removal": {
 			"a run rm -r d; mkdir d | b end chmod -R g+w d | a end", "find d", "d"},
 		"a directory's chmod takes no file": {
@@ -303,7 +309,7 @@ func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
 	const unordered = "nothing tells which came later"
 	s, keep, join := plainSet(t)
 	view, tops, requests := t.TempDir(), map[string]string{}, map[string]*pb.LayerRequest{}
-	shell(t, view, "umask 022; mkdir -p d/sub; echo old | tee f d/f >d/sub/f; touch -r f d/f")
+	shell(t, view, "umask 022; mkdir -p d/sub; echo old | tee f d/f >d/sub/f; touch -r f d/f; mkfifo pipe; install -d -o 6 bobs")
 	for _, event := range events {
 		words := strings.SplitN(event+" ", " ", 3)
 		node, verb, script := words[0], words[1], strings.TrimSpace(words[2])

@@ -59,6 +59,7 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	defer top.Close()
 	a := applier{kept: k, order: o.Save, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves}
 	a.passed, a.entered, a.stripped, a.clears = map[string]entry{}, map[string]bool{}, map[string]bool{}, map[string]span{}
+	a.originals = map[string]*original{}
 	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
@@ -79,16 +80,17 @@ type applier struct {
 	kept
 	referee
 	outcome
-	order    saveOrder
-	w        *writer
-	current  bool             // The directory has all that isn't due.
-	begun    bool             // It has this copy's marker.
-	passed   map[string]entry // the layer's directories that it hasn't copied
-	entered  map[string]bool  // those that were needed all the same
-	stripped map[string]bool  // of each directory that it has written
-	running  []string         // the names in startsDir
-	clears   map[string]span  // the snapshot's directories that the job has removed, and when
-	failed   failures
+	order     saveOrder
+	w         *writer
+	current   bool                 // The directory has all that isn't due.
+	begun     bool                 // It has this copy's marker.
+	passed    map[string]entry     // the layer's directories that it hasn't copied
+	entered   map[string]bool      // those that were needed all the same
+	stripped  map[string]bool      // of each directory that it has written
+	originals map[string]*original // of those too, or nil if the copy shows all
+	running   []string             // the names in startsDir
+	clears    map[string]span      // the snapshot's directories that the job has removed, and when
+	failed    failures
 }
 
 func (a *applier) marker() string { return path.Join(ownDir, savingPrefix+a.order.ID) }
@@ -189,7 +191,7 @@ func (a *applier) differs(p packet) bool {
 	there, err := a.w.read(name)
 	switch {
 	case name == ".":
-		return a.TopMode == nil || *a.TopMode != p.Stat.Mode&0o3777 || !bytes.Equal(a.TopACL, p.ACL) || !bytes.Equal(a.TopDefault, p.Default)
+		return a.TopMode == nil || *cmp.Or(a.TopGroup, &p.Stat.Gid) != p.Stat.Gid || *a.TopMode != p.Stat.Mode&0o3777 || !bytes.Equal(a.TopACL, p.ACL) || !bytes.Equal(a.TopDefault, p.Default)
 	case p.Stamp.Absent:
 		return !isMissing(err)
 	case err != nil || there.Mode.Type() != p.Mode.Type():
@@ -270,7 +272,7 @@ func (a *applier) apply(p packet) error {
 	if name == "." {
 		if p.Stamp.Due > incidental || !a.current {
 			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}.during(p.changed())
-			a.TopACL, a.TopDefault = p.ACL, p.Default
+			a.TopACL, a.TopDefault, a.TopGroup = p.ACL, p.Default, new(p.Stat.Gid)
 		}
 		return closeLike(a.w.top, p.entry, a.order.Guarded)
 	}
@@ -282,7 +284,7 @@ func (a *applier) apply(p packet) error {
 	theirs := a.respectStyle(&p)
 	err := a.enter(path.Dir(name))
 	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {
-		a.stripped[name], err = p.Stamp.Stripped, a.w.mkdir(p.entry)
+		a.stripped[name], err = p.Stamp.Stripped, cmp.Or(a.w.mkdir(p.entry), a.noteOriginal(name, p.entry, p.Stamp.Restyled != nil))
 	} else if err == nil {
 		err = a.w.replace(p.entry)
 	}
@@ -343,7 +345,7 @@ func (a *applier) enter(name string) error {
 		if err == nil {
 			a.notePut(name, mark{Save: a.Saves})
 		}
-		err = a.w.mkdir(e)
+		err = cmp.Or(a.w.mkdir(e), a.noteOriginal(name, e, false))
 	}
 	a.entered[name] = err == nil
 	return err
@@ -393,18 +395,6 @@ func (a *applier) clear(dir string, at span) error {
 	return err
 }
 
-func (a *applier) noteStripped() {
-	a.Stripped = slices.DeleteFunc(a.Stripped, func(name []byte) bool {
-		_, written := a.stripped[string(name)]
-		return written
-	})
-	for name, stripped := range a.stripped {
-		if stripped {
-			a.Stripped = append(a.Stripped, []byte(name))
-		}
-	}
-}
-
 // finish records what was done, even if that isn't all. The marker goes only once all is on disk.
 func (a *applier) finish(gotAll bool) error {
 	if a.begun {
@@ -413,7 +403,7 @@ func (a *applier) finish(gotAll bool) error {
 				a.failed.add([]byte(dir), a.clear(dir, a.clears[dir]))
 			}
 		}
-		a.noteStripped()
+		a.listOriginals()
 		// syncfs reports the failed writes since its descriptor was opened.
 		err := cmp.Or(a.w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(a.w.top.Fd()))))
 		if err = cmp.Or(a.failed.err(), err, a.saveHistory(), a.saveManifest()); err != nil {

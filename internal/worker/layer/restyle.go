@@ -128,6 +128,7 @@ func (a *applier) restyle(p packet) error {
 	}
 	if p.Stat.Mtim = there.Stat.Mtim; p.Mode.IsDir() {
 		a.stripped[name] = p.Stamp.Stripped
+		return cmp.Or(a.w.setAttributes(keptPath(name), p.entry), a.noteOriginal(name, p.entry, true))
 	}
 	return a.w.setAttributes(keptPath(name), p.entry)
 }

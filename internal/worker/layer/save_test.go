@@ -363,3 +363,33 @@ func TestJobsCopyADirectoryInTogether(t *testing.T) {
 	job()
 	assert.True(t, givesUp.Stop(), "it waited for another job's copy in")
 }
+
+func TestADefaultACLOutlastsADirectoryWithoutACLs(t *testing.T) {
+	testenv.NeedPrograms(t, "setfacl", "getfacl")
+	s, keep, join := plainSet(t)
+	require.NoError(t, unix.Mount("plain", keep, "ramfs", 0, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(keep, unix.MNT_DETACH)) })
+	view := t.TempDir()
+	shell(t, view, "mkdir given chosen; setfacl -dm o::- given")
+	var seen []string
+	for _, script := range []string{"touch given/a; setfacl -dm u:6:- chosen; setfacl -m u:6:- chosen", "touch given/b chosen/b", "true"} {
+		id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view})
+		require.NoError(t, err)
+		seen = append(seen, shell(t, top, script+"; getfacl -n given chosen"))
+		require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure)
+	}
+	assert.Equal(t, []string{seen[0], seen[0], seen[0]}, seen)
+}
+
+func TestOpeningAFileWithAFarTimeIsNoChange(t *testing.T) {
+	s, keep, join := plainSet(t)
+	view := t.TempDir()
+	require.NoError(t, unix.Mount("view", view, "tmpfs", 0, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(view, unix.MNT_DETACH)) })
+	shell(t, view, "echo old | tee early >late; touch -d '1601-01-01 0:00:00.5' early; touch -d '2500-01-01 0:00:00.5' late")
+	id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view})
+	require.NoError(t, err)
+	shell(t, top, ": <>early; : <>late")
+	require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure)
+	assert.Empty(t, shell(t, keep, "ls"))
+}

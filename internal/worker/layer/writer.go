@@ -109,7 +109,9 @@ func (w *writer) mkdir(e entry) error {
 				return err
 			}
 		}
-		if err := os.Mkdir(path, 0o700); err != nil || w.isOut {
+		if w.isOut {
+			return os.Mkdir(path, 0o700)
+		} else if err := os.Mkdir(path, e.Mode|0o700); err != nil { // It may then need no chmod, and keep its parent's setgid bit.
 			return err
 		}
 		return setACL(path, access.ACLXattr, nil) // Its parent may have got a default ACL only later.
