@@ -39,7 +39,7 @@ func (t *term) fitLocked(ctx context.Context) {
 		}
 	}
 	unpromised -= t.stores.absent // A failed disk ends no promise, but backs no new one.
-	left, byUser := claim{t.stores.room, indexBytes}, map[uint32]claim{}
+	left, byUser := claim{t.stores.present(), indexBytes}, map[uint32]claim{}
 	t.taken = 0
 	all := t.versionsLocked()
 	slices.SortStableFunc(all, func(a, b []*rule) int { return cmp.Compare(a[0].turn(), b[0].turn()) })

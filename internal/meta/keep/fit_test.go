@@ -222,6 +222,14 @@ func TestAFullFileSystemEndsAPromiseOnlyOnSeveralStores(t *testing.T) {
 	assert.False(t, s.covers("1a"))
 }
 
+func TestAUsersShareIsOfTheRoomThatIsThere(t *testing.T) {
+	s := newTwoUsers(t)
+	s.stores = fleet{room: 200 << 20, absent: 100 << 20}
+	s.resize("1a", 90)
+	s.resize("2a", 20)
+	assert.Equal(t, []bool{false, true}, s.fit())
+}
+
 func TestNoRuleStaysInTheSlackOnceAStoreSheds(t *testing.T) {
 	s := newTwoUsers(t)
 	s.resize("1a", 60)

@@ -62,7 +62,7 @@ func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesR
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	reply := &pb.RulesReply{Revision: stored.Revision, Snapshot: t.index.snapshot.Number, RoomBytes: t.stores.room, TakenBytes: t.taken}
+	reply := &pb.RulesReply{Revision: stored.Revision, Snapshot: t.index.snapshot.Number, RoomBytes: t.stores.present(), TakenBytes: t.taken}
 	shed := t.stores.problems()
 	for key, rule := range stored.ByKey {
 		if request.Uid != 0 && request.Uid != rule.Owner.GetUid() {

@@ -131,13 +131,16 @@ func (f *fleet) measure(copies int64) {
 		room, absent = room+alone, absent+alone
 	}
 	all := int64(len(f.byName))
-	f.absent = absent / max(min(copies, all), 1)
+	f.absent = absent / max(heard, 1) * all / max(min(copies, all), 1)
 	f.slack = slack / 8 * 7 / max(min(copies, all), 1) // The rest is still for stores that fill unevenly.
 	if len(f.problems()) > 0 {
 		f.slack = 0
 	}
 	f.known, f.room = heard > 0 || lost == all, room/max(heard, 1)*all/max(min(copies, all), 1)
 }
+
+// present is the room that new rules can have.
+func (f *fleet) present() int64 { return f.room - f.absent }
 
 // measured reports whether the room is known well enough to end a promise. It isn't while a store or a
 // disk is away: its evacuated data then counts where it was, and again where it has been copied.
