@@ -143,7 +143,7 @@ func (s *daemon) givenToLocked(name string) uint64 {
 
 func (s *daemon) mayHaveGivenMore() bool {
 	_, forgetful := s.driver.(driver.Reholder)
-	return forgetful && !s.original && s.givenBefore > 0
+	return forgetful && !s.original
 }
 
 // isCurrent reports whether a round that a pause has stopped would have found nothing.

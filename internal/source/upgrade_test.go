@@ -85,3 +85,14 @@ func TestAShelterTellsARebootInTheUpgradeFromAnOldImage(t *testing.T) {
 	s.noteServed(t.Context(), "west")
 	require.NoFileExists(t, filepath.Join(shelter.dir, unservedFile))
 }
+
+func TestASourceThatRecallsNoNumberVouchesForNoHeadUntilItHasLooked(t *testing.T) {
+	type follower struct {
+		driver.Driver
+		driver.Reholder
+	}
+	s := &daemon{driver: follower{}, history: tree.History{{Number: 1}}}
+	require.Greater(t, s.givenToLocked("east"), uint64(1))
+	s.loop.looked, s.loop.firstFound = true, 1
+	require.EqualValues(t, 1, s.givenToLocked("east"))
+}
