@@ -159,14 +159,18 @@ func (s *daemon) Trees(ctx context.Context, newest tree.Snapshot) (trees team.Tr
 }
 
 // awaitReader keeps a head that several machines serve from being replaced by one that would stop with this machine.
+// While the source is unsure it tells the readers nothing, so the wait is left to a later round.
 func (s *daemon) awaitReader(ctx context.Context) {
-	if s.loop.unshared { // Only this goroutine changes it.
-		history := tree.History(s.catalog.Snapshots())
-		newest := history.Newest().Number
-		s.team.AwaitReader(ctx, max(history.Before(newest).Number, 1), newest)
+	s.mu.Lock()
+	due, shared, newest := s.awaitsReaderLocked(), s.loop.shared, s.history.Newest().Number
+	s.mu.Unlock()
+	if due {
+		s.team.AwaitReader(ctx, shared, newest)
 		s.mu.Update(func() { s.loop.unshared = false })
 	}
 }
+
+func (s *daemon) awaitsReaderLocked() bool { return s.loop.unshared && !s.unsureLocked() }
 
 // paceTree spares the source's other machines, which aren't across the link.
 func (s *daemon) paceTree(ctx context.Context, bytes int) error {

@@ -21,6 +21,7 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/source/console"
+	"farsnap/internal/source/link"
 )
 
 // team is a source of several machines, which follow plain copies. Each has files of so many sizes
@@ -293,4 +294,38 @@ func TestTheHeadAndTheLimitsOutlastTheTaker(t *testing.T) {
 	c.Run("reader-0", "snapshot", "--wait")
 	require.NoError(t, c.Kill("reader-0"))
 	c.read(c.view("job"), "2")
+}
+
+func TestAHandoverKeepsOnlyTheRatesThatTheOperatorHasSet(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	c.awaitKnown(2)
+	require.NoError(t, c.Kill("reader-0"))
+	c.shell(`sed -i "/^\[source\]/a link_rate = '8Mbit'\nread_rate = '8Mbit'" ` + filepath.Join(filepath.Dir(c.SourceConfig()), "reader-0.toml"))
+	require.NoError(t, c.Start(t.Context(), "reader-0"))
+	c.awaitMachines(lab.Source, 2, 1)
+	c.Run(lab.Source, "limit", "--read", "0")
+	c.Run("reader-0", "handover")
+	var limits link.Limits
+	c.RunJSON(&limits, "reader-0", "limit")
+	assert.Equal(t, [2]int64{1_000_000, 0}, [2]int64{limits.LinkRate, limits.ReadRate})
+}
+
+func TestATakerThatRestartsWithoutTheLinkGoesOnAdopting(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	require.NoError(t, errors.Join(c.Kill("catalog-0"), c.Kill(lab.Source)))
+	c.publish("2")
+	require.NoError(t, c.Start(t.Context(), lab.Source))
+	awaitHold := func(name string) {
+		require.Eventually(t, func() bool { _, err := os.Stat(c.dir + "/holds/" + name); return err == nil }, hang, 50*time.Millisecond)
+	}
+	awaitHold("2")
+	c.publish("3")
+	asking := c.Command(lab.Source, "snapshot")
+	require.NoError(t, asking.Start())
+	awaitHold("3")
+	require.NoError(t, c.Start(t.Context(), "catalog-0"))
+	_ = asking.Wait() // It fails if no destination has called in time.
+	c.awaitMachines(lab.Source, 2, 3)
 }

@@ -55,6 +55,7 @@ type loopState struct {
 	young         bool      // the ledger said so at the start, and the catalog is still that one
 	relisting     bool      // the round is listing pinned holds again, and none of them is an offer
 	unshared      bool      // the newest snapshot is no offer yet: see awaitReader
+	shared        uint64    // if so, the last that was
 
 	gap       uint64             // the first of the gaps, as last seen
 	restoring bool               // the backup is replacing a catalog, so no destination is answered
@@ -92,7 +93,7 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 		s.mu.AwaitFor(ctx, time.Until(due), func() bool {
 			newest := s.history.Newest()
 			deleted := s.isGoneLocked(newest) && s.loop.replaced != newest.UUID // New jobs would get errors until the next.
-			return deleted || s.loop.requested || s.loop.recovering || s.catalog.Damage() != nil
+			return deleted || s.awaitsReaderLocked() || s.loop.requested || s.loop.recovering || s.catalog.Damage() != nil
 		})
 		if s.catalog.Damage() != nil {
 			slog.Error("the catalog is corrupt; dropping it, to recover it from the destination", "error", s.catalog.Damage())
@@ -133,7 +134,9 @@ func (s *daemon) round(ctx context.Context) error {
 	s.mu.Update(func() {
 		s.history, s.loop.folding, s.loop.activity = s.catalog.Snapshots(), uuid.Nil, idle
 		s.loop.allowOlder, s.loop.relisting, s.loop.began = false, false, time.Time{}
-		s.loop.unshared = s.team != nil && last > 0 && s.history.Newest().Number > last
+		if newest := s.history.Newest().Number; !s.loop.unshared && s.team != nil && last > 0 && newest > last {
+			s.loop.unshared, s.loop.shared = true, max(s.history.Before(newest).Number, 1)
+		}
 		defer s.refreshLocked()
 		if ctx.Err() == nil {
 			s.loop.ended, s.loop.err, s.loop.outlived = s.loop.begun, err, s.loop.replaced

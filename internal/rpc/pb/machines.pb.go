@@ -157,6 +157,7 @@ type MachineLoad struct {
 	Hungry        bool                   `protobuf:"varint,2,opt,name=hungry,proto3" json:"hungry,omitempty"`                        // it has lately had more to send than it could
 	WireBytes     int64                  `protobuf:"varint,3,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"` // sent since its start
 	RawBytes      int64                  `protobuf:"varint,4,opt,name=raw_bytes,json=rawBytes,proto3" json:"raw_bytes,omitempty"`
+	Chosen        *LinkLimits            `protobuf:"bytes,5,opt,name=chosen,proto3" json:"chosen,omitempty"` // only from the taker: what `farsnap limit` has set, which the next keeps
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +218,13 @@ func (x *MachineLoad) GetRawBytes() int64 {
 		return x.RawBytes
 	}
 	return 0
+}
+
+func (x *MachineLoad) GetChosen() *LinkLimits {
+	if x != nil {
+		return x.Chosen
+	}
+	return nil
 }
 
 type MachineReport struct {
@@ -627,13 +635,14 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x14\n" +
 	"\x05taker\x18\x03 \x01(\tR\x05taker\x125\n" +
 	"\bmachines\x18\x04 \x03(\v2\x19.farsnap.v3.SourceMachineR\bmachines\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\tR\x05place\"\x91\x01\n" +
+	"\x05place\x18\x05 \x01(\tR\x05place\"\xc1\x01\n" +
 	"\vMachineLoad\x12.\n" +
 	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06limits\x12\x16\n" +
 	"\x06hungry\x18\x02 \x01(\bR\x06hungry\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12\x1b\n" +
-	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\"\xb8\x02\n" +
+	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\x12.\n" +
+	"\x06chosen\x18\x05 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06chosen\"\xb8\x02\n" +
 	"\rMachineReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05takes\x18\x02 \x01(\bR\x05takes\x12\x0e\n" +
@@ -711,33 +720,34 @@ var file_farsnap_v3_machines_proto_goTypes = []any{
 var file_farsnap_v3_machines_proto_depIdxs = []int32{
 	0,  // 0: farsnap.v3.SourceMachines.machines:type_name -> farsnap.v3.SourceMachine
 	10, // 1: farsnap.v3.MachineLoad.limits:type_name -> farsnap.v3.LinkLimits
-	11, // 2: farsnap.v3.MachineReport.link:type_name -> farsnap.v3.LinkReport
-	12, // 3: farsnap.v3.MachineReport.problems:type_name -> farsnap.v3.Problem
-	0,  // 4: farsnap.v3.TakerStateRequest.machine:type_name -> farsnap.v3.SourceMachine
-	1,  // 5: farsnap.v3.TakerState.machines:type_name -> farsnap.v3.SourceMachines
-	13, // 6: farsnap.v3.TakerState.history:type_name -> farsnap.v3.Snapshot
-	13, // 7: farsnap.v3.TakerState.needed:type_name -> farsnap.v3.Snapshot
-	13, // 8: farsnap.v3.TakerState.held:type_name -> farsnap.v3.Snapshot
-	9,  // 9: farsnap.v3.TakerState.files:type_name -> farsnap.v3.TakerState.FilesEntry
-	14, // 10: farsnap.v3.Machines.List:input_type -> farsnap.v3.Empty
-	14, // 11: farsnap.v3.Machines.Load:input_type -> farsnap.v3.Empty
-	14, // 12: farsnap.v3.Machines.Describe:input_type -> farsnap.v3.Empty
-	4,  // 13: farsnap.v3.Machines.Follow:input_type -> farsnap.v3.TakerStateRequest
-	6,  // 14: farsnap.v3.Machines.Export:input_type -> farsnap.v3.ExportRequest
-	8,  // 15: farsnap.v3.Machines.Handover:input_type -> farsnap.v3.HandoverRequest
-	0,  // 16: farsnap.v3.Machines.Remove:input_type -> farsnap.v3.SourceMachine
-	1,  // 17: farsnap.v3.Machines.List:output_type -> farsnap.v3.SourceMachines
-	2,  // 18: farsnap.v3.Machines.Load:output_type -> farsnap.v3.MachineLoad
-	3,  // 19: farsnap.v3.Machines.Describe:output_type -> farsnap.v3.MachineReport
-	5,  // 20: farsnap.v3.Machines.Follow:output_type -> farsnap.v3.TakerState
-	7,  // 21: farsnap.v3.Machines.Export:output_type -> farsnap.v3.ExportPart
-	14, // 22: farsnap.v3.Machines.Handover:output_type -> farsnap.v3.Empty
-	14, // 23: farsnap.v3.Machines.Remove:output_type -> farsnap.v3.Empty
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 2: farsnap.v3.MachineLoad.chosen:type_name -> farsnap.v3.LinkLimits
+	11, // 3: farsnap.v3.MachineReport.link:type_name -> farsnap.v3.LinkReport
+	12, // 4: farsnap.v3.MachineReport.problems:type_name -> farsnap.v3.Problem
+	0,  // 5: farsnap.v3.TakerStateRequest.machine:type_name -> farsnap.v3.SourceMachine
+	1,  // 6: farsnap.v3.TakerState.machines:type_name -> farsnap.v3.SourceMachines
+	13, // 7: farsnap.v3.TakerState.history:type_name -> farsnap.v3.Snapshot
+	13, // 8: farsnap.v3.TakerState.needed:type_name -> farsnap.v3.Snapshot
+	13, // 9: farsnap.v3.TakerState.held:type_name -> farsnap.v3.Snapshot
+	9,  // 10: farsnap.v3.TakerState.files:type_name -> farsnap.v3.TakerState.FilesEntry
+	14, // 11: farsnap.v3.Machines.List:input_type -> farsnap.v3.Empty
+	14, // 12: farsnap.v3.Machines.Load:input_type -> farsnap.v3.Empty
+	14, // 13: farsnap.v3.Machines.Describe:input_type -> farsnap.v3.Empty
+	4,  // 14: farsnap.v3.Machines.Follow:input_type -> farsnap.v3.TakerStateRequest
+	6,  // 15: farsnap.v3.Machines.Export:input_type -> farsnap.v3.ExportRequest
+	8,  // 16: farsnap.v3.Machines.Handover:input_type -> farsnap.v3.HandoverRequest
+	0,  // 17: farsnap.v3.Machines.Remove:input_type -> farsnap.v3.SourceMachine
+	1,  // 18: farsnap.v3.Machines.List:output_type -> farsnap.v3.SourceMachines
+	2,  // 19: farsnap.v3.Machines.Load:output_type -> farsnap.v3.MachineLoad
+	3,  // 20: farsnap.v3.Machines.Describe:output_type -> farsnap.v3.MachineReport
+	5,  // 21: farsnap.v3.Machines.Follow:output_type -> farsnap.v3.TakerState
+	7,  // 22: farsnap.v3.Machines.Export:output_type -> farsnap.v3.ExportPart
+	14, // 23: farsnap.v3.Machines.Handover:output_type -> farsnap.v3.Empty
+	14, // 24: farsnap.v3.Machines.Remove:output_type -> farsnap.v3.Empty
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_machines_proto_init() }

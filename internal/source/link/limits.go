@@ -27,9 +27,17 @@ type rateCap struct {
 	rate   int64     // bytes a second; zero: no cap
 	next   time.Time // when spending may go on
 	others float64   // the part of the rate that the source's other machines have
+	chosen *int64    // the rate that the operator has set, if any
 }
 
 func (c *rateCap) set(rate int64) { c.rate, c.next = rate, time.Time{} }
+
+func (c *rateCap) choose(rate *int64) {
+	if rate != nil {
+		c.set(*rate)
+		c.chosen = rate
+	}
+}
 
 func (c *rateCap) spend(now time.Time, bytes int64) {
 	if c.rate == 0 {
@@ -64,19 +72,27 @@ func (s service) Limit(ctx context.Context, change *pb.LinkLimits) (*pb.LinkLimi
 	if len(weights) > maxWeightedJobs {
 		return nil, status.Errorf(codes.InvalidArgument, "at most %d jobs can have weights; set those of ended jobs back to 1", maxWeightedJobs)
 	}
-	s.weights = weights
-	s.reweighLocked()
-	if change.LinkBytesPerSecond != nil {
-		s.linkCap.set(*change.LinkBytesPerSecond)
-	}
-	if change.ReadBytesPerSecond != nil {
-		s.readCap.set(*change.ReadBytesPerSecond)
-	}
+	s.setChosenLocked(&pb.LinkLimits{LinkBytesPerSecond: change.LinkBytesPerSecond, ReadBytesPerSecond: change.ReadBytesPerSecond, Weights: weights})
 	if proto.Size(change) > 0 {
 		slog.Info("the link's limits were changed", "change", change.String(), "by", wire.Asker(ctx))
 	}
-	s.dispatchLocked()
 	return s.limitsLocked(), nil
+}
+
+// Choose sets what the operator had set at an earlier taker. A rate that is absent stays as the config has it.
+func (s *Server) Choose(chosen *pb.LinkLimits) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setChosenLocked(chosen)
+}
+
+func (s *Server) setChosenLocked(chosen *pb.LinkLimits) {
+	s.weights = map[string]float64{}
+	maps.Copy(s.weights, chosen.Weights)
+	s.reweighLocked()
+	s.linkCap.choose(chosen.LinkBytesPerSecond)
+	s.readCap.choose(chosen.ReadBytesPerSecond)
+	s.dispatchLocked()
 }
 
 func (s *Server) weightLocked(job string) float64 {

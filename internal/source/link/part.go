@@ -31,6 +31,7 @@ func (s *Server) Load() *pb.MachineLoad {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := &pb.MachineLoad{Limits: s.limitsLocked(), Hungry: s.backloggedLocked()}
+	load.Chosen = &pb.LinkLimits{LinkBytesPerSecond: s.linkCap.chosen, ReadBytesPerSecond: s.readCap.chosen, Weights: load.Limits.Weights}
 	for _, class := range s.ledger.classes {
 		load.WireBytes, load.RawBytes = load.WireBytes+class.wire, load.RawBytes+class.raw
 	}

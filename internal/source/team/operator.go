@@ -76,7 +76,7 @@ func (r *reader) adoptLimits(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	if load, _ := pb.NewMachinesClient(conn).Load(ctx, &pb.Empty{}); load.GetLimits() != nil {
-		r.link.Adopt(load.Limits)
+		r.adopt(load)
 	}
 }
 

@@ -53,7 +53,7 @@ func newPeers(m *Member, server *link.Server, takes bool) *peers {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.limits != nil {
-		server.Adopt(m.limits)
+		server.Choose(m.limits)
 	}
 	return &peers{Member: m, link: server, takes: takes, others: map[string]*peer{}}
 }
@@ -69,7 +69,7 @@ func (p *peers) List(context.Context, *pb.Empty) (*pb.SourceMachines, error) {
 func (p *peers) Load(context.Context, *pb.Empty) (*pb.MachineLoad, error) {
 	load := p.link.Load()
 	if !p.takes {
-		load.Limits = nil
+		load.Limits, load.Chosen = nil, nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -80,8 +80,9 @@ func (p *peers) Load(context.Context, *pb.Empty) (*pb.MachineLoad, error) {
 // share keeps this machine's part of the caps up to date, until ctx ends.
 func (p *peers) share(ctx context.Context) {
 	defer func() {
-		limits := p.link.Load().Limits
-		p.mu.Update(func() { p.limits = limits })
+		if chosen := p.link.Load().Chosen; p.takes {
+			p.mu.Update(func() { p.limits = chosen })
+		}
 	}()
 	for ctx.Err() == nil {
 		roster := p.machines()
@@ -154,7 +155,7 @@ func (p *peers) watch(ctx context.Context, machine *pb.SourceMachine, other *pee
 		call, cancel := context.WithTimeout(ctx, downAfter)
 		load, err := client.Load(call, &pb.Empty{})
 		if load.GetLimits() != nil && !p.takes && machine.Address == p.machines().Taker {
-			p.link.Adopt(load.Limits)
+			p.adopt(load)
 		}
 		if err == nil && (report == nil || turn%loadsPerReport == 0) {
 			report, err = describe(call, client, machine.Address)
@@ -166,6 +167,14 @@ func (p *peers) watch(ctx context.Context, machine *pb.SourceMachine, other *pee
 		cancel()
 		monitor.Sleep(ctx, loadInterval)
 	}
+}
+
+// adopt has a reader go by the taker's limits. If it takes over, it keeps only those that the operator has set.
+func (p *peers) adopt(taker *pb.MachineLoad) {
+	p.link.Adopt(taker.Limits)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.limits = taker.Chosen
 }
 
 // describe fails if the address leads to another machine, as an old name of one does.

@@ -49,7 +49,7 @@ type Member struct {
 
 	mu     monitor.Monitor
 	roster *pb.SourceMachines // replaced, never changed
-	limits *pb.LinkLimits     // as the last role left them
+	limits *pb.LinkLimits     // what the operator has set at the last taker
 }
 
 // Join returns the member that cfg describes. It changes nothing.
