@@ -231,7 +231,7 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	}
 	h := &hold{Manifest: uuid.New(), Taken: time.Now().UTC(), Path: []byte(s.path), Rules: r.rules(), Inherited: r.inherited[s.path]}
 	// Its name may have been that of one that is gone, whose release must come first.
-	if err := r.sweepGone(ctx, r.previous()); err != nil {
+	if err := r.sweepGone(ctx, r.previous(), s.path); err != nil {
 		return nil, err
 	}
 	if err := r.describe(s, h); isMissing(err) {
@@ -270,9 +270,12 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 }
 
 // sweepGone releases the holds that are gone. It keeps the manifest of one, with which the next snapshot is compared.
-func (r *round) sweepGone(ctx context.Context, base *hold) error {
+// The name that is about to be held can't wait until all holds are known.
+func (r *round) sweepGone(ctx context.Context, base *hold, next string) error {
 	isGone := func(h hold) bool {
-		return slices.ContainsFunc(r.holds, func(c checked) bool { return c.is(h) && c.isGone() })
+		return slices.ContainsFunc(r.holds, func(c checked) bool {
+			return c.is(h) && c.isGone() && (string(h.Path) == next || !r.mayHitUnknown(&h, c.err))
+		})
 	}
 	if isGone(*base) {
 		if err := r.releaseGone(ctx, base); err != nil {

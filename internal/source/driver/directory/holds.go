@@ -34,6 +34,8 @@ type hold struct {
 	// directory for jobs. Commanded says that its own hold command succeeded.
 	Inherited bool `json:"inherited,omitempty"`
 	Commanded bool `json:"commanded,omitempty"`
+	// HeldBy is the Driver.commandID under which the site is known to hold it. With any other, the command is run again.
+	HeldBy uint64 `json:"held_by,omitempty"`
 	// Replaced says that it is gone, though another snapshot may have its identity.
 	Replaced bool `json:"replaced,omitempty"`
 	// Released says that it is gone and its release command has run. It stays only for its manifest.
@@ -156,8 +158,12 @@ func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 	for _, h := range d.state.get().Holds {
 		if !ends(h) {
 			continue
-		} else if errors.Is(d.check(&h), errSilent) {
+		}
+		seen := d.check(&h)
+		if errors.Is(seen, errSilent) {
 			d.state.amend(edit(&h, func(h *hold) { h.Inherited = false }))
+			continue
+		} else if !h.Ready && d.mayHitUnknown(&h, seen) {
 			continue
 		}
 		if err := d.tryRelease(ctx, &h); err != nil {
@@ -166,6 +172,15 @@ func (d *Driver) sweep(ctx context.Context, ends func(hold) bool) error {
 		d.forget(&h)
 	}
 	return nil
+}
+
+// mayHitUnknown reports whether another snapshot has taken h's name, while the state may be an old copy that lacks a job's hold on it.
+func (d *Driver) mayHitUnknown(h *hold, seen error) bool {
+	if d.accounted.Load() || !hasLeft(seen) || h.Released || len(d.config.Release) == 0 {
+		return false
+	}
+	_, err := lstat(string(h.Path))
+	return !isMissing(err)
 }
 
 // tryRelease lets the command fail, since nothing may be held. Its error says that the command has yet to be run.
@@ -231,16 +246,25 @@ func (d *Driver) twins(h *hold) []checked {
 	})
 }
 
-// isCommanded reports whether the hold command is known to have been run for h's directory.
-func (d *Driver) isCommanded(h *hold) bool {
-	return slices.ContainsFunc(d.twins(h), func(other checked) bool { return other.Ready || other.Commanded })
+// commandedTwin returns a hold that stands for h's directory at the site, if there is one.
+func (d *Driver) commandedTwin(h *hold) *hold {
+	for _, other := range d.twins(h) {
+		if other.Ready || other.Commanded {
+			return &other.hold
+		}
+	}
+	return nil
 }
 
 // runHold runs the hold command if it must. That goes by name, so it counts only if the snapshot has kept that.
 func (d *Driver) runHold(ctx context.Context, h *hold) error {
-	if len(d.config.Hold) == 0 || d.isCommanded(h) {
+	if len(d.config.Hold) == 0 {
+		return nil
+	} else if twin := d.commandedTwin(h); twin != nil {
+		h.HeldBy = twin.HeldBy
 		return nil
 	}
+	h.HeldBy = d.commandID()
 	return cmp.Or(d.holdCommand(ctx, string(h.Path)), d.checkHit(h, h.Inherited))
 }
 
@@ -256,10 +280,14 @@ func (h *hold) checkStill(path string) error {
 }
 
 func (d *Driver) holdAgain(ctx context.Context, h *hold) {
-	if err := d.holdCommand(ctx, string(h.Path)); err != nil {
+	err := d.holdCommand(ctx, string(h.Path))
+	if err != nil {
 		slog.Info("could not hold a snapshot that may be held already", "error", err)
 	}
-	_ = d.checkHit(h, !d.accounted.Load()) // It was most likely held already.
+	if d.checkHit(h, !d.accounted.Load()) == nil && err == nil { // It was most likely held already.
+		h.HeldBy = d.commandID()
+		d.state.amend(edit(h, func(recorded *hold) { recorded.HeldBy = h.HeldBy }))
+	}
 }
 
 // runRelease runs the release command on h's present name, unless that may end the site's hold for another.
@@ -268,26 +296,48 @@ func (d *Driver) runRelease(ctx context.Context, h *hold) error {
 		return nil
 	}
 	var err error
-	here := d.check(h) == nil
+	here := d.locateHold(ctx, h) == nil
 	if !slices.ContainsFunc(d.neighbours(h), func(other checked) bool { return !here || other.err == nil || other.Identity.is(h.Identity) }) {
-		err = d.releaseName(ctx, string(h.Path))
+		err = d.releaseName(ctx, h)
 	}
-	if was := h.Path; ctx.Err() == nil && d.check(h) == nil && !bytes.Equal(h.Path, was) {
+	if was := h.Path; ctx.Err() == nil && d.locateHold(ctx, h) == nil && !bytes.Equal(h.Path, was) {
 		return d.runRelease(ctx, h)
 	}
 	return err
 }
 
-// releaseName holds again each snapshot that was renamed during the command, which may have hit it.
-func (d *Driver) releaseName(ctx context.Context, path string) error {
+// locateHold is check, with the walk that alone can follow a mount to its present name.
+func (d *Driver) locateHold(ctx context.Context, h *hold) error { return d.recheck(ctx, h, d.check(h)) }
+
+// releaseName holds again each snapshot that the command may have hit: the same one under another
+// path, and any that was renamed meanwhile. One that is out of sight is left to RenewHolds.
+func (d *Driver) releaseName(ctx context.Context, h *hold) error {
 	before := d.state.get().Holds
-	err := d.releaseCommand(ctx, path)
+	isSame := func(other hold) bool {
+		return other.Ready && other.Identity.is(h.Identity) && (other.Age.Time.Equal(h.Age.Time) || h.Identity.isUnique() && !h.isDevice())
+	}
+	for _, other := range before {
+		if isSame(other) {
+			d.doubtHeld(&other)
+		}
+	}
+	err := d.releaseCommand(ctx, string(h.Path))
 	for _, now := range d.holds() {
-		if now.err == nil && slices.ContainsFunc(before, func(was hold) bool { return was.is(now.hold) && !bytes.Equal(was.Path, now.Path) }) {
+		renamed := slices.ContainsFunc(before, func(was hold) bool { return was.is(now.hold) && !bytes.Equal(was.Path, now.Path) })
+		if now.is(*h) || now.isGone() || now.err == nil && !renamed && !isSame(now.hold) {
+			continue
+		}
+		if d.doubtHeld(&now.hold); d.recheck(ctx, &now.hold, now.err) == nil {
 			d.holdAgain(context.WithoutCancel(ctx), &now.hold)
 		}
 	}
 	return err
+}
+
+func (d *Driver) doubtHeld(h *hold) {
+	if h.HeldBy != 0 {
+		d.state.amend(edit(h, func(h *hold) { h.HeldBy = 0 }))
+	}
 }
 
 // Home implements driver.Driver. This driver tells file systems apart by itself.

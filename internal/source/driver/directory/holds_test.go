@@ -221,3 +221,52 @@ func TestARotationDuringTheFirstHoldOfARunLeaksNoHold(t *testing.T) {
 	require.NoError(t, h.Driver.(*Driver).ReleaseStrays(t.Context()))
 	s.requireMarked("")
 }
+
+func TestANewHoldCommandIsRunOnWhatIsHeld(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.shell("echo one >data/f")
+	h := drivertest.New(t, s.subject(publish))
+	h.Take()
+	h.Restart(s.markHolds)
+	d := h.Driver.(*Driver)
+	d.holdUnheld(t.Context())
+	s.requireMarked("1")
+	s.shell("rm marks/*")
+	d.holdUnheld(t.Context())
+	s.requireMarked("") // Once is enough.
+}
+
+func TestAReleaseEndsNoHoldOnTheSameSnapshotByAnotherPath(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.markHolds()
+	h := drivertest.New(t, s.subject(publish))
+	first := h.Take()
+	h.Restart(func() {
+		s.shell("mkdir other; mount --bind snaps other")
+		s.config.Follow = s.dir + "/other/*"
+	})
+	h.Driver.UseGuard(func() driver.Age { return driver.Age{} }) // as with --allow-older
+	_, err := h.Driver.Take(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, h.Driver.Release(t.Context(), first.UUID))
+	s.requireMarked("1")
+}
+
+func TestAGoneHoldsNameIsReleasedOnlyOnceAllHoldsAreKnown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(""))
+	for range 2 {
+		s.shell(nextHourly)
+		requireAdopts(t, h, "f")
+	}
+	// A run that this state knows nothing of has held what is now h.1.
+	h.Restart(func() {
+		s.shell("rm -r marks/* snaps/h.1; " + nextHourly + "; touch marks/$(stat -c %d-%i snaps/h.0); " + nextHourly)
+	})
+	requireAdopts(t, h, "f")
+	s.requireMarked("h.0 h.1")
+}

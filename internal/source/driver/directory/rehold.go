@@ -103,6 +103,8 @@ func (d *Driver) putBack(ctx context.Context, h *hold) error {
 		return seen
 	} else if seen == nil {
 		d.holdRegained(ctx, h)
+	} else {
+		h.HeldBy = 0
 	}
 	lastIno := d.recall().LastIno
 	return d.state.update(func(s *state) { d.regain(s, *h, lastIno) })
@@ -111,7 +113,7 @@ func (d *Driver) putBack(ctx context.Context, h *hold) error {
 // holdRegained runs the hold command for a hold that the state had lost, unless another stands for it.
 func (d *Driver) holdRegained(ctx context.Context, h *hold) {
 	d.accounted.Store(false)
-	if !d.isCommanded(h) {
+	if d.commandedTwin(h) == nil {
 		d.holdAgain(ctx, h)
 	}
 }

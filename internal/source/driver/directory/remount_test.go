@@ -126,3 +126,32 @@ func TestARestartCostsAnEditedMountOnlyThatFile(t *testing.T) {
 	require.NoError(t, h.Read(a, "g"))
 	require.ErrorIs(t, h.Read(a, "f"), driver.ErrGone)
 }
+
+func TestARotationOfMountsDuringAReleaseEndsNoOtherHold(t *testing.T) {
+	t.Parallel()
+	for name, last := range map[string]string{"at once": "", "slowly": "exit; "} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := mounting(t)
+			script := `cd ` + s.dir + `; [ ! -e rotate ] || { mv rotate running; sh running; }; mark=marks/$(cat $1/f); if [ $0 = hold ]; then touch $mark; else rm -f $mark; fi`
+			s.config.Hold, s.config.Release = []string{"sh", "-c", script, "hold"}, []string{"sh", "-c", script, "release"}
+			s.shell("mkdir marks")
+			h, a := twoImages(t, s)
+			s.shell("mkdir snaps/2; mount -o loop,ro new snaps/2; publish snaps/2")
+			b, err := h.Driver.Take(t.Context())
+			require.NoError(t, err)
+			s.shell("echo '" + unmount + "snaps/1 snaps/2; mkdir snaps/0; mount -o loop,ro old snaps/0; " + last + "mount -o loop,ro new snaps/1' >rotate")
+			if last != "" {
+				s.shell("rm marks/second") // The command hits it at a moment when it is mounted.
+			}
+			require.NoError(t, h.Driver.Release(t.Context(), a.UUID))
+			if last != "" {
+				s.shell("mount -o loop,ro new snaps/1")
+				d := h.Driver.(*Driver)
+				require.NoError(t, d.Rehold(t.Context(), b, nil))
+				d.holdUnheld(t.Context())
+			}
+			s.shell(`ls marks; [ "$(ls marks)" = second ]`)
+		})
+	}
+}

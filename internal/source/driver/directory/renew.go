@@ -16,8 +16,12 @@ const fastestRenewal, slowestRenewal = 500 * time.Millisecond, time.Minute
 // RenewHolds implements driver.Sharer.
 func (d *Driver) RenewHolds(ctx context.Context) {
 	var known string
-	var since, due time.Time
+	var since, due, retry time.Time
 	for len(d.config.Hold) > 0 && monitor.Sleep(ctx, fastestRenewal) {
+		if began := time.Now(); began.After(retry) {
+			rest := d.holdUnheld(ctx)
+			retry = time.Now().Add(max(rest, time.Since(began)))
+		}
 		late, err := d.lateReleases(ctx)
 		if err != nil { // The taker reports that.
 			continue
@@ -31,6 +35,27 @@ func (d *Driver) RenewHolds(ctx context.Context) {
 			due = time.Now().Add(max(min(began.Sub(since)/4, slowestRenewal), time.Since(began)))
 		}
 	}
+}
+
+// commandID stands for the hold command.
+func (d *Driver) commandID() uint64 { return hash(d.config.Hold) }
+
+// holdUnheld runs the hold command where the site may have no hold: the command is new, or a release
+// may have hit that snapshot. It returns how long to wait before the next try.
+func (d *Driver) holdUnheld(ctx context.Context) (rest time.Duration) {
+	for _, listed := range d.state.get().Holds {
+		if !listed.Ready || listed.Replaced || listed.HeldBy == d.commandID() {
+			continue
+		}
+		d.releasing.Lock()
+		if h, err := d.find(listed.UUID); err == nil && h.HeldBy != d.commandID() && d.check(h) == nil {
+			if d.holdAgain(ctx, h); h.HeldBy != d.commandID() {
+				rest = slowestRenewal
+			}
+		}
+		d.releasing.Unlock()
+	}
+	return rest
 }
 
 // lateReleases is the fence's, with this driver's own.

@@ -83,7 +83,7 @@ func (r *round) mustRepeat(err error) bool {
 // Its tree stays as it was, and its altered files go on giving errors.
 func (r *round) repeat(ctx context.Context, last hold) (*hold, error) {
 	d := r.Driver
-	if err := r.sweepGone(ctx, &last); err != nil {
+	if err := r.sweepGone(ctx, &last, string(last.Path)); err != nil {
 		return nil, err
 	}
 	current, err := d.find(last.UUID)
