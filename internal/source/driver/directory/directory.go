@@ -46,8 +46,7 @@ type Driver struct {
 	kept       keeper
 	knownUntil time.Time // when the newest hold of the state that this run found was taken
 
-	releasing sync.Mutex                // so that a hold's release command runs once
-	cutShort  atomic.Pointer[time.Time] // when one last failed, or was found unfinished
+	releasing sync.Mutex // so that a hold's release command runs once
 
 	// accounted says that the state has every hold that a job needs, so that any other snapshot may be released.
 	accounted atomic.Bool
@@ -91,7 +90,7 @@ func Open(cfg config.Directory, stateDir string) (*Driver, error) {
 	}
 	d.state.keeper, d.knownUntil = &d.kept, lastTaken(d.state.get().Holds)
 	if slices.ContainsFunc(d.state.get().Holds, isAbandoned) {
-		d.cutShort.Store(&d.opened)
+		d.state.amend(func(s *state) { s.CutShort = d.opened.UTC() })
 	}
 	d.manifests = &manifests{dir: filepath.Join(stateDir, "manifests"), state: d.state}
 	if err := d.manifests.mend(); err != nil {

@@ -41,6 +41,19 @@ func (p pattern) fixed() int {
 // base is the directory in which the matches, or those that lead to them, come and go.
 func (p pattern) base() string { return p[:p.fixed()].String() }
 
+// spell returns a path in base as a match would have it, though base has links.
+func (p pattern) spell(path string) (spelt string, inBase bool) {
+	within := func(dir string) (string, bool) { return strings.CutPrefix(path, strings.TrimSuffix(dir, "/")+"/") }
+	if _, inBase := within(p.base()); inBase {
+		return path, true
+	}
+	resolved, err := filepath.EvalSymlinks(p.base())
+	if rest, inBase := within(resolved); inBase && err == nil {
+		return filepath.Join(p.base(), rest), true
+	}
+	return path, false
+}
+
 // own returns the paths from base, exclusive, down to a match.
 func (p pattern) own(path string) []string {
 	all := ancestry(path)

@@ -260,8 +260,11 @@ func (d *Driver) commandedTwin(h *hold) *hold {
 func (d *Driver) runHold(ctx context.Context, h *hold) error {
 	if len(d.config.Hold) == 0 {
 		return nil
-	} else if twin := d.commandedTwin(h); twin != nil {
+	} else if twin := d.commandedTwin(h); twin != nil && twin.Age.Time.Equal(h.Age.Time) {
 		h.HeldBy = twin.HeldBy
+		return nil
+	} else if twin != nil { // The site has used that directory again, so the state may be an old copy.
+		d.holdAgain(ctx, h)
 		return nil
 	}
 	h.HeldBy = d.commandID()

@@ -270,3 +270,40 @@ func TestAGoneHoldsNameIsReleasedOnlyOnceAllHoldsAreKnown(t *testing.T) {
 	requireAdopts(t, h, "f")
 	s.requireMarked("h.0 h.1")
 }
+
+func TestARestartForgetsNoFailedRelease(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.shell("echo one >data/f")
+	s.config.Hold, s.config.Release = []string{"true"}, []string{"false"}
+	h := drivertest.New(t, s.subject(publish))
+	require.Error(t, h.Driver.Release(t.Context(), h.Take().UUID))
+	h.Restart(func() {})
+	late, err := h.Driver.(*Driver).lateReleases(t.Context())
+	require.NoError(t, err)
+	require.NotEmpty(t, late)
+}
+
+func TestARecycledCopyIsHeldThoughAnOldRecordHasIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.markHolds()
+	h := drivertest.New(t, s.subject(publish))
+	h.Take()
+	h.Restart(func() { s.shell("rm marks/*; echo second >snaps/1/f; publish snaps/1; mv snaps/1 snaps/2") })
+	requireAdopts(t, h, "f")
+	s.requireMarked("2")
+}
+
+func TestACopyIsFollowedThroughALinkAndOutOfItsFolder(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.shell("echo one >data/f; mkdir -p mnt/pool; mount -t tmpfs none mnt/pool; mkdir mnt/pool/snaps mnt/pool/old; rmdir snaps; ln -s mnt/pool/snaps snaps")
+	h := drivertest.New(t, s.subject(publish))
+	a := h.Take()
+	for _, move := range [][2]string{{"snaps/1", "snaps/2"}, {"snaps/2", "snaps/3"}, {"snaps/3", "mnt/pool/old/3"}, {"mnt/pool/old/3", "mnt/pool/old/4"}} {
+		s.shell("mv " + move[0] + " " + move[1])
+		require.NoError(t, h.Read(a, "f"), move)
+		require.Equal(t, s.dir+"/"+move[1], string(h.Driver.(*Driver).state.get().Holds[0].Path))
+	}
+}

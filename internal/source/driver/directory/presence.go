@@ -49,7 +49,8 @@ func stepAt(path string) (step, error) {
 
 func fileSystemOf(fsys *unix.Statfs_t) uint64 { return hash(fsys.Type, fsys.Fsid) }
 
-func (p pattern) wayTo(path string) ([]step, error) {
+// wayTo takes no mount above the top for the snapshot's own if that has strayed, since a rename stays within one.
+func (p pattern) wayTo(path string, strayed bool) ([]step, error) {
 	dirs := ancestry(path)
 	way := make([]step, len(dirs))
 	for i, dir := range dirs {
@@ -58,6 +59,11 @@ func (p pattern) wayTo(path string) ([]step, error) {
 			return nil, err
 		}
 		way[i].Own = i >= min(p.fixed(), len(dirs)-1)
+		if strayed && way[i].Mount && i < len(dirs)-1 {
+			for above := range i + 1 {
+				way[above].Own = false
+			}
+		}
 	}
 	if len(way) > 1 && !isAutomount(path) {
 		way[len(way)-2].Handle = handleOf(filepath.Dir(path))
@@ -255,7 +261,8 @@ func (d *Driver) checkSight(h *hold) error {
 
 // follow notes where h's snapshot is, and what is mounted on the way, if either is news.
 func (d *Driver) follow(h *hold, path string) (*top, error) {
-	way, err := d.pattern.wayTo(path)
+	path, inBase := d.pattern.spell(path)
+	way, err := d.pattern.wayTo(path, !inBase && h.Way != nil && !h.isMount())
 	if err != nil {
 		return nil, err
 	}

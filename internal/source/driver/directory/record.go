@@ -74,7 +74,7 @@ func (d *Driver) describe(s *subject, h *hold) (err error) {
 	h.Trust, h.Summed = s.kind, s.kind != snapshot || !d.pattern.hasAllTimes(s.path, s.top)
 	h.Identity, h.TopInode, h.TopCtime = s.top.identity, s.top.Inode, s.top.ctime
 	h.Age, h.LastMount = s.age, s.top.mountID().lasting()
-	h.Way, err = d.pattern.wayTo(s.path)
+	h.Way, err = d.pattern.wayTo(s.path, false)
 	return err
 }
 

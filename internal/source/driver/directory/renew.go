@@ -63,7 +63,7 @@ func (d *Driver) lateReleases(ctx context.Context) (late string, err error) {
 	if d.fence != nil {
 		late, err = d.fence.LateReleases(ctx)
 	}
-	if at := d.cutShort.Load(); at != nil && time.Since(*at) < driver.Lingering {
+	if time.Since(d.state.get().CutShort) < driver.Lingering {
 		late += "own"
 	}
 	return late, err

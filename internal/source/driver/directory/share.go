@@ -36,7 +36,7 @@ func (d *Driver) holdCommand(ctx context.Context, path string) error {
 func (d *Driver) releaseCommand(ctx context.Context, path string) (err error) {
 	defer func() {
 		if err != nil {
-			d.cutShort.Store(new(time.Now()))
+			d.state.amend(func(s *state) { s.CutShort = time.Now().UTC() })
 		}
 	}()
 	if d.fence == nil || len(d.config.Release) == 0 {

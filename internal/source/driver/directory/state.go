@@ -29,6 +29,9 @@ type state struct {
 	// Found is a hold that both the state and its copy lacked, until the others that they may lack have been named.
 	Found uuid.UUID `json:"found,omitzero"`
 
+	// CutShort is when a release command last failed, or was found unfinished.
+	CutShort time.Time `json:"cut_short,omitzero"`
+
 	// Of the snapshot last adopted: its path and its age.
 	Newest []byte     `json:"newest"`
 	Last   driver.Age `json:"last,omitzero"`
