@@ -7,5 +7,6 @@
 **Cause.** Only the holds on record could stop a release, and the record was old.
 
 **Fix.** While another snapshot has a gone one's name, its release waits until every destination has listed its pins. Only the name that is about to be held doesn't wait.
+The job's snapshot was then still lost, since a hold that is on no record was sought only under the name that its UUID is made from. It is now also sought among those that rotated from there.
 
-**Test.** `TestAGoneHoldsNameIsReleasedOnlyOnceAllHoldsAreKnown`.
+**Tests.** `TestAGoneHoldsNameIsReleasedOnlyOnceAllHoldsAreKnown`, `TestARotatedCopyIsFoundThoughNoRecordHasIt`.

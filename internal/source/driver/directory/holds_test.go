@@ -307,3 +307,14 @@ func TestACopyIsFollowedThroughALinkAndOutOfItsFolder(t *testing.T) {
 		require.Equal(t, s.dir+"/"+move[1], string(h.Driver.(*Driver).state.get().Holds[0].Path))
 	}
 }
+
+func TestARotatedCopyIsFoundThoughNoRecordHasIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	s.shell("echo one >data/f")
+	h := drivertest.New(t, s.subject(publish))
+	a := h.Take()
+	loseState(s, h, "rm -rf snaps/.farsnap-copy-*; mv snaps/1 snaps/2; "+fmt.Sprintf(publish, "snaps/1"))
+	rehold(t, h, a)
+	h.ReadAll(a)
+}

@@ -42,6 +42,16 @@ func (d *Driver) locate(id uuid.UUID, matches []match) []match {
 	return slices.DeleteFunc(slices.Clone(matches), func(m match) bool { return m.path != listed && !bytes.HasPrefix(id[:], place(m.key())) })
 }
 
+// rotatedFrom returns the matches that a UUID would be of under the name of one of the newest, which is where a rotation begins.
+func rotatedFrom(id uuid.UUID, matches []match) []match {
+	const newest = 8
+	return slices.DeleteFunc(slices.Clone(matches), func(m match) bool {
+		return m.mounted || !m.identity.isUnique() || !slices.ContainsFunc(matches[:min(len(matches), newest)], func(first match) bool {
+			return first.path != m.path && bytes.HasPrefix(id[:], place(keyOf(first.path, m.marks)))
+		})
+	})
+}
+
 // Recognizes implements driver.Reholder.
 func (d *Driver) Recognizes(id uuid.UUID) bool {
 	if h := d.forgotten(id); h != nil {
@@ -76,7 +86,7 @@ func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing d
 		return err
 	}
 	matches, unanswered := d.matches()
-	candidates := d.locate(snapshot.UUID, matches)
+	candidates := append(d.locate(snapshot.UUID, matches), rotatedFrom(snapshot.UUID, matches)...)
 	proves := func(f *findings) bool { return f.isOf(snapshot.UUID) }
 	if len(candidates) == 0 && !hasPlace(snapshot.UUID) {
 		candidates = withTopOf(listing, matches)
