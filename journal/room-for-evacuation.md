@@ -17,7 +17,8 @@ A snapshot that was pruned while the source was stopped counts as such a hold.
 ## How
 
 First copies have labels of their own, with the line `copies:1`. The stores don't give those a second copy by themselves, and `Pin.first_copies` exempts them from an abandonment once they are whole.
-They go when the pin has two copies, or a later try has made a whole first copy for a later head. A try that began before its pin was endangered starts again, and so does one that waits for a store until its next hold is endangered.
+The pin also holds the snapshot that has its other files (`copied_to`), and tries again as soon as that expires.
+The labels go when the pin has two copies, or a later try has made a whole first copy for a later head. A try that began before its pin was endangered starts again, and so does one that waits for a store until its next hold is endangered.
 
 ## Rejected
 
@@ -32,4 +33,5 @@ They go when the pin has two copies, or a later try has made a whole first copy 
 
 An endangered pin's blocks are read twice on the stores, and have 130 more bytes of labels each until the move ends. They cross the link once.
 A pin that fits once but not twice now keeps its room until it ends, where it used to lose its files. A later pin may then not fit.
+If that pin's `copied_to` stays the head until the site deletes it, nothing keeps the files that change next.
 Only the leader makes second copies of first ones, and a new leader begins once it has heard from the source.

@@ -253,7 +253,7 @@ func nameOutlived(tx *quorum.Tx, pin *pb.Pin) bool {
 func atOwnHold(pin *pb.Pin) *pb.Pin {
 	pin = proto.CloneOf(pin)
 	pin.Hold, pin.NextHold, pin.IdleSeconds, pin.Use, pin.Joined = pin.Snapshot.Number, 0, 0, 0, len(pin.Subtree) > 0
-	pin.WholeMove, pin.KeptWhole, pin.FirstCopied, pin.FirstCopies = 0, false, false, nil
+	pin.WholeMove, pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = 0, false, false, nil, 0
 	pin.Move, pin.Moved, pin.Abandoned, pin.Unclaimed, pin.Overdue, pin.LapsesInSeconds = 0, 0, nil, false, false, 0
 	return pin
 }

@@ -37,7 +37,7 @@ func (n *Node) checkHeirs(tx *quorum.Tx, leaving string) error {
 	needed := tree.History{}.With(getHead(tx), getNext(tx))
 	for _, group := range n.live.Load().upTo(tx).Groups() {
 		needed = append(needed, group.Snapshot)
-		for _, hold := range []uint64{group.Hold, group.NextHold} {
+		for _, hold := range []uint64{group.Hold, group.NextHold, group.CopiedTo} {
 			if held, ok := own.Numbered(hold); ok {
 				needed = append(needed, held)
 			}

@@ -69,7 +69,7 @@ func setRoute(pin *pb.Pin, next uint64, now int64) {
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		if arrived {
-			pin.KeptWhole, pin.FirstCopied, pin.FirstCopies = pin.NextHold == 0, false, nil
+			pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = pin.NextHold == 0, false, nil, 0
 		}
 		if arrived && pin.NextHold != 0 {
 			if pin.WholeMove != 0 {
@@ -83,17 +83,22 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 }
 
 // AbandonMove is EndMove for pins that haven't arrived, and have forgotten no move. The stores may then
-// free all that any try has kept for them since they got their holds, but for their whole first copies.
+// free all that any try has kept for them since they got their holds, but for what is whole.
 func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		pin.Move, pin.KeptWhole, pin.Abandoned = 0, false, &pb.Moves{After: pin.Moved, Last: revision(tx)}
+		after := pin.Moved
+		if pin.KeptWhole { // That move had a lower number.
+			after = pin.Move - 1
+		}
+		pin.Move, pin.Abandoned = 0, &pb.Moves{After: after, Last: revision(tx)}
 	})
 }
 
 // NoteFirstCopies records that this try has one copy of all that the pins would lose. That replaces any earlier try's.
+// Their other files are in the next hold, which therefore stays until a later try has done as much.
 func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		pin.FirstCopied, pin.FirstCopies = false, &pb.Moves{After: pin.Move - 1, Last: revision(tx)}
+		pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = false, &pb.Moves{After: pin.Move - 1, Last: revision(tx)}, pin.NextHold
 	})
 }
 

@@ -25,6 +25,13 @@ func TestAWholeMoveIsGivenUpOnceItsPinHasALaterHold(t *testing.T) {
 	n.publish(1, 2)
 	move(n.BeginMove, false)
 	require.False(t, n.pins().Pins[0].HasAbandoned(whole))
+	for range 2 {
+		var crowded []*pb.Pin
+		require.NoError(t, settle(func() (err error) { crowded, err = n.BeginMove(c.ctx, pins); return err }))
+		require.NoError(t, settle(func() error { return n.AbandonMove(c.ctx, crowded) }))
+		require.True(t, n.pins().Pins[0].HasAbandoned(crowded[0].Move))
+		require.False(t, n.pins().Pins[0].HasAbandoned(whole))
+	}
 	later := move(n.BeginMove, true)
 	require.True(t, n.pins().Pins[0].HasAbandoned(whole))
 	require.False(t, n.pins().Pins[0].HasAbandoned(later))
@@ -53,7 +60,9 @@ func TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment(t *testing.T) {
 	}
 	require.Equal(t, []bool{true}, try(n.NoteFirstCopies, n.AbandonMove))
 	require.True(t, n.pins().Pins[0].HasAbandoned(tries[0]), "its second copies go")
+	require.Equal(t, []uint64{1, 2}, n.pins().Pins[0].Holds())
 	require.Equal(t, []bool{true, false}, try(n.AbandonMove))
 	require.Equal(t, []bool{false, false, true}, try(n.NoteFirstCopies, n.AbandonMove))
 	require.Equal(t, []bool{false, false, false, false}, try(n.NoteFirstCopies, arrive))
+	require.Equal(t, []uint64{2}, n.pins().Pins[0].Holds())
 }

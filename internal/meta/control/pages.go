@@ -179,7 +179,7 @@ func putOnPage(page *pb.WitnessPage, id string, pin *pb.Pin) {
 		page.Pins = slices.Delete(page.Pins, i, i+1)
 	}
 	if pin != nil {
-		pin.Hold, pin.NextHold, pin.Joined = 0, 0, false
+		pin.Hold, pin.NextHold, pin.CopiedTo, pin.Joined = 0, 0, 0, false
 		pin.Move, pin.Moved, pin.WholeMove, pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.Abandoned = 0, 0, 0, false, false, nil, nil
 		page.Pins = slices.Insert(page.Pins, i, pin)
 	}

@@ -216,17 +216,16 @@ func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
 	return e.Control.NoteFirstCopies(ctx, s.pins)
 }
 
-// mayAbandon is false if ordinary labels may have the only copies of all of a pin's files: by its own
+// mayAbandon is false if this move's labels may have the only copies of all of a pin's files: by its own
 // record, or from a move that a restore has made it forget.
 func (e *Evacuator) mayAbandon(ctx context.Context, s *slice) bool {
-	keptWhole := slices.ContainsFunc(s.pins, (*pb.Pin).GetKeptWhole)
-	if keptWhole && s.to == 0 || slices.ContainsFunc(s.pins, (*pb.Pin).GetFirstCopied) {
+	if slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.KeptWhole && s.to == 0 || pin.FirstCopied }) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, turn)
 	defer cancel()
 	word, _ := e.Leader.AskSource(ctx)
-	return slices.Contains(word.GetIntact(), s.from) || !keptWhole && slices.Contains(word.GetPruned(), s.from)
+	return slices.Contains(word.GetIntact(), s.from) || slices.Contains(word.GetPruned(), s.from)
 }
 
 // secure returns once the old hold may go: the source has just seen the next one whole, and

@@ -23,8 +23,8 @@ type Set struct {
 
 // Group is the pins that have one tree and the same holds.
 type Group struct {
-	Snapshot       tree.Snapshot
-	Hold, NextHold uint64
+	Snapshot                 tree.Snapshot
+	Hold, NextHold, CopiedTo uint64
 
 	pins *btree.BTreeG[*pb.Pin]
 }
@@ -48,7 +48,7 @@ func (s Set) With(changed map[string]*pb.Pin) Set {
 	next := Set{byID: s.byID.Copy(), byAge: s.byAge.Copy(), groups: slices.Clone(s.groups)}
 	copied := map[*btree.BTreeG[*pb.Pin]]bool{}
 	groupOf := func(pin *pb.Pin) *btree.BTreeG[*pb.Pin] {
-		g := Group{Snapshot: pin.Snapshot.Tree(), Hold: pin.Hold, NextHold: pin.NextHold}
+		g := Group{Snapshot: pin.Snapshot.Tree(), Hold: pin.Hold, NextHold: pin.NextHold, CopiedTo: pin.CopiedTo}
 		i, found := slices.BinarySearchFunc(next.groups, g, compareGroups)
 		if !found {
 			g.pins = btree.NewBTreeG(older)
@@ -82,7 +82,7 @@ func older(a, b *pb.Pin) bool {
 
 func compareGroups(a, b Group) int {
 	x, y := a.Snapshot, b.Snapshot
-	return cmp.Or(cmp.Compare(a.Hold, b.Hold), cmp.Compare(a.NextHold, b.NextHold), cmp.Compare(x.Number, y.Number),
+	return cmp.Or(cmp.Compare(a.Hold, b.Hold), cmp.Compare(a.NextHold, b.NextHold), cmp.Compare(a.CopiedTo, b.CopiedTo), cmp.Compare(x.Number, y.Number),
 		bytes.Compare(x.UUID[:], y.UUID[:]), cmp.Compare(x.Digest.Lo, y.Digest.Lo), cmp.Compare(x.Digest.Hi, y.Digest.Hi))
 }
 

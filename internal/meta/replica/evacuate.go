@@ -54,6 +54,8 @@ type evacuation struct {
 	// also rests by itself after a failure, since new ones keep coming to the head.
 	whole map[string]rest
 	head  uint64
+	// hurried has each hold whose rest was cut short, with the snapshot whose expiry did that.
+	hurried map[[2]uint64]bool
 }
 
 // evacuate works in rounds. Each moves all pins that are due to one snapshot, so evacuated
@@ -82,6 +84,7 @@ func (r *Replica) evacuate(ctx context.Context) {
 			}
 			v.forgetSolvedLocked()
 			v.followHeadLocked()
+			v.hurryLocked()
 			pins = v.oneCrowdedLocked(r.toEvacuateLocked(v.rests, v.began))
 			if whole = len(pins) == 0; whole {
 				pins = v.onExpiringHeadLocked()
@@ -119,6 +122,23 @@ func (v *evacuation) followHeadLocked() {
 	delete(v.crowded, v.head)
 	maps.DeleteFunc(v.whole, func(id string, _ rest) bool { return v.began[id].IsZero() })
 	v.head = v.state.Head.Number
+}
+
+// hurryLocked ends a rest, once, when the last snapshot that has some pins' other files begins to expire.
+func (v *evacuation) hurryLocked() {
+	if !v.canEvacuateLocked() {
+		return
+	}
+	hurried := map[[2]uint64]bool{}
+	for _, pins := range v.state.Pins.Groups() {
+		if last := max(pins.Hold, pins.CopiedTo); last < v.head && slices.Contains(v.lastSync.reply.Expiring, last) {
+			key := [2]uint64{pins.Hold, last}
+			if hurried[key] = true; !v.hurried[key] {
+				delete(v.rests, pins.Hold)
+			}
+		}
+	}
+	v.hurried = hurried
 }
 
 // onExpiringHeadLocked returns the pins that need a whole move.

@@ -24,3 +24,24 @@ func TestAFailedMoveOfAPinOnTheHeadIsReportedUntilItSucceeds(t *testing.T) {
 	v.forgetSolvedLocked()
 	require.Nil(t, r.stuckLocked())
 }
+
+func TestAPinWithOneCopyHoldsWhatHasTheRestAndLeavesThatInTime(t *testing.T) {
+	pin := pinOn("2", 2, 0)
+	pin.CopiedTo = 5
+	r := leader("9", "2 5 9", "9", "9", pin)
+	var held []uint64
+	for _, need := range needsOf(r.state.Pins, r.history) {
+		held = append(held, need.Hold)
+	}
+	require.Equal(t, []uint64{2, 5}, held)
+
+	v := &evacuation{Replica: r, head: 9}
+	rests := func(expiring ...uint64) bool {
+		v.rests, r.lastSync.reply = map[uint64]rest{2: {time.Now(), time.Hour}}, &pb.SyncReply{Expiring: expiring}
+		v.hurryLocked()
+		return !v.rests[2].over()
+	}
+	require.True(t, rests(2))
+	require.False(t, rests(2, 5))
+	require.True(t, rests(2, 5), "a try that has failed since rests as usual")
+}

@@ -38,8 +38,10 @@ func (r *Replica) ownWantsLocked() tree.History {
 		if pins.Hold != pins.Snapshot.Number {
 			wanted = append(wanted, r.numberedLocked(pins.Hold))
 		}
-		if pins.NextHold != 0 {
-			wanted = append(wanted, r.numberedLocked(pins.NextHold))
+		for _, hold := range []uint64{pins.NextHold, pins.CopiedTo} {
+			if hold != 0 {
+				wanted = append(wanted, r.numberedLocked(hold))
+			}
 		}
 	}
 	return wanted.With(r.lastSync.offer()).With(r.lastSync.path()...).With(unknown...)

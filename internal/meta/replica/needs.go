@@ -44,7 +44,7 @@ func needsOf(pins pinset.Set, history tree.History) []*pb.Need {
 	}
 	for _, group := range pins.Groups() {
 		claims := claimsOf(group, named)
-		for _, hold := range []uint64{group.Hold, group.NextHold} {
+		for _, hold := range slices.Compact([]uint64{group.Hold, group.NextHold, group.CopiedTo}) {
 			if hold == 0 {
 				continue
 			}

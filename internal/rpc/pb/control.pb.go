@@ -97,6 +97,7 @@ type Pin struct {
 	KeptWhole   bool   `protobuf:"varint,61,opt,name=kept_whole,json=keptWhole,proto3" json:"kept_whole,omitempty"`       // that move has once succeeded
 	FirstCopied bool   `protobuf:"varint,62,opt,name=first_copied,json=firstCopied,proto3" json:"first_copied,omitempty"` // as first_copies, but in ordinary labels, so it abandons nothing; no longer set
 	FirstCopies *Moves `protobuf:"bytes,63,opt,name=first_copies,json=firstCopies,proto3" json:"first_copies,omitempty"`  // their labels for one copy have all that it would lose, and outlast an abandonment
+	CopiedTo    uint64 `protobuf:"varint,64,opt,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"`          // the snapshot that has what those lack, which the source must keep too; otherwise 0
 	Abandoned   *Moves `protobuf:"bytes,33,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                         // it will never rely on these
 	Resumed     int64  `protobuf:"varint,34,opt,name=resumed,proto3" json:"resumed,omitempty"`                            // the revision of its last renewal after a pause
 	LostFiles   bool   `protobuf:"varint,30,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`       // an evacuation has found that neither the source nor a store has some of its blocks
@@ -267,6 +268,13 @@ func (x *Pin) GetFirstCopies() *Moves {
 		return x.FirstCopies
 	}
 	return nil
+}
+
+func (x *Pin) GetCopiedTo() uint64 {
+	if x != nil {
+		return x.CopiedTo
+	}
+	return 0
 }
 
 func (x *Pin) GetAbandoned() *Moves {
@@ -2783,7 +2791,7 @@ var File_farsnap_v3_control_proto protoreflect.FileDescriptor
 const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v3/control.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xca\b\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xe7\b\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
@@ -2803,7 +2811,8 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"kept_whole\x18= \x01(\bR\tkeptWhole\x12!\n" +
 	"\ffirst_copied\x18> \x01(\bR\vfirstCopied\x124\n" +
-	"\ffirst_copies\x18? \x01(\v2\x11.farsnap.v3.MovesR\vfirstCopies\x12/\n" +
+	"\ffirst_copies\x18? \x01(\v2\x11.farsnap.v3.MovesR\vfirstCopies\x12\x1b\n" +
+	"\tcopied_to\x18@ \x01(\x04R\bcopiedTo\x12/\n" +
 	"\tabandoned\x18! \x01(\v2\x11.farsnap.v3.MovesR\tabandoned\x12\x18\n" +
 	"\aresumed\x18\" \x01(\x03R\aresumed\x12\x1d\n" +
 	"\n" +
