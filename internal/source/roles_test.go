@@ -117,7 +117,7 @@ func TestAHandoverFromAPausedTaker(t *testing.T) {
 	old := c.view("old")
 	assert.Contains(t, c.said("reader-0", "snapshot"), "only serves reads")
 	assert.Contains(t, c.said("reader-0", "handover", "--first"), "takes the snapshots already")
-	c.awaitKnown(2)
+	c.awaitBothKnown()
 	require.NoError(t, c.Pause(lab.Source))
 	c.publish("2")
 	c.Run("reader-0", "handover")
@@ -139,7 +139,7 @@ func TestAHandoverFromAPausedTaker(t *testing.T) {
 func TestADeposedTakerLeavesItsSuccessorsCopyOfTheCatalog(t *testing.T) {
 	t.Parallel()
 	c := newTeam(t, 1)
-	c.awaitKnown(2)
+	c.awaitBothKnown()
 	cfg, err := config.Load(c.SourceConfig())
 	require.NoError(t, err)
 	index := strings.TrimSpace(c.shell("ls " + cfg.Source.CatalogCopy + "/.farsnap-copy-*/.farsnap-catalog.json"))
@@ -181,11 +181,11 @@ func TestADeposedTakerLeavesItsSuccessorsCopyOfTheCatalog(t *testing.T) {
 	require.NoError(t, restored.Verify(t.Context(), copied.Newest()))
 }
 
-// awaitKnown returns once the catalog node has recorded so many machines.
-func (c team) awaitKnown(count int) {
+// awaitBothKnown returns once the catalog node has recorded so many machines.
+func (c team) awaitBothKnown() {
 	require.Eventually(c.t, func() bool {
 		text, _ := os.ReadFile(c.Data("catalog-0") + "/source-machines.json")
-		return strings.Count(string(text), "peer_address") == count
+		return strings.Count(string(text), "peer_address") == 2
 	}, hang, 50*time.Millisecond)
 }
 
@@ -284,7 +284,7 @@ func TestNoConfigMakesASecondTaker(t *testing.T) {
 func TestTheHeadAndTheLimitsOutlastTheTaker(t *testing.T) {
 	t.Parallel()
 	c := newTeam(t, 1)
-	c.awaitKnown(2)
+	c.awaitBothKnown()
 	c.Run(lab.Source, "limit", "--weight", "train=4")
 	c.Run("reader-0", "handover")
 	assert.Contains(t, c.Run("reader-0", "limit"), "train")
@@ -299,7 +299,7 @@ func TestTheHeadAndTheLimitsOutlastTheTaker(t *testing.T) {
 func TestAHandoverKeepsOnlyTheRatesThatTheOperatorHasSet(t *testing.T) {
 	t.Parallel()
 	c := newTeam(t, 1)
-	c.awaitKnown(2)
+	c.awaitBothKnown()
 	require.NoError(t, c.Kill("reader-0"))
 	c.shell(`sed -i "/^\[source\]/a link_rate = '8Mbit'\nread_rate = '8Mbit'" ` + filepath.Join(filepath.Dir(c.SourceConfig()), "reader-0.toml"))
 	require.NoError(t, c.Start(t.Context(), "reader-0"))
