@@ -166,7 +166,8 @@ func (t thread) outsideFUSE() bool {
 		return true
 	}
 	place, _ := t.read("wchan")
-	return len(place) > 1 && !strings.HasPrefix(place, "request_wait_answer") && !strings.Contains(place, "fuse")
+	serves := strings.HasPrefix(place, "fuse_dev") // a mount of its own, as squashfuse does
+	return len(place) > 1 && !strings.HasPrefix(place, "request_wait_answer") && (serves || !strings.Contains(place, "fuse"))
 }
 
 // waitsForAnswer reports whether the thread sleeps until a request of its own is answered.

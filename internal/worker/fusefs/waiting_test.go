@@ -222,6 +222,19 @@ func TestHydratedBytesDoNotWaitForTheNextBlock(t *testing.T) {
 	assert.Contains(t, said, "1+0 records out")
 }
 
+// A program such as squashfuse goes back there after it has read from a view.
+func TestAThreadThatWaitsForRequestsOfItsOwnMountWaitsForNoAnswer(t *testing.T) {
+	r := newRig(t, newFakeView())
+	go r.fs.Serve(r.device)
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(thread(os.Getpid()).siblings(), func(worker thread) bool {
+			before := worker.switches()
+			place, _ := worker.read("wchan")
+			return strings.HasPrefix(place, "fuse_dev") && worker.outsideFUSE() && before != "" && worker.switches() == before
+		})
+	}, soon, tick)
+}
+
 func TestTheReadAheadOfAThreadThatSpinsIsShed(t *testing.T) {
 	testenv.NeedPrograms(t, "python3")
 	v := newFakeView()
