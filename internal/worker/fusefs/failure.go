@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -125,7 +126,7 @@ func (f *FS) awaited(c *call) (at position, awaited bool) {
 		if at = t.settle(); !at.within("fuse_read_folio", "fuse_readpage+") && (at.stack != "" || !t.waitsForAnswer()) {
 			break
 		}
-		if t.waitsForOtherFile(at, c.in.NodeId) {
+		if f.waitsForOtherFile(c, at) {
 			break
 		}
 		c.server.awaitArrivals(t, at)
@@ -140,19 +141,27 @@ func (f *FS) awaited(c *call) (at position, awaited bool) {
 	return at, false
 }
 
-// waitsForOtherFile reports whether the page that a thread waits for surely isn't a node's. It may be another mount's.
-func (t thread) waitsForOtherFile(at position, node uint64) bool {
+// waitsForOtherFile reports whether the page that a request's thread waits for surely isn't of that file. It may be another mount's.
+func (f *FS) waitsForOtherFile(c *call, at position) bool {
+	t := thread(c.in.Pid)
+	layers := sync.OnceValue(func() []uint64 { return f.overlays(int(t)) })
+	mayBe := func(h heldFile) bool {
+		// A job's own overlay can show a file under a new number, and still read the view's: with metacopy, for one.
+		sameSize := c.entry.Ino != f.ino(c.in.NodeId) || h.size == uint64(c.entry.Size)
+		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && !slices.Contains(layers(), h.mount)
+	}
 	if at.within("vfs_iocb_iter_read", "kernel_read") { // as for a file system whose image the node is
 		return false
 	} else if at.faulting() {
-		return !t.mayMap(node)
+		files := t.mappedFiles()
+		return files != nil && !slices.ContainsFunc(files, mayBe)
 	}
 	fd, _, reads := at.systemCall().source()
 	if !reads || at.within("filemap_fault") {
 		return false
 	}
-	ino, err := cachedIno(unix.AT_FDCWD, t.link(fd))
-	return err == nil && !heldFile{ino: ino}.is(node)
+	file, err := heldAt(t.link(fd))
+	return err == nil && !mayBe(file)
 }
 
 // signal returns the signal that the failure of an awaited read costs its thread, or 0 if the call fails whole.

@@ -26,6 +26,7 @@ func newHalfRig(t *testing.T, fate func(context.Context, *fakeView) error) (*rig
 	testenv.NeedPrograms(t, "python3")
 	v, failures := newFakeView(), make(chan Failure, 1000)
 	v.add(tree.Root, "half", unix.S_IFREG, 8*block.Size)
+	v.entries[len(v.entries)-1].Nlink = 2 // An overlay gives its copy of such a file a new number.
 	v.atHand, v.pause, v.before = block.Size, 20*time.Millisecond, func(ctx context.Context, name string) error {
 		if name == "read half" {
 			return fate(ctx, v)
@@ -96,6 +97,23 @@ for at in range(0, 10 * mmap.PAGESIZE, mmap.PAGESIZE):
 	assert.Empty(t, r.await(p))
 	assert.True(t, p.ProcessState.Success(), p.ProcessState)
 	assert.Empty(t, failures)
+}
+
+func TestNoReadIsCutShortInAnOverlayThatShowsAnotherInodeNumber(t *testing.T) {
+	r, failures := newHalfRig(t, lost)
+	upper, work, over := t.TempDir(), t.TempDir(), t.TempDir()
+	testenv.Need(t, "an overlay with metacopy", unix.Mount("over", over, "overlay", 0, fmt.Sprintf("metacopy=on,lowerdir=%s,upperdir=%s,workdir=%s", r.top, upper, work)))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(over, unix.MNT_DETACH)) })
+	for _, code := range []string{"os.read(g, 2 * B)", "mmap.mmap(g, 0, prot=1)[B]"} {
+		p := r.python(fmt.Sprintf(`os.chmod(%q, 0o755)
+g = os.open(%[1]q, os.O_RDONLY)
+assert os.fstat(g).st_ino != os.fstat(f).st_ino
+%s`, over+"/half", code))
+		said := r.await(p)
+		assert.Contains(t, p.ProcessState.String(), "signal: bus error", said)
+		require.NotEmpty(t, failures, code)
+		<-failures
+	}
 }
 
 func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {

@@ -28,12 +28,18 @@ type heldFile struct {
 // is compares only the low bits, since an overlay may put a mark of its own in the others.
 func (h heldFile) is(node uint64) bool { return uint32(h.ino) == uint32(node) }
 
+// heldAt returns the file that a link in /proc leads to.
+func heldAt(link string) (heldFile, error) {
+	stat, err := cachedStat(unix.AT_FDCWD, link)
+	path, _ := os.Readlink(link) // It may have been closed since.
+	return heldFile{stat.Ino, stat.Size, path, unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id}, err
+}
+
 // held returns the files that the links in one of the thread's directories in /proc lead to.
 func (t thread) held(dir string) (files []heldFile) {
 	for _, link := range t.links(dir) {
-		if stat, err := cachedStat(unix.AT_FDCWD, link); err == nil {
-			path, _ := os.Readlink(link) // It may have been closed since.
-			files = append(files, heldFile{stat.Ino, stat.Size, path, unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id})
+		if file, err := heldAt(link); err == nil {
+			files = append(files, file)
 		}
 	}
 	return files
@@ -80,12 +86,6 @@ func (t thread) mappedFiles() []heldFile {
 	case <-time.After(time.Until(l.due)):
 		return nil
 	}
-}
-
-// mayMap is false only if the thread's process surely has no mapping of a node.
-func (t thread) mayMap(node uint64) bool {
-	files := t.mappedFiles()
-	return files == nil || hasNode(files, node)
 }
 
 // surelyMaps is true only if a thread's process has a mapping of a node of this very mount.
