@@ -93,7 +93,7 @@ of each directory where a path can begin. The kernel's check of permissions then
 
 | Case | Why |
 |---|---|
-| A short count in a `mount` after `umount -f` or the keeper's death | It can't be fixed while views use the page cache. The kernel has ended the connection, so it sends no request and takes no notice, and `filemap_read` drops its `ENOTCONN`. Jobs fail |
+| A short count in a `mount` after `umount -f` or the keeper's death | [Two attempts failed](bugs/forced-unmount-cuts-a-read-short.md). The kernel has ended the connection, so it sends no request and takes no notice, and `filemap_read` drops its `ENOTCONN`. Jobs fail |
 | Before Linux 6.9, the agent dies under a waiting read | The kernel fails that request by itself, so a short count can't be prevented. [Jobs fail](#reads-that-end-with-the-agent) |
 
 ## Reads that end with the agent
