@@ -8,4 +8,4 @@
 
 **Tests.** The script, and `TestTheLastReadsOfAnEndedJobsLoopDeviceFailNoOtherJob`.
 
-**Left.** Such a hidden job's failure can still pass while one of those processes lives.
+A job with such an overlay is [now never spared](idle-shells-image-takes-the-blame.md).

@@ -4,12 +4,8 @@
 # The first job reads that part, and ends. The second then reads it too, and exits 0: suspects (agent/loops.go) finds no device of
 # its own, and takes the read for one of the ended job's last. In the control the first job reads nothing. It needs squashfs-tools.
 . "$(dirname "$0")/../lib.sh"
-command -v mksquashfs >/dev/null || broken "install squashfs-tools"
-btrfs_source 300M
-mkdir "$W/files" "$W/image" "$W/empty" "$W/root"
-head -c 32M /dev/urandom >"$W/files/weights"
-must mksquashfs "$W/files" "$DATA/env.sqsh" -quiet -no-progress -processors 1
-up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 1 --rtt 5ms
+. "$(dirname "$0")/images.bash"
+start_with_an_image
 cat >"$W/first.sh" <<'SH'
 cd "$1" && mount -t squashfs -o ro,loop at/env.sqsh image && test -e image/weights && touch mounted || exit 9
 until [ -e go ]; do sleep 0.1; done
@@ -28,10 +24,7 @@ must within 30 test -e "$W/begun"
 background job first "$(control && echo /dev/null || echo image/weights)"
 first=$!
 must within 30 test -e "$W/mounted"
-rm "$DATA/env.sqsh"
-must snap >/dev/null
-must on source holds break 1 >/dev/null
-touch "$W/go"
+lose_the_image
 ! wait $first || control || broken "the first job's read didn't fail"
 sleep 4
 touch "$W/ended"

@@ -3,13 +3,8 @@
 # view, part of which is lost with a broken hold. The second reads only a hydrated file, and is killed for the first one's image.
 # In the control the first job reads the image as a file. It needs squashfs-tools.
 . "$(dirname "$0")/../lib.sh"
-command -v mksquashfs >/dev/null || broken "install squashfs-tools"
-btrfs_source 300M
-mkdir "$W/files" "$W/image"
-head -c 32M /dev/urandom >"$W/files/weights"
-echo 42 >"$DATA/input"
-must mksquashfs "$W/files" "$DATA/env.sqsh" -quiet -no-progress -processors 1
-up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 1 --rtt 5ms
+. "$(dirname "$0")/images.bash"
+start_with_an_image
 cat >"$W/first.sh" <<'SH'
 cd "$1" && mount -t squashfs -o loop,ro at/env.sqsh image && touch mounted || exit 9
 until [ -e go ]; do sleep 0.1; done
@@ -27,10 +22,7 @@ must within 30 test -e "$W/begun"
 background job first "$(control && echo at/env.sqsh || echo image/weights)"
 first=$!
 must within 30 test -e "$W/mounted"
-rm "$DATA/env.sqsh"
-must snap >/dev/null
-must on source holds break 1 >/dev/null
-touch "$W/go"
+lose_the_image
 ! wait $first || broken "the first job's read didn't fail"
 sleep 4
 touch "$W/ended"

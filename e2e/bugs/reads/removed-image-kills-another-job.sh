@@ -3,13 +3,8 @@
 # writable view, and removes the file there. Part of the image is lost with a broken hold. Only the first job reads that part, and only it may fail,
 # though the device's file is now "env.sqsh (deleted)". The control removes nothing. It needs squashfs-tools.
 . "$(dirname "$0")/../lib.sh"
-command -v mksquashfs >/dev/null || broken "install squashfs-tools"
-btrfs_source 300M
-mkdir "$W/files" "$W/image"
-head -c 32M /dev/urandom >"$W/files/weights"
-echo 42 >"$DATA/input"
-must mksquashfs "$W/files" "$DATA/env.sqsh" -quiet -no-progress -processors 1
-up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 1 --rtt 5ms
+. "$(dirname "$0")/images.bash"
+start_with_an_image
 cat >"$W/first.sh" <<'SH'
 cd "$1" && mount -t squashfs -o ro,loop at/env.sqsh image && test -e image/weights && "$2" at/env.sqsh && touch mounted || exit 9
 until [ -e go ]; do sleep 0.1; done
@@ -27,10 +22,7 @@ within 20 test -e "$W/begun" || broken "$(cat "$W/second.said")"
 background job first "$(control && echo true || echo rm)"
 first=$!
 within 20 test -e "$W/mounted" || broken "$(cat "$W/first.said")"
-rm "$DATA/env.sqsh"
-must snap >/dev/null
-must on source holds break 1 >/dev/null
-touch "$W/go"
+lose_the_image
 ! wait $first || broken "the first job's read didn't fail"
 sleep 4
 touch "$W/ended"

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/fstest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -69,44 +68,4 @@ func TestTheSocketStaysWhileAJobAsksThere(t *testing.T) {
 	assert.ErrorContains(t, job.checkSocket("new"), "put that back")
 	assert.NoError(t, job.checkSocket("old"))
 	assert.NoError(t, mount.checkSocket("new"))
-}
-
-func TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile(t *testing.T) {
-	for _, c := range []struct {
-		file, inflight, counted string
-		onlyName, suspected     bool
-	}{
-		{"/at/env.sqsh", "  1   0", "1", true, true},
-		{"/at/env.sqsh", "  0   0", "1", true, false},
-		{"/at/env.sqsh", "  0   0", "0", true, true},
-		{"/container/env.sqsh", "  1   0", "1", true, true},
-		{"/at/env.sqsh (deleted)", "  1   0", "1", true, true},
-		{"/at/other.sqsh (deleted)", "  1   0", "1", true, false},
-		{"/at/other.sqsh", "  1   0", "1", true, false},
-		{"/at/link.sqsh", "  1   0", "1", false, true},
-		{"/local/other.sqsh", "  1   0", "1", false, false},
-	} {
-		device := t.TempDir()
-		require.NoError(t, os.CopyFS(device, fstest.MapFS{
-			"loop/backing_file": {Data: []byte(c.file + "\n")}, "inflight": {Data: []byte(c.inflight + "\n")}, "queue/iostats": {Data: []byte(c.counted + "\n")},
-		}))
-		assert.Equal(t, c.suspected, loopDevice(device).mayWaitFor(fusefs.Failure{File: `"env.sqsh"`, OnlyName: c.onlyName}, "/at"), c)
-	}
-}
-
-func TestTheLastReadsOfAnEndedJobsLoopDeviceFailNoOtherJob(t *testing.T) {
-	device := t.TempDir()
-	require.NoError(t, os.CopyFS(device, fstest.MapFS{"diskseq": {Data: []byte("7\n")}, "inflight": {Data: []byte("1 0")}, "queue/iostats": {Data: []byte("1")}}))
-	readers := []int{os.Getpid()}
-	suspects := func(attachment string) []*use {
-		m := &mounted{record: record{Uses: []*use{{Process: local.Process{PID: -1}}}}, blamed: map[loopDevice]blame{loopDevice(device): {attachment, readers}}}
-		return (&agent{}).suspects(m, fusefs.Failure{})
-	}
-	assert.Empty(t, suspects("7"))
-	assert.Len(t, suspects("6"), 1, "it is now another's")
-	readers[0] = -1
-	assert.Len(t, suspects("7"), 1, "its job is gone, so another that shares it is reading")
-	readers[0] = os.Getpid()
-	require.NoError(t, os.WriteFile(device+"/inflight", []byte("0 0"), 0o600))
-	assert.Len(t, suspects("7"), 1)
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
@@ -24,47 +26,65 @@ type loopDevice string
 // blame is a failed read that was traced to a loop device.
 type blame struct {
 	attachment string // tells one from the next
-	processes  []int  // of the job that was charged
+	use        *use   // or nil
+	processes  []int  // of that job, which may read on for a moment after its end
 }
 
-// suspects returns the uses for which a kernel thread may have read: the jobs whose loop devices have waited for a file that failed, or else all.
-func (a *agent) suspects(m *mounted, failed fusefs.Failure) []*use {
+// suspects returns the uses for which a kernel thread may have read. Nothing tells for whom a loop device reads.
+// So those are the jobs whose devices have waited for the file, with all that may have one unseen, or else all.
+func (a *agent) suspects(m *mounted, failed fusefs.Failure) (found []*use) {
 	a.mu.Lock()
 	all, blamed := slices.Clone(m.Uses), maps.Clone(m.blamed)
+	settled := m.public || len(all) == 1 && all[0].Failure != ""
 	a.mu.Unlock()
-	if len(all) < 2 && len(blamed) == 0 {
+	if settled {
 		return all
 	}
-	found := slices.DeleteFunc(slices.Clone(all), func(u *use) bool {
-		if u.hadLoop.Load() || u.isHold() {
-			return !u.hadLoop.Load()
-		}
-		for _, device := range u.loopDevices() {
-			if device.mayWaitFor(failed, string(u.Path)) {
-				u.hadLoop.Store(true)
-				b := blame{device.read("diskseq"), local.Descendants(u.Process.PID)}
+	maps.DeleteFunc(blamed, func(device loopDevice, b blame) bool { return !b.stillReads(device, all) })
+	traced := len(blamed) > 0
+	trace := func(u *use, processes []int, top string) bool {
+		devices, suspected := loopDevicesOf(processes)
+		for _, device := range devices {
+			if _, known := blamed[device]; known && device.mayHave(failed, top) || device.mayWaitFor(failed, top) {
+				traced, suspected = true, true
+				b := blame{device.read("diskseq"), u, processes}
 				a.mu.Lock()
 				m.blamed[device] = b
 				a.mu.Unlock()
 			}
 		}
-		return !u.hadLoop.Load()
-	})
-	if len(found) == 0 && !anyStillReads(blamed) {
+		return suspected
+	}
+	for _, u := range all {
+		if !u.isHold() && trace(u, local.Descendants(u.Process.PID), string(u.Path)) {
+			found = append(found, u)
+		}
+	}
+	if !traced { // It may be the device of a process that has outlived its job, whose path to the view isn't known.
+		failed.OnlyName = true
+		trace(nil, withCopyOf(m.id), "")
+	}
+	if !traced {
 		return all
 	}
 	return found
 }
 
-// anyStillReads reports whether one of those devices has the same attachment, a request and a process of its job, which may read on for a moment after the job's end.
-func anyStillReads(blamed map[loopDevice]blame) bool {
-	runs := func(pid int) bool { _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); return err == nil } // A zombie has none.
-	for device, b := range blamed {
-		if b.attachment != "" && device.read("diskseq") == b.attachment && !device.isIdle() && slices.ContainsFunc(b.processes, runs) {
-			return true
+// withCopyOf returns the processes that have a job's mount of a view.
+func withCopyOf(view string) (processes []int) {
+	own, _ := mounts.Read() // Without it, more are found.
+	for pids, table := range mounts.Namespaces(local.All()) {
+		if table.ShowsDir(view, fusefs.Top) || len(table.LayersOver(view)) > len(own.LayersOver(view)) {
+			processes = append(processes, pids...)
 		}
 	}
-	return false
+	return processes
+}
+
+// stillReads reports whether the device has the same attachment and a request, and something of its job is left.
+func (b blame) stillReads(device loopDevice, uses []*use) bool {
+	runs := func(pid int) bool { _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); return err == nil } // A zombie has none.
+	return b.attachment != "" && device.read("diskseq") == b.attachment && !device.isIdle() && (slices.Contains(uses, b.use) || slices.ContainsFunc(b.processes, runs))
 }
 
 func (d loopDevice) read(name string) string {
@@ -76,12 +96,17 @@ func (d loopDevice) isIdle() bool {
 	return d.read("queue/iostats") == "1" && slices.Equal(strings.Fields(d.read("inflight")), []string{"0", "0"})
 }
 
-// mayWaitFor reports whether the device may have made a failed read of the view at top.
+// mayHave reports whether the device may be attached to the file of a failed read of the view at top.
 // A container may show the file at another path, so its name will do too, also once a job has removed that from its layer.
-func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
+func (d loopDevice) mayHave(failed fusefs.Failure, top string) bool {
 	file := d.read("loop/backing_file")
 	isNamed := func(path string) bool { return strconv.Quote(filepath.Base(path)) == failed.File }
-	if !isNamed(file) && !isNamed(strings.TrimSuffix(file, " (deleted)")) && (failed.OnlyName || !strings.HasPrefix(file, top+"/")) {
+	return isNamed(file) || isNamed(strings.TrimSuffix(file, " (deleted)")) || !failed.OnlyName && strings.HasPrefix(file, top+"/")
+}
+
+// mayWaitFor reports whether the device may have made that read.
+func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
+	if !d.mayHave(failed, top) {
 		return false
 	}
 	for range idleLooks { // That read is answered only after this, so a device that is ever idle didn't make it.
@@ -93,27 +118,47 @@ func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
 	return true
 }
 
-// loopDevices returns those that a job's processes have mounted or opened.
-func (u *use) loopDevices() (devices []loopDevice) {
-	note := func(path string) {
-		if device := loopDevice("/sys/class/block/" + filepath.Base(path)); strings.HasPrefix(path, "/dev/loop") && !slices.Contains(devices, device) {
-			devices = append(devices, device)
+// loopDevicesOf returns those below what the processes have mounted or opened. An overlay of their own may hide more, since its layers need no mounts.
+func loopDevicesOf(processes []int) (devices []loopDevice, mayHide bool) {
+	machines, _ := mounts.Read() // Without it, each overlay is the job's own.
+	numbers := map[uint64]bool{}
+	for _, pid := range processes {
+		for _, number := range fusefs.DevicesOf(pid) {
+			numbers[number] = true
 		}
 	}
-	seen := map[string]bool{}
-	for _, pid := range local.Descendants(u.Process.PID) {
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
-		for _, link := range links {
-			path, _ := os.Readlink(link) // It may have been closed.
-			note(path)
-		}
-		if namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); !seen[namespace] {
-			seen[namespace] = true
-			table, _ := mounts.ReadOf(pid) // It may have ended.
-			for _, m := range table {
-				note(m.Source)
+	for _, table := range mounts.Namespaces(processes) {
+		mayHide = mayHide || table.HasOverlayBeyond(machines)
+		for _, m := range table {
+			numbers[unix.Mkdev(uint32(m.Major), uint32(m.Minor))] = true
+			if m.FSType == "btrfs" { // Its number is no device's.
+				devices = append(devices, loopDevicesAt("/sys/class/block/"+filepath.Base(m.Source))...)
 			}
 		}
+	}
+	for number := range numbers {
+		if unix.Major(number) != 0 {
+			devices = append(devices, loopDevicesAt(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))...)
+		}
+	}
+	slices.Sort(devices)
+	return slices.Compact(devices), mayHide
+}
+
+// loopDevicesAt returns those that hold a block device, which may be a partition, or be stacked on others as dm-crypt's is.
+func loopDevicesAt(link string) (devices []loopDevice) {
+	dir, err := filepath.EvalSymlinks(link)
+	if err != nil {
+		return nil
+	} else if loopDevice(dir).read("partition") != "" {
+		dir = filepath.Dir(dir)
+	}
+	if strings.HasPrefix(filepath.Base(dir), "loop") {
+		return []loopDevice{loopDevice(dir)}
+	}
+	below, _ := filepath.Glob(dir + "/slaves/*") // The pattern is sound.
+	for _, link := range below {
+		devices = append(devices, loopDevicesAt(link)...)
 	}
 	return devices
 }

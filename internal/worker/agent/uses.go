@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -54,8 +53,6 @@ type use struct {
 	// news is closed at each of those, or at the use's end.
 	news chan struct{}
 	idle bool // it is about to be ended for that, which is news too
-
-	hadLoop atomic.Bool // see suspects
 
 	behind    string // as Lease.Behind
 	records   bool   // it asks for a recorder

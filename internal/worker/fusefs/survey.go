@@ -61,3 +61,15 @@ func (n *namespace) findOpen() openFiles {
 	open.starts = slices.Compact(open.starts)
 	return open
 }
+
+// DevicesOf returns the numbers of the block devices that a process has open, and of the file systems in which it has anything open, mounted or not.
+func DevicesOf(process int) (numbers []uint64) {
+	for _, link := range append(thread(process).pathStarts(), fmt.Sprintf("/proc/%d/exe", process)) {
+		if stat, err := cachedStat(unix.AT_FDCWD, link); stat.Mode&unix.S_IFMT == unix.S_IFBLK {
+			numbers = append(numbers, unix.Mkdev(stat.Rdev_major, stat.Rdev_minor))
+		} else if err == nil {
+			numbers = append(numbers, unix.Mkdev(stat.Dev_major, stat.Dev_minor))
+		}
+	}
+	return numbers
+}

@@ -46,6 +46,15 @@ func Ancestry(pid int) (line []Process) {
 	return line
 }
 
+// All returns the ids of all processes.
+func All() (pids []int) {
+	all, _ := procfs.AllProcs() // Without /proc, none is known.
+	for _, proc := range all {
+		pids = append(pids, proc.PID)
+	}
+	return pids
+}
+
 // Descendants returns the ids of a process's children, and of theirs.
 func Descendants(pid int) []int {
 	all, _ := procfs.AllProcs() // Without /proc, none is known.

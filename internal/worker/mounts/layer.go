@@ -32,3 +32,17 @@ func (t Table) LayersOver(view string) (ids []uint64) {
 	}
 	return ids
 }
+
+// HasOverlayBeyond reports whether the table has an overlay that is no view's layer, and that the other lacks.
+func (t Table) HasOverlayBeyond(other Table) bool {
+	known := map[int]bool{}
+	for _, mount := range other {
+		known[mount.Minor] = known[mount.Minor] || mount.FSType == "overlay"
+	}
+	for id, mount := range t {
+		if mount.FSType == "overlay" && t.Under(id) == "" && !known[mount.Minor] {
+			return true
+		}
+	}
+	return false
+}

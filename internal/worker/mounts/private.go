@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/worker/local"
 )
 
 // cachedOnly is RESOLVE_CACHED, of Linux 5.12. A walk with it waits for no file system.
@@ -22,8 +21,7 @@ const cachedOnly = 0x20
 // A mount in a namespace that isn't that user's alone must lie below a closed directory that was found here, since a walk there could wait.
 func ShowsOnlyTo(view, name string, uid uint32) bool {
 	own, err := Read()
-	processes, listErr := procfs.AllProcs()
-	if err != nil || listErr != nil {
+	if err != nil {
 		return false
 	}
 	var doors []directory
@@ -33,22 +31,14 @@ func ShowsOnlyTo(view, name string, uid uint32) bool {
 			return false
 		}
 	}
-	seen := map[string]bool{}
-	for _, process := range processes {
-		dir := fmt.Sprint("/proc/", process.PID)
+	others := slices.DeleteFunc(local.All(), func(pid int) bool {
 		var stat unix.Stat_t
-		namespace, _ := os.Readlink(dir + "/ns/mnt") // Without these, the process's table is read anyway.
-		root, _ := os.Readlink(dir + "/root")
-		if seen[namespace+root] || unix.Stat(dir, &stat) == nil && stat.Uid == uid {
-			continue
-		}
-		table, err := ReadOf(process.PID)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL) { // It has ended.
-			continue
-		} else if err != nil || slices.ContainsFunc(table.ofDir(view, name), func(id uint64) bool { return !table.isBehind(id, doors) }) {
+		return unix.Stat(fmt.Sprint("/proc/", pid), &stat) == nil && stat.Uid == uid
+	})
+	for _, table := range Namespaces(others) {
+		if table == nil || slices.ContainsFunc(table.ofDir(view, name), func(id uint64) bool { return !table.isBehind(id, doors) }) {
 			return false
 		}
-		seen[namespace+root] = namespace != "" && root != ""
 	}
 	return true
 }

@@ -1,8 +1,12 @@
 package mounts
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +30,35 @@ func ReadOf(thread int) (Table, error) {
 	}
 	defer list.Close()
 	return tableOf(mounttable.Parse(list, nil))
+}
+
+// Namespaces groups processes by the table that they see, and leaves out those that have ended. A table that can't be read is nil.
+func Namespaces(processes []int) iter.Seq2[[]int, Table] {
+	groups := map[string][]int{}
+	for _, pid := range processes {
+		namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid))
+		root, rootErr := os.Readlink(fmt.Sprintf("/proc/%d/root", pid))
+		if err != nil || rootErr != nil { // The table takes fewer rights.
+			namespace = strconv.Itoa(pid)
+		}
+		groups[namespace+root] = append(groups[namespace+root], pid)
+	}
+	return func(yield func([]int, Table) bool) {
+		for _, group := range groups {
+			for _, pid := range group {
+				table, err := ReadOf(pid)
+				if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL) {
+					continue
+				} else if err != nil {
+					table = nil
+				}
+				if !yield(group, table) {
+					return
+				}
+				break
+			}
+		}
+	}
 }
 
 func tableOf(list []*mountinfo.Info, err error) (Table, error) {
