@@ -6,4 +6,7 @@
 - **Test.** `e2e/bugs/layers/move-of-a-cold-file-keeps-others-unkillable.sh`.
 
 Open, for the same reason as [for a lookup](lookup-through-a-layer-keeps-a-waiter-unkillable.md). The lock goes only when the copy gets bytes, which the view lacks, or an error.
-A `rename` in a working directory that was copied up asks the view nothing before it takes the lock, so an `ESTALE` only brings it back. Any other error fails a call that must wait. Nothing was built.
+A `rename` in a working directory that was copied up asks the view nothing before it takes the lock, so an `ESTALE` only brings it back. Any other error fails a call that must wait.
+
+**An attempt.** A build answered a rename's read with `ESTALE` after five seconds. The killed process then ended, since the rename let go of the lock to try again. But Linux tries again only once:
+the next `ESTALE` reached the program, whose rename failed. So at most the first killed process of an outage could be freed, and the attempt wasn't kept.
