@@ -12,26 +12,4 @@ mount -t squashfs -o ro "$device" image
 losetup -d "$device" # It goes with its mount.
 test -e image/weights
 SH
-cat >"$W/first.sh" <<'SH'
-cd "$1" && sh mount.sh && touch mounted || exit 9
-until [ -e go ]; do sleep 0.1; done
-cat "$2" >/dev/null
-SH
-cat >"$W/second.sh" <<'SH'
-cd "$1" && sh mount.sh && cat at/input >/dev/null && touch begun || exit 9
-until [ -e ended ]; do sleep 0.1; done
-cat at/input >result
-SH
-job() { LIMIT=90 on worker-0 run --pin sweep --at "$W/at" -- sh "$W/$1.sh" "$W" "${@:2}" 2>"$W/$1.said"; }
-background job second
-second=$!
-must within 30 test -e "$W/begun"
-background job first "$(control && echo at/env.sqsh || echo image/weights)"
-first=$!
-must within 30 test -e "$W/mounted"
-lose_the_image
-! wait $first || broken "the first job's read didn't fail"
-sleep 4
-touch "$W/ended"
-wait $second || bug "the job whose reads all succeeded ended with $?: $(cat "$W/second.said")"
-held "the second job's result is $(cat "$W/result")"
+judge_the_second_job "$(control && echo at/env.sqsh || echo image/weights)" "sh mount.sh" "sh mount.sh"
