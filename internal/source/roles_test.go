@@ -181,7 +181,7 @@ func TestADeposedTakerLeavesItsSuccessorsCopyOfTheCatalog(t *testing.T) {
 	require.NoError(t, restored.Verify(t.Context(), copied.Newest()))
 }
 
-// awaitBothKnown returns once the catalog node has recorded so many machines.
+// awaitBothKnown returns once the catalog node has recorded two machines.
 func (c team) awaitBothKnown() {
 	require.Eventually(c.t, func() bool {
 		text, _ := os.ReadFile(c.Data("catalog-0") + "/source-machines.json")

@@ -6,7 +6,7 @@ Between two tries such a pin had no next hold. One more file changed, the source
 
 **Cause.** A first copy has only what its next hold lacks, and nothing kept that hold.
 
-**Fix.** The pin holds it until a later first copy is whole, and stops resting when it expires. A pin that is made like such a one inherits its first copies.
+**Fix.** The pin holds it until a later first copy is whole, and stops resting when it expires.
 
 **Tests.** `TestAPinWithOneCopyHoldsWhatHasTheRestAndLeavesThatInTime`, `TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment`.
 

@@ -102,6 +102,15 @@ func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 	})
 }
 
+// ExtendFirstCopies ends a try that has added to those copies all that the next hold lacks.
+func (n *Node) ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error {
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		if pin.FirstCopies != nil {
+			pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), pin.NextHold, 0
+		}
+	})
+}
+
 func (n *Node) endTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
 	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		change(tx, pin)

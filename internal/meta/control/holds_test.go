@@ -63,6 +63,8 @@ func TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, n.pins().Pins[0].Holds())
 	require.Equal(t, []bool{true, false}, try(n.AbandonMove))
 	require.Equal(t, []bool{false, false, true}, try(n.NoteFirstCopies, n.AbandonMove))
-	require.Equal(t, []bool{false, false, false, false}, try(n.NoteFirstCopies, arrive))
+	require.Equal(t, []bool{false, false, true, true}, try(n.ExtendFirstCopies))
+	require.Equal(t, []bool{false, false, true, true, false}, try(n.AbandonMove))
+	require.NotContains(t, try(n.NoteFirstCopies, arrive), true)
 	require.Equal(t, []uint64{2}, n.pins().Pins[0].Holds())
 }

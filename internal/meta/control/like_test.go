@@ -47,6 +47,21 @@ func TestAPinLastsAsLongAsItsOwnerHasSaid(t *testing.T) {
 	require.Empty(t, liveAfter(31*day))
 }
 
+func TestAPinLikeAnotherInheritsItsFirstCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	old := n.pin("old")
+	n.publish(1, 2)
+	var moving []*pb.Pin
+	require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(c.ctx, []*pb.Pin{old}); return err }))
+	require.NoError(t, settle(func() error { return n.NoteFirstCopies(c.ctx, moving) }))
+	require.NoError(t, settle(func() error { return n.AbandonMove(c.ctx, moving) }))
+	heir, err := n.tryPin(&pb.PinRequest{Name: "new", Like: "old"})
+	require.NoError(t, err)
+	require.Equal(t, []string{old.Id}, heir.Pin.Inherits)
+}
+
 func TestAPinLikeAnotherHasItsTreeAndInheritsItsBlocks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, time.Hour)

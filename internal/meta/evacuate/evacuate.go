@@ -56,6 +56,7 @@ type Control interface {
 	BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error
+	ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
 	AbandonMove(ctx context.Context, moving []*pb.Pin) error
 }
@@ -151,14 +152,7 @@ func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin func(cont
 		e.Leader.Ended(left, err)
 	}
 	var moves sync.WaitGroup
-	turns := make(chan struct{}, partsAtOnce)
-	parts := divide(ctx, all)
-	for _, s := range all {
-		s.shipped = [2]chan *pass{make(chan *pass, len(s.parts)), make(chan *pass, len(s.parts))}
-	}
-	for _, p := range parts {
-		e.prepare(ctx, p, turns)
-	}
+	e.prepareAll(ctx, all, divide(ctx, all))
 	for _, s := range all {
 		moves.Go(func() { e.Leader.Ended(s.pins, s.explain(e.move(ctx, s))) })
 	}
@@ -184,6 +178,7 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	if urgent {
 		err = e.copyOnce(ctx, s)
 	}
+	uncopied := err != nil
 	if err == nil {
 		lostFiles, err = e.secure(ctx, s)
 	}
@@ -194,8 +189,11 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		p.leave()
 	}
 	if store.LacksRoom(err) && e.mayAbandon(parent, s) {
-		defer e.Stores.Release(parent)
-		return cmp.Or(e.Control.AbandonMove(parent, s.pins), err)
+		failed := e.abandon(parent, s.pins)
+		if failed == nil && uncopied {
+			_ = e.copyChanges(ctx, s) // The lack of room is the news either way.
+		}
+		return cmp.Or(failed, err)
 	}
 	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
 }
@@ -209,11 +207,9 @@ func (e *Evacuator) isOvertaken(s *slice, urgent bool) bool {
 	return head > s.to && endangers(word, s.to) && slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
 }
 
-func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
-	if _, err := s.ship(ctx, firstCopy); err != nil && !errors.Is(err, ErrUnreadable) {
-		return err
-	}
-	return e.Control.NoteFirstCopies(ctx, s.pins)
+func (e *Evacuator) abandon(ctx context.Context, pins []*pb.Pin) error {
+	defer e.Stores.Release(ctx)
+	return e.Control.AbandonMove(ctx, pins)
 }
 
 // mayAbandon is false if this move's labels may have the only copies of all of a pin's files: by its own

@@ -136,6 +136,11 @@ func (w *world) NoteFirstCopies(context.Context, []*pb.Pin) error {
 	return nil
 }
 
+func (w *world) ExtendFirstCopies(context.Context, []*pb.Pin) error {
+	w.step("extended")
+	return nil
+}
+
 func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
 	w.step("abandoned")
 	w.mu.Lock()

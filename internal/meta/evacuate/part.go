@@ -50,6 +50,16 @@ type pass struct {
 	err  error
 }
 
+func (e *Evacuator) prepareAll(ctx context.Context, all []*slice, parts []*part) {
+	for _, s := range all {
+		s.shipped = [2]chan *pass{make(chan *pass, len(s.parts)), make(chan *pass, len(s.parts))}
+	}
+	turns := make(chan struct{}, partsAtOnce)
+	for _, p := range parts {
+		e.prepare(ctx, p, turns)
+	}
+}
+
 // prepare lets the members ship a part in the background, until the last of them leaves.
 func (e *Evacuator) prepare(ctx context.Context, p *part, turns chan struct{}) {
 	for _, s := range p.members {

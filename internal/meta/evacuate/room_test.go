@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
 )
@@ -86,4 +89,27 @@ func TestAMoveThatWaitsBeginsAgainOnceAHoldExpires(t *testing.T) {
 		require.ErrorIs(t, w.outcome(pin).err, ErrOvertaken)
 		require.Empty(t, w.abandoned)
 	}
+}
+
+func TestAFirstCopyGrowsThoughThereIsNoRoomToLabelItAgain(t *testing.T) {
+	e, w := newEvacuator(t)
+	model := catalogtest.New(1)
+	dir := model.Fill("data", 20)
+	states := []*catalogtest.State{model.Fold(t, e.Catalog, catalog.Full)}
+	for half := range tree.Ino(2) {
+		for i := range tree.Ino(10) {
+			model.Overwrite(dir + 1 + 10*half + i)
+		}
+		states = append(states, model.Fold(t, e.Catalog, catalog.Changes))
+	}
+	pin := movingPin("job", 1, states[0], states[0], states[2])
+	pin.CopiedTo = states[1].Snapshot.Number
+	w.say(expiring(pin.Hold), pin.NextHold)
+	w.answer = func(context.Context, uint32, []block.ID) (store.Shortfall, error) {
+		return store.Shortfall{}, map[bool]error{false: store.ErrUserShare}[w.hasDone("abandoned")]
+	}
+	e.Move(t.Context(), []*pb.Pin{pin})
+	require.Equal(t, []string{"one copy", "abandoned", "one copy", "extended"}, w.steps)
+	require.Equal(t, lostByMove(tree.Root, states[0], states[1], states[2]), w.kept["job"])
+	require.ErrorIs(t, w.outcome(pin).err, store.ErrUserShare)
 }
