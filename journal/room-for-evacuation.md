@@ -11,14 +11,15 @@ A pin is *endangered* if its hold is gone, or has had half of `kept_for`.
 3. What is whole stays. Room goes to whoever needed it first.
 4. A hold goes only for two copies.
 
-One exception to 2: a hold that is gone for any reason but the site's pruning may be one that a restore has brought back. The stores then have labels of moves that the pin has forgotten, and those numbers may have been given again. Nothing is given back there.
-A snapshot that was pruned while the source was stopped counts as such a hold.
+One exception to 2: a pin whose hold is gone gives back nothing from before the catalog nodes last all restarted. That may have been a restore, which has made it forget a move that has the only copies.
+Revisions rise across restores, so those moves have lower numbers than any since.
 
 ## How
 
 First copies have labels of their own, with the line `copies:1`. The stores don't give those a second copy by themselves, and `Pin.first_copies` exempts them from an abandonment once they are whole.
 The pin also holds the snapshot that has its other files (`copied_to`), and tries again as soon as that expires.
 The labels go when the pin has two copies, or a later try has made a whole first copy for a later head. A try that began before its pin was endangered starts again, and so does one that waits for a store until its next hold is endangered.
+Pins whose first copies fail side by side are tried again one at a time.
 
 ## Rejected
 

@@ -202,7 +202,6 @@ func TestPinsAreRescuedAfterTheSitesTimelyPruning(t *testing.T) {
 	broken, toRescue := s.retentionLocked().Unheld(d)
 	require.Equal(t, d.Needs[:1], toRescue)
 	require.Equal(t, d.Needs[1:2], broken)
-	require.Equal(t, []uint64{d.Needs[0].Hold}, s.retentionLocked().Pruned(d))
 
 	s.noteBrokenLocked(s.retentionLocked().WithRescues(map[uuid.UUID]bool{s.held[0].UUID: true}))
 	require.False(t, s.retentionLocked().Rescuable(d.Needs[0]), "the operator has broken its stand-in")

@@ -188,7 +188,6 @@ func (s *daemon) answerLocked(name string, c *contact, req *pb.SyncRequest, t re
 		Broken:        broken,
 		PartlyGone:    s.retentionLocked().PartlyGone(),
 		Rescue:        rescue,
-		Pruned:        s.retentionLocked().Pruned(d),
 		Expiring:      s.budgetLocked().Expiring(d),
 		Offer:         d.Offer,
 		Path:          pb.FromHistory(s.shortOfGapsLocked(s.pathLocked(d, req))),

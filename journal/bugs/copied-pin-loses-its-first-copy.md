@@ -6,6 +6,6 @@ A pin was made `--like` one that had only first copies, between two of its tries
 
 **Cause.** A new pin inherited from its model only if that had arrived or was moving.
 
-**Fix.** It also does if the model has first copies.
+**Fix.** It also does if the model has first copies, or was kept whole.
 
 **Test.** `TestAPinLikeAnotherInheritsItsFirstCopies`.

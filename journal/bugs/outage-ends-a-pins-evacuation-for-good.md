@@ -12,4 +12,4 @@ An outage outlasted `kept_for`, and the site pruned a pin's snapshot. Its file w
 
 **Tests.** `TestPinsAreRescuedAfterTheSitesTimelyPruning`, `TestWhatAMoveKeepsWhenRoomIsShort`, and the script.
 
-**Cost.** An optional field in the ledger, and one in `SyncReply`.
+**Cost.** An optional field in the ledger.

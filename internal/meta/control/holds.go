@@ -82,16 +82,23 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 	})
 }
 
-// AbandonMove is EndMove for pins that haven't arrived, and have forgotten no move. The stores may then
-// free all that any try has kept for them since they got their holds, but for what is whole.
+// AbandonMove is EndMove for pins that haven't arrived, and whose holds the source has just seen whole. The stores
+// may then free all that any try has kept for them since they got their holds, but for what is whole.
 func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
-	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		after := pin.Moved
-		if pin.KeptWhole { // That move had a lower number.
-			after = pin.Move - 1
-		}
-		pin.Move, pin.Abandoned = 0, &pb.Moves{After: after, Last: revision(tx)}
-	})
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) { abandon(tx, pin, pin.Moved) })
+}
+
+// AbandonRescue is AbandonMove for pins whose holds are gone. It spares the moves from before this
+// state's founding, since a restore may have made the pins forget that those have the only copies.
+func (n *Node) AbandonRescue(ctx context.Context, moving []*pb.Pin) error {
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) { abandon(tx, pin, max(pin.Moved, thisSpan(tx).Epoch)) })
+}
+
+func abandon(tx *quorum.Tx, pin *pb.Pin, after int64) {
+	if pin.KeptWhole { // That move had a lower number.
+		after = max(after, pin.Move-1)
+	}
+	pin.Move, pin.Abandoned = 0, &pb.Moves{After: after, Last: revision(tx)}
 }
 
 // NoteFirstCopies records that this try has one copy of all that the pins would lose. That replaces any earlier try's.
@@ -105,9 +112,8 @@ func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 // ExtendFirstCopies ends a try that has added to those copies all that the next hold lacks.
 func (n *Node) ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		if pin.FirstCopies != nil {
-			pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), pin.NextHold, 0
-		}
+		pin.FirstCopies = cmp.Or(pin.FirstCopies, &pb.Moves{After: pin.Move - 1}) // Otherwise it has inherited them.
+		pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), pin.NextHold, 0
 	})
 }
 

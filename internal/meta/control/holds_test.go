@@ -68,3 +68,17 @@ func TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment(t *testing.T) {
 	require.NotContains(t, try(n.NoteFirstCopies, arrive), true)
 	require.Equal(t, []uint64{2}, n.pins().Pins[0].Holds())
 }
+
+func TestARescueGivesUpNoMoveThatARestoreMayHaveHidden(t *testing.T) {
+	t.Parallel()
+	forgotten := time.Now().UnixMicro() - 1 // Revisions go by the clock at the founding.
+	c := newCluster(t, 1, time.Hour)
+	n := c.nodes[0]
+	pins := []*pb.Pin{n.pin("job")}
+	n.publish(1, 2)
+	var moving []*pb.Pin
+	require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(c.ctx, pins); return err }))
+	require.NoError(t, settle(func() error { return n.AbandonRescue(c.ctx, moving) }))
+	require.True(t, n.pins().Pins[0].HasAbandoned(moving[0].Move))
+	require.False(t, n.pins().Pins[0].HasAbandoned(forgotten))
+}

@@ -66,8 +66,9 @@ func checkAlike(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) error {
 // makeLike gives a new pin its model's tree.
 func makeLike(tx *quorum.Tx, pin, model *pb.Pin) error {
 	pin.Snapshot, pin.Subtree, pin.Hold, pin.LostFiles, pin.Inherits = model.Snapshot, model.Subtree, model.Hold, model.LostFiles, model.Inherits
+	pin.CopiedTo = model.CopiedTo
 	// Any restart may have been a restore that lost the model's evacuation, and no witness shows that.
-	if model.Hold > model.Snapshot.Number || model.Move != 0 || model.FirstCopies != nil || model.Revision < thisSpan(tx).Epoch || getRestore(tx).UntilUptimeNanos != 0 {
+	if model.Hold > model.Snapshot.Number || model.Move != 0 || model.KeptWhole || model.FirstCopies != nil || model.Revision < thisSpan(tx).Epoch || getRestore(tx).UntilUptimeNanos != 0 {
 		pin.Inherits = slices.Concat(model.Inherits, []string{model.Id})
 	}
 	if len(pin.Inherits) > maxInherited {

@@ -60,6 +60,7 @@ func TestAPinLikeAnotherInheritsItsFirstCopies(t *testing.T) {
 	heir, err := n.tryPin(&pb.PinRequest{Name: "new", Like: "old"})
 	require.NoError(t, err)
 	require.Equal(t, []string{old.Id}, heir.Pin.Inherits)
+	require.Equal(t, old.Hold+1, heir.Pin.CopiedTo)
 }
 
 func TestAPinLikeAnotherHasItsTreeAndInheritsItsBlocks(t *testing.T) {

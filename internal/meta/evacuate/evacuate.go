@@ -59,6 +59,7 @@ type Control interface {
 	ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
 	AbandonMove(ctx context.Context, moving []*pb.Pin) error
+	AbandonRescue(ctx context.Context, moving []*pb.Pin) error
 }
 
 // Leader is the catalog node that runs the moves.
@@ -99,9 +100,10 @@ func routeOf(pin *pb.Pin) route {
 // slice is what some pins can reach.
 type slice struct {
 	route
-	pins    []*pb.Pin
-	parts   []*part
-	shipped [2]chan *pass // by copies; gets each part's when it has ended
+	pins     []*pb.Pin
+	parts    []*part
+	shipped  [2]chan *pass // by copies; gets each part's when it has ended
+	uncopied bool          // its first copy has failed
 }
 
 func slicesOf(pins []*pb.Pin) (all []*slice) {
@@ -142,7 +144,14 @@ func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) {
 	e.moveAll(ctx, pins, e.Control.BeginMove, e.divide)
 }
 
-func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin func(context.Context, []*pb.Pin) ([]*pb.Pin, error), divide func(context.Context, []*slice) []*part) {
+type (
+	beginner func(context.Context, []*pb.Pin) ([]*pb.Pin, error)
+	divider  func(context.Context, []*slice) []*part
+)
+
+// moveAll gives the slices that found no room for a first copy another try, one at a time.
+// Side by side, one that can't fit takes the room of those that can.
+func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin beginner, divide divider) {
 	moving, err := begin(ctx, pins)
 	all, begun := slicesOf(moving), map[string]bool{}
 	for _, pin := range moving {
@@ -151,10 +160,24 @@ func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin func(cont
 	if left := slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return begun[pin.Id] }); len(left) > 0 {
 		e.Leader.Ended(left, err)
 	}
-	var moves sync.WaitGroup
 	e.prepareAll(ctx, all, divide(ctx, all))
+	var moves sync.WaitGroup
+	var alone sync.Mutex
+	var trying monitor.Monitor
+	tries := len(all)
 	for _, s := range all {
-		moves.Go(func() { e.Leader.Ended(s.pins, s.explain(e.move(ctx, s))) })
+		moves.Go(func() {
+			err := e.move(ctx, s)
+			trying.Update(func() { tries-- })
+			if !s.uncopied || !store.LacksRoom(err) || len(all) == 1 {
+				e.Leader.Ended(s.pins, s.explain(err))
+				return
+			}
+			trying.AwaitFor(ctx, turn, func() bool { return tries == 0 }) // Those that failed with it give their room back.
+			alone.Lock()
+			defer alone.Unlock()
+			e.moveAll(ctx, s.pins, begin, divide)
+		})
 	}
 	moves.Wait()
 }
@@ -178,7 +201,7 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	if urgent {
 		err = e.copyOnce(ctx, s)
 	}
-	uncopied := err != nil
+	s.uncopied = err != nil
 	if err == nil {
 		lostFiles, err = e.secure(ctx, s)
 	}
@@ -188,9 +211,9 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	for _, p := range s.parts {
 		p.leave()
 	}
-	if store.LacksRoom(err) && e.mayAbandon(parent, s) {
-		failed := e.abandon(parent, s.pins)
-		if failed == nil && uncopied {
+	if abandon := e.abandoner(parent, s, err); abandon != nil {
+		failed := e.giveBack(parent, abandon, s.pins)
+		if failed == nil && s.uncopied {
 			_ = e.copyChanges(ctx, s) // The lack of room is the news either way.
 		}
 		return cmp.Or(failed, err)
@@ -207,21 +230,27 @@ func (e *Evacuator) isOvertaken(s *slice, urgent bool) bool {
 	return head > s.to && endangers(word, s.to) && slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
 }
 
-func (e *Evacuator) abandon(ctx context.Context, pins []*pb.Pin) error {
+type abandoner func(context.Context, []*pb.Pin) error
+
+func (e *Evacuator) giveBack(ctx context.Context, abandon abandoner, pins []*pb.Pin) error {
 	defer e.Stores.Release(ctx)
-	return e.Control.AbandonMove(ctx, pins)
+	return abandon(ctx, pins)
 }
 
-// mayAbandon is false if this move's labels may have the only copies of all of a pin's files: by its own
-// record, or from a move that a restore has made it forget.
-func (e *Evacuator) mayAbandon(ctx context.Context, s *slice) bool {
-	if slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.KeptWhole && s.to == 0 || pin.FirstCopied }) {
-		return false
+// abandoner says how a try that has ended with err gives its room back. It is nil if that must
+// keep its labels, since they may be those of a whole move or of a whole first copy.
+func (e *Evacuator) abandoner(ctx context.Context, s *slice, err error) abandoner {
+	if !store.LacksRoom(err) || slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.KeptWhole && s.to == 0 || pin.FirstCopied }) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, turn)
 	defer cancel()
-	word, _ := e.Leader.AskSource(ctx)
-	return slices.Contains(word.GetIntact(), s.from) || slices.Contains(word.GetPruned(), s.from)
+	if word, _ := e.Leader.AskSource(ctx); slices.Contains(word.GetIntact(), s.from) {
+		return e.Control.AbandonMove
+	} else if slices.Contains(word.GetRescue(), s.from) {
+		return e.Control.AbandonRescue
+	}
+	return nil
 }
 
 // secure returns once the old hold may go: the source has just seen the next one whole, and

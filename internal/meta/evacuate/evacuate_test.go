@@ -141,6 +141,11 @@ func (w *world) ExtendFirstCopies(context.Context, []*pb.Pin) error {
 	return nil
 }
 
+func (w *world) AbandonRescue(context.Context, []*pb.Pin) error {
+	w.step("abandoned the recent")
+	return nil
+}
+
 func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
 	w.step("abandoned")
 	w.mu.Lock()
@@ -432,7 +437,7 @@ func TestARescueMovesThePinAndKeepsTheRestWhenSomeBlocksAreLost(t *testing.T) {
 	assert.Len(t, w.kept["job"], len(blocks)-w.calls[1])
 }
 
-func TestARescueWithoutRoomGivesUpNoLabel(t *testing.T) {
+func TestARescueWithoutRoomGivesUpNoEarlierLabel(t *testing.T) {
 	e, w := newEvacuator(t)
 	pin, _ := onePin(t, e)
 	w.word = inTurn(&pb.SyncReply{Intact: []uint64{to}, Rescue: []uint64{from}})

@@ -49,7 +49,7 @@ func (e *Evacuator) copyChanges(ctx context.Context, failed *slice) error {
 		}
 	}
 	if err != nil {
-		return cmp.Or(e.abandon(ctx, moving), err)
+		return cmp.Or(e.giveBack(ctx, e.Control.AbandonRescue, moving), err)
 	}
 	return e.Control.ExtendFirstCopies(ctx, moving)
 }

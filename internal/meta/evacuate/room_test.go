@@ -2,6 +2,7 @@ package evacuate
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -22,8 +23,8 @@ func expiring(holds ...uint64) *pb.SyncReply {
 }
 
 func TestWhatAMoveKeepsWhenRoomIsShort(t *testing.T) {
-	pruned := &pb.SyncReply{Intact: []uint64{to}, Broken: []uint64{from}, Rescue: []uint64{from}, Pruned: []uint64{from}}
-	restored := &pb.SyncReply{Intact: []uint64{to}, Rescue: []uint64{from}}
+	pruned := &pb.SyncReply{Intact: []uint64{to}, Broken: []uint64{from}, Rescue: []uint64{from}}
+	broken := &pb.SyncReply{Intact: []uint64{to}, Broken: []uint64{from}}
 	for name, c := range map[string]struct {
 		word    *pb.SyncReply
 		copies  float64 // that there is room for
@@ -35,9 +36,9 @@ func TestWhatAMoveKeepsWhenRoomIsShort(t *testing.T) {
 		"expiring, fits once":    {word: expiring(from), copies: 1.5, want: []string{"one copy", "noted", "two copies", "abandoned"}},
 		"expiring, doesn't fit":  {word: expiring(from), copies: 0.5, want: []string{"one copy", "abandoned"}},
 		"with an earlier record": {word: expiring(from), copies: 0.5, earlier: true, want: []string{"one copy"}},
-		"pruned, fits once":      {word: pruned, copies: 1.5, want: []string{"one copy", "noted", "two copies", "abandoned"}},
-		"pruned, doesn't fit":    {word: pruned, copies: 0.5, want: []string{"one copy", "abandoned"}},
-		"restored":               {word: restored, copies: 1.5, want: []string{"one copy", "noted", "two copies"}},
+		"pruned, fits once":      {word: pruned, copies: 1.5, want: []string{"one copy", "noted", "two copies", "abandoned the recent"}},
+		"pruned, doesn't fit":    {word: pruned, copies: 0.5, want: []string{"one copy", "abandoned the recent"}},
+		"broken":                 {word: broken, copies: 1.5, want: []string{"one copy", "noted", "two copies"}},
 	} {
 		e, w := newEvacuator(t)
 		pin, blocks := onePin(t, e)
@@ -104,7 +105,7 @@ func TestAFirstCopyGrowsThoughThereIsNoRoomToLabelItAgain(t *testing.T) {
 	}
 	pin := movingPin("job", 1, states[0], states[0], states[2])
 	pin.CopiedTo = states[1].Snapshot.Number
-	w.say(expiring(pin.Hold), pin.NextHold)
+	w.say(&pb.SyncReply{Intact: []uint64{pin.Hold}, Expiring: []uint64{pin.Hold}}, pin.NextHold)
 	w.answer = func(context.Context, uint32, []block.ID) (store.Shortfall, error) {
 		return store.Shortfall{}, map[bool]error{false: store.ErrUserShare}[w.hasDone("abandoned")]
 	}
@@ -112,4 +113,20 @@ func TestAFirstCopyGrowsThoughThereIsNoRoomToLabelItAgain(t *testing.T) {
 	require.Equal(t, []string{"one copy", "abandoned", "one copy", "extended"}, w.steps)
 	require.Equal(t, lostByMove(tree.Root, states[0], states[1], states[2]), w.kept["job"])
 	require.ErrorIs(t, w.outcome(pin).err, store.ErrUserShare)
+}
+
+func TestAPinThatCannotFitTakesNoRoomFromOneBesideIt(t *testing.T) {
+	e, w := newEvacuator(t)
+	old, head := overwritten(t, e.Catalog)
+	large, small := movingPin("large", 1, old, old, head), movingPin("small", 2, old, old, head)
+	w.say(expiring(from), to)
+	w.answer = func(_ context.Context, uid uint32, _ []block.ID) (store.Shortfall, error) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		crowded := uid == 1 || !slices.Contains(w.released, "small")
+		return store.Shortfall{}, map[bool]error{true: store.ErrNoRoom}[crowded]
+	}
+	e.Move(t.Context(), []*pb.Pin{large, small})
+	require.ErrorIs(t, w.outcome(large).err, store.ErrNoRoom)
+	require.Equal(t, outcome{arrived: true}, w.outcome(small))
 }

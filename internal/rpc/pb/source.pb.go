@@ -576,7 +576,6 @@ type SyncReply struct {
 	// restore, and must be again, whatever the budget.
 	Rescue        []uint64 `protobuf:"varint,30,rep,packed,name=rescue,proto3" json:"rescue,omitempty"`
 	Expiring      []uint64 `protobuf:"varint,50,rep,packed,name=expiring,proto3" json:"expiring,omitempty"`                       // holds that the site will soon delete, whether or not their pins have left
-	Pruned        []uint64 `protobuf:"varint,70,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`                           // those of `rescue` that the site deleted before any of their pins had left them
 	Lend          bool     `protobuf:"varint,6,opt,name=lend,proto3" json:"lend,omitempty"`                                       // the source waits for calls to Lend
 	Conflict      *Problem `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`                                // replication has stopped
 	NewestPin     *PinMark `protobuf:"bytes,9,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`             // the last that the source heard of; absent once it is checked
@@ -673,13 +672,6 @@ func (x *SyncReply) GetRescue() []uint64 {
 func (x *SyncReply) GetExpiring() []uint64 {
 	if x != nil {
 		return x.Expiring
-	}
-	return nil
-}
-
-func (x *SyncReply) GetPruned() []uint64 {
-	if x != nil {
-		return x.Pruned
 	}
 	return nil
 }
@@ -1958,7 +1950,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v3.HeldJobR\x05value:\x028\x01\"H\n" +
 	"\aHeldJob\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v3.ClaimR\x05claim\x12\x14\n" +
-	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xe5\x04\n" +
+	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xd3\x04\n" +
 	"\tSyncReply\x12*\n" +
 	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12(\n" +
 	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x04path\x12!\n" +
@@ -1967,8 +1959,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
 	"\x0eevacuate_count\x18\b \x01(\rR\revacuateCount\x12\x16\n" +
 	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x1a\n" +
-	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x16\n" +
-	"\x06pruned\x18F \x03(\x04R\x06pruned\x12\x12\n" +
+	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
 	"\bconflict\x18\a \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\x122\n" +
 	"\n" +
@@ -1981,7 +1972,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x04roll\x18\f \x03(\tR\x04roll\x12\x12\n" +
 	"\x04name\x18\r \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x0e \x01(\bR\aclaimed\x12\x14\n" +
-	"\x05given\x18\x0f \x01(\x04R\x05givenJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\" \n" +
+	"\x05given\x18\x0f \x01(\x04R\x05givenJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\bF\x10G\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"B\n" +

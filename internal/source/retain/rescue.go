@@ -119,16 +119,6 @@ func (s State) IsPruned(need *pb.Need) bool {
 	return hasID(s.Ledger.GetPruned(), s.HoldOf(need)) && !s.mayBeEvacuated(need)
 }
 
-// Pruned returns those of a destination's holds.
-func (s State) Pruned(d *pb.DestinationLedger) (holds []uint64) {
-	for _, need := range d.GetNeeds() {
-		if s.IsPruned(need) {
-			holds = append(holds, need.Hold)
-		}
-	}
-	return holds
-}
-
 // mayBeEvacuated reports whether a need that isn't held may have a pin whose files the stores have.
 func (s State) mayBeEvacuated(need *pb.Need) bool {
 	id := s.HoldOf(need)
