@@ -165,7 +165,7 @@ since a walk by groups frees no segment until half of all is moved. A full store
 
 - It lost 4 MB of hydrated data, and 5 to 7 MB after a first fix. Evacuated blocks moved as after a fault, which evicts. They now keep their old stores until all else has moved, even where a stand-in has a third label.
 - A wrong block could move to a store that had had its recheck. Moves now wait for that.
-- Full stores don't finish: none or one of five had, when the script ended. The one with the largest new share fills its slack, and the rest wait until it evicts. Reads cost a hop meanwhile.
+- Full stores didn't finish, [since the move made second copies](bugs/full-stores-never-finish-moving.md). One whose new share is too large still fills its slack, and the rest wait until it evicts.
 
 **Reclaiming** asks about the inodes whose versions a catalog node has dropped, which that keeps in memory, and about new arrivals. It still asks about all files at a start, daily, and when another node answers.
 Every store gets the whole list, so that part costs the changes times the stores.

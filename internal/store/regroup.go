@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,8 +48,13 @@ func (s *Store) regroup(ctx context.Context) {
 		return sent, err
 	}
 	var counted int64 // of keptHome, by a step that failed and is repeated
+	upgraded := !s.disk.Grouped()
 	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
-		if !s.mayRegroup(s.roster.Load()) {
+		if r := s.roster.Load(); !s.mayRegroup(r) {
+			if upgraded && r.known() && !s.regrouping(r.layout(s.timing.copiesLost)) {
+				upgraded = false
+				r.offerAgain() // See sendHome.
+			}
 			rest = s.timing.tick
 			continue
 		}
@@ -99,54 +106,83 @@ func (s *Store) regrouping(l *layout) bool {
 	return !s.disk.Grouped()
 }
 
-// sendHome gives the blocks that don't belong here to their holders, and returns those that all of them now have.
-func (s *Store) sendHome(ctx context.Context, ids []block.ID, kept bool) (home []block.ID, err error) {
+// sendHome gives the blocks that don't belong here to their holders, and returns those that this store no longer needs.
+//
+// Full stores have room only for as many copies as they had. So a hydrated block that neither holder has
+// needs to reach only one. Its other former store, if it had two, picks the other. If not, repair makes the copy once all have moved.
+func (s *Store) sendHome(ctx context.Context, ids []block.ID, kept bool) (home []block.ID, _ error) {
 	r := s.roster.Load()
-	l, shares := r.layout(s.timing.copiesLost), map[*peer][]block.ID{}
+	l, due := r.layout(s.timing.copiesLost), map[block.ID][]*peer{}
 	for _, id := range ids {
-		holders := l.ring.Holders(id, func(i int) bool { return l.takes[i] })
-		wanted := holders[:]
-		if !kept && r.site.GetCopies() < 2 {
-			wanted = holders[:1]
+		if peers := l.destinations(id, kept); peers != nil {
+			home, due[id] = append(home, id), peers
 		}
-		if !slices.ContainsFunc(wanted, func(i int) bool { return i < 0 || r.members[i].peer == nil }) {
-			home = append(home, id)
-			for _, i := range wanted {
-				shares[r.members[i].peer] = append(shares[r.members[i].peer], id)
-			}
+	}
+	lacking, unasked := eachShare(home, due, func(p *peer, ids []block.ID) ([]block.ID, error) { return p.lacks(ctx, ids, true) })
+	for id, peers := range due {
+		if !kept && len(lacking[id]) == 2 {
+			due[id], lacking[id] = peers[:1], peers[:1]
+		}
+	}
+	_, unsent := eachShare(home, lacking, func(p *peer, ids []block.ID) ([]block.ID, error) {
+		return nil, s.give(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true, Moving: true} })
+	})
+	arrived, _ := eachShare(home, due, func(p *peer, ids []block.ID) ([]block.ID, error) {
+		has, _, _ := p.has(ctx, ids, false)
+		return slices.Collect(maps.Keys(has)), nil
+	})
+	home = slices.DeleteFunc(home, func(id block.ID) bool { return len(arrived[id]) < len(due[id]) })
+	return home, cmp.Or(unasked, unsent)
+}
+
+// destinations returns a block's holders, or nil if it belongs here. The owner comes first at the store that was its owner.
+func (l *layout) destinations(id block.ID, kept bool) (peers []*peer) {
+	takes := func(i int) bool { return l.takes[i] }
+	holders := l.ring.Holders(id, takes)
+	wanted := holders[:]
+	if !kept && l.site.GetCopies() < 2 {
+		wanted = holders[:1]
+	}
+	for _, i := range wanted {
+		if i < 0 || l.members[i].peer == nil {
+			return nil
+		}
+		peers = append(peers, l.members[i].peer)
+	}
+	if l.members[l.ring.Ungrouped().Best(id, takes)].peer != nil {
+		slices.Reverse(peers)
+	}
+	return peers
+}
+
+// eachShare calls fn with the blocks that are for each store, and returns for which stores it has returned each.
+func eachShare(ids []block.ID, stores map[block.ID][]*peer, fn func(*peer, []block.ID) ([]block.ID, error)) (map[block.ID][]*peer, error) {
+	shares, returned := map[*peer][]block.ID{}, map[block.ID][]*peer{}
+	for _, id := range ids {
+		for _, p := range stores[id] {
+			shares[p] = append(shares[p], id)
 		}
 	}
 	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(regroupCalls)
-	lacking := map[block.ID]bool{}
 	for p, share := range shares {
 		calls.Go(func() error {
-			err := s.moveTo(ctx, p, share)
-			has, _, _ := p.has(ctx, share, false)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, id := range share {
-				lacking[id] = lacking[id] || !has[id]
+			for chunk := range slices.Chunk(share, pb.MaxCallBlocks) {
+				some, err := fn(p, chunk)
+				if err != nil {
+					return fmt.Errorf("store %q: %w", p.name, err)
+				}
+				mu.Lock()
+				for _, id := range some {
+					returned[id] = append(returned[id], p)
+				}
+				mu.Unlock()
 			}
-			return err
+			return nil
 		})
 	}
-	err = calls.Wait()
-	return slices.DeleteFunc(home, func(id block.ID) bool { return lacking[id] }), err
-}
-
-func (s *Store) moveTo(ctx context.Context, p *peer, ids []block.ID) error {
-	for some := range slices.Chunk(ids, pb.MaxCallBlocks) {
-		lacking, err := p.lacks(ctx, some, true)
-		if err == nil {
-			err = s.give(ctx, p, lacking, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true, Moving: true} })
-		}
-		if err != nil {
-			return fmt.Errorf("store %q: %w", p.name, err)
-		}
-	}
-	return nil
+	return returned, calls.Wait()
 }
 
 // formerHolders returns the other stores that are up, and may have a block where release c593eaaa put it.

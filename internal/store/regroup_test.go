@@ -34,17 +34,17 @@ func (r *rig) formerShares(ids []block.ID, copies int) map[*node][]block.ID {
 // upgrade restarts the stores with what that release would have left on them. Their capacity is
 // then what they use, and so many bytes more.
 func (r *rig) upgrade(hydrated, kept []block.ID, spare int64) {
-	r.leaveAsBefore(hydrated, kept, spare)
+	r.leaveAsBefore(hydrated, kept, r.settings.Copies, spare)
 	for _, n := range r.nodes {
 		n.start()
 	}
 	r.settle()
 }
 
-func (r *rig) leaveAsBefore(hydrated, kept []block.ID, spare int64) {
+func (r *rig) leaveAsBefore(hydrated, kept []block.ID, copies int, spare int64) {
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(r, err)
-	all, labelled := r.formerShares(hydrated, r.settings.Copies), r.formerShares(kept, keptCopies)
+	all, labelled := r.formerShares(hydrated, copies), r.formerShares(kept, keptCopies)
 	for _, n := range r.nodes {
 		n.kill()
 	}
@@ -100,6 +100,42 @@ func TestAnUpgradeCostsFullStoresNoBlock(t *testing.T) {
 	assert.Equal(t, 2*len(kept), r.labels())
 }
 
+func TestAMoveMakesAsManyCopiesAsItFrees(t *testing.T) {
+	t.Parallel()
+	for copies := 1; copies <= 2; copies++ {
+		t.Run(fmt.Sprint(copies), func(t *testing.T) {
+			r := newRig(t, 4, 2, patient)
+			ids := files(100, 1000)
+			shares := r.formerShares(ids, copies)
+			for n, share := range shares {
+				n.plant(share)
+			}
+			for n, share := range shares {
+				home, err := n.sendHome(r.ctx, share, false)
+				require.NoError(t, err)
+				n.disk.Remove(home)
+				for _, id := range share {
+					_, has := n.disk.Has(id)
+					assert.Equal(t, len(n.roster.Load().holders(id, hang)) == 1, has)
+				}
+			}
+			assert.Equal(t, copies, r.copiesOf(ids))
+			assert.Equal(t, copies*len(ids), r.frames())
+		})
+	}
+}
+
+func TestBlocksThatHadOneCopyGetTheSecondAfterTheMove(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 2, patient)
+	ids := files(100, 1000)
+	r.leaveAsBefore(ids, nil, 1, 32<<20)
+	for _, n := range r.nodes {
+		n.start()
+	}
+	r.awaitTwoCopies(ids)
+}
+
 func TestMovedEvacuatedBlocksLeaveTheirFormerStores(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4, 1, patient)
@@ -113,7 +149,7 @@ func TestNoEvacuatedBlockIsReplacedForAStoreThatAwaitsItsUpgrade(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4, 1, func(r *rig) { r.timing.copiesLost = hang })
 	kept, late := files(40, 2000), r.nodes[3]
-	r.leaveAsBefore(nil, kept, 32<<20)
+	r.leaveAsBefore(nil, kept, 1, 32<<20)
 	old := late.member()
 	old.Protocol = ""
 	conn, err := r.identity(late.cfg).Dial(r.settings.Catalogs[0], pki.Catalog)
