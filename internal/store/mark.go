@@ -123,6 +123,13 @@ func (l *layout) withoutThoseAtHome(ids []block.ID) []block.ID {
 	return slices.DeleteFunc(ids, func(id block.ID) bool { return home[id] })
 }
 
+// doubled is disk.Options.Doubled.
+func (s *Store) doubled(ids []block.ID) []block.ID {
+	ctx, cancel := context.WithTimeout(context.Background(), coverTimeout)
+	defer cancel()
+	return s.roster.Load().onTheirOwners(ctx, ids, false)
+}
+
 // uncovered returns those of the blocks that may be dropped for all that the rules care.
 func (s *Store) uncovered(ids []block.ID) []block.ID {
 	files := s.coverage.of(slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {

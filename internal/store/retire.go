@@ -174,13 +174,18 @@ func (s *Store) fetching() bool { return s.link.DeliveredWithin(time.Second) }
 // whether that sufficed. An owner drops nothing, so two stores can't each rely on the other.
 func (s *Store) thin(ctx context.Context, bytes int64) (bool, error) {
 	r := s.roster.Load()
-	return s.disk.Thin(bytes, s.fetching, func(ids []block.ID) (spare []block.ID) {
-		shares := r.byFirst(s.uncovered(slices.Clone(ids)), func(m member) bool { return m.peer == nil || m.active() })
-		delete(shares, nil)
-		for p, share := range shares {
-			has, _, _ := p.has(ctx, share, true) // Without an answer, they stay.
-			spare = append(spare, slices.DeleteFunc(share, func(id block.ID) bool { return !has[id] })...)
-		}
-		return spare
+	return s.disk.Thin(bytes, s.fetching, func(ids []block.ID) []block.ID {
+		return r.onTheirOwners(ctx, s.uncovered(slices.Clone(ids)), true)
 	})
+}
+
+// onTheirOwners returns the blocks that another store owns, and says that it has. One whose disk gives errors must have checked them.
+func (r *roster) onTheirOwners(ctx context.Context, ids []block.ID, checked bool) (found []block.ID) {
+	for p, share := range r.byFirst(ids, func(m member) bool { return m.peer == nil || m.active() }) {
+		if p != nil {
+			has, _, _ := p.has(ctx, share, checked || p.failing.Load()) // Without an answer, it has none.
+			found = append(found, slices.DeleteFunc(share, func(id block.ID) bool { return !has[id] })...)
+		}
+	}
+	return found
 }

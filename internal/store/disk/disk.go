@@ -65,6 +65,8 @@ type Options struct {
 	Covered func([]block.ID) []block.ID
 	// Owns, unless nil, reports whether a block is more than a second copy here.
 	Owns func(block.ID) bool
+	// Doubled, unless nil, returns those of some blocks that their owners, which are other stores, have. Eviction waits for it.
+	Doubled func([]block.ID) []block.ID
 	// Scrub is how often every frame is checked. Zero is never.
 	Scrub time.Duration
 

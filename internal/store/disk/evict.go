@@ -131,13 +131,17 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			residents = append(residents, resident{id: r.id, at: at})
 		}
 	}
-	covered, shedding := d.covered(residents), pressed && d.space.sheds(seg)
+	covered := d.covered(residents)
+	var shed map[block.ID]bool
+	if pressed && from == marked {
+		shed = d.toShed(seg, residents, covered)
+	}
 	for i, isKept := range d.whichKept(idsOf(residents)) {
 		at, to := residents[i].at, from
 		switch {
 		case isKept:
 			to = kept
-		case covered[residents[i].id] && shedding:
+		case shed[residents[i].id]:
 			to, residents[i].shed = pools, true
 		case covered[residents[i].id]:
 			to = marked

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -163,9 +164,40 @@ func (s *space) overflowLocked(labelled int64) bool {
 	return over > 0
 }
 
-// sheds reports whether the covered blocks of the victim must go.
-func (s *space) sheds(victim *segment) bool {
+// toShed returns the covered blocks of a marked segment that must go. Second copies go first, since
+// stores that stand in for a third would otherwise both drop the same blocks.
+func (d *Disk) toShed(seg *segment, residents []resident, covered map[block.ID]bool) map[block.ID]bool {
+	overflowing, shedding := d.space.overflow(d.claims.bytes.Load())
+	if (overflowing || shedding) && d.opts.Doubled != nil {
+		doubled, bytes := map[block.ID]bool{}, int64(0)
+		for _, id := range d.opts.Doubled(slices.Collect(maps.Keys(covered))) {
+			doubled[id] = true
+		}
+		for _, r := range residents {
+			if doubled[r.id] {
+				bytes += int64(r.at.length)
+			}
+		}
+		if _, size := d.space.describe(seg); bytes > size/8 { // For less, the segment would only be put back.
+			d.space.reviewAgain()
+			return doubled
+		}
+	}
+	if shedding {
+		return covered
+	}
+	return nil
+}
+
+func (s *space) overflow(labelled int64) (overflowing, shedding bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.shedding && victim.pool == marked
+	return s.pooled[marked] > markedLimit(s.ceiling, labelled), s.shedding
+}
+
+// reviewAgain puts shedding off until each marked segment has been looked at once more.
+func (s *space) reviewAgain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reviewed = 0
 }

@@ -67,6 +67,29 @@ func (r *ruled) share(ids []block.ID) {
 	}
 }
 
+func TestMarkedBlocksOverTheirLimitShedSecondCopiesFirst(t *testing.T) {
+	r := openRuled(t)
+	var doubled sync.Map
+	require.NoError(t, r.Close())
+	opts := r.opts
+	opts.Doubled = func(ids []block.ID) []block.ID {
+		return slices.DeleteFunc(ids, func(id block.ID) bool { _, is := doubled.Load(id); return !is })
+	}
+	r.open(opts)
+	only := r.add(30, r.keep)
+	for range 2 {
+		r.add(30, func(ids []block.ID) {
+			for _, id := range ids {
+				doubled.Store(id, true)
+			}
+			r.keep(ids)
+		})
+		r.scan()
+	}
+	assert.NotZero(t, r.Stats().Shed)
+	assert.Equal(t, len(only), present(t, r.Disk, only))
+}
+
 func TestMarkedBlocksStayExactlyWhileARuleCoversThem(t *testing.T) {
 	r := openRuled(t)
 	stay, outdated := r.add(20, r.keep), r.add(20, r.keep)
