@@ -5,22 +5,22 @@ Order was guessed from ctimes. A ctime is that of an entry's last change of any 
 ## The model
 
 1. **A change has a span**, between two times that are facts: the layer's last survey, the file's mtime, and the ctimes of the entry and the directories above it. A file whose mtime is its ctime has a single moment.
-2. **A witness narrows the spans** on the nodes of a job that has several. fanotify tells the agent when each name was made, moved to or written, and when it was restyled. An event that arrives within a second counts from its arrival, or from the ctime if that is earlier. The witness is only in memory. After a restart of the agent, a dropped event or 200,000 names in one step, the spans are wide again.
+2. **A witness narrows the spans** of a Slurm job's layer. fanotify tells the agent when each name was made, renamed, written, removed or restyled. An event that arrives within a second counts from its arrival, or from the ctime if that is earlier. The witness is only in memory. What came before a restart of the agent, a dropped event or 200,000 events' names in one step has wide spans again.
 3. **Between jobs, a change counts from its job's end**, which `run` or Slurm tells. One that a cancelled job makes after that counts from its own span.
 4. **Between one job's nodes, the later span wins.** No removal takes another node's file.
-5. **If the spans of two jobs that ran side by side overlap, the job that changed anything last wins.** Slurm gives cancelled jobs one end, so that is all that shows which really ended later.
-6. **Any other overlap is no order.** If both left the same thing, none is needed. Otherwise `DIR` keeps what it has, the job fails, and its layer stays unsaved. A disputed mode is also narrowed to what both allow, since both layers' files are copied below it.
+5. **Spans that overlap have no order.** If both left the same thing, none is needed. Otherwise `DIR` keeps what it has, the job fails, and its layer stays unsaved. A disputed mode is also narrowed to what both allow, since both layers' files are copied below it.
 
 | Not chosen | Why |
 |---|---|
 | Spans alone | Two nodes that write one file in a new directory, and go on working, would have no order. Plain jobs would fail |
 | A cancelled job's last change dates all of its files | [It undid a rerun](bugs/cut-off-nodes-job-undoes-its-rerun.md) |
-| A witness for every layer | Root may have 128 fanotify groups, which an array would use up |
+| Of jobs that ran side by side, the last to change anything wins an overlap | [A dying job's log revived its draft](bugs/cancelled-jobs-log-revives-its-old-draft.md) |
+| A fanotify group for each layer | Root may have 128, which an array would use up. Each user has one |
 | A witness's log on disk | The events during a restart would still be missing |
 
-Those were judged by reading, but for the second.
+Those were judged by reading, but for the second and third.
 
 ## Tests
 
-`TestRandomRenamesLinksAndChmodsAreLikeAPlainDirectory` gives a plain directory the same scripts as three nodes, or three cancelled jobs. A refusal passes only on nodes without a witness.
+`TestRandomRenamesLinksAndChmodsAreLikeAPlainDirectory` gives a plain directory the same scripts as three nodes, or three cancelled jobs. A refusal passes only without a witness.
 `FARSNAP_SEEDS=150` found that a `chmod` parted two other nodes' links, and that a link hid the time of a `chmod`.

@@ -5,4 +5,4 @@
 - **Cause.** A file is dated by its own ctime, which its directory's rename doesn't move.
 - **Fix.** The kernel tells the agent of the rename, as in [the model](../order-of-changes.md). If the agent has missed that, the job fails.
 - **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/nodes-later-rename-loses.sh`.
-- **Cost.** A fanotify group for each kept layer of a job on several nodes. After a restart of the agent, such a job can fail if two nodes leave different files at one path.
+- **Cost.** A fanotify group for each user whose Slurm jobs keep their writes. After a restart of the agent, a job can fail if two nodes leave different files at one path.

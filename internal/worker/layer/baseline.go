@@ -49,7 +49,7 @@ type stamp struct {
 	Digest []byte `json:"digest,omitempty"`     // of a file that was copied in, or out by a step
 	Wrote  int64  `json:"wrote_nanos,omitzero"` // its ctime when a step copied those contents
 	Block  uint32 `json:"block,omitzero"`       // where they begin in the image, if that is known
-	// Between these times a file got its contents and path, or a directory its path. A removal has only the second.
+	// Between these times a file got its contents and path, a directory got its path, or the path was removed.
 	From  int64 `json:"from_nanos,omitzero"`
 	By    int64 `json:"by_nanos,omitzero"`
 	Links int   `json:"links,omitzero"` // a file's other names

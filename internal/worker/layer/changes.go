@@ -20,7 +20,6 @@ type survey struct {
 	disk    string // the top of the layer's image
 	before  map[string]stamp
 	seen    int64 // when the survey for those began
-	heard   testimony
 	view    *lower
 	since   time.Time // the job's start
 	loading bool      // The job has yet to start, so nothing is its change.
@@ -32,7 +31,6 @@ type survey struct {
 	stamps   map[string]stamp
 	bare     map[string]bool // the directories in which nothing of the snapshot shows
 	bequests map[string]bool // those that have a default ACL
-	latest   int64           // the ctime of the layer's last change
 	restless bool            // A path that seems to have gone may only have been renamed.
 }
 

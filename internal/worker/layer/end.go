@@ -104,7 +104,7 @@ func (s *Set) conclude(l *layer) {
 func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
 	defer s.release(l.id)
 	out, err := s.save(l, to, s.stateOf(l).Ended, true)
-	l.witness.stop()
+	l.stopWitness()
 	if err == nil || !l.isKept() && !l.isOrphan() {
 		err = cmp.Or(s.remove(l), err)
 	} else {
@@ -201,7 +201,7 @@ func Stop(agentDir string) error {
 
 func (s *Set) remove(l *layer) error {
 	defer s.release(l.id)
-	l.witness.stop()
+	l.stopWitness()
 	if err := s.withdraw(l); err != nil {
 		return err
 	}

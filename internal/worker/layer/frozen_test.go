@@ -57,7 +57,7 @@ func TestFrozen(t *testing.T) {
 	latest.baseline.stamps = map[string]stamp{"d": {Ino: 11, From: 12, By: 13, Links: 1, SavedInDoubt: true, StyledAt: 16, StyledWithin: 2}}
 	latest.manifest.TopGroup, latest.manifest.Originals = new(uint32(50)), []original{{[]byte("c"), os.ModeDir | 0o750, 50, []byte{1}, []byte{2}, style{0o40700, 1001, 0}}}
 	latest.history = history{
-		map[uint64]author{4: {Layer: "id", At: spec.Since, Since: 7, Latest: 8}},
+		map[uint64]author{4: {Layer: "id", At: spec.Since}},
 		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, Ctime: 5, By: 6}},
 	}
 	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": latest}

@@ -41,14 +41,17 @@ type mark struct {
 	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
 	Narrowed bool   `json:"n,omitzero"` // It left the style that the contents' writer chose, and only narrowed that.
 	Ctime    int64  `json:"t,omitzero"` // The change came no earlier. It is 0 for a removal.
-	Renamed  int64  `json:"r,omitzero"` // Against other jobs, no earlier than this either. It is only read.
+	Renamed  int64  `json:"r,omitzero"` // Against other jobs, no earlier than this either.
 	By       int64  `json:"b,omitzero"` // The change may have come as late as that.
 }
 
-func (m mark) span() span { return span{m.Ctime, max(m.Ctime, m.By)} }
+func (m mark) span() span { return span{m.Ctime, max(m.Ctime, m.By), m.Ctime == 0} }
 
 func (m mark) during(at span) mark {
-	if m.Ctime = at.From; at.To > at.From {
+	if m.Ctime = at.From; at.removal {
+		m.Ctime, m.Renamed = 0, at.From
+	}
+	if at.To > m.Ctime {
 		m.By = at.To
 	}
 	return m
@@ -61,9 +64,7 @@ type author struct {
 	Start uint64    `json:"start,omitzero"` // the last save that its layer started with
 	At    time.Time `json:"at"`             // when its job or step ended
 	// Lingers says that a scheduler gave that time. A cancelled job may still write, and each such change has its own time.
-	Lingers bool  `json:"lingers,omitzero"`
-	Since   int64 `json:"since,omitzero"`  // when its layer was made
-	Latest  int64 `json:"latest,omitzero"` // the ctime of that layer's last change
+	Lingers bool `json:"lingers,omitzero"`
 }
 
 // counts returns when a change counts against other jobs' changes.
@@ -72,14 +73,6 @@ func (a author) counts(change span) span {
 		change = span{}
 	}
 	return change.andThen(moment(a.At.UnixNano()))
-}
-
-// lastActive is as much of a job's real end as its layer shows.
-func (a author) lastActive() int64 { return a.counts(moment(a.Latest)).To }
-
-// ranBeside is false if either began after the other's end, as a cancelled job's rerun does.
-func (a author) ranBeside(b author) bool {
-	return a.Since < b.At.UnixNano() && b.Since < a.At.UnixNano()
 }
 
 // history says who last changed each path of a kept directory. With it, copies that run in any order
@@ -116,9 +109,9 @@ func (h history) get(name string, a aspect) mark { return h.Marks[keyOf(name, a)
 func (h history) notePut(name string, m mark) {
 	h.Marks[keyOf(name, itself)] = m
 	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
-		at := m.span()
+		at := span{}.andThen(m.span())
 		if last := h.get(dir, within); last.Save == m.Save {
-			if at = at.andThen(last.span()); at == last.span() {
+			if at = at.andThen(last.span()); at == (span{}).andThen(last.span()) {
 				return
 			}
 		}
@@ -165,14 +158,13 @@ func (r *referee) rivalsAt(m mark, ours span) rivals {
 	switch {
 	case byEnds:
 		theirs, ours = by.counts(theirs.andThen(moment(m.Renamed))), r.self.counts(ours)
-	case theirs.From == 0 || ours.From == 0: // No node's removal takes another's file.
-		theirs, ours = moment(theirs.From), moment(ours.From)
+	case ours.removal: // No node's removal takes another's file.
+		theirs, ours = moment(theirs.From), span{}
+	case theirs.removal:
+		theirs = span{}
 	}
 	later := theirs.From > ours.To
 	unordered := !later && theirs.To > ours.From
-	if unordered && otherJob && by.ranBeside(r.self) {
-		later, unordered = by.lastActive() > r.self.lastActive(), false
-	}
 	// An end in the future shows a wrong clock, which must not make a job lose its writes without a word.
 	later = later && (!byEnds || r.late || theirs.From < time.Now().UnixNano())
 	return rivals{true, otherJob, later && !m.Doubted, later && m.Doubted, unordered}

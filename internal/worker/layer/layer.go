@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -97,6 +96,9 @@ type Set struct {
 	// mu guards the map and each layer's state. It is never held across a copy.
 	mu     sync.Mutex
 	layers map[string]*layer
+
+	listening sync.Mutex
+	listeners map[uint32]*listener // by user
 }
 
 type layer struct {
@@ -109,7 +111,7 @@ type layer struct {
 	unallocated bool      // Its size isn't set aside yet.
 	allocated   time.Time // when this agent set it aside
 	whole, gone bool
-	witness     *witness                // of a kept layer that this agent has made for a job of several nodes
+	witness     atomic.Pointer[witness] // of a scheduler's job, if it is kept
 	unreadable  atomic.Int64            // of its last copy
 	interrupt   context.CancelCauseFunc // ends the copy that is under way
 
@@ -123,6 +125,7 @@ func (l *layer) path(name string) string { return filepath.Join(l.dir, name) }
 // take half of the free space. release is called when a layer needs its view no more, perhaps repeatedly.
 func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
 	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, opened: time.Now(), release: release, saving: context.Background(), layers: map[string]*layer{}}
+	s.listeners = map[uint32]*listener{}
 	dirs, err := os.ReadDir(s.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil
@@ -143,6 +146,9 @@ func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
 // Resume sees to it that each layer that Open found ends with its job.
 func (s *Set) Resume() {
 	for _, l := range s.matching(func(*layer) bool { return true }) {
+		if !s.hasEnded(l) {
+			s.watchChanges(l, time.Now().UnixNano())
+		}
 		go s.watch(l)
 	}
 }
@@ -249,12 +255,7 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 			return err
 		}
 	}
-	if l.isKept() && r.Nodes > 1 {
-		var err error
-		if l.witness, err = newWitness(l.path(diskDir)); err != nil {
-			slog.Warn("a layer's changes can be dated only roughly", "layer", l.id, "error", err)
-		}
-	}
+	s.watchChanges(l, 0)
 	if r.Hold != nil {
 		if err := r.Hold(l.id); err != nil {
 			return err

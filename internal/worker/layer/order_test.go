@@ -21,7 +21,7 @@ import (
 
 // Each event is a node and what it does. A node starts at its first event, and a1 and a2 are those of one job.
 // "step" runs a script and copies, "run" only runs one, "stop" is the job's end (of all jobs for the node "*"), "miss" one that nobody saw, and "end" one with its last copy.
-// "deaf" ends the node's witness, as a restart of the agent does. "refused" is a last copy that can't tell an order.
+// "deaf" ends the node's witness, and "restart" gives it another. "refused" is a last copy that can't tell an order.
 func TestOverlappingChanges(t *testing.T) {
 	testenv.NeedPrograms(t, "setfacl")
 	for name, c := range map[string]struct{ events, check, want string }{
@@ -70,13 +70,23 @@ func TestOverlappingChanges(t *testing.T) {
 		"a cancelled script's chmod is no rename": {
 			"a1 run mkdir g; touch g/f; sleep 0.05 | a2 step mkdir g; echo result >g/f | a1 stop | a1 end sleep 0.05; chmod 775 g | a2 end", "cat g/f", "result"},
 		"a cancelled job's later removal wins": {
-			"z end touch g; mkdir e; touch e/f | a deaf | b deaf | * stop | a end echo 1|tee g e/f >d/f | b end rm -r g d e", "ls", ""},
+			"z end touch g; mkdir e; touch e/f | a run | b run | * stop | a end echo 1|tee g e/f >d/f | b end rm -r g d e", "ls", ""},
 		"and its earlier one loses": {
-			"z end touch g | a deaf | b deaf | * stop | b run rm g | a end echo 1 >g | b end", "cat g", "1"},
+			"z end touch g | a run | b run | * stop | b run rm g | a end echo 1 >g | b end", "cat g", "1"},
 		"a removal that may have come before the rerun takes nothing": {
 			"z end touch g | a deaf | a stop rm g | b end echo whole >g | a refused touch log", "cat g", "whole"},
+		"a cancelled job's logs revive no old change": {
+			"z end mkdir e; touch e/f | a run rm e/f; mkdir g; echo draft >g/f | b run | a stop | b end mkdir g; echo result|tee e/f >g/f | a end touch log e/log g/log", "cat e/f g/f", "result result"},
+		"nor if nobody heard when that was made": {
+			"a deaf mkdir g; echo draft >g/f | b run | a stop | b end mkdir g; echo result >g/f | a refused touch log g/log", "cat g/f", "result"},
+		"a cancelled job's new directory removes what was there": {
+			"z end mkdir e; touch e/f | a run | b run | * stop | a end echo 1|tee e/f >d/f | b end rm -r d e; mkdir d e; touch d/log e/log", "ls d e", "d: log e: log"},
+		"but not what came later": {
+			"z end mkdir e; touch e/f | a run | b run | * stop | b run rm -r d e; mkdir d e | a end echo 1|tee e/f >d/f | b end touch log d/log e/log", "cat d/f e/f", "1 1"},
+		"changes after a restart have their order": {
+			"a1 restart mkdir -m 775 g; echo 1 >g/f | a2 step mkdir g; chmod 700 g; echo 2 >g/f | a1 end touch g/e e | a2 end", "cat g/f; stat -c %a g", "2 700"},
 		"a new file hides no cancelled job's rename": {
-			"a deaf | b deaf mkdir new; echo 2 >new/f | * stop | a end mkdir g; echo 1 >g/f | b end mv new g; touch g/e", "cat g/f", "2"},
+			"a run | b run mkdir new; echo 2 >new/f | * stop | a end mkdir g; echo 1 >g/f | b end mv new g; touch g/e", "cat g/f", "2"},
 		"a node's later rename wins": {
 			"a1 run mkdir new; echo 2 >new/f | a2 step mkdir g; echo 1 >g/f | a1 end mv new g; touch g/e e | a2 end", "cat g/f", "2"},
 		"or is refused if nobody heard it": {
@@ -210,13 +220,13 @@ func seeds(usual uint64) uint64 {
 }
 
 // The nodes of one job take turns, or else cancelled jobs write their last words one after another. A plain directory gets
-// the same scripts. A copy may be refused only on nodes that have no witness.
+// the same scripts. A copy may be refused only where there is no witness.
 func TestRandomRenamesLinksAndChmodsAreLikeAPlainDirectory(t *testing.T) {
 	const prepare = "mkdir -p d/sub; for name in d/g e t; do echo old >$name; done"
 	const describe = "find . ! -path './.farsnap*' ! -name f ! -name sub ! -name . ! -path './new*' " +
 		`\( -type d -printf '%p %m\n' -o -printf '%p %m %n ' -exec cat {} \; \) | sort`
 	for seed := range seeds(18) {
-		rng, areJobs, deaf := rand.New(rand.NewPCG(seed, 1)), seed%3 == 0, seed%3 != 1
+		rng, areJobs, deaf := rand.New(rand.NewPCG(seed, 1)), seed%3 == 0, seed%4 == 3
 		nodes, events, scripts := []string{"a1", "a2", "a3"}, []string{"z end " + prepare}, []string{prepare}
 		if areJobs {
 			nodes = []string{"a", "b", "c"}
@@ -258,7 +268,7 @@ func TestRandomRenamesLinksAndChmodsAreLikeAPlainDirectory(t *testing.T) {
 			if refused == "" {
 				assert.Equal(t, shell(t, plain, describe), shell(t, keep, describe), "%q", events)
 			} else {
-				assert.True(t, deaf && !areJobs, "%s after %q", refused, events)
+				assert.True(t, deaf, "%s after %q", refused, events)
 				t.Log("refused")
 			}
 		})
@@ -333,11 +343,14 @@ func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
 			t.Cleanup(func() { file.Close() })
 			continue
 		case "deaf":
-			l.witness.stop()
+			l.stopWitness()
+		case "restart":
+			l.stopWitness()
+			s.watchChanges(l, time.Now().UnixNano())
 		}
-		l.witness.testify() // The script's events are then heard in their turn, however slow the machine is.
+		l.witness.Load().testify() // The script's events are then heard in their turn, however slow the machine is.
 		shell(t, tops[node], "umask 022; KEEP='"+keep+"'; "+script)
-		l.witness.testify()
+		l.witness.Load().testify()
 		awaitTick()
 		switch verb {
 		case "step":

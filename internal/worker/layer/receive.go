@@ -27,7 +27,6 @@ const promptCopy = 10 * time.Second
 type receiveOrder struct {
 	Save   saveOrder
 	Origin origin
-	Latest int64 // the ctime of the layer's last change
 }
 
 type receipt struct {
@@ -64,7 +63,7 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
 	}
-	self := author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && o.Save.JobFile != "", o.Save.Since.UnixNano(), o.Latest}
+	self := author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && o.Save.JobFile != ""}
 	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
@@ -357,7 +356,7 @@ func (a *applier) hide(p packet) {
 	} else {
 		a.Removed = append(a.Removed, p.Path)
 	}
-	if name, at := string(p.Path), (span{To: p.changed().To}); p.Stamp.Clears && a.current && !a.rivalsAt(a.get(name, cleared), at).later {
+	if name, at := string(p.Path), (span{p.Stamp.From, p.Stamp.By, true}); p.Stamp.Clears && a.current && !a.rivalsAt(a.get(name, cleared), at).later {
 		a.Marks[keyOf(name, cleared)], a.clears[name] = mark{Save: a.Saves}.during(at), at
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func (p packet) styled() span {
 	by := cmp.Or(p.Stamp.StyledAt, p.Stat.Ctim.Nano())
-	return span{by - p.Stamp.StyledWithin, by}
+	return span{From: by - p.Stamp.StyledWithin, To: by}
 }
 
 func (a *applier) stylersOf(p packet) rivals {

@@ -30,7 +30,6 @@ type saveOrder struct {
 	Last, Late bool
 	// Elsewhere is set if the user has named the directory for this copy.
 	Elsewhere, HasProof bool
-	Heard               testimony
 }
 
 // outcome counts the files that a copy has left out.
@@ -51,7 +50,7 @@ type packet struct {
 
 // changed returns when the packet's path became what it is.
 func (p packet) changed() span {
-	switch dated := (span{p.Stamp.From, p.Stamp.By}); {
+	switch dated := (span{p.Stamp.From, p.Stamp.By, p.Stamp.Absent}); {
 	case p.Stamp.Absent:
 		return dated
 	case string(p.Path) == ".":
@@ -71,10 +70,15 @@ func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (o
 	}
 	defer pipe.Close()
 	order.ID, order.Dir, order.HasProof = l.id, l.dir, proof != nil
-	order.Heard = l.witness.testify()
-	err = saver.run(ctx, order, &out, nil, nil, proof, pipe)
+	witness, began := l.witness.Load(), fileTime()
+	hearing, err := witness.hearing()
+	if err != nil {
+		return out, err
+	}
+	defer hearing.Close()
+	err = saver.run(ctx, order, &out, nil, nil, proof, pipe, hearing)
 	if err == nil && out.Overtaken == 0 {
-		l.witness.forget(order.Heard.Until)
+		witness.forget(began)
 	}
 	return out, err
 }
@@ -93,14 +97,19 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 	} else if err != nil && !lost {
 		return out, err
 	}
-	view, proof := &lower{path: o.Lower}, inheritedProof(o.HasProof)
+	view, proof, hearing := &lower{path: o.Lower}, inheritedProof(o.HasProof), os.NewFile(firstFile+3, "hearing")
+	unix.CloseOnExec(firstFile + 3) // The receiver is the user's.
 	for round := 1; ; round++ {
-		s := sender{survey: survey{disk: disk, before: b.stamps, seen: b.seen, heard: o.Heard, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
+		s := sender{survey: survey{disk: disk, before: b.stamps, seen: b.seen, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
 		if err := s.run(); err != nil {
 			return out, err
 		}
 		s.joinLinks()
-		s.date()
+		heard, err := askWitness(hearing)
+		if err != nil {
+			return out, err
+		}
+		s.date(heard)
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps, b.seen = s.stamps, s.began; s.hasDue() {
@@ -145,11 +154,9 @@ func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 		return from, err
 	}
 	var got receipt
-	order := receiveOrder{s.order, from, s.latest}
-	order.Save.Heard = testimony{}
 	received := make(chan error)
 	go func() {
-		err := receiver.run(context.Background(), order, &got, new(s.order.user()), theirs, proof, pulse.pipe)
+		err := receiver.run(context.Background(), receiveOrder{s.order, from}, &got, new(s.order.user()), theirs, proof, pulse.pipe)
 		theirs.Close()
 		received <- err
 	}()

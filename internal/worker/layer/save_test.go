@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -173,7 +174,12 @@ func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top strin
 	dir, lower, keep := t.TempDir(), t.TempDir(), t.TempDir()
 	s, err := Open(dir, 0, func(string) {})
 	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, Stop(dir)) })
+	t.Cleanup(func() {
+		for _, l := range s.matching(func(*layer) bool { return true }) {
+			l.stopWitness()
+		}
+		assert.NoError(t, Stop(dir))
+	})
 	return s, keep, func(spec Spec) (string, string, error) {
 		spec.GIDs, spec.View, spec.Lower, spec.Size, spec.Keep, spec.Since = []uint32{0}, "view", cmp.Or(spec.Lower, lower), MinSize, []byte(keep), time.Now()
 		request := Request{Spec: spec}
@@ -392,4 +398,77 @@ func TestOpeningAFileWithAFarTimeIsNoChange(t *testing.T) {
 	shell(t, top, ": <>early; : <>late")
 	require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure)
 	assert.Empty(t, shell(t, keep, "ls"))
+}
+
+// A lease holds one copy up in the middle of its survey, and the lock another after it.
+func TestChangesDuringACopyKeepTheirOrder(t *testing.T) {
+	s, keep, join := plainSet(t)
+	node := func(script string) (top string, r *pb.LayerRequest) {
+		id, top, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
+		require.NoError(t, err)
+		shell(t, top, script)
+		s.find(0, &pb.LayerRequest{Id: id}).witness.Load().testify()
+		return top, &pb.LayerRequest{Id: id}
+	}
+	top, first := node("mkdir -p z/early; echo 1 >z/early/f; touch busy")
+	otherTop, second := node("mkdir -p z/early; echo 2 >z/early/f")
+	require.Empty(t, s.Save(0, second).Failure)
+
+	witness := s.find(0, first).witness.Load()
+	device, err := deviceAt(witness.disk)
+	require.NoError(t, err)
+	defer device.Close()
+	image := t.TempDir()
+	require.NoError(t, unix.Mount(device.Name(), image, "ext4", 0, ""))
+	defer func() { assert.NoError(t, unix.Unmount(image, unix.MNT_DETACH)) }()
+	gate, err := os.Open(image + "/upper/busy")
+	require.NoError(t, err)
+	defer gate.Close()
+	_, err = unix.FcntlInt(gate.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, err)
+	failure := make(chan string)
+	go func() { failure <- s.Save(0, first).Failure }()
+	require.Eventually(t, func() bool {
+		lease, _ := unix.FcntlInt(gate.Fd(), unix.F_GETLEASE, 0)
+		return lease != unix.F_WRLCK
+	}, soon, tick)
+	shell(t, top, "touch z/early/log z/log")
+	gate.Close()
+	require.Empty(t, <-failure)
+	assert.Equal(t, "2", shell(t, keep, "cat z/early/f"))
+
+	release, err := os.Open(filepath.Join(keep, lockFile))
+	require.NoError(t, err)
+	defer release.Close()
+	require.NoError(t, unix.Flock(int(release.Fd()), unix.LOCK_SH))
+	go func() { failure <- s.Save(0, first).Failure }()
+	var lock unix.Stat_t
+	require.NoError(t, unix.Fstat(int(release.Fd()), &lock))
+	require.Eventually(t, func() bool {
+		locks, _ := os.ReadFile("/proc/locks")
+		return regexp.MustCompile(fmt.Sprintf("-> FLOCK.*:%d ", lock.Ino)).Match(locks)
+	}, soon, tick)
+	shell(t, top, "mkdir late; echo 1 >late/f")
+	witness.testify()
+	release.Close()
+	require.Empty(t, <-failure)
+	shell(t, otherTop, "mkdir late; echo 2 >late/f")
+	require.Empty(t, s.Save(0, second).Failure)
+	shell(t, top, "touch late/log log")
+	require.Empty(t, s.Save(0, first).Failure)
+	assert.Equal(t, "2", shell(t, keep, "cat late/f"))
+}
+
+func TestAResumedLayerHasAWitness(t *testing.T) {
+	s, _, join := plainSet(t)
+	id, top, err := join(Spec{JobFile: t.TempDir()})
+	require.NoError(t, err)
+	next, err := Open(filepath.Dir(s.dir), 0, func(string) {})
+	require.NoError(t, err)
+	next.Resume()
+	shell(t, top, "mkdir new")
+	heard := next.layers[id].witness.Load().testify()
+	assert.NotEmpty(t, heard.Events)
+	assert.NotZero(t, heard.Since)
+	assert.Empty(t, next.End(0, &pb.LayerRequest{Id: id}).Failure)
 }

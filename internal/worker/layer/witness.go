@@ -3,12 +3,12 @@ package layer
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"maps"
 	"os"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/worker/local"
@@ -18,144 +18,155 @@ const (
 	listenInterval = 200 * time.Millisecond
 	// promptly bounds the delay of an event that is dated by its arrival.
 	promptly = time.Second
-	maxHeard = 200_000
-	maxReads = 1000 // They empty a full queue, unless a job fills it as fast.
+	maxHeard = 200_000 // for each layer
+	maxReads = 400     // They empty a full queue, unless jobs fill it as fast.
 )
 
-// testimony says when each name in a layer was last made, moved to or written, and when it got its style.
-// It lacks nothing between Since and Until, so the zero value vouches for nothing.
-type testimony struct {
-	Since, Until int64
-	Changes      map[uint64]span // by nameKey
-	Writes       bool            // The kernel tells of those. Before Linux 6.5, it didn't beneath an overlay.
+// listener has the kernel tell it of the changes in one user's layers. They share it since root may have
+// only 128 fanotify groups, and no other user can fill its queue. It ends with its last witness.
+type listener struct {
+	mu        sync.Mutex
+	events    int                    // from fanotify
+	until     int64                  // It has taken all events from before then.
+	witnesses map[unix.Fsid]*witness // nil once it has ended
 }
 
-// nameKey has the name "." for a directory's style. The complement of a file's key is for its style.
-func nameKey(dir unix.FileHandle, name string) uint64 {
-	if dir == (unix.FileHandle{}) {
-		return 0
-	}
-	return xxh3.HashStringSeed(name, xxh3.Hash(dir.Bytes()))
-}
-
-// narrow improves the bounds of a name's last change.
-func (t testimony) narrow(key uint64, bounds span) span {
-	at, heard := t.Changes[key]
-	if at = at.before(bounds.To).andThen(moment(bounds.From)); !heard || bounds.To >= t.Until {
-		at.To = bounds.To
-	}
-	return at
-}
-
-// written narrows the span in which a file got its contents and its name.
-func (t testimony) written(key uint64, e entry, bounds span) span {
-	if mtime := time.Unix(e.Stat.Mtim.Unix()); mtime.After(time.Unix(0, bounds.From)) && !mtime.After(time.Unix(0, bounds.To)) {
-		bounds.From = mtime.UnixNano()
-	}
-	if !t.Writes && e.Mode.IsRegular() {
-		return bounds
-	}
-	return t.narrow(key, bounds)
-}
-
-// styled narrows the span in which a directory got its style. One that was made with that counts from the span's start.
-func (t testimony) styled(dir found, bounds span) span {
-	key := nameKey(dir.handle, ".")
-	if _, heard := t.Changes[key]; !heard && bounds.To < t.Until {
-		return moment(bounds.From)
-	}
-	return t.narrow(key, bounds)
-}
-
-// witness has the kernel tell it of a layer's changes, so that they can be ordered against those of the job's other nodes. It ends with the agent.
+// witness has what a listener has heard of one layer, so that its changes can be ordered against other layers'.
 type witness struct {
+	*listener
 	disk string // a path on the layer's image
+	id   unix.Fsid
 
-	mu     sync.Mutex
-	events int // from fanotify, or -1 once it has ended
-	heard  testimony
+	since  int64
+	heard  map[uint64]event
 	styles map[uint64]style // of the directories that it has heard of
 }
 
-func newWitness(disk string) (*witness, error) {
-	const changes = unix.FAN_CREATE | unix.FAN_MOVED_TO | unix.FAN_CLOSE_WRITE | unix.FAN_ATTRIB | unix.FAN_ONDIR
-	events, err := unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY)
+// watchChanges gives a witness to a layer that needs one. That may have missed changes before a time.
+func (s *Set) watchChanges(l *layer, since int64) {
+	if !l.isKept() || l.JobFile == "" {
+		return
+	}
+	s.listening.Lock()
+	defer s.listening.Unlock()
+	w, err := s.listeners[l.UID].add(l.path(diskDir), since)
 	if err != nil {
-		return nil, os.NewSyscallError("fanotify_init", err)
+		slog.Warn("a layer's changes can be dated only roughly", "layer", l.id, "error", err)
+		return
 	}
-	if err := unix.FanotifyMark(events, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changes, unix.AT_FDCWD, disk); err != nil {
-		return nil, errors.Join(os.NewSyscallError("fanotify_mark", err), unix.Close(events))
-	}
-	w := &witness{disk: disk, events: events, heard: testimony{Until: fileTime(), Changes: map[uint64]span{}}, styles: map[uint64]style{}}
-	go func() {
-		for w.listen() {
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(events), Events: unix.POLLIN}}, int(listenInterval.Milliseconds())) // It only waits.
+	s.listeners[l.UID] = w.listener
+	l.witness.Store(w)
+}
+
+// add starts another listener if this one is nil, or has ended.
+func (l *listener) add(disk string, since int64) (_ *witness, err error) {
+	const changes = unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE | unix.FAN_CLOSE_WRITE | unix.FAN_ATTRIB | unix.FAN_ONDIR
+	if l == nil {
+		l = &listener{until: fileTime(), witnesses: map[unix.Fsid]*witness{}}
+		if l.events, err = unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY); err != nil {
+			return nil, os.NewSyscallError("fanotify_init", err)
 		}
-		unix.Close(events)
-	}()
+		defer func() { go l.run() }()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.witnesses == nil {
+		return (*listener)(nil).add(disk, since)
+	}
+	var stat unix.Statfs_t
+	if err := unix.Statfs(disk, &stat); err != nil {
+		return nil, os.NewSyscallError("statfs", err)
+	} else if err := unix.FanotifyMark(l.events, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changes, unix.AT_FDCWD, disk); err != nil {
+		return nil, os.NewSyscallError("fanotify_mark", err)
+	}
+	w := &witness{listener: l, disk: disk, id: stat.Fsid}
+	w.begin(since)
+	l.witnesses[w.id] = w
 	return w, nil
 }
 
-// listen takes the events so far, and reports whether the witness goes on.
-func (w *witness) listen() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	var buffer [16 << 10]byte
-	for reads := 0; w.events >= 0 && reads < maxReads; reads++ {
-		asked := fileTime()
-		size, err := unix.Read(w.events, buffer[:])
-		if errors.Is(err, unix.EAGAIN) {
-			w.heard.Until = asked
-			break
-		} else if err != nil {
-			w.events = -1
-		} else if !w.note(buffer[:size]) || len(w.heard.Changes)+len(w.styles) > maxHeard {
-			w.heard.Since, w.heard.Changes, w.styles = time.Now().UnixNano(), map[uint64]span{}, map[uint64]style{}
-		}
-	}
-	return w.events >= 0
+func (w *witness) begin(since int64) {
+	w.since, w.heard, w.styles = since, map[uint64]event{}, map[uint64]style{}
 }
 
-// note reports whether nothing was missed.
-func (w *witness) note(events []byte) bool {
-	at := moment(time.Now().UnixNano())
-	if at.To-w.heard.Until > int64(promptly) {
-		at.From = w.heard.Until
+func (l *listener) run() {
+	defer unix.Close(l.events)
+	for l.listen() {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(l.events), Events: unix.POLLIN}}, int(listenInterval.Milliseconds())) // It only waits.
 	}
-	for len(events) > 0 {
-		var event struct { // from linux/fanotify.h
-			unix.FanotifyEventMetadata
-			_          [12]byte // the record's header, and the file system's id
-			Size, Type int32    // of the directory's handle, which follows with the name
-		}
-		size, err := binary.Decode(events, binary.NativeEndian, &event)
-		if err != nil || event.Mask&unix.FAN_Q_OVERFLOW != 0 {
-			return false
-		}
-		rest := events[size:event.Event_len]
-		events = events[event.Event_len:]
-		dir, name := unix.NewFileHandle(event.Type, rest[:event.Size]), unix.ByteSliceToString(rest[event.Size:])
-		w.heard.Writes = w.heard.Writes || event.Mask&unix.FAN_CLOSE_WRITE != 0
-		switch key := nameKey(dir, name); {
-		case name == ".":
-			now, err := w.styleOf(dir)
-			if err != nil && !errors.Is(err, unix.ESTALE) { // ESTALE: it has been removed.
-				return false
-			} else if now != w.styles[key] {
-				w.heard.Changes[key], w.styles[key] = at, now
-			}
-		case event.Mask == unix.FAN_CREATE|unix.FAN_ONDIR: // That is before all in it.
-			w.heard.Changes[key] = span{}
-		default:
-			if event.Mask&unix.FAN_ATTRIB != 0 {
-				w.heard.Changes[^key] = at
-			}
-			if event.Mask != unix.FAN_ATTRIB {
-				w.heard.Changes[key] = at
+}
+
+// listen takes the events so far, and reports whether the listener goes on.
+func (l *listener) listen() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.witnesses) == 0 {
+		l.witnesses = nil
+		return false
+	}
+	var buffer [16 << 10]byte
+	for range maxReads {
+		asked := fileTime()
+		size, err := unix.Read(l.events, buffer[:])
+		if errors.Is(err, unix.EAGAIN) {
+			l.until = asked
+			break
+		} else if err != nil || !l.pass(buffer[:size]) {
+			for _, w := range l.witnesses {
+				w.begin(time.Now().UnixNano())
 			}
 		}
 	}
 	return true
+}
+
+// pass gives events to their witnesses. It reports whether the kernel has dropped none.
+func (l *listener) pass(events []byte) bool {
+	at := moment(time.Now().UnixNano())
+	if at.To-l.until > int64(promptly) {
+		at.From = l.until
+	}
+	for len(events) > 0 {
+		var e struct { // from linux/fanotify.h
+			unix.FanotifyEventMetadata
+			_          [4]byte // the header of its one record
+			Image      unix.Fsid
+			Size, Type int32 // of the directory's handle, which follows with the name
+		}
+		size, err := binary.Decode(events, binary.NativeEndian, &e)
+		if err != nil || e.Mask&unix.FAN_Q_OVERFLOW != 0 {
+			return false
+		}
+		rest, w := events[size:e.Event_len], l.witnesses[e.Image]
+		if events = events[e.Event_len:]; w == nil {
+			continue
+		}
+		err = w.note(unix.NewFileHandle(e.Type, rest[:e.Size]), unix.ByteSliceToString(rest[e.Size:]), e.Mask, at)
+		if err != nil || len(w.heard)+len(w.styles) > maxHeard {
+			w.begin(time.Now().UnixNano())
+		}
+	}
+	return true
+}
+
+func (w *witness) note(dir unix.FileHandle, name string, changes uint64, at span) error {
+	key := nameKey(dir, name)
+	if name != "." {
+		if changes&unix.FAN_ATTRIB != 0 {
+			w.heard[^key] = event{span: at}
+		}
+		if changes != unix.FAN_ATTRIB {
+			w.heard[key] = event{at, changes == unix.FAN_CREATE|unix.FAN_ONDIR}
+		}
+		return nil
+	}
+	now, err := w.styleOf(dir)
+	if err == nil && now != w.styles[key] {
+		w.heard[key], w.styles[key] = event{span: at}, now
+	} else if errors.Is(err, unix.ESTALE) { // It has been removed.
+		return nil
+	}
+	return err
 }
 
 func (w *witness) styleOf(handle unix.FileHandle) (style, error) {
@@ -174,7 +185,7 @@ func (w *witness) styleOf(handle unix.FileHandle) (style, error) {
 	return lookOf(e).style, err
 }
 
-// testify covers all changes so far, unless the witness has ended.
+// testify covers all changes so far. A layer without a witness has a nil one.
 func (w *witness) testify() testimony {
 	if w == nil {
 		return testimony{}
@@ -183,9 +194,10 @@ func (w *witness) testify() testimony {
 	w.listen()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	heard := w.heard
-	heard.Changes = maps.Clone(heard.Changes)
-	return heard
+	if w.witnesses[w.id] != w {
+		return testimony{}
+	}
+	return testimony{w.since, w.until, maps.Clone(w.heard)}
 }
 
 // forget drops what a copy has dated.
@@ -193,14 +205,14 @@ func (w *witness) forget(before int64) {
 	if w != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		maps.DeleteFunc(w.heard.Changes, func(_ uint64, at span) bool { return at.To < before })
+		maps.DeleteFunc(w.heard, func(_ uint64, e event) bool { return e.To < before })
 	}
 }
 
-func (w *witness) stop() {
-	if w != nil {
+func (l *layer) stopWitness() {
+	if w := l.witness.Swap(nil); w != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.events = -1
+		delete(w.witnesses, w.id)
 	}
 }
