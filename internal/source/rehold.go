@@ -115,7 +115,7 @@ func (s *daemon) reholdIfDue(ctx context.Context) error {
 	return s.rehold(ctx)
 }
 
-// releaseStrays waits until all that any destination needs is known, and held again.
+// releaseStrays waits until all that any destination needs is known, and held again. The catalog's copy may bring back a newer snapshot too.
 func (s *daemon) releaseStrays(ctx context.Context) error {
 	sweeper, ok := s.driver.(driver.Reholder)
 	if !ok {
@@ -124,7 +124,7 @@ func (s *daemon) releaseStrays(ctx context.Context) error {
 	s.holding.Lock()
 	defer s.holding.Unlock()
 	s.mu.Lock()
-	due := !s.swept && !s.rollLostLocked() && !s.unsureLocked() && s.accountedForLocked()
+	due := !s.swept && s.restore.weighed && !s.rollLostLocked() && !s.unsureLocked() && s.accountedForLocked()
 	s.mu.Unlock()
 	if !due {
 		return nil

@@ -112,7 +112,7 @@ func (r Revocations) Lacks(other Revocations) string {
 			return fmt.Sprintf("the revocation of %q", o.Name)
 		}
 	}
-	if len(other.names) == 0 && !r.hasSerialsOf(other) {
+	if !r.hasSerialsOf(other) {
 		return "an earlier revocation"
 	}
 	return ""

@@ -155,6 +155,24 @@ func TestAListFromARestoredAuthorityUndoesNoRevocation(t *testing.T) {
 	assert.True(t, next.Has(first) && next.Has(second) && !next.Has(renewed), "and so do later lists")
 }
 
+func TestAListThatLacksOnlyASerialNumberIsNamed(t *testing.T) {
+	t.Parallel()
+	ca, err := pki.NewAuthority(t.TempDir())
+	require.NoError(t, err)
+	files, err := ca.Issue(t.TempDir(), "daemon", pki.Worker)
+	require.NoError(t, err)
+	require.NoError(t, ca.RevokeName("lost", nil, nil))
+	earlier, err := ca.Revoked()
+	require.NoError(t, err)
+	cert, err := pki.ReadCertificate(files.Cert)
+	require.NoError(t, err)
+	require.NoError(t, ca.Revoke(cert))
+	later, err := ca.Revoked()
+	require.NoError(t, err)
+	assert.NotEmpty(t, earlier.Lacks(later))
+	assert.Empty(t, later.Lacks(earlier))
+}
+
 func TestSecureListenersDropRevokedPeers(t *testing.T) {
 	t.Parallel()
 	site := wiretest.NewSite(t)
