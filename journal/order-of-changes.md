@@ -5,7 +5,7 @@ Order was guessed from ctimes. A ctime is that of an entry's last change of any 
 ## The model
 
 1. **A change has a span**, between two times that are facts: the layer's last survey, the file's mtime, and the ctimes of the entry and the directories above it. A file whose mtime is its ctime has a single moment.
-2. **A witness narrows the spans** of a Slurm job's layer. fanotify tells the agent when each name was made, renamed, written, removed or restyled. An event that arrives within a second counts from its arrival, or from the ctime if that is earlier. The witness is only in memory. What came before a restart of the agent, a dropped event or 200,000 events' names in one step has wide spans again.
+2. **A witness narrows the spans** of a Slurm job's layer. fanotify tells the agent when each name was made, renamed, written, removed or restyled. An event that arrives within 50 ms counts from its arrival, or from the ctime if that is earlier. A later one has a span. The witness is only in memory. What came before a restart of the agent, a dropped event or some 100,000 files in one step has wide spans again.
 3. **Between jobs, a change counts from its job's end**, which `run` or Slurm tells. One that a cancelled job makes after that counts from its own span.
 4. **Between one job's nodes, the later span wins.** No removal takes another node's file.
 5. **Spans that overlap have no order.** If both left the same thing, none is needed. Otherwise `DIR` keeps what it has, the job fails, and its layer stays unsaved. A disputed mode is also narrowed to what both allow, since both layers' files are copied below it.

@@ -62,7 +62,7 @@ func (s *survey) dateFound(f found, parent place, heard testimony) place {
 			own.moved = at
 		}
 	case !now.IsDir && now.Due == changed && (isNew || !was.isOf(f.entry) && (now.Wrote == 0 || now.Wrote != was.Wrote)):
-		at = parent.moved.andThen(heard.written(key, f.entry, sinceSeen))
+		at = parent.moved.andThen(heard.written(key, f, isNew, sinceSeen))
 	}
 	if now.From, now.By = at.From, at.To; isNew {
 		own.taken = cmp.Or(parent.taken, at)
@@ -73,7 +73,7 @@ func (s *survey) dateFound(f found, parent place, heard testimony) place {
 	case now.IsDir && (isNew || isRestyled):
 		styled = heard.styled(key, f, sinceSeen).andThen(own.moved)
 	case isRestyled && now.Links != was.Links: // The link may have come after the chmod.
-		styled = heard.narrow(^key, sinceSeen)
+		styled = heard.narrow(nameKey(f.handle, ownStyle), sinceSeen)
 	case isRestyled:
 		styled = moment(ctime)
 	case !now.IsDir && now.Restyled == nil:

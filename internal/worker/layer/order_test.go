@@ -109,6 +109,10 @@ func TestOverlappingChanges(t *testing.T) {
 			"a1 run echo draft|tee e >g | a2 step echo final|tee e >g | a1 end chmod 600 g; ln e h | a2 end", "cat e g h; stat -c %a g", "final final draft 600"},
 		"nor is that chmod lost if it is copied first": {
 			"a1 run echo draft >g | a2 run echo final >g | a1 end chmod 600 g | a2 end", "cat g; stat -c %a g", "final 600"},
+		"a write under either name counts": {
+			"a1 run echo 2 >best; echo 0 >e; ln e g | a2 step echo 1 >g | a1 end cp -p best g | a2 end", "cat g", "2"},
+		"opening a draft for writing doesn't date it": {
+			"a1 run echo draft >g | a2 step echo final >g | a1 end : <>g; chmod g+w g | a2 end", "cat g", "final"},
 		"a file's later rename or link wins": {
 			"a1 run echo 2|tee x >y | a2 step echo 1|tee e >g | a1 end mv x e; ln y g; rm y | a2 end", "cat e g", "2 2"},
 		"a later chmod parts no link": {

@@ -472,3 +472,32 @@ func TestAResumedLayerHasAWitness(t *testing.T) {
 	assert.NotZero(t, heard.Since)
 	assert.Empty(t, next.End(0, &pb.LayerRequest{Id: id}).Failure)
 }
+
+func TestAStalledWitnessGuessesNoOrder(t *testing.T) {
+	s, keep, join := plainSet(t)
+	id, top, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
+	require.NoError(t, err)
+	otherID, otherTop, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
+	require.NoError(t, err)
+	stalled := &s.find(0, &pb.LayerRequest{Id: id}).witness.Load().mu
+	stalled.Lock()
+	shell(t, top, "echo draft >g; sleep 0.05; echo final >"+otherTop+"/g; sleep 0.05; chmod g+w g")
+	stalled.Unlock()
+	require.Empty(t, s.End(0, &pb.LayerRequest{Id: otherID}).Failure)
+	assert.Contains(t, s.End(0, &pb.LayerRequest{Id: id}).Failure, "nothing tells which came later")
+	assert.Equal(t, "final", shell(t, keep, "cat g"))
+}
+
+func TestAWitnessKeepsWhatMattersAmongNamesThatHaveGone(t *testing.T) {
+	var w witness
+	w.begin(0)
+	dir := unix.NewFileHandle(1, []byte{0})
+	require.NoError(t, w.note(notice{changes: unix.FAN_CREATE, dir: dir, name: "result"}, moment(1)))
+	for i := range maxHeard + 1 {
+		n := notice{changes: unix.FAN_CREATE | unix.FAN_MODIFY | unix.FAN_MOVED_FROM, dir: dir, name: fmt.Sprint(i), file: unix.NewFileHandle(1, fmt.Append(nil, i))}
+		if w.note(n, moment(2)) != nil || w.note(notice{changes: unix.FAN_DELETE_SELF, file: n.file}, moment(2)) != nil || !w.makeRoom() {
+			t.Fatal("it had no room after", i)
+		}
+	}
+	assert.Contains(t, w.heard, nameKey(dir, "result"))
+}

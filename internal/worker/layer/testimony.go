@@ -14,7 +14,7 @@ import (
 // tellingKernel reports the writes beneath an overlay.
 const tellingKernel = 6_005
 
-// testimony says when each name in a layer was last made, renamed, written or removed, and when it got its style.
+// testimony says when each name in a layer was last made, renamed or removed, and when each file was written and restyled.
 // It lacks nothing between Since and Until, so the zero value vouches for nothing.
 type testimony struct {
 	Since, Until int64
@@ -24,9 +24,12 @@ type testimony struct {
 type event struct {
 	span
 	Mkdir bool `json:",omitzero"`
+	left  bool // The name was removed or renamed, and may have gone.
 }
 
-// nameKey has the name "." for a directory's style. The complement of a file's key is for its style.
+// These stand for a name, for what has happened to a file or directory itself.
+const ownContents, ownStyle = "", "."
+
 func nameKey(dir unix.FileHandle, name string) uint64 {
 	if dir == (unix.FileHandle{}) {
 		return 0
@@ -45,14 +48,18 @@ func (t testimony) narrow(key uint64, bounds span) span {
 }
 
 // written narrows the span in which a file got its contents and its name.
-func (t testimony) written(key uint64, e entry, bounds span) span {
+func (t testimony) written(key uint64, e found, isNew bool, bounds span) span {
 	if mtime := time.Unix(e.Stat.Mtim.Unix()); mtime.After(time.Unix(0, bounds.From)) && !mtime.After(time.Unix(0, bounds.To)) {
 		bounds.From = mtime.UnixNano()
 	}
 	if e.Mode.IsRegular() && kernel < tellingKernel {
 		return bounds
 	}
-	return t.narrow(key, bounds)
+	own := nameKey(e.handle, ownContents)
+	if !isNew {
+		return t.narrow(own, bounds)
+	}
+	return t.narrow(key, bounds).andThen(t.Events[own].before(bounds.To))
 }
 
 var kernel = mounts.Version(mounts.Release())
@@ -62,7 +69,7 @@ func (t testimony) isMade(key uint64, by int64) bool { return t.Events[key].Mkdi
 
 // styled narrows the span in which the directory at a name got its style. One that was made with that counts from the span's start.
 func (t testimony) styled(key uint64, dir found, bounds span) span {
-	own := nameKey(dir.handle, ".")
+	own := nameKey(dir.handle, ownStyle)
 	if t.Since > bounds.From && !t.Events[key].Mkdir { // The first event of a directory passes for a new style.
 		return bounds
 	} else if _, heard := t.Events[own]; !heard && bounds.To < t.Until {

@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	listenInterval = 200 * time.Millisecond
+	listenInterval = 10 * time.Millisecond
+	gatherTime     = 2 * time.Millisecond // The kernel meanwhile merges the events of a file's writes.
 	// promptly bounds the delay of an event that is dated by its arrival.
-	promptly = time.Second
-	maxHeard = 200_000 // for each layer
+	promptly = 5 * listenInterval
+	maxEvent = 1024
+	maxHeard = 400_000 // for each layer
 	maxReads = 400     // They empty a full queue, unless jobs fill it as fast.
 )
 
@@ -60,10 +62,10 @@ func (s *Set) watchChanges(l *layer, since int64) {
 
 // add starts another listener if this one is nil, or has ended.
 func (l *listener) add(disk string, since int64) (_ *witness, err error) {
-	const changes = unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE | unix.FAN_CLOSE_WRITE | unix.FAN_ATTRIB | unix.FAN_ONDIR
+	const changes = unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE | unix.FAN_MODIFY | unix.FAN_DELETE_SELF | unix.FAN_ATTRIB | unix.FAN_ONDIR
 	if l == nil {
 		l = &listener{until: fileTime(), witnesses: map[unix.Fsid]*witness{}}
-		if l.events, err = unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY); err != nil {
+		if l.events, err = unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME|unix.FAN_REPORT_FID, unix.O_RDONLY); err != nil {
 			return nil, os.NewSyscallError("fanotify_init", err)
 		}
 		defer func() { go l.run() }()
@@ -93,6 +95,7 @@ func (l *listener) run() {
 	defer unix.Close(l.events)
 	for l.listen() {
 		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(l.events), Events: unix.POLLIN}}, int(listenInterval.Milliseconds())) // It only waits.
+		time.Sleep(gatherTime)
 	}
 }
 
@@ -115,6 +118,9 @@ func (l *listener) listen() bool {
 			for _, w := range l.witnesses {
 				w.begin(time.Now().UnixNano())
 			}
+		} else if size < len(buffer)-maxEvent { // That was all.
+			l.until = asked
+			break
 		}
 	}
 	return true
@@ -127,46 +133,81 @@ func (l *listener) pass(events []byte) bool {
 		at.From = l.until
 	}
 	for len(events) > 0 {
-		var e struct { // from linux/fanotify.h
-			unix.FanotifyEventMetadata
-			_          [4]byte // the header of its one record
-			Image      unix.Fsid
-			Size, Type int32 // of the directory's handle, which follows with the name
-		}
-		size, err := binary.Decode(events, binary.NativeEndian, &e)
-		if err != nil || e.Mask&unix.FAN_Q_OVERFLOW != 0 {
+		var n notice
+		if events = n.parse(events); n.changes&unix.FAN_Q_OVERFLOW != 0 {
 			return false
-		}
-		rest, w := events[size:e.Event_len], l.witnesses[e.Image]
-		if events = events[e.Event_len:]; w == nil {
-			continue
-		}
-		err = w.note(unix.NewFileHandle(e.Type, rest[:e.Size]), unix.ByteSliceToString(rest[e.Size:]), e.Mask, at)
-		if err != nil || len(w.heard)+len(w.styles) > maxHeard {
+		} else if w := l.witnesses[n.image]; w != nil && (w.note(n, at) != nil || !w.makeRoom()) {
 			w.begin(time.Now().UnixNano())
 		}
 	}
 	return true
 }
 
-func (w *witness) note(dir unix.FileHandle, name string, changes uint64, at span) error {
-	key := nameKey(dir, name)
-	if name != "." {
-		if changes&unix.FAN_ATTRIB != 0 {
-			w.heard[^key] = event{span: at}
+// notice is one event of fanotify's. That of a directory itself has the name ".", and one of a file's count of links has none.
+type notice struct {
+	changes   uint64
+	image     unix.Fsid
+	dir, file unix.FileHandle
+	name      string
+}
+
+// parse returns the events that follow. linux/fanotify.h has the layout.
+func (n *notice) parse(events []byte) []byte {
+	order := binary.NativeEndian
+	size := order.Uint32(events)
+	n.changes = order.Uint64(events[8:])
+	for records := events[unix.FAN_EVENT_METADATA_LEN:size]; len(records) > 0; records = records[order.Uint16(records[2:]):] {
+		n.image.Val = [2]int32{int32(order.Uint32(records[4:])), int32(order.Uint32(records[8:]))}
+		end := 20 + order.Uint32(records[12:])
+		if handle := unix.NewFileHandle(int32(order.Uint32(records[16:])), records[20:end]); records[0] == unix.FAN_EVENT_INFO_TYPE_FID {
+			n.file = handle
+		} else {
+			n.dir, n.name = handle, unix.ByteSliceToString(records[end:])
 		}
-		if changes != unix.FAN_ATTRIB {
-			w.heard[key] = event{at, changes == unix.FAN_CREATE|unix.FAN_ONDIR}
+	}
+	return events[size:]
+}
+
+// note goes by a file's handle, since overlayfs writes it under only one of its names.
+func (w *witness) note(n notice, at span) error {
+	const leaves, comes = unix.FAN_DELETE | unix.FAN_MOVED_FROM, unix.FAN_CREATE | unix.FAN_MOVED_TO
+	if n.changes&(leaves|comes) != 0 {
+		w.heard[nameKey(n.dir, n.name)] = event{at, n.changes == unix.FAN_CREATE|unix.FAN_ONDIR, n.changes&leaves != 0}
+	}
+	if n.name == "." {
+		n.file = n.dir
+	}
+	written, styled := nameKey(n.file, ownContents), nameKey(n.file, ownStyle)
+	switch {
+	case n.changes&unix.FAN_DELETE_SELF != 0:
+		delete(w.heard, written)
+		delete(w.heard, styled)
+		delete(w.styles, styled)
+	case n.name == ".": // A copy-up below it gives an event too.
+		now, err := w.styleOf(n.dir)
+		if err == nil && now != w.styles[styled] {
+			w.heard[styled], w.styles[styled] = event{span: at}, now
+		} else if !errors.Is(err, unix.ESTALE) { // ESTALE: it has been removed.
+			return err
 		}
-		return nil
+	default:
+		if n.changes&unix.FAN_MODIFY != 0 {
+			w.heard[written] = event{span: at}
+		}
+		if n.changes&unix.FAN_ATTRIB != 0 && n.name != "" {
+			w.heard[styled] = event{span: at}
+		}
 	}
-	now, err := w.styleOf(dir)
-	if err == nil && now != w.styles[key] {
-		w.heard[key], w.styles[key] = event{span: at}, now
-	} else if errors.Is(err, unix.ESTALE) { // It has been removed.
-		return nil
+	return nil
+}
+
+// makeRoom drops the names that may have gone if there are too many, and reports whether that was enough.
+func (w *witness) makeRoom() bool {
+	if len(w.heard)+len(w.styles) <= maxHeard {
+		return true
 	}
-	return err
+	maps.DeleteFunc(w.heard, func(_ uint64, e event) bool { return e.left })
+	return len(w.heard)+len(w.styles) < maxHeard*3/4
 }
 
 func (w *witness) styleOf(handle unix.FileHandle) (style, error) {
