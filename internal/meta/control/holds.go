@@ -14,15 +14,23 @@ import (
 // Pins that have ended, or whose hold is the head, are left out. A move keeps its number
 // until it arrives or is abandoned, so any leader's next try finds what the last has kept.
 func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
-	return n.beginMove(ctx, pins, func(hold, head uint64) (uint64, bool) { return head, hold < head })
+	return n.beginMove(ctx, pins, false, toHead)
 }
+
+// BeginRescue is BeginMove for pins whose holds are gone. A move from before this state's
+// founding gets a new number, or AbandonRescue would spare all that this try adds.
+func (n *Node) BeginRescue(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	return n.beginMove(ctx, pins, true, toHead)
+}
+
+func toHead(hold, head uint64) (next uint64, moves bool) { return head, hold < head }
 
 // BeginWholeMove is BeginMove for pins on the head. They get no next hold, so the stores must keep all of their files.
 func (n *Node) BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
-	return n.beginMove(ctx, pins, func(hold, head uint64) (uint64, bool) { return 0, hold == head })
+	return n.beginMove(ctx, pins, false, func(hold, head uint64) (uint64, bool) { return 0, hold == head })
 }
 
-func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, route func(hold, head uint64) (next uint64, moves bool)) (moving []*pb.Pin, err error) {
+func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, rescue bool, route func(hold, head uint64) (next uint64, moves bool)) (moving []*pb.Pin, err error) {
 	// The source needs the room of a pin's own snapshot. An evacuated pin only follows the head.
 	if err := n.EndOverdue(ctx, slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return pin.Hold != pin.Snapshot.GetNumber() })); err != nil {
 		return nil, err
@@ -40,6 +48,9 @@ func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, route func(hold, h
 				if superseded(tx, pin) {
 					end(tx, pin, false)
 				} else if next, moves := route(pin.Hold, head); moves {
+					if rescue && pin.Move < thisSpan(tx).Epoch {
+						pin.Move = 0
+					}
 					setRoute(pin, next, revision(tx))
 					tx.Put(pinPrefix+pin.Id, pin)
 					moving = append(moving, pin)

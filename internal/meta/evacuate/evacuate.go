@@ -54,6 +54,7 @@ type Stores interface {
 // Control is what control.Node does.
 type Control interface {
 	BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
+	BeginRescue(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error
@@ -141,7 +142,20 @@ func (s *slice) explain(err error) error {
 // Move moves pins to the snapshot that is the head when it begins, and returns when all have
 // ended. The pins of each slice end by themselves, and keep their hold if they fail.
 func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) {
-	e.moveAll(ctx, pins, e.Control.BeginMove, e.divide)
+	e.moveAll(ctx, pins, e.begin, e.divide)
+}
+
+// begin returns the pins whose moves have begun, even with an error for the others.
+func (e *Evacuator) begin(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	word, _ := e.Leader.Known()
+	byRescue := map[bool][]*pb.Pin{}
+	for _, pin := range pins {
+		rescue := slices.Contains(word.GetRescue(), pin.Hold)
+		byRescue[rescue] = append(byRescue[rescue], pin)
+	}
+	moving, err := e.Control.BeginMove(ctx, byRescue[false])
+	rescued, failed := e.Control.BeginRescue(ctx, byRescue[true])
+	return slices.Concat(moving, rescued), cmp.Or(err, failed)
 }
 
 type (

@@ -158,6 +158,8 @@ func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
 
 func (w *world) BeginMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) { return pins, nil }
 
+func (w *world) BeginRescue(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) { return pins, nil }
+
 func (w *world) EndMove(_ context.Context, pins []*pb.Pin, arrived, lostFiles bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
