@@ -120,7 +120,7 @@ func (s *daemon) Holds(ctx context.Context, _ *pb.Empty) (*pb.HoldsReply, error)
 func (s *daemon) Break(ctx context.Context, req *pb.BreakRequest) (*pb.HoldsReply, error) {
 	_ = s.tidy(ctx) // the retention loop reports its failures, which mustn't stop this
 	reply := &pb.HoldsReply{}
-	broken, err := s.release(ctx, func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
+	broken, err := s.release(driver.AsBreak(ctx), func(holds []*pb.Hold) (_ []*pb.Hold, err error) {
 		reply.Holds, err = retain.ChooseBreak(holds, req)
 		s.retentionLocked().NameStranded(reply.Holds)
 		if req.DryRun {

@@ -35,6 +35,7 @@ type Driver struct {
 	probes    probes
 	steps     atomic.Int64
 	mounts    sync.Map          // the sighting of each hold that isDevice, by manifest
+	refusals  sync.Map          // the last holdRefusal of each hold, by manifest
 	published func() driver.Age // or nil, if the driver's own record must do
 	catalog   func(uuid.UUID) (driver.Listing, error)
 
@@ -142,8 +143,9 @@ func quoteSome(paths []string) string {
 
 // Problems implements driver.Driver.
 func (d *Driver) Problems() []driver.Problem {
+	problems := append(d.unheldProblems(), d.kept.problems()...)
 	if p := d.stalled.Load(); p != nil {
-		return append([]driver.Problem{*p}, d.kept.problems()...)
+		return append([]driver.Problem{*p}, problems...)
 	}
-	return d.kept.problems()
+	return problems
 }

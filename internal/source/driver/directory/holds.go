@@ -217,7 +217,8 @@ func (d *Driver) Release(ctx context.Context, id uuid.UUID) error {
 	if errors.Is(err, driver.ErrGone) {
 		return nil
 	}
-	left := hasLeft(d.check(h))
+	seen := d.check(h)
+	left := hasLeft(seen) || seen != nil && driver.IsBreak(ctx)
 	d.state.amend(edit(h, func(h *hold) { h.Ready = false }))
 	if err := d.runRelease(ctx, h); err != nil && (!left || errors.Is(err, errFenced)) {
 		d.state.amend(edit(h, func(h *hold) { h.Ready = true }))
@@ -231,6 +232,7 @@ func (d *Driver) forget(h *hold) {
 	d.state.amend(func(s *state) { s.Holds = slices.DeleteFunc(s.Holds, h.is) })
 	d.manifests.delete(h)
 	d.mounts.Delete(h.Manifest)
+	d.refusals.Delete(h.Manifest)
 }
 
 // neighbours returns the other holds that may be at h's path, and that jobs may need.
@@ -259,12 +261,13 @@ func (d *Driver) commandedTwin(h *hold) *hold {
 // runHold runs the hold command if it must. That goes by name, so it counts only if the snapshot has kept that.
 func (d *Driver) runHold(ctx context.Context, h *hold) error {
 	if len(d.config.Hold) == 0 {
+		h.HeldBy = d.commandID() // A later command then knows that it is new.
 		return nil
 	} else if twin := d.commandedTwin(h); twin != nil && twin.Age.Time.Equal(h.Age.Time) {
 		h.HeldBy = twin.HeldBy
 		return nil
 	} else if twin != nil { // The site has used that directory again, so the state may be an old copy.
-		d.holdAgain(ctx, h)
+		_ = d.holdAgain(ctx, h) // RenewHolds tries again.
 		return nil
 	}
 	h.HeldBy = d.commandID()
@@ -282,15 +285,19 @@ func (h *hold) checkStill(path string) error {
 	return err
 }
 
-func (d *Driver) holdAgain(ctx context.Context, h *hold) {
+// holdAgain returns the command's failure, unless a rotation has made it miss.
+func (d *Driver) holdAgain(ctx context.Context, h *hold) error {
 	err := d.holdCommand(ctx, string(h.Path))
 	if err != nil {
 		slog.Info("could not hold a snapshot that may be held already", "error", err)
 	}
-	if d.checkHit(h, !d.accounted.Load()) == nil && err == nil { // It was most likely held already.
+	if d.checkHit(h, !d.accounted.Load()) != nil { // It was most likely held already.
+		return nil
+	} else if err == nil {
 		h.HeldBy = d.commandID()
 		d.state.amend(edit(h, func(recorded *hold) { recorded.HeldBy = h.HeldBy }))
 	}
+	return err
 }
 
 // runRelease runs the release command on h's present name, unless that may end the site's hold for another.
@@ -331,7 +338,7 @@ func (d *Driver) releaseName(ctx context.Context, h *hold) error {
 			continue
 		}
 		if d.doubtHeld(&now.hold); d.recheck(ctx, &now.hold, now.err) == nil {
-			d.holdAgain(context.WithoutCancel(ctx), &now.hold)
+			_ = d.holdAgain(context.WithoutCancel(ctx), &now.hold) // RenewHolds tries again.
 		}
 	}
 	return err

@@ -314,7 +314,39 @@ func TestARotatedCopyIsFoundThoughNoRecordHasIt(t *testing.T) {
 	s.shell("echo one >data/f")
 	h := drivertest.New(t, s.subject(publish))
 	a := h.Take()
-	loseState(s, h, "rm -rf snaps/.farsnap-copy-*; mv snaps/1 snaps/2; "+fmt.Sprintf(publish, "snaps/1"))
+	s.shelter = driver.FolderIn(t.TempDir(), "one", "")
+	loseState(s, h, "mv snaps/1 snaps/2; "+fmt.Sprintf(publish, "snaps/1"))
 	rehold(t, h, a)
 	h.ReadAll(a)
+}
+
+func TestANewHoldCommandThatMissesIsRunAgainAndOneThatFailsIsAProblem(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, t.TempDir())
+	h := drivertest.New(t, s.subject(""))
+	s.shell("echo one >data/f; " + nextHourly)
+	requireAdopts(t, h, "f")
+	h.Restart(func() { s.config.Hold, s.config.Release = []string{"false"}, []string{"false"} })
+	h.Driver.(*Driver).holdUnheld(t.Context())
+	require.Len(t, h.Driver.Problems(), 1)
+
+	h.Restart(s.markHolds)
+	s.shell("echo '" + rotate + "' >before-hold")
+	for range 2 {
+		h.Driver.(*Driver).holdUnheld(t.Context())
+	}
+	s.requireMarked("h.1")
+	require.Empty(t, h.Driver.Problems())
+}
+
+func TestOnlyABreakLetsTheReleaseOfAnUnseenSnapshotFail(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	s.config.Hold, s.config.Release = []string{"ls"}, []string{"ls"}
+	s.shell("echo one >data/f; mount -t tmpfs none snaps")
+	h := drivertest.New(t, s.subject(publish))
+	a := h.Take()
+	s.shell(unmount + "snaps")
+	require.Error(t, h.Driver.Release(t.Context(), a.UUID))
+	require.NoError(t, h.Driver.Release(driver.AsBreak(t.Context()), a.UUID))
 }

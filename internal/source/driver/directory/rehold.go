@@ -124,7 +124,7 @@ func (d *Driver) putBack(ctx context.Context, h *hold) error {
 func (d *Driver) holdRegained(ctx context.Context, h *hold) {
 	d.accounted.Store(false)
 	if d.commandedTwin(h) == nil {
-		d.holdAgain(ctx, h)
+		_ = d.holdAgain(ctx, h) // RenewHolds tries again.
 	}
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -19,8 +20,8 @@ func (d *Driver) RenewHolds(ctx context.Context) {
 	var since, due, retry time.Time
 	for len(d.config.Hold) > 0 && monitor.Sleep(ctx, fastestRenewal) {
 		if began := time.Now(); began.After(retry) {
-			rest := d.holdUnheld(ctx)
-			retry = time.Now().Add(max(rest, time.Since(began)))
+			d.holdUnheld(ctx)
+			retry = time.Now().Add(min(time.Since(began), slowestRenewal))
 		}
 		late, err := d.lateReleases(ctx)
 		if err != nil { // The taker reports that.
@@ -40,22 +41,41 @@ func (d *Driver) RenewHolds(ctx context.Context) {
 // commandID stands for the hold command.
 func (d *Driver) commandID() uint64 { return hash(d.config.Hold) }
 
-// holdUnheld runs the hold command where the site may have no hold: the command is new, or a release
-// may have hit that snapshot. It returns how long to wait before the next try.
-func (d *Driver) holdUnheld(ctx context.Context) (rest time.Duration) {
+// holdRefusal is a failure of holdUnheld's command.
+type holdRefusal struct {
+	at  time.Time
+	err error
+}
+
+// holdUnheld runs the hold command where the site may have no hold: the command is new, or a release may have hit that snapshot.
+func (d *Driver) holdUnheld(ctx context.Context) {
 	for _, listed := range d.state.get().Holds {
-		if !listed.Ready || listed.Replaced || listed.HeldBy == d.commandID() {
+		if last, failed := d.refusals.Load(listed.Manifest); !listed.Ready || listed.Replaced || listed.HeldBy == d.commandID() ||
+			failed && time.Since(last.(holdRefusal).at) < slowestRenewal {
 			continue
 		}
 		d.releasing.Lock()
 		if h, err := d.find(listed.UUID); err == nil && h.HeldBy != d.commandID() && d.check(h) == nil {
-			if d.holdAgain(ctx, h); h.HeldBy != d.commandID() {
-				rest = slowestRenewal
+			if err := d.holdAgain(ctx, h); err != nil {
+				d.refusals.Store(h.Manifest, holdRefusal{time.Now(), err})
 			}
 		}
 		d.releasing.Unlock()
 	}
-	return rest
+}
+
+// unheldProblems names a snapshot that the present command has never held. Any other failure may only mean "held already".
+func (d *Driver) unheldProblems() []driver.Problem {
+	for _, h := range d.state.get().Holds {
+		if last, failed := d.refusals.Load(h.Manifest); failed && h.HeldBy != 0 && h.HeldBy != d.commandID() {
+			const public = "the source's new hold command fails, so the site may delete a snapshot that jobs need"
+			return []driver.Problem{{
+				What: fmt.Sprintf("%s: %v", public, last.(holdRefusal).err), Public: public,
+				Remedy: "make source.directory.hold succeed, also on a snapshot that is held already; it is tried each minute",
+			}}
+		}
+	}
+	return nil
 }
 
 // lateReleases is the fence's, with this driver's own.
