@@ -45,14 +45,12 @@ func (p *peer) fetches() bool { return !p.lost(0) && p.run.Load() != 0 && !p.unl
 
 // watchLink finds out whether this store reaches the source, before a read has to.
 func (s *Store) watchLink(ctx context.Context) {
-	for heard := time.Now(); monitor.Sleep(ctx, s.timing.linkLost/4); {
-		if s.link.Answers(ctx) {
-			heard = time.Now()
-		}
-		silence := time.Since(heard)
-		s.unlinked.Store(silence > s.timing.linkLost)
+	for began := time.Now(); monitor.Sleep(ctx, s.timing.linkLost/4); {
+		answers := s.link.Answers(ctx)
+		silentFor := func(d time.Duration) bool { return !answers && time.Since(began) > d && !s.link.HeardWithin(d) }
+		s.unlinked.Store(silentFor(s.timing.linkLost))
 		var err error
-		if silence > 4*s.timing.linkLost {
+		if silentFor(4 * s.timing.linkLost) {
 			err = fmt.Errorf("%s doesn't answer", s.finder.Machines().Taker)
 		}
 		s.setTrouble(ctx, "reach the source", "check the link, the source, and destination.source on this node", err)

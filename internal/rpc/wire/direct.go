@@ -42,6 +42,8 @@ const (
 	directSilence   = 20 * time.Second
 	// directIdle is how long a client keeps an unused connection. It is well within directSilence.
 	directIdle = 5 * time.Second
+	// A read of fullPacket bytes is more than a heartbeat, or than a way with a wrong MTU passes.
+	fullPacket, flowingEvery = 9 << 10, 100 * time.Millisecond
 	// writeSize is what one system call sends. It stays in a core's cache meanwhile.
 	writeSize = 288 << 10
 )
@@ -50,6 +52,8 @@ const (
 type records struct {
 	conn     secured
 	extended time.Time // when the read deadline last moved
+	flowing  func()    // unless nil, Direct.Flowing
+	flowed   time.Time // when that was last called
 
 	writing sync.Mutex
 	out     *bufio.Writer // joins small buffers into one TLS record
@@ -65,7 +69,12 @@ func (r *records) Read(p []byte) (int, error) {
 		r.extended = now
 		_ = r.conn.SetReadDeadline(now.Add(directSilence)) // A closed connection fails below.
 	}
-	return r.conn.Read(p)
+	n, err := r.conn.Read(p)
+	if r.flowing != nil && n >= fullPacket && time.Since(r.flowed) > flowingEvery {
+		r.flowed = time.Now()
+		r.flowing()
+	}
+	return n, err
 }
 
 // read returns the next record that isn't a heartbeat. The caller frees the body.

@@ -24,6 +24,9 @@ import (
 // Calls take no options and carry no metadata, and a server sees a deadline only as
 // a cancellation. Unused connections close by themselves.
 type Direct struct {
+	// Flowing, if set before the first call, is called every so often while a long message arrives.
+	Flowing func()
+
 	address     string
 	server      pki.Role
 	credentials credentials.TransportCredentials
@@ -67,7 +70,9 @@ func (d *Direct) connect(ctx context.Context) (*records, error) {
 	if !isDirect(info) {
 		return nil, errors.Join(errors.New("the server takes no direct calls; run the same release at both ends"), conn.Close())
 	}
-	return newRecords(conn.(secured)), nil
+	r := newRecords(conn.(secured))
+	r.flowing = d.Flowing
+	return r, nil
 }
 
 func isDirect(info credentials.AuthInfo) bool {

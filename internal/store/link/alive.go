@@ -22,7 +22,7 @@ func (c *Client) DeliveredWithin(d time.Duration) bool {
 
 // Answers reports whether the source can be reached just now. It may wait for a ping.
 func (c *Client) Answers(ctx context.Context) bool {
-	if heard := c.heard.Load(); c.DeliveredWithin(freshFor) || heard != nil && time.Since(*heard) < freshFor {
+	if c.HeardWithin(freshFor) {
 		return true
 	} else if failed := c.unheard.Load(); failed != nil && time.Since(*failed) < silentFor {
 		return false
@@ -31,8 +31,13 @@ func (c *Client) Answers(ctx context.Context) bool {
 		c.unheard.Store(new(time.Now()))
 		return false
 	}
-	c.heard.Store(new(time.Now()))
 	return true
+}
+
+// HeardWithin reports whether the source has sent blocks or answered a ping in that time, however late.
+func (c *Client) HeardWithin(d time.Duration) bool {
+	heard := c.heard.Load()
+	return c.DeliveredWithin(d) || heard != nil && time.Since(*heard) < d
 }
 
 // likeliest returns a machine that is up, if any is known to be.

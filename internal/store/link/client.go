@@ -30,7 +30,7 @@ type Client struct {
 	running sync.WaitGroup
 	// A block that a reader waits for has a line of its own, apart from the thousands of a prefetch.
 	cores, waitedCores block.Cores
-	// When the source last sent a reply, answered a ping, and failed to answer one.
+	// When the source last sent a reply, answered a ping or sent part of a reply, and failed to answer one in time.
 	delivered, heard, unheard atomic.Pointer[time.Time]
 
 	mu       sync.Mutex

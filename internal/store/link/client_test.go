@@ -22,17 +22,55 @@ import (
 
 // The tests of both ends together are with the source's.
 
-func TestASilentConnectionIsGivenUp(t *testing.T) {
+// noiseFile is one block that doesn't compress.
+type noiseFile struct{}
+
+func (noiseFile) ReadAt(p []byte, _ int64) (int, error) { return rand.Read(p) }
+func (noiseFile) Data(offset int64) tree.Range          { return tree.Range{Start: offset, End: block.Size} }
+func (noiseFile) Close() error                          { return nil }
+
+// dialSource returns a client of a source that has only files of one whole block.
+func dialSource(t *testing.T) (*Client, *wan.Link) {
 	site := wiretest.NewSite(t)
 	server := site.Identity(pki.Source).NewServer()
-	sourcelink.NewServer(func(context.Context, tree.Stub) (driver.Reader, error) { return nil, driver.ErrGone }, 0, 0).Register(server)
+	sourcelink.NewServer(func(_ context.Context, stub tree.Stub) (driver.Reader, error) {
+		if stub.Size != block.Size {
+			return nil, driver.ErrGone
+		}
+		return noiseFile{}, nil
+	}, 0, 0).Register(server)
 	address, _ := site.Serve(server)
 	path, err := wan.Listen("127.0.0.1:0", address, wan.Options{RTT: 4 * time.Millisecond})
 	require.NoError(t, err)
-	defer path.Close()
+	t.Cleanup(func() { _ = path.Close() })
 	c, err := Dial(site.Identity(pki.Store), path.Addr(), "", 64)
 	require.NoError(t, err)
-	defer c.Close()
+	t.Cleanup(func() { _ = c.Close() })
+	return c, path
+}
+
+func TestPartsOfABlockAndLatePingsAreWordFromTheSource(t *testing.T) {
+	t.Parallel()
+	c, path := dialSource(t)
+	answers := make(chan error, 1)
+	c.Fetch(block.ID{Stub: tree.Stub{Size: block.Size}}, pb.Class_CLASS_WAITED, "job", func(_ block.Frame, err error) { answers <- err })
+	require.NoError(t, <-answers)
+	assert.NotNil(t, c.heard.Swap(nil))
+
+	require.Eventually(t, func() bool {
+		path.Cut()
+		answered := c.machines[0].pings(t.Context())
+		path.Heal()
+		for began := time.Now(); c.heard.Load() == nil && time.Since(began) < 5*time.Second; {
+			time.Sleep(time.Millisecond)
+		}
+		return !answered && c.heard.Load() != nil
+	}, 40*time.Second, time.Millisecond)
+}
+
+func TestASilentConnectionIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c, path := dialSource(t)
 	answers := make(chan error, 1)
 	fetch := func() *Fetch {
 		return c.Fetch(block.ID{Stub: tree.Stub{Size: 1}}, pb.Class_CLASS_WAITED, "job", func(_ block.Frame, err error) { answers <- err })

@@ -48,7 +48,7 @@ type machine struct {
 	stop    context.CancelFunc
 	wake    chan struct{}
 	resized chan struct{}
-	batches atomic.Int64 // received
+	batches atomic.Int64 // rises while any arrive
 	choked  atomic.Bool  // see watchWay
 
 	// Client.mu guards the rest.
@@ -96,6 +96,7 @@ func (c *Client) SetMachines(addresses []string) error {
 		m := c.newMachine(address)
 		ctx, stop := context.WithCancel(c.ctx)
 		m.conn, m.direct, m.stop = conn, c.id.Direct(address, pki.Source), stop
+		m.direct.Flowing = func() { m.batches.Add(1); c.heard.Store(new(time.Now())) } // On a slow link a batch takes many seconds.
 		c.machines = append(c.machines, m)
 		c.running.Go(func() { m.watch(ctx) })
 		c.running.Go(func() { m.watchWay(ctx) })

@@ -49,8 +49,24 @@ func (m *machine) isChoked(ctx context.Context) bool {
 	return err != nil && m.pings(ctx) && batches == m.batches.Load()
 }
 
+// pings waits for pingTimeout. A later answer still counts as word from the source, since a full link delays it.
 func (m *machine) pings(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	return wire.Ping(ctx, m.conn) == nil
+	answered := make(chan bool, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(m.ctx, wire.ConnectTimeout)
+		defer cancel()
+		ok := wire.Ping(ctx, m.conn) == nil
+		if ok && !m.choked.Load() {
+			m.heard.Store(new(time.Now()))
+			m.unheard.Store(nil)
+		}
+		answered <- ok
+	}()
+	select {
+	case ok := <-answered:
+		return ok
+	case <-time.After(pingTimeout):
+	case <-ctx.Done():
+	}
+	return false
 }
