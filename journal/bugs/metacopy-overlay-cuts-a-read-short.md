@@ -4,8 +4,8 @@
 
 **Cause.** The overlay shows a new inode number for such a file, and still reads the view's. So the reader seemed to wait for another file, and its request passed for read-ahead.
 
-**Fix.** A number tells files apart only on the view and its layers. Elsewhere a file of the same size may be the view's, for a read and for a mapping.
+**Fix.** In an overlay that is no view's layer, or in a mount that is no longer listed, a number doesn't tell files apart. There a file of the same size may be the view's, for a read and for a mapping.
 
 **Tests.** The script, and `TestNoReadIsCutShortInAnOverlayThatShowsAnotherInodeNumber`.
 
-**Cost.** A thread whose one page of advice fails, while it waits for a file of the very same size in another FUSE mount, is taken for a failed reader.
+**Cost.** A thread whose one page of advice fails, while it waits for a file of the very same size under such an overlay, is taken for a failed reader.

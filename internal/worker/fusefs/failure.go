@@ -15,6 +15,7 @@ import (
 
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/worker/mounts"
 )
 
 // An error doesn't always reach the reader. The kernel drops it once a call has copied anything, and returns
@@ -144,11 +145,11 @@ func (f *FS) awaited(c *call) (at position, awaited bool) {
 // waitsForOtherFile reports whether the page that a request's thread waits for surely isn't of that file. It may be another mount's.
 func (f *FS) waitsForOtherFile(c *call, at position) bool {
 	t := thread(c.in.Pid)
-	layers := sync.OnceValue(func() []uint64 { return f.overlays(int(t)) })
+	table := sync.OnceValue(func() mounts.Table { table, _ := mounts.ReadOf(int(t)); return table }) // Without it, every mount is in doubt.
 	mayBe := func(h heldFile) bool {
 		// A job's own overlay can show a file under a new number, and still read the view's: with metacopy, for one.
 		sameSize := c.entry.Ino != f.ino(c.in.NodeId) || h.size == uint64(c.entry.Size)
-		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && !slices.Contains(layers(), h.mount)
+		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && table().MayRenumber(h.mount)
 	}
 	if at.within("vfs_iocb_iter_read", "kernel_read") { // as for a file system whose image the node is
 		return false

@@ -116,6 +116,17 @@ assert os.fstat(g).st_ino != os.fstat(f).st_ino
 	}
 }
 
+func TestAReaderOfAnotherViewWaitsForAnotherFileThoughTheSizesMatch(t *testing.T) {
+	r, _ := newHalfRig(t, func(ctx context.Context, v *fakeView) error { return v.stall(ctx) })
+	reader := r.python("os.pread(f, B, 4 * B)")
+	defer func() { _ = reader.Process.Kill() }()
+	var at position
+	require.Eventually(t, func() bool { at = thread(reader.Process.Pid).settle(); return at.within("fuse_file_read") }, soon, tick)
+	c := &call{}
+	c.in.Pid, c.in.NodeId, c.entry.Ino, c.entry.Size = uint32(reader.Process.Pid), 77, 77, 8*block.Size
+	assert.True(t, New(newFakeView(), tree.Snapshot{}, NewEntries(MaxEntriesBytes)).waitsForOtherFile(c, at))
+}
+
 func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 	r, _ := newHalfRig(t, func(ctx context.Context, v *fakeView) error { return v.stall(ctx) })
 	idle := r.python("signal.pthread_sigmask(0, [1]); os.read(f, 1); signal.sigwait([1]); os.read(f, 2 * B)")

@@ -33,6 +33,15 @@ func (t Table) LayersOver(view string) (ids []uint64) {
 	return ids
 }
 
+// MayRenumber reports whether a mount may show a view's file under another inode number: it is an overlay but no view's layer, or is no longer listed.
+func (t Table) MayRenumber(id uint64) bool {
+	return t[id] == nil || t.isForeignOverlay(id)
+}
+
+func (t Table) isForeignOverlay(id uint64) bool {
+	return t[id].FSType == "overlay" && t.Under(id) == ""
+}
+
 // HasOverlayBeyond reports whether the table has an overlay that is no view's layer, and that the other lacks.
 func (t Table) HasOverlayBeyond(other Table) bool {
 	known := map[int]bool{}
@@ -40,7 +49,7 @@ func (t Table) HasOverlayBeyond(other Table) bool {
 		known[mount.Minor] = known[mount.Minor] || mount.FSType == "overlay"
 	}
 	for id, mount := range t {
-		if mount.FSType == "overlay" && t.Under(id) == "" && !known[mount.Minor] {
+		if t.isForeignOverlay(id) && !known[mount.Minor] {
 			return true
 		}
 	}
