@@ -111,11 +111,14 @@ func TestVerifyMayNameAnEndedPinOnlyIfARestoreCanHaveBroughtItBack(t *testing.T)
 		at(202, 203, event{Kind: "hurt", Name: "5", Count: 1}),
 	})
 	broken := at(100, 101, event{Kind: "fault", Name: "break", Who: "source"})
-	restore := func(start int64) event {
-		return at(start, start+1, event{Kind: "fault", Name: "lose-catalogs/restore", Who: "x-catalog0"})
+	fault := func(name string, start int64) event {
+		return at(start, start+1, event{Kind: "fault", Name: name, Who: "x-catalog0"})
 	}
+	backup, restore := fault("backup", 62), fault("lose-catalogs/restore", 70)
 	finds := func(more ...event) []string { return judgeRecord(slices.Concat(site, more)).broken["verifies"] }
-	assert.Empty(t, finds(broken, restore(70)))
-	assert.NotEmpty(t, finds(broken, restore(90)), "the witnesses had its end")
-	assert.NotEmpty(t, finds(restore(70)), "its hold is whole")
+	assert.Empty(t, finds(broken, backup, restore))
+	assert.NotEmpty(t, finds(broken, backup, fault("lose-catalogs/restore", 90)), "the witnesses had its end")
+	assert.NotEmpty(t, finds(backup, restore), "its hold is whole")
+	assert.NotEmpty(t, finds(broken, backup, fault("lose-node/restore", 70)), "one voter brings nothing back")
+	assert.NotEmpty(t, finds(broken, fault("backup", 45), restore), "the backup is older than the pin")
 }

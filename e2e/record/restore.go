@@ -112,13 +112,14 @@ func (j *judge) unreadPins(hurt event) (names []string) {
 	return names
 }
 
-// mayBeBackWithoutItsHold reports whether voters were put back from backups that may have had a view's own pin, and its hold was broken.
+// mayBeBackWithoutItsHold reports whether most voters were put back from backups that may have had a view's own pin, and its hold was broken.
 // The end of a pin without a name waits for no witness.
 func (j *judge) mayBeBackWithoutItsHold(v event, by int64) bool {
 	closed := slices.IndexFunc(j.kinds["closed"], func(e event) bool { return e.View == v.View })
+	ofMostVoters := []string{"lose-catalogs/restore", "lose-majority/restore", "lose-both/restore", "lose-catalogs-and-store/restore"}
 	return closed >= 0 && j.mayHaveLost(v.Site, j.heldSince(v), by) && slices.ContainsFunc(j.kinds["fault"], func(f event) bool {
-		return strings.HasSuffix(f.Name, "/restore") && strings.Contains(f.Who, v.Site+"-catalog") &&
-			v.Start <= f.Start && f.Start <= j.kinds["closed"][closed].End+longestStall*1000
+		return slices.Contains(ofMostVoters, f.Name) && strings.Contains(f.Who, v.Site+"-catalog") &&
+			j.during(v.Start, f.Start, f.Who, "backup") && f.Start <= j.kinds["closed"][closed].End+longestStall*1000
 	})
 }
 
