@@ -2,11 +2,13 @@ package directory
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/drivertest"
@@ -349,4 +351,25 @@ func TestOnlyABreakLetsTheReleaseOfAnUnseenSnapshotFail(t *testing.T) {
 	s.shell(unmount + "snaps")
 	require.Error(t, h.Driver.Release(t.Context(), a.UUID))
 	require.NoError(t, h.Driver.Release(driver.AsBreak(t.Context()), a.UUID))
+}
+
+// rotating is a listing that rotates the names when it is first asked for a file.
+type rotating struct {
+	driver.Listing
+	rotate func()
+}
+
+func (r rotating) Lookup(dir tree.Ino, name string) (tree.Entry, error) {
+	r.rotate()
+	return r.Listing.Lookup(dir, name)
+}
+
+func TestARotationDuringARecoveryLosesNoCopy(t *testing.T) {
+	t.Parallel()
+	s, h := copying(t)
+	s.shell("echo one >data/f")
+	a := h.Take()
+	listing := rotating{h.Listing(a), sync.OnceFunc(func() { s.shell("sleep 0.05; mv snaps/1 snaps/2") })}
+	require.NoError(t, loseState(s, h, "true").Rehold(t.Context(), a.Snapshot, listing))
+	require.NoError(t, h.Read(a, "f"))
 }

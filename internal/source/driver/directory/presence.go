@@ -157,7 +157,7 @@ func (d *Driver) findElsewhere(h *hold, nameReused bool) (string, error) {
 func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 	// ZFS gives a snapshot's name the inode number of its top, which shows without a mount.
 	zfs := under(string(h.Path), ".zfs")
-	if !zfs && !h.Identity.isUnique() && !h.needsSeal() || h.Identity.Subvolume == none && h.isMount() && !isAutomount(string(h.Path)) {
+	if !zfs && !h.Identity.isUnique() && !h.needsSeal() || h.Identity.Subvolume == none && d.hasOwnMount(h) && !isAutomount(string(h.Path)) {
 		return "", driver.ErrGone // Nothing tells it from others of its series.
 	}
 	// Looking inside automounts mounts them all. Names that rotate are worth that.
@@ -188,6 +188,15 @@ func (d *Driver) findNearby(h *hold, nameReused bool) (string, error) {
 		}
 	}
 	return "", driver.ErrGone
+}
+
+// hasOwnMount is isMount, but for a mount behind a link in base, which ca881442 took for the snapshot's own.
+func (d *Driver) hasOwnMount(h *hold) bool {
+	own := len(h.Way)
+	if spelt, inBase := d.pattern.spell(string(h.Path)); inBase {
+		own = min(own, len(d.pattern.own(spelt)))
+	}
+	return slices.ContainsFunc(h.Way[len(h.Way)-own:], step.isOwnMount)
 }
 
 // hasSealOf reports whether a directory has the seal under which h was adopted.

@@ -66,8 +66,17 @@ func (*Driver) Same(a, b uuid.UUID) bool {
 	return a != uuid.Nil && bytes.HasPrefix(a[:], b[:placeBytes+digestBytes])
 }
 
-// Rehold implements driver.Reholder. It walks the whole snapshot.
-func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) error {
+// Rehold implements driver.Reholder. It walks the whole snapshot, and again if names rotate meanwhile.
+func (d *Driver) Rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) (err error) {
+	for range maxSearches {
+		if err = d.rehold(ctx, snapshot, listing); !errors.Is(err, errMoved) {
+			break
+		}
+	}
+	return err
+}
+
+func (d *Driver) rehold(ctx context.Context, snapshot driver.Snapshot, listing driver.Listing) error {
 	if err := d.manifests.mend(); err != nil {
 		return err
 	}
@@ -185,7 +194,9 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 	}
 	if err != nil {
 		d.manifests.delete(h)
-		if errors.Is(err, errChanging) {
+		if errors.Is(err, errChanging) && !h.isDevice() && wasRotated(m, h, &next) {
+			return errMoved
+		} else if errors.Is(err, errChanging) {
 			return fmt.Errorf("%w: %q: %w", driver.ErrGone, m.path, errChanging)
 		}
 		return err
@@ -201,6 +212,13 @@ func (d *Driver) relist(ctx context.Context, h *hold, m match, listing driver.Li
 			s.Found = h.UUID
 		}
 	})
+}
+
+// wasRotated reports whether a walk of m proves nothing about h: its name went to another directory before it was opened, or
+// after. A rename sets the ctime of the top, which the walk takes for a change.
+func wasRotated(m match, h, walked *hold) bool {
+	return m.identity != (identity{}) && !m.identity.is(walked.Identity) ||
+		errors.Is(walked.checkStill(m.path), errMoved) || h.Way != nil && errors.Is(h.checkStill(m.path), errMoved)
 }
 
 // regain adds a hold that the state had lost.
