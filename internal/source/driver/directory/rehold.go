@@ -43,10 +43,11 @@ func (d *Driver) locate(id uuid.UUID, matches []match) []match {
 }
 
 // rotatedFrom returns the matches that a UUID would be of under the name of one of the newest, which is where a rotation begins.
+// That may be all the mounts of one block device, which only a walk tells apart.
 func rotatedFrom(id uuid.UUID, matches []match) []match {
 	const newest = 8
 	return slices.DeleteFunc(slices.Clone(matches), func(m match) bool {
-		return m.mounted || !m.identity.isUnique() || !slices.ContainsFunc(matches[:min(len(matches), newest)], func(first match) bool {
+		return !m.identity.isUnique() || !slices.ContainsFunc(matches[:min(len(matches), newest)], func(first match) bool {
 			return first.path != m.path && bytes.HasPrefix(id[:], place(keyOf(first.path, m.marks)))
 		})
 	})

@@ -155,3 +155,14 @@ func TestARotationOfMountsDuringAReleaseEndsNoOtherHold(t *testing.T) {
 		})
 	}
 }
+
+func TestARotatedMountIsFoundThoughNoRecordHasIt(t *testing.T) {
+	t.Parallel()
+	s := mounting(t)
+	h, a := twoImages(t, s)
+	h.Listing(a)
+	s.shelter = driver.FolderIn(t.TempDir(), "one", "")
+	loseState(s, h, unmount+"snaps/1; mkdir snaps/2; mount -o loop,ro old snaps/2; mount -o loop,ro new snaps/1")
+	rehold(t, h, a)
+	h.ReadAll(a)
+}
