@@ -61,7 +61,6 @@ func (a *agent) suspects(m *mounted, failed fusefs.Failure) (found []*use) {
 		}
 	}
 	if !traced { // It may be the device of a process that has outlived its job, whose path to the view isn't known.
-		failed.OnlyName = true
 		trace(nil, withCopyOf(m.id), "")
 	}
 	if !traced {
@@ -96,12 +95,20 @@ func (d loopDevice) isIdle() bool {
 	return d.read("queue/iostats") == "1" && slices.Equal(strings.Fields(d.read("inflight")), []string{"0", "0"})
 }
 
-// mayHave reports whether the device may be attached to the file of a failed read of the view at top.
-// A container may show the file at another path, so its name will do too, also once a job has removed that from its layer.
+// mayHave reports whether the device may be attached to the file of a failed read of the view at top. A container may show the
+// file at another path, so there its name or its size will do. The name stays once a job has removed it from its layer.
 func (d loopDevice) mayHave(failed fusefs.Failure, top string) bool {
 	file := d.read("loop/backing_file")
 	isNamed := func(path string) bool { return strconv.Quote(filepath.Base(path)) == failed.File }
-	return isNamed(file) || isNamed(strings.TrimSuffix(file, " (deleted)")) || !failed.OnlyName && strings.HasPrefix(file, top+"/")
+	if isNamed(file) || isNamed(strings.TrimSuffix(file, " (deleted)")) {
+		return true
+	} else if top != "" && strings.HasPrefix(file, top+"/") {
+		return !failed.OnlyName
+	}
+	const sector = 512
+	number := func(name string) int64 { n, _ := strconv.ParseInt(d.read(name), 10, 64); return n } // A detached device has none.
+	rest := failed.Size - number("loop/offset") - number("size")*sector
+	return file != "" && failed.Size > 0 && rest >= 0 && (rest < sector || number("loop/sizelimit") > 0)
 }
 
 // mayWaitFor reports whether the device may have made that read.
@@ -118,16 +125,25 @@ func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
 	return true
 }
 
-// loopDevicesOf returns those below what the processes have mounted or opened. An overlay of their own may hide more, since its layers need no mounts.
+// loopDevicesOf returns those below what the processes have mounted or opened. An overlay of their own may hide more, since its layers
+// need no mounts. Any file system that they use and that no table shows, as after a chroot, may be such an overlay.
 func loopDevicesOf(processes []int) (devices []loopDevice, mayHide bool) {
 	machines, _ := mounts.Read() // Without it, each overlay is the job's own.
+	var held []fusefs.Holding
 	numbers := map[uint64]bool{}
 	for _, pid := range processes {
-		for _, number := range fusefs.DevicesOf(pid) {
-			numbers[number] = true
+		for _, h := range fusefs.HoldingsOf(pid) {
+			if numbers[h.Device] = true; h.Mount != 0 && unix.Major(h.Device) == 0 {
+				held = append(held, h)
+			}
 		}
 	}
+	explain := func(table mounts.Table) {
+		held = slices.DeleteFunc(held, func(h fusefs.Holding) bool { return table[h.Mount] != nil || table.HasDevice(h.Device) })
+	}
+	explain(machines)
 	for _, table := range mounts.Namespaces(processes) {
+		explain(table)
 		mayHide = mayHide || table.HasOverlayBeyond(machines)
 		for _, m := range table {
 			numbers[unix.Mkdev(uint32(m.Major), uint32(m.Minor))] = true
@@ -142,7 +158,7 @@ func loopDevicesOf(processes []int) (devices []loopDevice, mayHide bool) {
 		}
 	}
 	slices.Sort(devices)
-	return slices.Compact(devices), mayHide
+	return slices.Compact(devices), mayHide || len(held) > 0
 }
 
 // loopDevicesAt returns those that hold a block device, which may be a partition, or be stacked on others as dm-crypt's is.

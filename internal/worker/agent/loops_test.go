@@ -59,6 +59,39 @@ func TestAJobWhoseOverlayMayHideALoopDeviceIsNotSpared(t *testing.T) {
 	assert.Equal(t, []*use{hider}, (&agent{}).suspects(m, fusefs.Failure{}))
 }
 
+func TestAnOverlayThatNoTableShowsMayHideALoopDevice(t *testing.T) {
+	const overlay = "mount -t overlay -o lowerdir=empty:disk overlay over && "
+	for command, want := range map[string]bool{
+		"true":                               false,
+		"exec 3</proc/self/ns/mnt 4<own.img": false,
+		overlay + "exec 3<over && umount -l over": true,
+		overlay + "cd over && umount -l ../over":  true,
+	} {
+		_, mayHide := loopDevicesOf(local.Descendants(jobWithImage(t, command).Process.PID))
+		assert.Equal(t, want, mayHide, command)
+	}
+}
+
+func TestAnImageUnderAnotherNameIsKnownByItsSize(t *testing.T) {
+	for _, c := range []struct {
+		file, sectors, offset, limit string
+		may                          bool
+	}{
+		{"/container.img", "8", "0", "0", true},
+		{"/container.img", "6", "1024", "0", true},
+		{"/container.img", "2", "1024", "1024", true},
+		{"/container.img", "7", "0", "0", false},
+		{"/container.img", "9", "0", "4608", false},
+		{"/at/other.img", "8", "0", "0", false},
+	} {
+		device := t.TempDir()
+		require.NoError(t, os.CopyFS(device, fstest.MapFS{
+			"loop/backing_file": {Data: []byte(c.file)}, "size": {Data: []byte(c.sectors)}, "loop/offset": {Data: []byte(c.offset)}, "loop/sizelimit": {Data: []byte(c.limit)},
+		}))
+		assert.Equal(t, c.may, loopDevice(device).mayHave(fusefs.Failure{File: `"env.sqsh"`, OnlyName: true, Size: 4100}, "/at"), c)
+	}
+}
+
 func TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile(t *testing.T) {
 	for _, c := range []struct {
 		file, inflight, counted string

@@ -40,6 +40,7 @@ type Failure struct {
 	Signal unix.Signal // that the reader gets in place of an error, or 0
 	// OnlyName is set if File is the quoted name of a file that has no other.
 	OnlyName bool
+	Size     int64 // of the file that was read, or 0
 	// Gap is set if the snapshot lacks that part of the tree. Whoever may write all of these files can cause that.
 	Gap []tree.Attr
 }
@@ -69,6 +70,9 @@ func (f *FS) fail(c *call, request []byte, err error) {
 			return
 		}
 		failure.Signal = f.signal(c, at)
+		if c.entry.Ino == f.ino(c.in.NodeId) {
+			failure.Size = c.entry.Size
+		}
 	}
 	if t.ofNoProgram() {
 		failure.Thread = 0

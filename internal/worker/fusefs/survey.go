@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -62,14 +63,26 @@ func (n *namespace) findOpen() openFiles {
 	return open
 }
 
-// DevicesOf returns the numbers of the block devices that a process has open, and of the file systems in which it has anything open, mounted or not.
-func DevicesOf(process int) (numbers []uint64) {
+// Holding is something that a process has open.
+type Holding struct {
+	Device uint64 // a block device itself, or else the file's
+	Mount  uint64 // or 0 for what has no path, such as a pipe
+}
+
+// HoldingsOf returns a process's descriptors, root, working directory and program.
+func HoldingsOf(process int) (all []Holding) {
 	for _, link := range append(thread(process).pathStarts(), fmt.Sprintf("/proc/%d/exe", process)) {
-		if stat, err := cachedStat(unix.AT_FDCWD, link); stat.Mode&unix.S_IFMT == unix.S_IFBLK {
-			numbers = append(numbers, unix.Mkdev(stat.Rdev_major, stat.Rdev_minor))
-		} else if err == nil {
-			numbers = append(numbers, unix.Mkdev(stat.Dev_major, stat.Dev_minor))
+		stat, err := cachedStat(unix.AT_FDCWD, link)
+		path, _ := os.Readlink(link) // It may have been closed since.
+		switch kind := stat.Mode & unix.S_IFMT; {
+		case err != nil:
+		case kind == unix.S_IFBLK:
+			all = append(all, Holding{Device: unix.Mkdev(stat.Rdev_major, stat.Rdev_minor)})
+		case (kind == unix.S_IFREG || kind == unix.S_IFDIR) && strings.HasPrefix(path, "/") && !strings.HasSuffix(path, " (deleted)"):
+			all = append(all, Holding{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id})
+		default:
+			all = append(all, Holding{Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor)})
 		}
 	}
-	return numbers
+	return all
 }

@@ -99,6 +99,16 @@ func DeviceOf(view string) uint64 {
 	return 0
 }
 
+// HasDevice reports whether any mount has that device number.
+func (t Table) HasDevice(number uint64) bool {
+	for _, mount := range t {
+		if unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == number {
+			return true
+		}
+	}
+	return false
+}
+
 // Shows reports whether the view is mounted at path, which has no symbolic links.
 func (t Table) Shows(view, path string) bool {
 	for id, mount := range t {
