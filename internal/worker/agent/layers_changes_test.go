@@ -161,11 +161,14 @@ threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)`
 		refused(t, r.job(python(program), "--writable"), "Text file busy")
 	})
 	t.Run("a directory keeps a group that its user isn't in", func(t *testing.T) {
+		testenv.NeedPrograms(t, "setfacl")
 		const look = "; touch granted-group/new/f; stat -c '%a %g' granted-group granted-group/new granted-group/new/f"
-		keep := "--writable=" + emptyDir(t, alice)
-		first := ok(t, r.job("umask 077; mkdir granted-group/new"+look, keep))
-		for range 2 {
-			assert.Equal(t, first, ok(t, r.job("umask 077; rm granted-group/new/f"+look, keep)))
+		for _, prepare := range []string{"true", "setfacl -dm u:6:rwx granted-group"} {
+			keep := "--writable=" + emptyDir(t, alice)
+			first := ok(t, r.job(prepare+"; umask 077; mkdir granted-group/new"+look, keep))
+			for range 2 {
+				assert.Equal(t, first, ok(t, r.job("umask 077; rm granted-group/new/f"+look, keep)))
+			}
 		}
 	})
 	t.Run("hard links part at no other change", func(t *testing.T) {

@@ -134,21 +134,27 @@ func enterLayer(dir string) (disk string, err error) {
 	} else if info, err := os.Stat(diskDir); err != nil || info.IsDir() {
 		return diskDir, err
 	}
-	device, err := deviceAt(diskDir)
+	top, err := mountAgain(diskDir)
+	return fmt.Sprint("/proc/self/fd/", top), err
+}
+
+// mountAgain returns the top of a new mount of the image that is mounted at path. That has no place, and ends with its descriptor.
+func mountAgain(path string) (top int, _ error) {
+	device, err := deviceAt(path)
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	defer device.Close()
 	config, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
 	if err != nil {
-		return "", os.NewSyscallError("fsopen", err)
+		return 0, os.NewSyscallError("fsopen", err)
 	}
 	defer unix.Close(config)
 	if err := cmp.Or(unix.FsconfigSetString(config, "source", device.Name()), unix.FsconfigCreate(config)); err != nil {
-		return "", os.NewSyscallError("fsconfig", err)
+		return 0, os.NewSyscallError("fsconfig", err)
 	}
-	top, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
-	return fmt.Sprint("/proc/self/fd/", top), os.NewSyscallError("fsmount", err)
+	top, err = unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
+	return top, os.NewSyscallError("fsmount", err)
 }
 
 // copiesOnWrite reports whether a file system may lack room for a write to space that was set aside.

@@ -58,7 +58,7 @@ func TestFrozen(t *testing.T) {
 	latest.manifest.TopGroup, latest.manifest.Originals = new(uint32(50)), []original{{[]byte("c"), os.ModeDir | 0o750, 50, []byte{1}, []byte{2}, style{0o40700, 1001, 0}}}
 	latest.history = history{
 		map[uint64]author{4: {Layer: "id", At: spec.Since}},
-		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, Ctime: 5, By: 6}},
+		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, AsMade: true, Ctime: 5, By: 6}},
 	}
 	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": latest}
 	start, err := os.Getwd()

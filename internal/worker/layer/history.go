@@ -40,6 +40,7 @@ type mark struct {
 	Covers   bool   `json:"c,omitzero"`
 	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
 	Narrowed bool   `json:"n,omitzero"` // It left the style that the contents' writer chose, and only narrowed that.
+	AsMade   bool   `json:"m,omitzero"` // The directory is not known to have had a chmod.
 	Ctime    int64  `json:"t,omitzero"` // The change came no earlier. It is 0 for a removal.
 	Renamed  int64  `json:"r,omitzero"` // Against other jobs, no earlier than this either.
 	By       int64  `json:"b,omitzero"` // The change may have come as late as that.

@@ -26,7 +26,7 @@ type place struct {
 	handle unix.FileHandle
 	ctime  int64
 	moved  span // when a rename last brought them there
-	taken  span // when it took the place of what was there, if it is new
+	taken  span // when what it has replaced went, if it is new
 }
 
 // date bounds the time of each change that the survey has found. A ctime is only an upper bound, since it is
@@ -65,7 +65,9 @@ func (s *survey) dateFound(f found, parent place, heard testimony) place {
 		at = parent.moved.andThen(heard.written(key, f, isNew, sinceSeen))
 	}
 	if now.From, now.By = at.From, at.To; isNew {
-		own.taken = cmp.Or(parent.taken, at)
+		if own.taken = cmp.Or(parent.taken, heard.vacated(key, at, s.seen)); now.IsDir && now.Clears {
+			now.From = own.taken.From
+		}
 	}
 
 	styled := span{From: was.StyledAt - was.StyledWithin, To: was.StyledAt}

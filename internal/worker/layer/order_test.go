@@ -83,8 +83,14 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end mkdir e; touch e/f | a run | b run | * stop | a end echo 1|tee e/f >d/f | b end rm -r d e; mkdir d e; touch d/log e/log", "ls d e", "d: log e: log"},
 		"but not what came later": {
 			"z end mkdir e; touch e/f | a run | b run | * stop | b run rm -r d e; mkdir d e | a end echo 1|tee e/f >d/f | b end touch log d/log e/log", "cat d/f e/f", "1 1"},
+		"a cancelled job's mkdir revives no old removal": {
+			"z end mkdir e; touch e/f | a run rm -r e | b run | a stop | b end echo result >e/f | a end mkdir e; touch e/log", "cat e/f", "result"},
+		"nor one of the snapshot's": {
+			"a run rm -r d | b run | a stop | b end echo result >d/f | a refused mkdir d; touch d/log", "cat d/f", "result"},
+		"a chmod after a restart has its order": {
+			"a1 run mkdir g | a1 restart | a2 step mkdir g; sleep 0.1 | a1 end chmod 775 g | a2 end", "stat -c %a g", "775"},
 		"changes after a restart have their order": {
-			"a1 restart mkdir -m 775 g; echo 1 >g/f | a2 step mkdir g; chmod 700 g; echo 2 >g/f | a1 end touch g/e e | a2 end", "cat g/f; stat -c %a g", "2 700"},
+			"a1 restart umask 002; mkdir g; echo 1 >g/f | a2 step mkdir g; chmod 700 g; echo 2 >g/f | a1 end touch g/e e | a2 end", "cat g/f; stat -c %a g", "2 700"},
 		"a new file hides no cancelled job's rename": {
 			"a run | b run mkdir new; echo 2 >new/f | * stop | a end mkdir g; echo 1 >g/f | b end mv new g; touch g/e", "cat g/f", "2"},
 		"a node's later rename wins": {
@@ -100,10 +106,24 @@ func TestOverlappingChanges(t *testing.T) {
 		"nor if nobody heard when that was": {
 			"a1 deaf chmod g+w d | a2 step chmod 700 d | a1 refused touch d/log", "ls d; stat -c %a d", "log 700"},
 		"nor of a new directory": {
-			"a1 run mkdir -m 775 g | a2 step mkdir g; chmod 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
+			"a1 run umask 002; mkdir g | a2 step mkdir g; chmod 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
 		"nor if the new file is copied first": {
-			"a1 run mkdir -m 775 g | a2 run mkdir g; chmod 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
-		"nor of the top": {
+			"a1 run umask 002; mkdir g | a2 run mkdir g; chmod 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
+		"a later job's mkdir opens no private directory": {
+			"a run | b end mkdir -m 700 g; touch g/secret | a step mkdir g | a step touch g/log | a end touch g/more", "stat -c %a g", "700"},
+		"nor if that is copied first": {
+			"a run mkdir g | b stop mkdir -m 700 g; touch g/secret | a end | b end", "stat -c %a g", "700"},
+		"nor does a later node's": {
+			"a1 run mkdir g; chmod 700 g | a2 step mkdir g | a1 end | a2 end touch g/log", "stat -c %a g", "700"},
+		"nor one that is copied last": {
+			"a2 run | a1 step mkdir -m 700 g | a2 step mkdir g | a2 end touch g/log | a1 end", "stat -c %a g", "700"},
+		"nor does a script's earlier chmod": {
+			"a1 run mkdir g; sleep 0.1 | a1 run chmod 775 g | a2 step mkdir -m 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
+		"but a script's later chmod does": {
+			"a1 run mkdir -m 700 g | a2 step mkdir -m 700 g; sleep 0.1 | a1 end chmod 755 g | a2 end", "stat -c %a g", "755"},
+		"and a mkdir takes no right to write": {
+			"a1 run mkdir g | a2 step umask 002; mkdir g | a1 end | a2 end", "stat -c %a g", "775"},
+		"a new file undoes no chmod of the top": {
 			"a1 run chmod 775 . | a2 step chmod 700 . | a1 end touch log | a2 end | b end stat -c %a . >mode", "cat mode", "700"},
 		"a script's chmod or link brings no draft back": {
 			"a1 run echo draft|tee e >g | a2 step echo final|tee e >g | a1 end chmod 600 g; ln e h | a2 end", "cat e g h; stat -c %a g", "final final draft 600"},
@@ -351,6 +371,7 @@ func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
 		case "restart":
 			l.stopWitness()
 			s.watchChanges(l, time.Now().UnixNano())
+			l.witness.Load().learnAll()
 		}
 		l.witness.Load().testify() // The script's events are then heard in their turn, however slow the machine is.
 		shell(t, tops[node], "umask 022; KEEP='"+keep+"'; "+script)

@@ -138,7 +138,7 @@ func (a *applier) choose(p *packet) (act func(packet) error, copies bool) {
 	case a.winsStyle(*p):
 		return a.restyle, false
 	case a.closesLater(*p):
-		return a.narrow, false
+		return a.close, false
 	}
 	return nil, false
 }
@@ -294,7 +294,7 @@ func (a *applier) apply(p packet) error {
 		a.Marks[keyOf(name, linked)] = mark{Save: a.Saves}
 	}
 	if err == nil && p.hasNewStyle() && a.self.Run != "" {
-		a.Marks[keyOf(name, made)] = mark{Save: a.Saves}.during(p.styled())
+		a.noteMade(name, p)
 	}
 	if err == nil && theirs != nil {
 		return a.w.setAttributes(keptPath(name), *theirs)

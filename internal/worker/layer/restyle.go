@@ -29,12 +29,31 @@ func (a *applier) makersOf(p packet) rivals {
 	return rivals{}
 }
 
-// closesLater reports whether a packet that has lost its path to another layer's got its style after that.
-func (a *applier) closesLater(p packet) bool {
-	others := a.lastStylersOf(p)
-	if !p.Mode.IsDir() {
-		others = others.and(a.rivalsAt(a.get(string(p.Path), itself), p.styled()))
+// isAsMade is for a new directory, unless it is known to have got its style only later.
+func (p packet) isAsMade() bool {
+	return p.Mode.IsDir() && p.Stamp.Due == changed && p.Stamp.Restyled == nil && string(p.Path) != "." && p.styled().From <= p.Stamp.By+int64(promptly)
+}
+
+func (a *applier) noteMade(name string, p packet) {
+	at := p.styled()
+	if p.isAsMade() { // It may have had a chmod at once.
+		at = at.andThen(span{From: p.Stamp.From, To: p.Stamp.By})
 	}
+	a.Marks[keyOf(name, made)] = mark{Save: a.Saves, AsMade: p.isAsMade()}.during(at)
+}
+
+// isChosenLater reports whether another layer has given a path its style after this one, and not just by a mkdir.
+func (a *applier) isChosenLater(p packet) bool {
+	return a.stylersOf(p).later || a.makersOf(p).later && !a.get(string(p.Path), made).AsMade
+}
+
+// closesLater reports whether a packet that has lost its path to another layer's may still close it. A directory has this layer's files in it.
+func (a *applier) closesLater(p packet) bool {
+	others, writers := a.lastStylersOf(p), a.rivalsAt(a.get(string(p.Path), itself), p.styled())
+	if p.Mode.IsDir() {
+		return p.hasNewStyle() && (others.any || writers.any) && !a.isChosenLater(p)
+	}
+	others = others.and(writers)
 	return p.hasNewStyle() && others.any && !others.later && !others.otherJob
 }
 
@@ -70,14 +89,33 @@ func (a *applier) disputesStyle(p packet) bool {
 
 // narrow closes a path that stays as another layer has it to those whom this one keeps out.
 func (a *applier) narrow(p packet) error {
+	_, err := a.narrowBy(p, (*entry).narrowTo)
+	return err
+}
+
+// close is narrow for a style whose order is known. Its mark keeps the other layer's next copy from opening the path again.
+func (a *applier) close(p packet) error {
+	by := (*entry).narrowTo
+	if p.isAsMade() {
+		by = (*entry).hideLike
+	}
+	narrowed, err := a.narrowBy(p, by)
+	if narrowed {
+		a.noteStyle(string(p.Path), p, true)
+	}
+	return err
+}
+
+func (a *applier) narrowBy(p packet, narrow func(*entry, entry)) (narrowed bool, _ error) {
 	there, err := a.w.read(keptPath(string(p.Path)))
 	if isMissing(err) || err == nil && (there.Mode.Type() != p.Mode.Type() || there.Target != nil) {
-		return nil
-	} else if err != nil {
-		return err
+		return false, nil
 	}
-	there.narrowTo(p.entry)
-	return a.w.setAttributes(string(there.Path), there)
+	was := there.Mode
+	if narrow(&there, p.entry); err != nil || there.Mode == was {
+		return false, err
+	}
+	return true, a.w.setAttributes(string(there.Path), there)
 }
 
 // stylerSaw reports whether the last to change a path's style had started with a step's copy of the packet.
@@ -133,19 +171,26 @@ func (a *applier) restyle(p packet) error {
 	return a.w.setAttributes(keptPath(name), p.entry)
 }
 
-// respectStyle keeps a packet from opening a path that a later chmod has closed. If the packet is copied only
+// respectStyle keeps a packet from opening a path that a later chmod, or another's mkdir, has closed. If the packet is copied only
 // for the sake of a new link, it returns the entry whose style the file must get back.
 func (a *applier) respectStyle(p *packet) *entry {
-	others := a.lastStylersOf(*p)
-	if !others.any {
+	name, others := string(p.Path), a.lastStylersOf(*p)
+	maker := a.get(name, itself)
+	isMerged := p.isAsMade() && (others.any || a.isRivals(maker)) || others.later
+	if !others.any && !isMerged {
 		return nil
 	}
 	switch there, err := a.w.read(keptPath(string(p.Path))); {
 	case err != nil || there.Mode.Type() != p.Mode.Type() || there.Target != nil:
 	case p.Stamp.Due == incidental && !a.winsStyle(*p):
 		return &there
-	case others.later || others.unordered || p.repeated && a.stylerSaw(*p):
+	case a.isChosenLater(*p) || others.unordered || p.repeated && a.stylerSaw(*p):
 		p.narrowTo(there)
+	case isMerged: // It has the other's files in it.
+		was := p.Mode
+		if p.hideLike(there); p.Mode != was && !a.isRivals(a.get(name, styled)) {
+			a.Marks[keyOf(name, styled)] = mark{Save: maker.Save, Narrowed: true, Ctime: 1}
+		}
 	}
 	return nil
 }

@@ -23,8 +23,10 @@ type testimony struct {
 
 type event struct {
 	span
-	Mkdir bool `json:",omitzero"`
-	left  bool // The name was removed or renamed, and may have gone.
+	Vacated span `json:",omitzero"` // when the name lost what it first had
+	Mkdir   bool `json:",omitzero"`
+	Sure    bool `json:",omitzero"` // The directory is known to have had another style before.
+	left    bool // The name was removed or renamed, and may have gone.
 }
 
 // These stand for a name, for what has happened to a file or directory itself.
@@ -67,15 +69,33 @@ var kernel = mounts.Version(mounts.Release())
 // isMade reports whether a directory has surely been at its name since its mkdir.
 func (t testimony) isMade(key uint64, by int64) bool { return t.Events[key].Mkdir && by < t.Until }
 
+// vacated narrows the span in which a name lost what it had before a new entry, which took it in that span.
+func (t testimony) vacated(key uint64, taken span, seen int64) span {
+	last, heard := t.Events[key]
+	if !heard || taken.To >= t.Until {
+		return span{To: taken.To}
+	}
+	at := last.Vacated.before(taken.To)
+	if t.Since > seen {
+		at.From = 0
+	}
+	return at
+}
+
 // styled narrows the span in which the directory at a name got its style. One that was made with that counts from the span's start.
 func (t testimony) styled(key uint64, dir found, bounds span) span {
 	own := nameKey(dir.handle, ownStyle)
-	if t.Since > bounds.From && !t.Events[key].Mkdir { // The first event of a directory passes for a new style.
+	last, heard := t.Events[own]
+	isWhole := t.Since <= bounds.From || t.Events[key].Mkdir
+	switch {
+	case heard && (isWhole || last.Sure):
+		return t.narrow(own, bounds)
+	case heard || bounds.To >= t.Until:
 		return bounds
-	} else if _, heard := t.Events[own]; !heard && bounds.To < t.Until {
+	case isWhole:
 		return moment(bounds.From)
 	}
-	return t.narrow(own, bounds)
+	return bounds.before(t.Since)
 }
 
 // hearing returns a socket on which a task gets a testimony for each byte that it sends.

@@ -3,9 +3,13 @@ package layer
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
+	"path"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -57,7 +61,9 @@ func (s *Set) watchChanges(l *layer, since int64) {
 		return
 	}
 	s.listeners[l.UID] = w.listener
-	l.witness.Store(w)
+	if l.witness.Store(w); since > 0 {
+		go w.learnAll()
+	}
 }
 
 // add starts another listener if this one is nil, or has ended.
@@ -172,7 +178,16 @@ func (n *notice) parse(events []byte) []byte {
 func (w *witness) note(n notice, at span) error {
 	const leaves, comes = unix.FAN_DELETE | unix.FAN_MOVED_FROM, unix.FAN_CREATE | unix.FAN_MOVED_TO
 	if n.changes&(leaves|comes) != 0 {
-		w.heard[nameKey(n.dir, n.name)] = event{at, n.changes == unix.FAN_CREATE|unix.FAN_ONDIR, n.changes&leaves != 0}
+		key := nameKey(n.dir, n.name)
+		now := event{span: at, Vacated: at, Mkdir: n.changes == unix.FAN_CREATE|unix.FAN_ONDIR, left: n.changes&leaves != 0}
+		if last, heard := w.heard[key]; heard {
+			if now.Vacated.From = last.Vacated.From; n.changes&^unix.FAN_ONDIR == unix.FAN_CREATE { // The name was free.
+				now.Vacated.To = last.To
+			}
+		}
+		if w.heard[key] = now; n.changes&unix.FAN_CREATE != 0 && n.changes&unix.FAN_ONDIR != 0 {
+			_ = w.at(n.dir, func(dir string) error { return w.learn(dir + n.name) }) // Its first event then passes for a new style.
+		}
 	}
 	if n.name == "." {
 		n.file = n.dir
@@ -184,10 +199,14 @@ func (w *witness) note(n notice, at span) error {
 		delete(w.heard, styled)
 		delete(w.styles, styled)
 	case n.name == ".": // A copy-up below it gives an event too.
-		now, err := w.styleOf(n.dir)
-		if err == nil && now != w.styles[styled] {
-			w.heard[styled], w.styles[styled] = event{span: at}, now
-		} else if !errors.Is(err, unix.ESTALE) { // ESTALE: it has been removed.
+		err := w.at(n.dir, func(dir string) error {
+			e, err := readEntry(dir, false)
+			if was, known := w.styles[styled]; err == nil && lookOf(e).style != was {
+				w.heard[styled], w.styles[styled] = event{span: at, Sure: known}, lookOf(e).style
+			}
+			return err
+		})
+		if !errors.Is(err, unix.ESTALE) { // It has been removed.
 			return err
 		}
 	default:
@@ -210,20 +229,54 @@ func (w *witness) makeRoom() bool {
 	return len(w.heard)+len(w.styles) < maxHeard*3/4
 }
 
-func (w *witness) styleOf(handle unix.FileHandle) (style, error) {
+// at calls act with a path to a directory, which ends with a slash.
+func (w *witness) at(dir unix.FileHandle, act func(path string) error) error {
 	disk, err := os.Open(w.disk)
 	if err != nil {
-		return style{}, err
+		return err
 	}
 	defer disk.Close()
-	fd, err := unix.OpenByHandleAt(int(disk.Fd()), handle, unix.O_PATH|unix.O_CLOEXEC)
+	fd, err := unix.OpenByHandleAt(int(disk.Fd()), dir, unix.O_PATH|unix.O_CLOEXEC)
 	if err != nil {
-		return style{}, err
+		return err
 	}
-	dir := os.NewFile(uintptr(fd), "directory")
-	defer dir.Close()
-	e, err := readEntry(local.PathOf(dir)+"/", false)
-	return lookOf(e).style, err
+	file := os.NewFile(uintptr(fd), "directory")
+	defer file.Close()
+	return act(local.PathOf(file) + "/")
+}
+
+// learn notes the style of a directory that it hasn't heard of.
+func (w *witness) learn(dir string) error {
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, dir, 0)
+	if _, known := w.styles[nameKey(handle, ownStyle)]; err != nil || known {
+		return err
+	}
+	e, err := readEntry(dir, false)
+	if err == nil && e.Mode.IsDir() {
+		w.styles[nameKey(handle, ownStyle)] = lookOf(e).style
+	}
+	return err
+}
+
+// learnAll is for a layer that has directories already. Those that it misses have their next style dated roughly.
+func (w *witness) learnAll() {
+	image, err := mountAgain(w.disk)
+	if err != nil {
+		return
+	}
+	defer unix.Close(image)
+	_ = filepath.WalkDir(fmt.Sprint("/proc/self/fd/", image, "/", path.Base(upperDir)), func(dir string, e fs.DirEntry, err error) error {
+		if err != nil || !e.IsDir() {
+			return nil
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.witnesses[w.id] != w || len(w.styles) > maxHeard/2 {
+			return fs.SkipAll
+		}
+		_ = w.learn(dir)
+		return nil
+	})
 }
 
 // testify covers all changes so far. A layer without a witness has a nil one.

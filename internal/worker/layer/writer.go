@@ -111,7 +111,7 @@ func (w *writer) mkdir(e entry) error {
 		}
 		if w.isOut {
 			return os.Mkdir(path, 0o700)
-		} else if err := os.Mkdir(path, e.Mode|0o700); err != nil { // It may then need no chmod, and keep its parent's setgid bit.
+		} else if err := os.Mkdir(path, e.Mode|0o700); err != nil || e.ACL != nil { // It may then need no chmod, and keep its parent's setgid bit.
 			return err
 		}
 		return setACL(path, access.ACLXattr, nil) // Its parent may have got a default ACL only later.
