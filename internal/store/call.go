@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
@@ -63,7 +61,7 @@ type call struct {
 func (s *Store) newCall(class pb.Class, job string, send func(*pb.Reply) error) *call {
 	c := &call{s: s, class: class, job: job, send: send}
 	if job != "" {
-		c.jobHash = uint32(xxh3.HashString(job)) | 1
+		c.jobHash = jobHash(job)
 	}
 	return c
 }
@@ -101,7 +99,9 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 		case !c.s.waiting.enter(c):
 			unfit, refused = errCrowded, true
 		default:
-			missed++
+			if missed++; missed == 1 {
+				c.s.fetchers.note(c.job)
+			}
 			c.miss(id)
 			c.out.Fields().ColdBytes += int64(id.Len())
 		}

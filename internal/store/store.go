@@ -83,6 +83,7 @@ type Store struct {
 	twin      atomic.Pointer[twin]
 	losses    losses
 	suspects  suspects
+	fetchers  fetchers
 	coverage  coverage
 	recheck   *recheck
 	flights   flights
@@ -154,6 +155,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
+	s.fetchers.accounts = lru.New[string, struct{}](maxFetchers)
 	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
 	s.roster.Store(&roster{})
 	s.staying, s.stopStaying = context.WithCancel(context.Background())

@@ -4,5 +4,11 @@
 
 **Cause.** A store spares light jobs for a day after their last fetch, in up to half of its room.
 
-**Open.** Nothing was built. A store could ask which pins have ended. But a small `warm` ends before its job begins, so any pass could then evict its files. Letting a `warm` displace
-light jobs would let one user's evict what others' running jobs have read. A fix needs both: that the job has ended, and that the newcomer is a `warm` which fits. Second copies carry neither.
+**Fix.** Sparing ends only if the job has ended and the newcomer is a `warm` that fits. Either alone would be wrong: a small `warm` ends before its job begins, and one user's
+mustn't evict what others' running jobs have read. So once a `warm` has counted over half of the room and no more than all, it calls each store. That asks which pins live, and stops
+sparing the other jobs' blocks, second copies included.
+
+**Tests.** `TestOnlyEndedJobsMakeWayForALargeWarm`, and the script.
+
+**Cost.** One more call of the protocol, and a list of the pins for each store. A store knows the names of the last 4,096 jobs since its start, and goes on sparing the others. Blocks that two
+jobs have read stay protected, so a large `warm` can still fail beside those.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestManyLightJobsGiveUpTheirSecondCopies`, and the script.
 
-**Cost.** A store still doesn't know that a job has ended. So for a day, a `warm` of over about 70%, or half with one copy, can fail in the same way.
+**Cost.** A `warm` of over about 70%, or half with one copy, could fail in the same way, [until a later fix](ended-jobs-fail-a-large-warm.md).

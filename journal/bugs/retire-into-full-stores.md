@@ -16,9 +16,9 @@ Full stores still take no second copies; that is the design.
 
 **Shown by** `store.TestFullHeirsDropSecondCopiesAndNoOnlyOne`, `store.TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit`.
 
-**The script's set-up was wrong.** It required a `warm` of 63 MiB into room for 57 to succeed. That held only while second copies lagged: `warm` said that all was there, and its own copies then
-evicted 1 to 8 of the files. Now that [copies come first](lost-disk-costs-fresh-fetches.md), `warm` rightly reports them as cold. The script accepts that one report, and requires 230 of the 250 blocks to be hydrated. Its verdict is unchanged.
-A tester who didn't write the change found the script as strict: it still fails on d25255d (249 blocks, then 235), and holds on the final code (248 and 248).
+**The script's set-up** needs full stores on which some blocks have one copy. It first got those from a `warm` of more than fits, which succeeded only while second copies lagged, and stopped
+doing so once [copies came first](lost-disk-costs-fresh-fetches.md). It now warms 262 blocks with `copies = 1`, and raises that to 2, so repair fills the stores. It requires 230 blocks to be hydrated
+before the retirement, and as many after it.
 
 **The stores hold as much as they did.** In three runs of the original script, d25255d had 250, 248 and 245 blocks after `warm`. It exited 0 because it didn't look for what had been evicted.
 

@@ -1534,14 +1534,15 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\x97\x06\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xc8\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x129\n" +
 	"\x05Evict\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply\x12D\n" +
 	"\bHoldings\x12\x1b.farsnap.v3.HoldingsRequest\x1a\x19.farsnap.v3.HoldingsReply0\x01\x129\n" +
 	"\x04Keep\x12\x17.farsnap.v3.KeepRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x12/\n" +
-	"\aRelease\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.Empty\x12A\n" +
+	"\aRelease\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.Empty\x12/\n" +
+	"\aMakeWay\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.Empty\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v3.StoreAuditRequest\x1a\x16.farsnap.v3.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v3.Empty\x1a\x17.farsnap.v3.StoreReport\x12C\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v3.StoreHeartbeat\x1a\x1a.farsnap.v3.StoreHeartbeat\x123\n" +
@@ -1592,28 +1593,30 @@ var file_farsnap_v3_store_proto_depIdxs = []int32{
 	5,  // 6: farsnap.v3.Store.Holdings:input_type -> farsnap.v3.HoldingsRequest
 	7,  // 7: farsnap.v3.Store.Keep:input_type -> farsnap.v3.KeepRequest
 	16, // 8: farsnap.v3.Store.Release:input_type -> farsnap.v3.Empty
-	10, // 9: farsnap.v3.Store.Verify:input_type -> farsnap.v3.StoreAuditRequest
-	16, // 10: farsnap.v3.Store.Status:input_type -> farsnap.v3.Empty
-	9,  // 11: farsnap.v3.Store.Heartbeat:input_type -> farsnap.v3.StoreHeartbeat
-	8,  // 12: farsnap.v3.Store.Put:input_type -> farsnap.v3.StoreFrames
-	1,  // 13: farsnap.v3.Store.Digests:input_type -> farsnap.v3.DigestsRequest
-	3,  // 14: farsnap.v3.Store.Drop:input_type -> farsnap.v3.BlockRequest
-	0,  // 15: farsnap.v3.Store.Recheck:input_type -> farsnap.v3.RecheckRequest
-	4,  // 16: farsnap.v3.Store.Read:output_type -> farsnap.v3.BlockReply
-	4,  // 17: farsnap.v3.Store.Hydrate:output_type -> farsnap.v3.BlockReply
-	4,  // 18: farsnap.v3.Store.Evict:output_type -> farsnap.v3.BlockReply
-	6,  // 19: farsnap.v3.Store.Holdings:output_type -> farsnap.v3.HoldingsReply
-	4,  // 20: farsnap.v3.Store.Keep:output_type -> farsnap.v3.BlockReply
-	16, // 21: farsnap.v3.Store.Release:output_type -> farsnap.v3.Empty
-	11, // 22: farsnap.v3.Store.Verify:output_type -> farsnap.v3.StoreAudit
-	12, // 23: farsnap.v3.Store.Status:output_type -> farsnap.v3.StoreReport
-	9,  // 24: farsnap.v3.Store.Heartbeat:output_type -> farsnap.v3.StoreHeartbeat
-	16, // 25: farsnap.v3.Store.Put:output_type -> farsnap.v3.Empty
-	2,  // 26: farsnap.v3.Store.Digests:output_type -> farsnap.v3.DigestsReply
-	4,  // 27: farsnap.v3.Store.Drop:output_type -> farsnap.v3.BlockReply
-	16, // 28: farsnap.v3.Store.Recheck:output_type -> farsnap.v3.Empty
-	16, // [16:29] is the sub-list for method output_type
-	3,  // [3:16] is the sub-list for method input_type
+	16, // 9: farsnap.v3.Store.MakeWay:input_type -> farsnap.v3.Empty
+	10, // 10: farsnap.v3.Store.Verify:input_type -> farsnap.v3.StoreAuditRequest
+	16, // 11: farsnap.v3.Store.Status:input_type -> farsnap.v3.Empty
+	9,  // 12: farsnap.v3.Store.Heartbeat:input_type -> farsnap.v3.StoreHeartbeat
+	8,  // 13: farsnap.v3.Store.Put:input_type -> farsnap.v3.StoreFrames
+	1,  // 14: farsnap.v3.Store.Digests:input_type -> farsnap.v3.DigestsRequest
+	3,  // 15: farsnap.v3.Store.Drop:input_type -> farsnap.v3.BlockRequest
+	0,  // 16: farsnap.v3.Store.Recheck:input_type -> farsnap.v3.RecheckRequest
+	4,  // 17: farsnap.v3.Store.Read:output_type -> farsnap.v3.BlockReply
+	4,  // 18: farsnap.v3.Store.Hydrate:output_type -> farsnap.v3.BlockReply
+	4,  // 19: farsnap.v3.Store.Evict:output_type -> farsnap.v3.BlockReply
+	6,  // 20: farsnap.v3.Store.Holdings:output_type -> farsnap.v3.HoldingsReply
+	4,  // 21: farsnap.v3.Store.Keep:output_type -> farsnap.v3.BlockReply
+	16, // 22: farsnap.v3.Store.Release:output_type -> farsnap.v3.Empty
+	16, // 23: farsnap.v3.Store.MakeWay:output_type -> farsnap.v3.Empty
+	11, // 24: farsnap.v3.Store.Verify:output_type -> farsnap.v3.StoreAudit
+	12, // 25: farsnap.v3.Store.Status:output_type -> farsnap.v3.StoreReport
+	9,  // 26: farsnap.v3.Store.Heartbeat:output_type -> farsnap.v3.StoreHeartbeat
+	16, // 27: farsnap.v3.Store.Put:output_type -> farsnap.v3.Empty
+	2,  // 28: farsnap.v3.Store.Digests:output_type -> farsnap.v3.DigestsReply
+	4,  // 29: farsnap.v3.Store.Drop:output_type -> farsnap.v3.BlockReply
+	16, // 30: farsnap.v3.Store.Recheck:output_type -> farsnap.v3.Empty
+	17, // [17:31] is the sub-list for method output_type
+	3,  // [3:17] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name

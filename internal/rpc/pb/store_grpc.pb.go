@@ -25,6 +25,7 @@ const (
 	Store_Holdings_FullMethodName  = "/farsnap.v3.Store/Holdings"
 	Store_Keep_FullMethodName      = "/farsnap.v3.Store/Keep"
 	Store_Release_FullMethodName   = "/farsnap.v3.Store/Release"
+	Store_MakeWay_FullMethodName   = "/farsnap.v3.Store/MakeWay"
 	Store_Verify_FullMethodName    = "/farsnap.v3.Store/Verify"
 	Store_Status_FullMethodName    = "/farsnap.v3.Store/Status"
 	Store_Heartbeat_FullMethodName = "/farsnap.v3.Store/Heartbeat"
@@ -68,6 +69,8 @@ type StoreClient interface {
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
 	// Release has the store look now for the claims that no pin needs.
 	Release(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// MakeWay has the store stop sparing the blocks of jobs whose pins have ended. It is for a large warm that fits.
+	MakeWay(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
@@ -191,6 +194,16 @@ func (c *storeClient) Release(ctx context.Context, in *Empty, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *storeClient) MakeWay(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Store_MakeWay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Verify_FullMethodName, cOpts...)
@@ -307,6 +320,8 @@ type StoreServer interface {
 	Keep(*KeepRequest, grpc.ServerStreamingServer[BlockReply]) error
 	// Release has the store look now for the claims that no pin needs.
 	Release(context.Context, *Empty) (*Empty, error)
+	// MakeWay has the store stop sparing the blocks of jobs whose pins have ended. It is for a large warm that fits.
+	MakeWay(context.Context, *Empty) (*Empty, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error
@@ -351,6 +366,9 @@ func (UnimplementedStoreServer) Keep(*KeepRequest, grpc.ServerStreamingServer[Bl
 }
 func (UnimplementedStoreServer) Release(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedStoreServer) MakeWay(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method MakeWay not implemented")
 }
 func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -470,6 +488,24 @@ func _Store_Release_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).Release(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_MakeWay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).MakeWay(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_MakeWay_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).MakeWay(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -596,6 +632,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Store_Release_Handler,
+		},
+		{
+			MethodName: "MakeWay",
+			Handler:    _Store_MakeWay_Handler,
 		},
 		{
 			MethodName: "Status",

@@ -74,9 +74,26 @@ func (s *space) forgetIdleLocked() {
 	now := time.Now()
 	for job, last := range s.lastFetch {
 		if now.Sub(last) > lightGrace {
-			delete(s.lastFetch, job)
-			delete(s.peak, job)
-			delete(s.dwindled, job)
+			s.forgetLocked(job)
+		}
+	}
+}
+
+func (s *space) forgetLocked(job uint32) {
+	delete(s.lastFetch, job)
+	delete(s.peak, job)
+	delete(s.dwindled, job)
+}
+
+// StopSparing ends the jobs' lightGrace, until they fetch again.
+func (s *Set) StopSparing(jobs []uint32) {
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil {
+			d.space.mu.Lock()
+			for _, job := range jobs {
+				d.space.forgetLocked(job)
+			}
+			d.space.mu.Unlock()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	assumedRate = 1_250_000_000
 	// statusWait bounds a question whose answer the task can do without.
 	statusWait = time.Second
+	// makeWayWait allows for a store's look at the pins.
+	makeWayWait = 10 * time.Second
 )
 
 // Estimate is a Report with the time that a warm would take.
@@ -89,4 +92,23 @@ func (t *Task) measureRoom(ctx context.Context, totals *tally) error {
 	}
 	totals.update(func(r *Report) { r.RoomBytes = total / max(min(int64(current.Copies), up), 1) })
 	return nil
+}
+
+// makeWay is for a warm that fits only if the stores give up what they spare of ended jobs, which is at most half.
+func (t *Task) makeWay(ctx context.Context, totals *tally) {
+	select {
+	case <-t.counted:
+	case <-ctx.Done():
+		return
+	}
+	if r := totals.report(); r.Bytes <= r.RoomBytes/2 || r.Bytes > r.RoomBytes {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, makeWayWait)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, store := range t.Site.Latest().Staying() {
+		calls.Go(func() { _, _ = site.Inquire(ctx, site.ReportPatience, t.Site.Store(store.Address).MakeWay) }) // The warm's audit shows what a failure has cost.
+	}
+	calls.Wait()
 }

@@ -49,12 +49,14 @@ type Task struct {
 
 	sourcePath sourcePath
 	views      map[string]*view.View // by the id that Open got
+	counted    chan struct{}         // closed once a warm knows its size
 	confirming bool                  // the stores have said that they fetched everything
 }
 
 // Run does the task. Ending ctx also cancels the fetches that nobody else wants.
 func (t *Task) Run(ctx context.Context) (Report, error) {
 	totals := &tally{started: time.Now()}
+	t.counted = make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	t.sourcePath, t.views = askSourcePath(ctx, t.Site, t.SourcePath), map[string]*view.View{}
 	group.Go(func() error {
@@ -68,7 +70,13 @@ func (t *Task) Run(ctx context.Context) (Report, error) {
 		return err
 	})
 	if t.Verb != pb.WarmVerb_WARM_VERB_EVICT {
-		group.Go(func() error { return t.measureRoom(ctx, totals) })
+		group.Go(func() error {
+			err := t.measureRoom(ctx, totals)
+			if err == nil && t.Verb == pb.WarmVerb_WARM_VERB_WARM {
+				t.makeWay(ctx, totals)
+			}
+			return err
+		})
 	}
 	ended := make(chan error)
 	go func() { ended <- group.Wait() }()
@@ -117,7 +125,10 @@ func (t *Task) count(ctx context.Context, verb pb.WarmVerb, totals *tally, parts
 			return err
 		}
 	}
-	totals.update(func(r *Report) { r.Counted = r.Counted || verb == pb.WarmVerb_WARM_VERB_WARM })
+	if verb == pb.WarmVerb_WARM_VERB_WARM {
+		totals.update(func(r *Report) { r.Counted = true })
+		close(t.counted)
+	}
 	return nil
 }
 
