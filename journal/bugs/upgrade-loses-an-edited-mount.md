@@ -11,4 +11,8 @@ Under d25255d, one file of a pinned block snapshot got a `chmod`, and its other 
 
 **Cause**, by reading. `findRemounted` in `internal/source/driver/directory/remount.go` takes an edited mount only if the hold's `last_mount` names it, and d25255d saved none.
 
-Open.
+**What failed.** For a hold without `last_mount`, the first search took whatever mount was at its path. The script then held.
+But a site that was upgraded in the middle of a rotation had the next snapshot there. Its job got `EIO`, also once its own was mounted again, where it now waits and then reads.
+An edited snapshot and a later one differ from the manifest in the same way, and d25255d recorded nothing else.
+
+**Open.** Left to try: serve the unchanged files from a mount that differs, while the hold stays in doubt for the others.

@@ -318,6 +318,7 @@ func TestARotatedCopyIsFoundThoughNoRecordHasIt(t *testing.T) {
 	a := h.Take()
 	s.shelter = driver.FolderIn(t.TempDir(), "one", "")
 	loseState(s, h, "mv snaps/1 snaps/2; "+fmt.Sprintf(publish, "snaps/1"))
+	require.True(t, h.Driver.(*Driver).Recognizes(a.UUID))
 	rehold(t, h, a)
 	h.ReadAll(a)
 }

@@ -59,7 +59,7 @@ func (d *Driver) Recognizes(id uuid.UUID) bool {
 		return !errors.Is(d.check(h), driver.ErrGone)
 	}
 	matches, _ := d.matches()
-	return len(d.locate(id, matches)) > 0
+	return len(d.locate(id, matches))+len(rotatedFrom(id, matches)) > 0
 }
 
 // Same implements driver.Reholder.
