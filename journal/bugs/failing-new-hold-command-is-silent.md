@@ -6,6 +6,6 @@
 
 **Cause.** Any failure on a snapshot that the source had was taken for "held already".
 
-**Fix.** It is a problem if the hold is on record under another command, or under none. A hold from before that record still gives no problem.
+**Fix.** It is a problem if the hold is on record under another command, or under none.
 
 **Test.** `TestANewHoldCommandThatMissesIsRunAgainAndOneThatFailsIsAProblem`.

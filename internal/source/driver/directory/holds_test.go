@@ -329,6 +329,9 @@ func TestANewHoldCommandThatMissesIsRunAgainAndOneThatFailsIsAProblem(t *testing
 	h := drivertest.New(t, s.subject(""))
 	s.shell("echo one >data/f; " + nextHourly)
 	requireAdopts(t, h, "f")
+	d := h.Driver.(*Driver)
+	d.doubtHeld(&d.state.get().Holds[0]) // as an earlier release left it
+	d.RenewHolds(t.Context())
 	h.Restart(func() { s.config.Hold, s.config.Release = []string{"false"}, []string{"false"} })
 	h.Driver.(*Driver).holdUnheld(t.Context())
 	require.Len(t, h.Driver.Problems(), 1)

@@ -16,6 +16,9 @@ const fastestRenewal, slowestRenewal = 500 * time.Millisecond, time.Minute
 
 // RenewHolds implements driver.Sharer.
 func (d *Driver) RenewHolds(ctx context.Context) {
+	if len(d.config.Hold) == 0 {
+		d.noteUnheld()
+	}
 	var known string
 	var since, due, retry time.Time
 	for len(d.config.Hold) > 0 && monitor.Sleep(ctx, fastestRenewal) {
@@ -40,6 +43,15 @@ func (d *Driver) RenewHolds(ctx context.Context) {
 
 // commandID stands for the hold command.
 func (d *Driver) commandID() uint64 { return hash(d.config.Hold) }
+
+// noteUnheld records that no command holds what an earlier run adopted, so that a later command knows itself to be new.
+func (d *Driver) noteUnheld() {
+	for _, h := range d.state.get().Holds {
+		if h.HeldBy != d.commandID() {
+			d.state.amend(edit(&h, func(h *hold) { h.HeldBy = d.commandID() }))
+		}
+	}
+}
 
 // holdRefusal is a failure of holdUnheld's command.
 type holdRefusal struct {
