@@ -6,3 +6,5 @@
 - **Fix.** Only the lines of overlays are parsed. Each copy-up still looks at every process.
 - **Test.** None of its own.
 - **Cost.** None.
+
+On a busy machine with 1,300 processes a copy-up took 30 ms, and 51 ms with 100 more mount namespaces. The test passed twice with about eight runnable processes to a core.

@@ -12,3 +12,4 @@ Open. The refusal stays, since ca881442's old bytes under the other names were a
   So no answer of ours can prevent [the `ESTALE`](forgotten-written-file-goes-stale.md). The index also fetches each linked file that a job removes.
 - The agent could link the other names to the copy while the copy-up waits. That was judged by reading. No call replaces a name only if it is still the snapshot's, so that could destroy a file that the job has just put there.
   An agent that died halfway would leave the names parted, and `DIR` can't replay a name in a directory that its user may not write.
+- `metacopy=on` would let a `chmod` pass and still copy the data later. But the other names would keep the old mode, and it won't mount with `redirect_dir=nofollow`, which `DIR` needs.

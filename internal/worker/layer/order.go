@@ -61,6 +61,8 @@ func (s *survey) dateFound(f found, parent place, heard testimony) place {
 		if at = parent.moved.andThen(heard.narrow(key, span{To: by})); !heard.isMade(key, by) {
 			own.moved = at
 		}
+	case !now.IsDir && now.Due < doubted && !now.Mirror && !was.isOf(f.entry) && heard.Events[key].From > s.seen: // It was moved away and back.
+		now.Due, at = changed, heard.written(key, f, true, sinceSeen)
 	case !now.IsDir && now.Due == changed && (isNew || !was.isOf(f.entry) && (now.Wrote == 0 || now.Wrote != was.Wrote)):
 		at = parent.moved.andThen(heard.written(key, f, isNew, sinceSeen))
 	}

@@ -131,6 +131,10 @@ func TestOverlappingChanges(t *testing.T) {
 			"a1 run echo draft >g | a2 run echo final >g | a1 end chmod 600 g | a2 end", "cat g; stat -c %a g", "final 600"},
 		"a write under either name counts": {
 			"a1 run echo 2 >best; echo 0 >e; ln e g | a2 step echo 1 >g | a1 end cp -p best g | a2 end", "cat g", "2"},
+		"a file that is moved back counts from then": {
+			"a2 run | a1 step echo good >g | a1 run mv g e | a2 step echo bad >g | a1 end mv e g | a2 end", "cat g", "good"},
+		"a move into a new directory is no chmod": {
+			"a1 run mkdir -p g/in | a2 step mkdir -p g/in; chmod 700 g/in | a1 end sleep 0.1; mv f g/in | a2 end", "stat -c %a g/in", "700"},
 		"opening a draft for writing doesn't date it": {
 			"a1 run echo draft >g | a2 step echo final >g | a1 end : <>g; chmod g+w g | a2 end", "cat g", "final"},
 		"a file's later rename or link wins": {

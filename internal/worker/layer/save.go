@@ -104,12 +104,12 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 		if err := s.run(); err != nil {
 			return out, err
 		}
-		s.joinLinks()
 		heard, err := askWitness(hearing)
 		if err != nil {
 			return out, err
 		}
 		s.date(heard)
+		s.joinLinks()
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps, b.seen = s.stamps, s.began; s.hasDue() {
