@@ -132,14 +132,19 @@ func (c *Cluster) dialer(name string) (func(context.Context) error, error) {
 	}, err
 }
 
+// Connect returns the site of a config file.
+func Connect(path string) (*site.Site, error) {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return site.FromConfig(cfg)
+}
+
 // AwaitSnapshot returns once that snapshot or a later one is applied, and every
 // store has joined the site. It fails if a process of the lab has stopped.
 func (c *Cluster) AwaitSnapshot(ctx context.Context, number uint64) error {
-	cfg, err := config.Load(c.WorkerConfig(0))
-	if err != nil {
-		return err
-	}
-	s, err := site.FromConfig(cfg)
+	s, err := Connect(c.WorkerConfig(0))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/workload"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -147,11 +146,7 @@ func (t *Team) Await(ctx context.Context, snapshot uint64) error {
 	if t.SiteConfig != "" {
 		return t.Program.Wait(ctx, t.SiteConfig, snapshot)
 	}
-	cfg, err := config.Load(t.Configs[0])
-	if err != nil {
-		return err
-	}
-	s, err := site.FromConfig(cfg)
+	s, err := lab.Connect(t.Configs[0])
 	if err != nil {
 		return err
 	}
