@@ -64,8 +64,13 @@ func (m *mounted) unheard() bool {
 	return err != nil || table.LayersOver(m.id) != nil
 }
 
-// isPrivate reports whether no ordinary user but its owner can reach a `mount`, and so watch it with inotify.
-func (m *mounted) isPrivate(owner uint32) bool { return mounts.ShowsOnlyTo(m.id, fusefs.Top, owner) }
+// isPrivate reports whether no ordinary user but its owner has been seen to reach a `mount`. One who has may still watch it with inotify.
+func (m *mounted) isPrivate(owner uint32) bool {
+	if !m.exposed.Load() && !mounts.ShowsOnlyTo(m.id, fusefs.Top, owner) {
+		m.exposed.Store(true)
+	}
+	return !m.exposed.Load()
+}
 
 // endOnceOpen kills a runner that has its user's names, if others come to reach its `mount`.
 func (m *mounted) endOnceOpen(ctx context.Context, r *runner.Runner, owner uint32) {
@@ -94,6 +99,7 @@ func (rs *runners) guide(m *mounted) {
 	go rs.cores.Spare() // The job's first read then finds a recent look.
 	var failed, crowded time.Time
 	owner := m.options().User
+	m.exposed.Store(!m.Uses[0].Private)
 	m.view.Guide(func(duty view.Duty) view.Runner {
 		if time.Since(failed) < runnerRetry || duty == view.Help && time.Since(crowded) < runnerRetry || duty != view.Lead && !rs.cores.Worth() || m.unheard() {
 			return nil

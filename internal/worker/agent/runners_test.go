@@ -231,9 +231,14 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 
 // privateMount makes one of alice's, in a directory that only she may enter.
 func (r *rig) privateMount(t *testing.T, flags ...string) string {
-	dir := r.mount(t, alice, flags...)
-	require.NoError(t, errors.Join(os.Chown(filepath.Dir(dir), alice, alice), os.Chmod(filepath.Dir(dir), 0o700)))
+	dir := emptyDir(t, alice)
+	closeAbove(t, dir)
+	ok(t, r.farsnap(alice, append([]string{"mount", dir}, flags...)...))
 	return dir
+}
+
+func closeAbove(t *testing.T, dir string) {
+	require.NoError(t, errors.Join(os.Chown(filepath.Dir(dir), alice, alice), os.Chmod(filepath.Dir(dir), 0o700)))
 }
 
 // contain starts a process of a user in a namespace of its own, after a command there.
@@ -277,6 +282,21 @@ func TestAMountInAnothersContainerIsNotPrivate(t *testing.T) {
 	before := r.runners()
 	contain(t, bob, volume)
 	assert.Eventually(t, func() bool { return !slices.ContainsFunc(before, isRunner) }, 20*time.Second, tick, "an idle one ends only after 30 s")
+}
+
+func TestAMountThatWasMadeInTheOpenStaysWithoutItsListsNames(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, fill)
+	r.learn(t, order)
+	r.restart(t)
+	dir := r.mount(t, alice)
+	closeAbove(t, dir)
+	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
+	for _, path := range order[:len(order)/2] {
+		p.read(t, path)
+		time.Sleep(tick)
+	}
+	assert.Zero(t, r.stats(t).Prefetch.Runner.FetchedBytes)
 }
 
 func TestAFrontsOrderIsLearnedThoughTheKernelAnswersIt(t *testing.T) {

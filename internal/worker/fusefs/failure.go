@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -153,7 +154,8 @@ func (f *FS) waitsForOtherFile(c *call, at position) bool {
 	mayBe := func(h heldFile) bool {
 		// A job's own overlay can show a file under a new number, and still read the view's: with metacopy, for one.
 		sameSize := c.entry.Ino != f.ino(c.in.NodeId) || h.size == uint64(c.entry.Size)
-		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && table().MayRenumber(h.mount)
+		isMemory := func() bool { return table()[h.mount] == nil && strings.HasSuffix(h.path, " (deleted)") }
+		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && table().MayRenumber(h.mount) && !isMemory()
 	}
 	if at.within("vfs_iocb_iter_read", "kernel_read") { // as for a file system whose image the node is
 		return false
@@ -208,8 +210,8 @@ func (f *FS) name(c *call, t thread) (name string, only bool) {
 	}
 	ctx, stop := context.WithTimeout(c, namingTime)
 	defer stop()
-	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" {
-		return strconv.Quote(e.Name), e.Nlink == 1
+	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" && (e.IsDir() || e.Nlink == 1) { // Another name may lie in a closed directory.
+		return strconv.Quote(e.Name), true
 	}
 	return fmt.Sprint("inode ", ino.Shown()), false
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,6 +42,12 @@ func ShowsOnlyTo(view, name string, uid uint32) bool {
 		}
 	}
 	return true
+}
+
+// IsPrivate reports whether a directory above an open one surely keeps out everybody but one user and root.
+func IsPrivate(dir *os.File, uid uint32) bool {
+	path, err := os.Readlink(local.PathOf(dir))
+	return err == nil && Table{}.closedAbove(path, uid) != nil
 }
 
 // directory names one in all namespaces, by its file system and its path in that.
