@@ -329,3 +329,27 @@ func TestATakerThatRestartsWithoutTheLinkGoesOnAdopting(t *testing.T) {
 	_ = asking.Wait() // It fails if no destination has called in time.
 	c.awaitMachines(lab.Source, 2, 3)
 }
+
+func TestARestoredTakerYieldsToANewerReader(t *testing.T) {
+	t.Parallel()
+	c := newTeam(t, 1)
+	cfg, err := config.Load(c.Config(lab.Source))
+	require.NoError(t, err)
+	dirs := strings.Join([]string{cfg.Source.Dir, cfg.Source.CatalogCopy, c.Data("catalog-0")}, " ")
+	whileDown := func(script string) {
+		require.NoError(t, errors.Join(c.Kill(lab.Source), c.Kill("catalog-0")))
+		c.shell("for d in " + dirs + "; do " + script + "; done")
+		require.NoError(t, errors.Join(c.Start(t.Context(), lab.Source), c.Start(t.Context(), "catalog-0")))
+	}
+	whileDown(`cp -a "$d" "backup-${d##*/}"`)
+	c.publish("2")
+	c.Run(lab.Source, "snapshot", "--wait")
+	job := c.view("job")
+	c.publish("3")
+	c.Run(lab.Source, "snapshot", "--wait")
+	c.awaitMachines(lab.Source, 2, 3)
+
+	whileDown(`rm -r "${d:?}"; cp -a "backup-${d##*/}" "$d"`)
+	c.read(c.view("next"), "3")
+	c.read(job, "2")
+}

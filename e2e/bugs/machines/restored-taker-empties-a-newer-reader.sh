@@ -1,6 +1,7 @@
 #!/bin/bash
 # A live pin reads while its snapshot is held and some machine has its tree (PIN1). The taker, source.catalog_copy and the catalog node are restored from before a pin.
-# A reader has kept its disk, but drops the trees that the taker lacks, and the pin ends. In the control the operator first hands over to that reader, as machines.md says.
+# A reader has kept its disk, but drops the trees that the taker lacks, and the pin ends. In the control the operator first hands over to that reader.
+#   LATE=1   the reader starts only after the taker has answered the destination
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 . "$(dirname "$0")/../source/common.bash"
@@ -21,9 +22,13 @@ must within 30 all_have 3
 each kill reader-0
 restore source catalog-0
 must rm -r "${LAB:?}/data/catalog-copy" && must cp -a "$W/backup-catalog-copy" "$LAB/data/catalog-copy"
-each start reader-0
-! control || must on reader-0 handover >/dev/null
-each start source catalog-0
+if control; then
+	each start reader-0 && must on reader-0 handover >/dev/null && each start source catalog-0
+elif [ -n "${LATE:-}" ]; then
+	each start source catalog-0 && LIMIT=120 must job 0 -- true && each start reader-0
+else
+	each start reader-0 && each start source catalog-0
+fi
 LIMIT=90 job 0 -- cmp "$W/at/file" "$W/truth/1003/file" 2>/dev/null || broken "no job reads the newest copy"
 reads "$W/job/file" "$W/truth/1002/file" 60 || bug "the reader had the pin's tree, and its read gave: $WHY"
 held "the pin reads"

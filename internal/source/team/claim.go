@@ -71,10 +71,13 @@ func (m *Member) GoAlone(ctx context.Context) error {
 // WasAlone reports whether source.dir is that of a single source.
 func (m *Member) WasAlone() bool { return m.has(ledger.File) && !m.has(rosterFile) }
 
-// Resume begins a reign if the last was this machine's, or if it has been a single source until now. Otherwise it returns nil.
+// Resume begins a reign if the last was this machine's, or if it has been a single source until now. Otherwise, or if it must yield, it returns nil.
 func (m *Member) Resume(ctx context.Context) *reign.Reign {
 	seen, unseen := m.look(ctx)
 	r, _ := m.resume(ctx, seen, unseen) // A reader tries again, and reports the failure.
+	if r != nil && m.yield(ctx, r) {
+		return nil
+	}
 	return r
 }
 
