@@ -102,20 +102,29 @@ func (s *daemon) awaitSheltered() {
 // openShelter comes before the first call and the first snapshot. If it can't yet tell whether there
 // is a shelter, and there turns out to be none, stop is called with the refusal.
 func (s *daemon) openShelter(ctx context.Context, stop context.CancelCauseFunc) error {
+	pass, since := s.askForPass() // Before the first pass begins, which then serves.
 	s.goSheltered(func() { stop(s.keepShelter(ctx)) })
-	return s.syncShelter(ctx)
+	return s.awaitPass(ctx, pass, since)
 }
 
 // syncShelter returns once the shelter has the roll and the highest number, or has failed to take them.
 // Its error is the refusal.
 func (s *daemon) syncShelter(ctx context.Context) (refusal error) {
+	pass, since := s.askForPass()
+	return s.awaitPass(ctx, pass, since)
+}
+
+func (s *daemon) askForPass() (pass uint64, since time.Time) {
 	st := &s.sheltered
-	var pass uint64
-	var since time.Time
 	s.mu.Update(func() {
 		st.asked++
 		pass, since = st.asked, cmp.Or(st.began, time.Now())
 	})
+	return pass, since
+}
+
+func (s *daemon) awaitPass(ctx context.Context, pass uint64, since time.Time) (refusal error) {
+	st := &s.sheltered
 	s.mu.AwaitFor(ctx, time.Until(since.Add(catalogcopy.Patience)), func() bool { return st.done >= pass || st.tasks == 0 })
 	s.mu.Lock()
 	defer s.mu.Unlock()
