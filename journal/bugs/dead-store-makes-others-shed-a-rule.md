@@ -4,7 +4,7 @@
 
 **Cause.** The other two took the dead one's part, and passed their limit for marks. Each shed its oldest marked segments, which had the same blocks.
 
-**Fix.** A store over that limit first sheds the blocks that their owner has. It sheds others only after a whole round of its marked segments has found too few of those.
+**Fix.** A store that must shed first takes the blocks that their owner has. It sheds others only after a further round of its marked segments has found too few of those.
 
 **Tests.** `TestMarkedBlocksOverTheirLimitShedSecondCopiesFirst`, and the script.
 

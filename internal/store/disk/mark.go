@@ -167,8 +167,11 @@ func (s *space) overflowLocked(labelled int64) bool {
 // toShed returns the covered blocks of a marked segment that must go. Second copies go first, since
 // stores that stand in for a third would otherwise both drop the same blocks.
 func (d *Disk) toShed(seg *segment, residents []resident, covered map[block.ID]bool) map[block.ID]bool {
-	overflowing, shedding := d.space.overflow(d.claims.bytes.Load())
-	if (overflowing || shedding) && d.opts.Doubled != nil {
+	some, all := d.space.sheds(d.claims.bytes.Load())
+	if !some {
+		return nil
+	}
+	if d.opts.Doubled != nil {
 		doubled, bytes := map[block.ID]bool{}, int64(0)
 		for _, id := range d.opts.Doubled(slices.Collect(maps.Keys(covered))) {
 			doubled[id] = true
@@ -179,25 +182,27 @@ func (d *Disk) toShed(seg *segment, residents []resident, covered map[block.ID]b
 			}
 		}
 		if _, size := d.space.describe(seg); bytes > size/8 { // For less, the segment would only be put back.
-			d.space.reviewAgain()
+			d.space.seekDoubledAgain()
 			return doubled
 		}
 	}
-	if shedding {
+	if all {
 		return covered
 	}
 	return nil
 }
 
-func (s *space) overflow(labelled int64) (overflowing, shedding bool) {
+// sheds reports whether second copies of covered blocks must go, and whether all must. In an overflow, the first follows a round of
+// the marked segments, which frees what no rule covers. The second follows one more that has found no second copies.
+func (s *space) sheds(labelled int64) (some, all bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pooled[marked] > markedLimit(s.ceiling, labelled), s.shedding
+	overflowing := s.pooled[marked] > max(markedLimit(s.ceiling, labelled), 0)
+	return s.shedding, s.shedding && (!overflowing || s.reviewed >= 2*s.pooled[marked])
 }
 
-// reviewAgain puts shedding off until each marked segment has been looked at once more.
-func (s *space) reviewAgain() {
+func (s *space) seekDoubledAgain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reviewed = 0
+	s.reviewed = min(s.reviewed, s.pooled[marked])
 }

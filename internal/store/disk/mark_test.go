@@ -90,6 +90,23 @@ func TestMarkedBlocksOverTheirLimitShedSecondCopiesFirst(t *testing.T) {
 	assert.Equal(t, len(only), present(t, r.Disk, only))
 }
 
+func TestNoSecondCopyIsShedWhileARemovedRulesBlocksCanGo(t *testing.T) {
+	r := openRuled(t)
+	require.NoError(t, r.Close())
+	opts := r.opts
+	opts.Doubled = func(ids []block.ID) []block.ID { return ids }
+	r.open(opts)
+	stay, removed := r.add(20, r.keep), r.add(20, r.keep)
+	r.scan()
+	for _, id := range removed {
+		r.rules.Delete(id)
+	}
+	r.claims.bytes.Add(ruledCapacity / 100 * 35) // As after an evacuation, marks may now take less than they have.
+	r.scan()
+	assert.Zero(t, r.Stats().Shed)
+	assert.Equal(t, len(stay), present(t, r.Disk, stay))
+}
+
 func TestMarkedBlocksStayExactlyWhileARuleCoversThem(t *testing.T) {
 	r := openRuled(t)
 	stay, outdated := r.add(20, r.keep), r.add(20, r.keep)
