@@ -40,6 +40,7 @@ Each file here records one design decision: the problem, the options with their 
 | [source-machines](source-machines.md) | Readers copy the taker's state, and a rename fences the taker |
 | [cephfs](cephfs.md) | Snapshots are known alike through every mount, and only changed files are read |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
+| [room-for-evacuation](room-for-evacuation.md) | An endangered pin gets one whole copy before any second |
 | [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
 | [one-taker](one-taker.md) | The reigns' place keeps its identity, and holds are renewed beside a late release |
 
@@ -145,6 +146,7 @@ Each file here records one design decision: the problem, the options with their 
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
 | [saving-changes](saving-changes.md) | A layer saves only its job's changes, in the order of the jobs' ends |
+| [order-of-changes](order-of-changes.md) | Each change has a span, which fanotify narrows. Changes that differ and have no order fail the job |
 
 ## Measuring and checking
 

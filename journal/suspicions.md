@@ -13,23 +13,33 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Limits on views, kept paths, pin names and warm paths, at and past their figures | Held |
 | Two of three stores are retired at once, and both wait | Tried. Both give a remedy, the pin reads, and both leave once it ends |
 | `verify` takes 121 s beside a frozen store; `doctor` passes a floor above the disk's size | Fixed |
-| `evict /` waits after an upgrade from d25255d, with the link cut | Seen once |
+| `evict /` waits after an upgrade from d25255d, with the link cut | No bug. That release's stores are no witnesses, so new pins wait for the source, and `status` says so |
 | A node with both roles writes below an unmounted `node.dir` before it refuses to start | Fixed |
 | An adoption that ca881442 left unfinished leaks a hold after a rotation | Fixed |
 | Holds that wait for the catalog's copy count against the budget, so later pins are evacuated for nothing | Fixed |
-| 3 MB take over 140 s at 150 KB/s and 600 ms, also at ca881442 | Seen, untraced |
+| 3 MB take over 140 s at 150 KB/s and 600 ms, also at ca881442 | [Fixed](bugs/slow-link-sends-blocks-again.md) at that rate. At 100 KB/s twice the bytes cross, and at 60 KB/s 3 MB weren't read in 150 s; the emulator's queue isn't ruled out |
 | A `refreservation` hides a shortage from the floor; an evacuation moves a pin onto an edited btrfs hold | Fixed |
 | A ZFS child's rollback starts no snapshot | True by reading, and left: one at once would hold the child again before the manual's `zfs rollback` |
-| A lease holds up a snapshot of a read-only btrfs mount | True by reading, for 45 s a file. Not run or fixed |
+| A lease holds up a snapshot of a read-only btrfs mount | True. Now for 45 s a snapshot, not a file |
 | Small files made in a row are lost on full stores; a rule says `kept` while a small store has shed its files | Each tried once, held |
-| A lone source loses `farsnap pause` with `source.dir`; `status` doesn't say why a head's evacuation failed | Seen, no time |
+| A lone source loses `farsnap pause` with `source.dir`; `status` doesn't say why a head's evacuation failed | Fixed |
 | `keep --list --wait` doesn't return while files change faster than they are fetched | Seen. Its return promises that all are hydrated, which is never so then |
-| Opening a file for writing in a layer clamps its mtime to the years 1901 to 2446 | Seen, no time |
+| Opening a file for writing in a layer clamps its mtime to the years 1901 to 2446 | [Open](bugs/copy-up-clamps-a-far-time.md) |
 | Power cuts under layers | Held in 12 runs under `run`. Not tried under Slurm |
-| Upgrades from ca881442, c593eaaa, d25255d and 0640bcf, on btrfs and `directory` | Pins, hydrated and evacuated files held. Not tried with Slurm or old Go clients |
+| Upgrades from ca881442, c593eaaa, d25255d and 0640bcf, on btrfs and `directory` | Pins, hydrated and evacuated files held. Slurm jobs and Go clients of ca881442 held too |
 | A fill sometimes never begins, as the simulator showed with other costs | [The test's mistake](simulator.md). But a shuffled second pass over 200 files gets none in 15 of 400 simulated runs, which costs only time |
-| The record's judge excuses too much after a restore, and passes with one forged stall of 30 caught | [Stricter](promise-record.md). It still catches few forged stalls of reads |
+| The record's judge excuses too much after a restore, and passes with one forged stall of 30 caught | [Stricter](promise-record.md). With small stores or after a restore, it still catches few forged stalls of reads |
 | `lab check` reads a page at a time, so it can't see a short read | Fixed |
 | A killed reader in `splice` or `sendfile` stays during an outage | Tried, held |
-| Scripts about late stores can miss their trigger; a wipe is tested only without Slurm's sweep | No time |
+| Scripts about late stores can miss their trigger | With `PLACE=lost` they must reach it. Three hold, and the fourth shows [an open bug](bugs/unrecorded-number-names-a-second-tree.md) |
+| A wipe is tested only without Slurm's sweep | [Tried, held](bugs/wipe-under-a-running-sweep-gives-a-second-tree.md) |
+| Rules of `keep` take more memory than is counted | [Fixed](bugs/rules-take-more-memory-than-counted.md) |
+| A process that maps a file, unshares its mount namespace and writes keeps the old bytes | Seen once, no time |
+| A container's own overlay over a layer is refused a write to a hard-linked file | Seen once, no time |
+| A loss of `source.dir` during a `release` of rotating mounts leaks the site's hold | Seen once, no time |
+| An old `source.dir` with an unfinished adoption releases a snapshot that a job has since pinned | By reading, no time |
+| A pin with one copy, whose later snapshot stays the head until the site deletes it, loses the files that change next | By reading, no time |
+| On stores of three small disks, large jobs evict a small job's files | Seen in one run of three, no time |
+| A deposed leader takes a rule's marks off for good | By reading, no time |
+| A copy-up waits for a process whose root is on a hung NFS | By reading, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
