@@ -168,8 +168,8 @@ func TestWhatTheSiteHasDoesNotWaitForASourceInDoubt(t *testing.T) {
 // At the pace of repeated searches these would take minutes, far past the rig's limit.
 func TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick = 10 * time.Second }) // so long that only waits count, and no machine's speed
-	lost := files(20, 100)
+	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick = time.Second })
+	lost := files(200, 100)
 	r.doom(lost, driver.ErrGone)
 	ctx, cancel := context.WithTimeout(r.ctx, hang)
 	defer cancel()

@@ -4,8 +4,7 @@
 
 **A second for each file.** A store calls a block gone after two searches of all stores, and slept 62.5 ms for each store asked after every search. That budget is for searches that repeat while the link is down.
 One that the source's refusal calls for now waits 1 ms for each store asked. 200 lost files in turn, with five stores, take under 7 s with the test's set-up. With 200 stores each should take 0.4 s, against 25 s; that wasn't run.
-Test: `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats`. It once ran out of time on a crowded machine, since half of its 7 s was work.
-It now has a tenth of the files and ten times the tick, so each file gets the same 0.225 ticks, and nearly all of its time is waits.
+Test: `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats`.
 
 **165 s after a restore of both sites.** That was the record's pin lifetime, so a real site would have waited a day. The source held a snapshot that neither restored catalog had, and keeps such a hold while the site may have lost pins.
 Meanwhile it called no stub gone. But that hold can serve only if a site lends its tree or has a pin on it. If none does, and the stores have spoken, a stub of a tree that is in use is now gone (`rulesOutUnlisted`).
