@@ -5,8 +5,10 @@ Alone, it had all jobs killed (`bound-image-kills-another-job`). So did a leftov
 
 **Cause.** A device was known only by its file's name.
 
-**Fix.** Outside the job's path to the view, a device whose size fits the file counts too. `LOOP_GET_STATUS64` would give the inode, but it can wait for the failed read, or ask the agent's own mount.
+**Fix.** Outside the job's path to the view, a device that ends just where the file does counts too. `LOOP_GET_STATUS64` would give the inode, but it can wait for the failed read, or ask the agent's own mount.
 
 **Tests.** The three scripts, and `TestAnImageUnderAnotherNameIsKnownByItsSize`.
 
 **Cost.** A job whose device on a file of that size is busy throughout the same 0.1 s fails too.
+
+**Left.** A renamed image whose device [ends earlier](failed-image-kills-a-job-with-a-local-one.md) still matches nothing, with both results.

@@ -15,3 +15,5 @@ waited for its file's map would keep it from being cleared. Such flights no long
 
 **The seed ran twice since.** The first run broke no promise in 24,752 calls, and its median `EIO` took 35 ms. Its slowest took 68 s, which the judge excused by faults. But it was no pass, since the judge missed two of its own forgeries.
 The second, on a program that also had the cache's porter, passed with 29,826 calls.
+
+**The Go test can run out of time** on a very crowded machine, since about half of its 7 s is work, and it has 45. A tick ten times as long cured that, but let a fixed delay of 0.5 s for each search pass, so it was undone.

@@ -108,7 +108,7 @@ func (d loopDevice) mayHave(failed fusefs.Failure, top string) bool {
 	const sector = 512
 	number := func(name string) int64 { n, _ := strconv.ParseInt(d.read(name), 10, 64); return n } // A detached device has none.
 	rest := failed.Size - number("loop/offset") - number("size")*sector
-	return file != "" && failed.Size > 0 && rest >= 0 && (rest < sector || number("loop/sizelimit") > 0)
+	return file != "" && failed.Size > 0 && rest >= 0 && rest < sector
 }
 
 // mayWaitFor reports whether the device may have made that read.

@@ -79,7 +79,7 @@ func TestAnImageUnderAnotherNameIsKnownByItsSize(t *testing.T) {
 	}{
 		{"/container.img", "8", "0", "0", true},
 		{"/container.img", "6", "1024", "0", true},
-		{"/container.img", "2", "1024", "1024", true},
+		{"/container.img", "2", "1024", "1024", false},
 		{"/container.img", "7", "0", "0", false},
 		{"/container.img", "9", "0", "4608", false},
 		{"/at/other.img", "8", "0", "0", false},
