@@ -98,12 +98,24 @@ func (e entry) withheld() (bits fs.FileMode) {
 	return bits
 }
 
+// givenToAll returns the rights that all but an entry's owner have, whichever line of its ACL is theirs.
+func (e entry) givenToAll() fs.FileMode {
+	const header, line, owner = 4, 8, 1 // from linux/posix_acl_xattr.h
+	rights := e.Mode & (e.Mode >> 3) & 0o007
+	for at := header; at+line <= len(e.ACL); at += line {
+		if e.ACL[at] != owner {
+			rights &= fs.FileMode(e.ACL[at+2])
+		}
+	}
+	return rights
+}
+
 // narrowTo closes an entry to the users whom another keeps out.
 func (e *entry) narrowTo(other entry) {
 	if e.Stat.Gid == other.Stat.Gid && bytes.Equal(e.ACL, other.ACL) {
 		e.Mode &^= 0o077 &^ other.Mode
 	} else {
-		e.Mode &^= other.withheld()
+		e.Mode &^= 0o077 &^ (other.givenToAll() * 0o011)
 	}
 }
 

@@ -67,8 +67,12 @@ func (s *Set) markEnded(l *layer, at time.Time) {
 
 // awaitEarlier comes before a job's start. It ends the layers that the job takes the place of, and waits for the copies that are due to its directory.
 func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
+	// A later step reads nothing of the directory.
+	hasLayer := spec.JobFile != "" && len(s.matching(func(l *layer) bool {
+		return l.UID == spec.UID && l.JobFile == spec.JobFile && l.Run == spec.Run && l.whole && l.Stage == running
+	})) > 0
 	for _, l := range s.matching(func(l *layer) bool { return l.UID == spec.UID && l.whole }) {
-		sharesDir := spec.isKept() && filepath.Clean(string(l.Keep)) == filepath.Clean(string(spec.Keep))
+		sharesDir := !hasLayer && spec.isKept() && filepath.Clean(string(l.Keep)) == filepath.Clean(string(spec.Keep))
 		// A `run` asks again if the agent died before its answer.
 		replaced := l.JobFile == spec.JobFile && (l.Run != spec.Run || spec.JobFile == "" && l.Process == spec.Process)
 		if replaced {

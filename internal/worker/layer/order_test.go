@@ -119,7 +119,13 @@ func TestOverlappingChanges(t *testing.T) {
 			"a2 run | a1 step mkdir -m 700 g | a2 step mkdir g | a2 end touch g/log | a1 end", "stat -c %a g", "700"},
 		"nor does a script's earlier chmod": {
 			"a1 run mkdir g; sleep 0.1 | a1 run chmod 775 g | a2 step mkdir -m 700 g | a1 end touch g/log | a2 end", "stat -c %a g", "700"},
-		"but a script's later chmod does": {
+		"a later mkdir undoes no chmod of a saved directory": {
+			"a1 step mkdir g | a1 run chmod 700 g | a2 step mkdir g | a1 end | a2 end", "stat -c %a g", "700"},
+		"an ACL that keeps nobody out closes nothing": {
+			"a1 run mkdir g; sleep 0.1 | a1 run setfacl -m u:6:rwx g | a2 step mkdir g | a1 end | a2 end", "stat -c %A g|cut -c5,7,8,10", "rxrx"},
+		"but one that does so does": {
+			"a1 run mkdir g; sleep 0.1 | a1 run setfacl -m u:6:- g | a2 step mkdir g | a1 end | a2 end", "stat -c %a g", "700"},
+		"a script's later chmod opens it": {
 			"a1 run mkdir -m 700 g | a2 step mkdir -m 700 g; sleep 0.1 | a1 end chmod 755 g | a2 end", "stat -c %a g", "755"},
 		"and a mkdir takes no right to write": {
 			"a1 run mkdir g | a2 step umask 002; mkdir g | a1 end | a2 end", "stat -c %a g", "775"},

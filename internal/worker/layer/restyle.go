@@ -51,7 +51,8 @@ func (a *applier) isChosenLater(p packet) bool {
 func (a *applier) closesLater(p packet) bool {
 	others, writers := a.lastStylersOf(p), a.rivalsAt(a.get(string(p.Path), itself), p.styled())
 	if p.Mode.IsDir() {
-		return p.hasNewStyle() && (others.any || writers.any) && !a.isChosenLater(p)
+		isDue := p.hasNewStyle() || p.Stamp.Restyled != nil && p.Stamp.StyleSaved == 0
+		return isDue && (others.any || writers.any) && !a.isChosenLater(p)
 	}
 	others = others.and(writers)
 	return p.hasNewStyle() && others.any && !others.later && !others.otherJob
@@ -180,7 +181,11 @@ func (a *applier) respectStyle(p *packet) *entry {
 	if !others.any && !isMerged {
 		return nil
 	}
-	switch there, err := a.w.read(keptPath(string(p.Path))); {
+	there, err := a.w.read(keptPath(name))
+	if there.Path = p.Path; there.Mode.IsDir() && p.Stamp.Due > incidental { // Its copy may be narrower than the other layer left it.
+		a.restore(&there)
+	}
+	switch {
 	case err != nil || there.Mode.Type() != p.Mode.Type() || there.Target != nil:
 	case p.Stamp.Due == incidental && !a.winsStyle(*p):
 		return &there

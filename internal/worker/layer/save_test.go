@@ -501,3 +501,38 @@ func TestAWitnessKeepsWhatMattersAmongNamesThatHaveGone(t *testing.T) {
 	}
 	assert.Contains(t, w.heard, nameKey(dir, "result"))
 }
+
+func TestANeighboursCopyHoldsUpNoStepOfARunningJob(t *testing.T) {
+	s, keep, join := plainSet(t)
+	job := Spec{JobFile: t.TempDir(), Run: "run"}
+	id, _, err := join(job)
+	require.NoError(t, err)
+	neighbour, top, err := join(Spec{JobFile: t.TempDir()})
+	require.NoError(t, err)
+	shell(t, keep, "touch "+top+"/result; mv .farsnap-layer away")
+	require.NotEmpty(t, s.End(0, &pb.LayerRequest{Id: neighbour}).Failure)
+	shell(t, keep, "mv away .farsnap-layer")
+	again, _, err := join(job)
+	require.NoError(t, err)
+	assert.Equal(t, id, again)
+}
+
+func TestTwoNodesDirectoryKeepsAStyleThatItsCopyLacks(t *testing.T) {
+	testenv.NeedPrograms(t, "setfacl", "getfacl")
+	s, keep, join := plainSet(t)
+	require.NoError(t, unix.Mount("plain", keep, "ramfs", 0, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(keep, unix.MNT_DETACH)) })
+	view := t.TempDir()
+	shell(t, view, "setfacl -dm u:6:rwx,o::rx .")
+	node := func(run string) (seen string, r *pb.LayerRequest) {
+		id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view, Run: run})
+		require.NoError(t, err)
+		return shell(t, top, "mkdir -p out; getfacl -n out"), &pb.LayerRequest{Id: id}
+	}
+	made, first := node("1")
+	_, second := node("1")
+	require.Empty(t, s.End(0, first).Failure+s.End(0, second).Failure)
+	found, next := node("2")
+	assert.Equal(t, made, found)
+	require.Empty(t, s.End(0, next).Failure)
+}
