@@ -104,7 +104,7 @@ type slice struct {
 	pins     []*pb.Pin
 	parts    []*part
 	shipped  [2]chan *pass // by copies; gets each part's when it has ended
-	uncopied bool          // its first copy has failed
+	uncopied bool          // its first copy isn't whole
 }
 
 func slicesOf(pins []*pb.Pin) (all []*slice) {
@@ -215,7 +215,6 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	if urgent {
 		err = e.copyOnce(ctx, s)
 	}
-	s.uncopied = err != nil
 	if err == nil {
 		lostFiles, err = e.secure(ctx, s)
 	}

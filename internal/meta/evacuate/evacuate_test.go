@@ -131,8 +131,10 @@ func (w *world) say(word *pb.SyncReply, head uint64) {
 	w.known, w.head = word, head
 }
 
-func (w *world) NoteFirstCopies(context.Context, []*pb.Pin) error {
-	w.step("noted")
+func (w *world) NoteFirstCopies(_ context.Context, pins []*pb.Pin) error {
+	if len(pins) > 0 {
+		w.step("noted")
+	}
 	return nil
 }
 

@@ -13,10 +13,14 @@ import (
 
 // copyOnce labels all of a slice's files afresh, which also replaces the first copies that a store has lost.
 func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
-	if err := s.shipOnce(ctx); err != nil {
+	_, err := s.ship(ctx, firstCopy)
+	if s.uncopied = err != nil; err == nil {
+		return e.Control.NoteFirstCopies(ctx, s.pins)
+	} else if !errors.Is(err, ErrUnreadable) {
 		return err
 	}
-	return e.Control.NoteFirstCopies(ctx, s.pins)
+	// An earlier first copy stays, since it may have those blocks on a store that is down.
+	return e.Control.NoteFirstCopies(ctx, slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return pin.FirstCopies != nil || pin.FirstCopied }))
 }
 
 // shipOnce counts a first copy as whole if it has all that can be read.
@@ -27,7 +31,7 @@ func (s *slice) shipOnce(ctx context.Context) error {
 	return nil
 }
 
-// copyChanges follows a copyOnce that lacked room, as it may for the new labels alone. It adds to
+// copyChanges follows a copyOnce that met unreadable blocks or lacked room, as it may for the new labels alone. It adds to
 // the pins' earlier first copies, in a try of its own, only the files that have changed since.
 func (e *Evacuator) copyChanges(ctx context.Context, failed *slice) error {
 	behind := slices.DeleteFunc(slices.Clone(failed.pins), func(pin *pb.Pin) bool { return pin.CopiedTo == 0 || pin.CopiedTo >= failed.to })

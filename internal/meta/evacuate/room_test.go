@@ -130,3 +130,18 @@ func TestAPinThatCannotFitTakesNoRoomFromOneBesideIt(t *testing.T) {
 	require.ErrorIs(t, w.outcome(large).err, store.ErrNoRoom)
 	require.Equal(t, outcome{arrived: true}, w.outcome(small))
 }
+
+func TestAFirstCopyThatLacksUnreadableBlocksReplacesNoEarlierOne(t *testing.T) {
+	for _, earlier := range []*pb.Moves{nil, {After: 1, Last: 2}} {
+		e, w := newEvacuator(t)
+		pin, _ := onePin(t, e)
+		pin.FirstCopies = earlier
+		w.say(expiring(from), to)
+		w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+			return store.Shortfall{Unreadable: ids[:1]}, nil
+		}
+		e.Move(t.Context(), []*pb.Pin{pin})
+		require.ErrorIs(t, w.outcome(pin).err, ErrUnreadable)
+		require.Equal(t, earlier == nil, w.hasDone("noted"))
+	}
+}
