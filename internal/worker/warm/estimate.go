@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 )
@@ -21,7 +22,7 @@ const (
 	// statusWait bounds a question whose answer the task can do without.
 	statusWait = time.Second
 	// makeWayWait allows for a store's look at the pins.
-	makeWayWait = 10 * time.Second
+	makeWayWait, makeWayPoll = 10 * time.Second, 10 * time.Millisecond
 )
 
 // Estimate is a Report with the time that a warm would take.
@@ -94,15 +95,18 @@ func (t *Task) measureRoom(ctx context.Context, totals *tally) error {
 	return nil
 }
 
-// makeWay is for a warm that fits only if the stores give up what they spare of ended jobs, which is at most half.
+// needsWay reports whether a warm fits only if the stores give up what they spare of ended jobs, which is at most half.
+// One that finds its files hydrated, as most repeats do, needs no room.
+func (r Report) needsWay() bool {
+	return r.Counted && r.RoomBytes/2 < r.Bytes && r.Bytes <= r.RoomBytes && r.MissingBytes > r.RoomBytes/16
+}
+
+// makeWay tells the stores, if that comes to be so before ctx ends.
 func (t *Task) makeWay(ctx context.Context, totals *tally) {
-	select {
-	case <-t.counted:
-	case <-ctx.Done():
-		return
-	}
-	if r := totals.report(); r.Bytes <= r.RoomBytes/2 || r.Bytes > r.RoomBytes {
-		return
+	for !totals.report().needsWay() {
+		if !monitor.Sleep(ctx, makeWayPoll) {
+			return
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, makeWayWait)
 	defer cancel()

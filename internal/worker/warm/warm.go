@@ -49,34 +49,32 @@ type Task struct {
 
 	sourcePath sourcePath
 	views      map[string]*view.View // by the id that Open got
-	counted    chan struct{}         // closed once a warm knows its size
 	confirming bool                  // the stores have said that they fetched everything
 }
 
 // Run does the task. Ending ctx also cancels the fetches that nobody else wants.
 func (t *Task) Run(ctx context.Context) (Report, error) {
 	totals := &tally{started: time.Now()}
-	t.counted = make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	t.sourcePath, t.views = askSourcePath(ctx, t.Site, t.SourcePath), map[string]*view.View{}
+	fetching, endFetching := context.WithCancel(ctx)
+	defer endFetching()
+	if t.Verb == pb.WarmVerb_WARM_VERB_WARM {
+		group.Go(func() error { t.makeWay(fetching, totals); return nil })
+	}
 	group.Go(func() error {
-		if err := t.pass(ctx, t.Verb, totals); err != nil || t.Verb != pb.WarmVerb_WARM_VERB_WARM {
+		err := t.pass(ctx, t.Verb, totals)
+		if endFetching(); err != nil || t.Verb != pb.WarmVerb_WARM_VERB_WARM {
 			return err
 		}
 		audit := &tally{}
 		t.confirming = totals.report().FailedBytes == 0
-		err := t.pass(ctx, pb.WarmVerb_WARM_VERB_ESTIMATE, audit)
+		err = t.pass(ctx, pb.WarmVerb_WARM_VERB_ESTIMATE, audit)
 		totals.update(func(r *Report) { r.ColdBytes, r.SilentStores = audit.sums.MissingBytes, audit.sums.SilentStores })
 		return err
 	})
 	if t.Verb != pb.WarmVerb_WARM_VERB_EVICT {
-		group.Go(func() error {
-			err := t.measureRoom(ctx, totals)
-			if err == nil && t.Verb == pb.WarmVerb_WARM_VERB_WARM {
-				t.makeWay(ctx, totals)
-			}
-			return err
-		})
+		group.Go(func() error { return t.measureRoom(ctx, totals) })
 	}
 	ended := make(chan error)
 	go func() { ended <- group.Wait() }()
@@ -125,10 +123,7 @@ func (t *Task) count(ctx context.Context, verb pb.WarmVerb, totals *tally, parts
 			return err
 		}
 	}
-	if verb == pb.WarmVerb_WARM_VERB_WARM {
-		totals.update(func(r *Report) { r.Counted = true })
-		close(t.counted)
-	}
+	totals.update(func(r *Report) { r.Counted = r.Counted || verb == pb.WarmVerb_WARM_VERB_WARM })
 	return nil
 }
 
