@@ -665,3 +665,17 @@ All had `-sparse=false -leaks=false`, and seed 210001 also `-caches`.
 - 230001: `-for 210s -overlap 3 -stores 4 -dirs 2 -tight -delay 30ms -faults usual,full-disk,stalled-disk,lose-disk,retire,evict,flip-bits`
 - 230002: `-for 180s -stores 5 -caches -crowd 4 -faults restore-site,restore-site,takeover,break,lose-catalogs,lose-both,kill,pause,cut`
 - 230003: `-for 180s -delay 30ms -library -longest 60s -faults link-cut,link-cut,kill-source,pause-source,kill,pause,cut,power,snapshot`
+
+## On 33acbfdf
+
+Load averages were 200 to 2,300, so verdicts on time are weak. No run had a wrong byte, or a mixed or older tree, and a second judge agreed. Two small fixes were undone afterwards, and the check wasn't repeated.
+
+| Seed | Covers | Checked calls | Forgeries caught | Result |
+|---|---|---|---|---|
+| 250001 | btrfs, racks, extras, layers, `no-leak` | 25,966 | 34 of 34 | Passed, but caught no forged stall of a read |
+| 250002 | `directory`, readers, extras, layers, `no-leak` | 11,478 | Not run | Broke `no-crash` |
+| 250003 | btrfs, racks, one restore | 7,242 | 30 of 30 | As 250001 |
+| 250004 | `directory`, two sites, two restores | 20,720 | 29 of 29 | Passed, with 64 `EIO`s excused after all stores were restored |
+| 250005 | `directory`, handovers, faults of racks, `no-leak` | 8,597 | 29 of 29 | Passed |
+
+In 250002 a catalog node exited on `EIO`, 11 ms into a blackout. By reading, `dropUnsynced` shuts a disk down before its `SIGSTOP` has taken effect. That wasn't mended, and the seed wasn't run again.

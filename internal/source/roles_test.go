@@ -352,10 +352,4 @@ func TestARestoredTakerYieldsToANewerReader(t *testing.T) {
 	whileDown(`rm -r "${d:?}"; cp -a "backup-${d##*/}" "$d"`)
 	c.read(c.view("next"), "3")
 	c.read(job, "2")
-	var machines []console.Machine
-	c.RunJSON(&machines, "reader-0", "machines")
-	for _, m := range machines {
-		require.Equal(t, m.Address != cfg.Source.Advertise, m.TakesSnapshots, "%+v", machines)
-	}
-	require.Len(t, machines, 2)
 }

@@ -4,6 +4,8 @@
 
 **Cause.** Where the reader has no descriptor for the file, the agent took the catalog's first name.
 
-**Fix.** Such a file goes by its inode number, unless it has only one name.
+**What failed.** Naming such a file by its inode number. Loop devices are matched by that name too, so [a job exited with 0 after a failed read](linked-sif-hides-a-failed-read.md). It was undone, and the bug is open.
 
-**Tests.** The script, and `TestAFailureTellsNoOtherNameOfAFile`.
+**Left to try.** The agent could match devices by the name without telling it.
+
+**Test.** `e2e/bugs/reads/failed-exec-names-a-closed-link.sh`.

@@ -2,8 +2,8 @@
 
 What [failed-read-ahead-kills-a-reader-of-another-view](failed-read-ahead-kills-a-reader-of-another-view.md) left, **found by** the same tester. The other file of that size was under a read-only overlay, or was shared memory.
 
-**Fix.** Neither can show a view's file under another number, so neither counts.
+**Cause.** Nothing in an overlay, or on a mount that isn't listed, tells a copy of the view's file from another of its size. It came with the fix of [a short read](metacopy-overlay-cuts-a-read-short.md), which was worse.
 
-**Tests.** The script, and `TestOnlyAnOverlayWithCopiesMayRenumberAViewsFiles`.
+**What failed.** Sparing read-only overlays and shared memory. That [cut reads short](stacked-overlay-cuts-a-read-short.md) again, so it was undone, and the bug is open.
 
-**Left.** Under a job's own writable overlay, such a reader can still get `SIGBUS`. Nothing there tells a copy of the view's file from another of its size, and the other guess cuts a read short.
+**Test.** `e2e/bugs/reads/failed-read-ahead-kills-a-reader-in-an-overlay.sh`.

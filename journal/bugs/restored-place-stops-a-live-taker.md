@@ -6,6 +6,6 @@
 
 **Cause.** Any other reign with its own address counted as such a machine's, also an earlier one.
 
-**Fix.** Only a later reign does. After an earlier one the taker begins a new reign, as after a remount.
+**What failed.** Counting only a later reign, and beginning a new one otherwise. That could make [two takers](restored-place-makes-two-takers.md), so it was undone, and the bug is open.
 
 The lead was a hold that leaked once in such a restore. That didn't show, whether the place was replaced before or after `hold` took effect.

@@ -14,3 +14,5 @@ The script's `retire` takes 50 s.
 **Cost.** During a retirement, jobs' cold reads of large files share an heir's disk with its puts, and prefetches and evacuations come after them.
 
 **Test.** `store.TestARetirementPassesAnHeirsQueuedFetches`.
+
+**Still open in some runs.** On a quiet machine, beside `small-reads-starve-the-diff`, it took 61 and 101 s in two runs of six, and over 120 s in the rest, at 84d9a039 and at 33acbfdf alike. The cause wasn't traced.

@@ -9,3 +9,5 @@ The tester under stress found it. A snapshot of 200 changes took over two minute
 **Test.** `TestADiffFindsFewReadsAheadOfItOnASlowDisk`.
 
 **Cost.** Where a read takes over 50 ms even on an idle file system, only 8 to 16 run at once during a snapshot.
+
+**Still open in some runs.** On a quiet machine, beside `saturated-heir-slows-a-retirement`, the snapshot took 106 s or over 121 at 84d9a039, and 33 to 64 s at 33acbfdf. It took over 121 s once on an overloaded one. The cause wasn't traced.

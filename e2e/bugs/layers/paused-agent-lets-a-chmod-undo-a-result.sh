@@ -30,7 +30,7 @@ for _ in {1..25}; do [ -e "$OUT/changed" ] || sleep 0.02; done
 kill -CONT "$agent"
 control || must test -e "$OUT/changed"
 must within 90 over "$id"
-control || in_state "$id" COMPLETED || { ! no_layers && grep -qx result "$KEPT/p/out/f" && held "the job failed, its layer stays, and DIR has the result"; }
+control || in_state "$id" COMPLETED || { said "$id" "nothing tells which came later" && ! no_layers && grep -qx result "$KEPT/p/out/f" && held "the job failed, its layer stays, and DIR has the result"; }
 must in_state "$id" COMPLETED
 found=$(job 'cat p/out/f' --pin trial) || broken "the next job failed"
 [ "$found" = result ] || bug "the job is COMPLETED, and the next job finds: $found"

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -154,8 +153,7 @@ func (f *FS) waitsForOtherFile(c *call, at position) bool {
 	mayBe := func(h heldFile) bool {
 		// A job's own overlay can show a file under a new number, and still read the view's: with metacopy, for one.
 		sameSize := c.entry.Ino != f.ino(c.in.NodeId) || h.size == uint64(c.entry.Size)
-		isMemory := func() bool { return table()[h.mount] == nil && strings.HasSuffix(h.path, " (deleted)") }
-		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && table().MayRenumber(h.mount) && !isMemory()
+		return h.is(c.in.NodeId) || sameSize && h.dev != f.dev && table().MayRenumber(h.mount)
 	}
 	if at.within("vfs_iocb_iter_read", "kernel_read") { // as for a file system whose image the node is
 		return false
@@ -210,8 +208,8 @@ func (f *FS) name(c *call, t thread) (name string, only bool) {
 	}
 	ctx, stop := context.WithTimeout(c, namingTime)
 	defer stop()
-	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" && (e.IsDir() || e.Nlink == 1) { // Another name may lie in a closed directory.
-		return strconv.Quote(e.Name), true
+	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" {
+		return strconv.Quote(e.Name), e.Nlink == 1
 	}
 	return fmt.Sprint("inode ", ino.Shown()), false
 }

@@ -127,17 +127,6 @@ func TestAReaderOfAnotherViewWaitsForAnotherFileThoughTheSizesMatch(t *testing.T
 	assert.True(t, New(newFakeView(), tree.Snapshot{}, NewEntries(MaxEntriesBytes)).waitsForOtherFile(c, at))
 }
 
-func TestAFailureTellsNoOtherNameOfAFile(t *testing.T) {
-	v := newFakeView()
-	c := &call{server: &server{fs: New(v, tree.Snapshot{}, NewEntries(MaxEntriesBytes))}}
-	c.in.NodeId = uint64(v.add(tree.Root, "secret", unix.S_IFREG, 1))
-	for links, want := range map[uint32]string{1: `"secret"`, 2: fmt.Sprint("inode ", c.in.NodeId)} {
-		v.entries[c.in.NodeId].Nlink = links
-		name, _ := c.server.fs.name(c, 0)
-		assert.Equal(t, want, name)
-	}
-}
-
 func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 	r, _ := newHalfRig(t, func(ctx context.Context, v *fakeView) error { return v.stall(ctx) })
 	idle := r.python("signal.pthread_sigmask(0, [1]); os.read(f, 1); signal.sigwait([1]); os.read(f, 2 * B)")

@@ -33,9 +33,9 @@ func (t Table) LayersOver(view string) (ids []uint64) {
 	return ids
 }
 
-// MayRenumber reports whether a mount may show a view's file under another inode number: it is no longer listed, or is an overlay that has copies and is no view's layer.
+// MayRenumber reports whether a mount may show a view's file under another inode number: it is an overlay but no view's layer, or is no longer listed.
 func (t Table) MayRenumber(id uint64) bool {
-	return t[id] == nil || t.isForeignOverlay(id) && (strings.Contains(t[id].VFSOptions, "upperdir=") || strings.Contains(t[id].VFSOptions, "metacopy=on"))
+	return t[id] == nil || t.isForeignOverlay(id)
 }
 
 func (t Table) isForeignOverlay(id uint64) bool {

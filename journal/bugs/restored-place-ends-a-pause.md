@@ -1,0 +1,7 @@
+# A restored place ends a pause
+
+**Found by** the tester of handovers and restores. Script: `e2e/bugs/machines/restored-place-ends-a-pause.sh`. It is open.
+
+A source of several machines is paused. Only `source.catalog_copy` is restored, from a backup made after an earlier `resume`. The taker adopts snapshots again, though its `source.dir` had the pause.
+
+**Cause.** `pauseState.inherit` lets the reign's record replace that of `source.dir`, and the records don't show which is later.
