@@ -7,3 +7,5 @@
 **Fix.** That guess is gone. A device must end where the file does.
 
 **Tests.** The script, and `TestAnImageUnderAnotherNameIsKnownByItsSize`.
+
+**Still open in some runs.** The script showed it again in 1 run of 15 on a busy machine. That wasn't traced; all jobs are charged if no device is found to wait.
