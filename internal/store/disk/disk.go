@@ -120,6 +120,7 @@ type Disk struct {
 	verified        atomic.Int64          // damaged, as of the last NoteVerified
 	homeless        atomic.Pointer[error] // why the index is in memory, if it is
 	failure         atomic.Pointer[error] // of the last write, if it failed
+	stalls          atomic.Int32          // the batches that are past stallLimit
 	unreadable      atomic.Pointer[unreadable]
 
 	ctx     context.Context
@@ -242,7 +243,9 @@ func (d *Disk) Stats() Stats {
 	s.Used, s.Evicted = d.space.figures()
 	s.Usable, s.LabelsAdded = d.space.usable(), d.claims.added.Load()
 	s.RuleRoom, s.Shed = ruleRoom(s.Usable, s.Kept), d.shed.Load()
-	if err := cmp.Or(d.failure.Load(), d.homeless.Load()); err != nil {
+	if err := d.WriteFailure(); err != nil {
+		s.Failure = err
+	} else if err := d.homeless.Load(); err != nil {
 		s.Failure = *err
 	}
 	s.Indexing, s.ReadFailure = d.indexing.Load() || d.dangling.Load() > 0, d.stuckRead()

@@ -41,7 +41,7 @@ func (d *Disk) maintain() {
 func (d *Disk) saveIndex() {
 	for monitor.Sleep(d.ctx, saveInterval) {
 		_ = d.view(func(x *index) error {
-			if x.changed.Load() && d.failure.Load() == nil && pebbledb.CheckRoom(d.opts.FS, d.path(indexDir)) == nil {
+			if x.changed.Load() && d.WriteFailure() == nil && pebbledb.CheckRoom(d.opts.FS, d.path(indexDir)) == nil {
 				x.changed.Store(false)
 				return x.db.Save(d.ctx)
 			}

@@ -12,7 +12,9 @@ const firstProbe, longestProbe = 100 * time.Millisecond, 5 * time.Second
 // WriteFailure says why a frame can't be written just now, if it can't. Whoever heeds
 // that needn't try, since the Disk finds out by itself when it is over.
 func (d *Disk) WriteFailure() error {
-	if err := d.failure.Load(); err != nil {
+	if d.stalls.Load() > 0 {
+		return d.stallError()
+	} else if err := d.failure.Load(); err != nil {
 		return *err
 	}
 	return nil

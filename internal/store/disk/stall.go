@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"farsnap/internal/base/monitor"
 )
 
 // stallLimit is how long a batch may take before its writes count as failed. Their
@@ -19,16 +17,16 @@ var errStuck = errors.New("stuck")
 func (d *Disk) watched(l *lane, batch []write, run func() error) {
 	over := make(chan struct{})
 	watch := time.AfterFunc(stallLimit, func() {
-		err := fmt.Errorf("a write to %s has been %w for over %s", d.dir, errStuck, stallLimit)
-		d.failure.Store(&err) // First, so that those who ask again are refused.
-		for answer(batch, err); monitor.Sleep(d.ctx, pollInterval); {
+		d.stalls.Add(1) // First, so that those who ask again are refused.
+		defer d.stalls.Add(-1)
+		for writes := batch; ; writes = l.drain() {
+			answer(writes, d.stallError())
 			select {
 			case <-over:
-				d.failure.CompareAndSwap(&err, nil)
 				return
-			default:
-				d.failure.Store(&err)
-				answer(l.drain(), err)
+			case <-d.ctx.Done():
+				return
+			case <-time.After(pollInterval):
 			}
 		}
 	})
@@ -37,6 +35,10 @@ func (d *Disk) watched(l *lane, batch []write, run func() error) {
 	if watch.Stop() {
 		answer(batch, err)
 	}
+}
+
+func (d *Disk) stallError() error {
+	return fmt.Errorf("a write to %s has been %w for over %s", d.dir, errStuck, stallLimit)
 }
 
 func answer(batch []write, err error) {

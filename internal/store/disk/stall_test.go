@@ -24,6 +24,8 @@ func TestAStalledWriteLeavesItsCallersBufferAlone(t *testing.T) {
 	buffer, done := frameOf(ids[0]), make(chan error)
 	d.Put(buffer, 1, Bulk, func(err error) { done <- err })
 	assert.ErrorIs(t, <-done, errStuck)
+	d.failure.Store(nil) // as the success of another lane's write does
+	assert.ErrorIs(t, d.WriteFailure(), errStuck)
 	copy(buffer, frameOf(ids[1])[:500])
 	close(gate)
 	require.Eventually(t, func() bool { return !d.Lacks(ids[0]) || !d.Lacks(ids[1]) }, time.Minute, time.Millisecond)
