@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,8 +132,8 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 			started, wasUp := time.Now(), p.up()
 			attempt, cancel := WithTimeout(ctx, allowed, s.Stretch)
 			w := p.watch(func() {
-				// Once a whole round has timed out, the site is crowded, and only the timeout ends an attempt.
-				if wasUp && !p.up() && !crowded {
+				// Once a whole round has timed out, the site is crowded, and a short silence no longer ends an attempt.
+				if wasUp && !p.up() && !crowded || p.DownFor(s.Stretch(maxSlack)) && slices.ContainsFunc(nodes, (*Peer).up) {
 					cancel()
 				}
 			})

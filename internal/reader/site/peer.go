@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -215,6 +216,19 @@ func (p *Peer) slack() time.Duration {
 	return min(max(waited-catalogTimeout, 0)/2, maxSlack)
 }
 
+// alsoAwaited returns all catalog nodes once one is down and none has answered for a while. Any of them would do
+// for a call to p, whose attempts grow longer, and may give the last node its turn only after a minute.
+func (p *Peer) alsoAwaited() []*Peer {
+	if p.role != pki.Catalog || time.Duration(p.site.unanswered.Load()) <= catalogTimeout {
+		return nil
+	}
+	all := p.site.layout.Load().catalogs
+	if !slices.ContainsFunc(all, func(p *Peer) bool { return !p.up() }) {
+		return nil
+	}
+	return all
+}
+
 func (s *Site) stretchSilence(d time.Duration) time.Duration { return max(d, s.Stretch(d)/2) }
 
 func (p *Peer) bytesReceived() uint64 {
@@ -261,13 +275,19 @@ func (w *watch) stop() {
 
 func (d *detector) run() {
 	listened := map[*Peer]bool{}
+	listen := func(p *Peer) {
+		if !listened[p] {
+			listened[p] = true
+			p.listen()
+		}
+	}
 	for running := true; running; clear(listened) {
 		time.Sleep(tick)
 		d.mu.Lock()
 		for w := range d.watches {
-			if !listened[w.peer] {
-				listened[w.peer] = true
-				w.peer.listen()
+			listen(w.peer)
+			for _, p := range w.peer.alsoAwaited() {
+				listen(p)
 			}
 			w.onTick()
 		}

@@ -171,3 +171,51 @@ func TestAPausedCatalogNodeIsAskedLast(t *testing.T) {
 		})
 	})
 }
+
+// frozenCatalogs returns a site whose three catalog nodes have answered with that lag, and are now paused.
+func frozenCatalogs(t *testing.T, n *network, lag time.Duration) (s *Site, resumes []func()) {
+	var addresses []string
+	for range 3 {
+		server := n.ca.Identity(pki.Catalog).NewServer()
+		server.Register(&pb.Control_ServiceDesc, emptyPins{}, wire.Access{"Pins": {pki.Worker}})
+		addresses = append(addresses, n.serve(server).address)
+	}
+	s = n.connect(addresses...)
+	for i, p := range s.layout.Load().catalogs {
+		require.NoError(t, wire.Ping(t.Context(), p.conn))
+		n.hosts[i].lag.Store(int64(lag))
+		p.probe(lag)
+	}
+	for _, h := range n.hosts {
+		resumes = append(resumes, h.pause())
+	}
+	return s, resumes
+}
+
+func TestOneCallFindsAllCatalogNodesSilent(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 700 * time.Millisecond, 1100 * time.Millisecond} {
+		simulate(t, func(t *testing.T, n *network) {
+			s, _ := frozenCatalogs(t, n, lag)
+			go func() { _, _ = s.Control().Pins(t.Context(), &pb.PinsRequest{}) }()
+			began := time.Now()
+			for up := true; up; up, _ = s.Answering() {
+				time.Sleep(tick)
+			}
+			assert.Less(t, time.Since(began), 25*time.Second, "with a lag of %v", lag)
+		})
+	}
+}
+
+func TestACallLeavesASilentCatalogNodeOnceOthersAreBack(t *testing.T) {
+	t.Parallel()
+	for outage := 10 * time.Second; outage < 3*time.Minute; outage += 20 * time.Second {
+		simulate(t, func(t *testing.T, n *network) {
+			s, resumes := frozenCatalogs(t, n, 0)
+			time.AfterFunc(outage, resumes[2])
+			began := time.Now()
+			require.NoError(t, s.invoke(t.Context(), 0, pb.Control_Pins_FullMethodName, &pb.Empty{}, &pb.PinsReply{}, nil))
+			assert.Less(t, time.Since(began)-outage, lagMemory+maxSlack, "after an outage of %v", outage)
+		})
+	}
+}
