@@ -33,6 +33,9 @@ func (f *strike) dropUnsynced() {
 		m.signal(syscall.SIGSTOP)
 		disks = append(disks, m.mounts()...)
 	}
+	for _, m := range f.hit {
+		m.halt() // or it would see its disk fail
+	}
 	f.cutPower(disks)
 }
 
@@ -71,7 +74,7 @@ func (f *strike) treePower() {
 		t.change()
 	}
 	t.syncing = false
-	f.source.signal(syscall.SIGSTOP)
+	f.source.halt()
 	sh("fsfreeze", "-f", shelf)
 	sh("cp", "--sparse=always", shelf+"/fs.img", shelf+".cut")
 	sh("fsfreeze", "-u", shelf)

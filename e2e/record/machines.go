@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -166,6 +167,29 @@ func (m *machine) stop(signal syscall.Signal) {
 func (m *machine) signal(signal syscall.Signal) {
 	if p := m.process.Load(); p != nil {
 		_ = p.Signal(m.spoken(signal))
+	}
+}
+
+// halt returns once the daemon can run no more of its code. A signal to the process is given to one thread, and the
+// others go on until that has had a core, or has left its system call. Once any thread has stopped, all have the order.
+func (m *machine) halt() {
+	p := m.process.Load()
+	if p == nil {
+		return
+	}
+	for {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", p.Pid))
+		for _, thread := range threads {
+			if stat, _ := os.ReadFile(thread + "/stat"); bytes.Contains(stat, []byte(") T ")) {
+				return
+			}
+			id, _ := strconv.Atoi(filepath.Base(thread))
+			_ = syscall.Tgkill(p.Pid, id, syscall.SIGSTOP) // It may have just ended.
+		}
+		if m.process.Load() != p {
+			return
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
