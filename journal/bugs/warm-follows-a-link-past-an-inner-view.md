@@ -4,4 +4,9 @@
 
 **Cause.** [Only a plain path](warm-misses-a-view-in-a-view.md) is followed to an inner view. The rest is resolved in the outer snapshot's tree, which knows no mounts.
 
-**Open.** Nothing was built. The walker would have to be told which of its directories are covered.
+**Fix.** Each target lists the views that are mounted in its own, in the optional field `WarmTarget.inner`. Globs, links and sweeps go on in the inner view at those directories.
+An inner view is opened only once a walk reaches it, so one of another pin or agent fails only the paths that lead there.
+
+**Tests.** The script with each `BY`, and `TestEveryWayIntoAnInnerViewMeansItsFiles`.
+
+**Cost.** A lookup for each name of an inner mount point. A `keep` rule is a path in one tree, so `keep` refuses a link or `..` that leads into an inner view.

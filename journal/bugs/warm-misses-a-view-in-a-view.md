@@ -8,4 +8,4 @@
 
 **Tests.** `TestAPathMeansTheInnermostViewOnItsWay`, and the script.
 
-**Cost.** None. A glob, a link or a whole directory of the outer view still means that view's files.
+**Cost.** None. A glob, a link or a whole directory of the outer view [still meant that view's files](warm-follows-a-link-past-an-inner-view.md).

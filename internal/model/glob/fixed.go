@@ -36,10 +36,11 @@ func (m *Matcher) RunFixed(ctx context.Context, path string) (err error) {
 	if first >= 0 {
 		plain = slices.Concat(Split(marked), names[:first], []string{"."}) // The last step makes sure of a directory.
 	}
-	at := &Chain{Entry: m.Tree.Root()}
+	at := topOf(m.Tree)
 	for _, name := range plain {
-		if at, err = m.step(ctx, at, name, new(int)); errors.Is(err, fs.ErrNotExist) {
-			return m.missing(name)
+		dir := at
+		if at, err = m.step(ctx, dir, name, new(int)); errors.Is(err, fs.ErrNotExist) {
+			return dir.missing(name)
 		} else if err != nil {
 			return err
 		}

@@ -44,12 +44,21 @@ func isBarred(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(er
 // those, so a chain of directories costs memory in proportion to its length.
 type Chain struct {
 	tree.Entry
+	In    Tree // the matcher's, or one that is mounted in that
 	above *Chain
 }
 
-func (t *Chain) with(e tree.Entry) *Chain {
+func topOf(t Tree) *Chain { return &Chain{Entry: t.Root(), In: t} }
+
+// with goes down to an entry of the directory, or to what covers that.
+func (t *Chain) with(ctx context.Context, e tree.Entry) (*Chain, error) {
 	e.Name = strings.Clone(e.Name) // so as not to keep its page
-	return &Chain{e, t}
+	if host, ok := t.In.(Host); ok && e.IsDir() {
+		if inner, top, err := host.Over(ctx, e.Ino); inner != nil || err != nil {
+			return &Chain{top, inner, t}, err
+		}
+	}
+	return &Chain{e, t.In, t}, nil
 }
 
 // Split returns the names of a path.
@@ -87,6 +96,12 @@ type Tree interface {
 	Number() uint64
 }
 
+// Host is a Tree in which others may be mounted.
+type Host interface {
+	// Over returns the tree that covers a directory, or nil, and its entry that shows there.
+	Over(ctx context.Context, dir tree.Ino) (Tree, tree.Entry, error)
+}
+
 // Matcher finds what one path or glob names, as far as the user may look. A name
 // that exists is never taken for a pattern.
 type Matcher struct {
@@ -109,7 +124,7 @@ type Matcher struct {
 
 // Run calls Found for each match.
 func (m *Matcher) Run(ctx context.Context, path string) error {
-	return m.match(ctx, &Chain{Entry: m.Tree.Root()}, namesOf(path))
+	return m.match(ctx, topOf(m.Tree), namesOf(path))
 }
 
 // namesOf is Split, with a last "." for a path that names only directories.
@@ -201,7 +216,7 @@ func (m *Matcher) matchChoices(ctx context.Context, at *Chain, names []string) e
 		}
 		return nil
 	}
-	return m.missing(names[0])
+	return at.missing(names[0])
 }
 
 // Below calls Found for all but the directories below one, and follows the links among them.
@@ -226,9 +241,19 @@ func (m *Matcher) matchBelow(ctx context.Context, top *Chain, names []string) er
 		err := m.list(ctx, dir, func(e *tree.Entry) error {
 			switch {
 			case e.IsDir() && m.Later == nil:
-				stack = append(stack, dir.with(*e))
+				below, err := dir.with(ctx, *e)
+				if err == nil {
+					stack = append(stack, below)
+				}
+				return m.passOver(err)
 			case e.IsDir():
-				return m.apart(e, func(e *tree.Entry) error { return m.passOver(m.matchBelow(ctx, dir.with(*e), names)) })
+				return m.apart(e, func(e *tree.Entry) error {
+					below, err := dir.with(ctx, *e)
+					if err == nil {
+						err = m.matchBelow(ctx, below, names)
+					}
+					return m.passOver(err)
+				})
 			case len(names) == 0:
 				return m.matchEntry(ctx, dir, e, nil)
 			case e.IsSymlink():
@@ -316,7 +341,7 @@ func (m *Matcher) list(ctx context.Context, at *Chain, each func(*tree.Entry) er
 		return err
 	}
 	m.Globbed = true
-	return m.Tree.List(ctx, at.Ino, each)
+	return at.In.List(ctx, at.Ino, each)
 }
 
 // step goes down one name, or up one. It gives fs.ErrNotExist only if that very
@@ -336,7 +361,7 @@ func (m *Matcher) step(ctx context.Context, at *Chain, name string, links *int) 
 	case dir.IsGap():
 		return nil, ErrGap
 	}
-	e, err := m.Tree.Lookup(ctx, at.Ino, name)
+	e, err := at.In.Lookup(ctx, at.Ino, name)
 	if err != nil {
 		return nil, err
 	}
@@ -346,7 +371,7 @@ func (m *Matcher) step(ctx context.Context, at *Chain, name string, links *int) 
 // follow returns where an entry of the directory leads.
 func (m *Matcher) follow(ctx context.Context, at *Chain, e tree.Entry, links *int) (*Chain, error) {
 	if !e.IsSymlink() || m.Globbed && m.Unfollowed == nil {
-		return at.with(e), nil
+		return at.with(ctx, e)
 	}
 	end, err := m.resolve(ctx, at, e, links)
 	if errors.As(err, new(*DeadEnd)) {
@@ -363,16 +388,17 @@ func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *i
 	target := e.Target
 	if strings.HasPrefix(target, "/") {
 		var inTree bool
-		if target, inTree, err = m.Tree.Absolute(target); err != nil {
+		if target, inTree, err = at.In.Absolute(target); err != nil {
 			return nil, err
 		} else if !inTree {
 			return nil, &DeadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
 		}
-		at = &Chain{Entry: m.Tree.Root()}
+		at = topOf(at.In)
 	}
 	for _, name := range Split(target) {
-		if at, err = m.step(ctx, at, name, links); errors.Is(err, fs.ErrNotExist) {
-			return nil, m.missing(name)
+		dir := at
+		if at, err = m.step(ctx, dir, name, links); errors.Is(err, fs.ErrNotExist) {
+			return nil, dir.missing(name)
 		} else if err != nil {
 			return nil, err
 		}
@@ -380,10 +406,10 @@ func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *i
 	return at, nil
 }
 
-func (m *Matcher) missing(name string) error {
+func (t *Chain) missing(name string) error {
 	return &DeadEnd{fmt.Errorf("snapshot %d has no %.300q there; "+
 		"give a path from the top of the tree or inside a mounted view, or say where the source has the tree with --source-path",
-		m.Tree.Number(), name)}
+		t.In.Number(), name)}
 }
 
 // Cut returns what follows a directory in a path that lies below it. No path lies below "".

@@ -148,6 +148,7 @@ type WarmTarget struct {
 	Line          int64                  `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`                     // in the user's list; 0 for an argument
 	Verbatim      []byte                 `protobuf:"bytes,4,opt,name=verbatim,proto3" json:"verbatim,omitempty"`              // the line with the spaces or quotes that path lacks, if any; it is tried first
 	FromTop       []byte                 `protobuf:"bytes,5,opt,name=from_top,json=fromTop,proto3" json:"from_top,omitempty"` // a relative line that leads into the view from outside, and so may be meant from the top of the tree
+	Inner         []*InnerView           `protobuf:"bytes,6,rep,name=inner,proto3" json:"inner,omitempty"`                    // those that the user has mounted in that view
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +218,82 @@ func (x *WarmTarget) GetFromTop() []byte {
 	return nil
 }
 
+func (x *WarmTarget) GetInner() []*InnerView {
+	if x != nil {
+		return x.Inner
+	}
+	return nil
+}
+
+// InnerView is a view that covers a directory of another.
+type InnerView struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            []byte                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"` // from the top of the outer view, with no symbolic links
+	View          string                 `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
+	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // the directory of this view that shows there
+	Inner         []*InnerView           `protobuf:"bytes,4,rep,name=inner,proto3" json:"inner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InnerView) Reset() {
+	*x = InnerView{}
+	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InnerView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InnerView) ProtoMessage() {}
+
+func (x *InnerView) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InnerView.ProtoReflect.Descriptor instead.
+func (*InnerView) Descriptor() ([]byte, []int) {
+	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InnerView) GetAt() []byte {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *InnerView) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
+}
+
+func (x *InnerView) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *InnerView) GetInner() []*InnerView {
+	if x != nil {
+		return x.Inner
+	}
+	return nil
+}
+
 type WarmProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // warm.Report as JSON
@@ -226,7 +303,7 @@ type WarmProgress struct {
 
 func (x *WarmProgress) Reset() {
 	*x = WarmProgress{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +315,7 @@ func (x *WarmProgress) String() string {
 func (*WarmProgress) ProtoMessage() {}
 
 func (x *WarmProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +328,7 @@ func (x *WarmProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmProgress.ProtoReflect.Descriptor instead.
 func (*WarmProgress) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WarmProgress) GetReport() []byte {
@@ -272,14 +349,20 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
 	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v3.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
-	"sourcePath\"\x7f\n" +
+	"sourcePath\"\xac\x01\n" +
 	"\n" +
 	"WarmTarget\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
 	"\x04line\x18\x03 \x01(\x03R\x04line\x12\x1a\n" +
 	"\bverbatim\x18\x04 \x01(\fR\bverbatim\x12\x19\n" +
-	"\bfrom_top\x18\x05 \x01(\fR\afromTop\"&\n" +
+	"\bfrom_top\x18\x05 \x01(\fR\afromTop\x12+\n" +
+	"\x05inner\x18\x06 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\"p\n" +
+	"\tInnerView\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\fR\x02at\x12\x12\n" +
+	"\x04view\x18\x02 \x01(\tR\x04view\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12+\n" +
+	"\x05inner\x18\x04 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\"&\n" +
 	"\fWarmProgress\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report*K\n" +
 	"\bWarmVerb\x12\x16\n" +
@@ -302,23 +385,26 @@ func file_farsnap_v3_warm_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v3_warm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_farsnap_v3_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_farsnap_v3_warm_proto_goTypes = []any{
 	(WarmVerb)(0),        // 0: farsnap.v3.WarmVerb
 	(*WarmOrder)(nil),    // 1: farsnap.v3.WarmOrder
 	(*WarmTarget)(nil),   // 2: farsnap.v3.WarmTarget
-	(*WarmProgress)(nil), // 3: farsnap.v3.WarmProgress
+	(*InnerView)(nil),    // 3: farsnap.v3.InnerView
+	(*WarmProgress)(nil), // 4: farsnap.v3.WarmProgress
 }
 var file_farsnap_v3_warm_proto_depIdxs = []int32{
 	0, // 0: farsnap.v3.WarmOrder.verb:type_name -> farsnap.v3.WarmVerb
 	2, // 1: farsnap.v3.WarmOrder.targets:type_name -> farsnap.v3.WarmTarget
-	1, // 2: farsnap.v3.Warmer.Warm:input_type -> farsnap.v3.WarmOrder
-	3, // 3: farsnap.v3.Warmer.Warm:output_type -> farsnap.v3.WarmProgress
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: farsnap.v3.WarmTarget.inner:type_name -> farsnap.v3.InnerView
+	3, // 3: farsnap.v3.InnerView.inner:type_name -> farsnap.v3.InnerView
+	1, // 4: farsnap.v3.Warmer.Warm:input_type -> farsnap.v3.WarmOrder
+	4, // 5: farsnap.v3.Warmer.Warm:output_type -> farsnap.v3.WarmProgress
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_warm_proto_init() }
@@ -332,7 +418,7 @@ func file_farsnap_v3_warm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_warm_proto_rawDesc), len(file_farsnap_v3_warm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package warm
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/glob"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/mounts"
 )
@@ -23,7 +25,7 @@ const maxLocalPaths = 4096
 const maxLinks = 40
 
 // mount is a view, or a directory of one, as this process sees it.
-type mount struct{ view, root string }
+type mount struct{ view, root, point string }
 
 // locator tells paths in mounted views from paths within the tree.
 type locator struct {
@@ -32,14 +34,15 @@ type locator struct {
 	mounts map[string]func() mount
 	// ways has, by a view's mount point, that of the tmpfs which leads a Slurm job down to its subtree.
 	ways   map[string]string
-	here   string // empty if the working directory is gone
-	astray bool   // it is in a view, or may be, but its path doesn't lead there
+	here   string                     // empty if the working directory is gone
+	astray bool                       // it is in a view, or may be, but its path doesn't lead there
+	inner  map[string][]*pb.InnerView // by mount point, once asked for
 	local  *lru.Cache[string, localEntry]
 }
 
 func newLocator() (*locator, error) {
 	table, err := mounts.Read()
-	l := &locator{mounts: map[string]func() mount{}, ways: map[string]string{}}
+	l := &locator{mounts: map[string]func() mount{}, ways: map[string]string{}, inner: map[string][]*pb.InnerView{}}
 	l.here, _ = unix.Getwd()
 	l.local = lru.New[string, localEntry](maxLocalPaths)
 	for id, m := range table {
@@ -73,9 +76,9 @@ func visibleAt(point string, table mounts.Table) mount {
 	spot, err := mounts.Inspect(dir)
 	if m := table[spot.Mount]; err == nil && m != nil && m.Mountpoint == point {
 		if view := table.Under(spot.Mount); view != "" { // An overlay's root is the view's top.
-			return mount{view, m.Root}
+			return mount{view, m.Root, point}
 		}
-		return mount{table.View(spot.Mount), strings.TrimPrefix(m.Root, "/"+fusefs.Top)}
+		return mount{table.View(spot.Mount), strings.TrimPrefix(m.Root, "/"+fusefs.Top), point}
 	}
 	return mount{}
 }
@@ -83,7 +86,7 @@ func visibleAt(point string, table mounts.Table) mount {
 // locate returns the view that a path leads into, and the path from that view's
 // top. One that stops short of a job's subtree is from the tree's top instead, and begins with a slash.
 // Any other path is returned as it is, with no view.
-func (l *locator) locate(path string) (view, within string) {
+func (l *locator) locate(path string) (in mount, within string) {
 	at := l.here
 	if filepath.IsAbs(path) {
 		at = "/"
@@ -96,15 +99,15 @@ func (l *locator) locate(path string) (view, within string) {
 				at, names = point, rest
 				continue
 			}
-			return m.view, strings.Join(append(glob.Split(m.root+"/"+inside), names...), "/") + glob.LastSlash(path)
+			return m, strings.Join(append(glob.Split(m.root+"/"+inside), names...), "/") + glob.LastSlash(path)
 		}
 		var next localEntry
 		if len(names) > 0 {
 			next = l.look(filepath.Join(at, names[0]))
 		}
 		if !next.exists || links > maxLinks {
-			if view, inTree := l.viewBelow(at); view != "" {
-				return view, "/" + strings.Join(append(glob.Split(inTree), names...), "/") + glob.LastSlash(path)
+			if m, inTree := l.viewBelow(at); m.view != "" {
+				return m, "/" + strings.Join(append(glob.Split(inTree), names...), "/") + glob.LastSlash(path)
 			}
 			break
 		}
@@ -117,7 +120,7 @@ func (l *locator) locate(path string) (view, within string) {
 			at = "/"
 		}
 	}
-	return "", path
+	return mount{}, path
 }
 
 // viewAhead returns the mount point of the next view that the names lead to from dir, and the names from that one's on, or nil.
@@ -132,25 +135,46 @@ func (l *locator) viewAhead(dir string, names []string) (point string, rest []st
 	return "", nil
 }
 
+// viewsIn returns those that are mounted in a view, each with its own.
+func (l *locator) viewsIn(outer mount) []*pb.InnerView {
+	found, known := l.inner[outer.point]
+	if known || outer.view == "" {
+		return found
+	}
+	for _, point := range slices.Sorted(maps.Keys(l.mounts)) {
+		inside, below := glob.Cut(point, outer.point)
+		if !below || inside == "" {
+			continue
+		}
+		if m := l.mounts[point](); m.view != "" {
+			if around, _, _ := l.mountOf(filepath.Dir(point)); around == outer {
+				found = append(found, &pb.InnerView{At: []byte(outer.root + "/" + inside), View: m.view, Root: []byte(m.root), Inner: l.viewsIn(m)})
+			}
+		}
+	}
+	l.inner[outer.point] = found
+	return found
+}
+
 // mayBeFromTop reports whether a path would count from the top of the tree, if it led into no view.
 func (l *locator) mayBeFromTop(path string) bool {
 	if filepath.IsAbs(path) || strings.HasPrefix(path, "./") || strings.HasPrefix(path, "../") {
 		return false
 	}
 	here, _ := l.locate(".")
-	return here == ""
+	return here.view == ""
 }
 
 // viewBelow returns the view of a subtree if dir lies on the way to it, and dir's path within the tree.
-func (l *locator) viewBelow(dir string) (view, inTree string) {
+func (l *locator) viewBelow(dir string) (m mount, inTree string) {
 	for point, top := range l.ways {
 		if inTree, found := strings.CutPrefix(dir+"/", top+"/"); found && strings.HasPrefix(point, dir+"/") {
-			if view := l.mounts[point]().view; view != "" {
-				return view, inTree
+			if m := l.mounts[point](); m.view != "" {
+				return m, inTree
 			}
 		}
 	}
-	return "", ""
+	return mount{}, ""
 }
 
 // mountOf returns the innermost view around a path that has no symbolic links.

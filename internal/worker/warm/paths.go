@@ -25,7 +25,9 @@ func (t *Task) Paths(ctx context.Context, each func(path, fixed string, listed b
 		for _, s := range part {
 			subtrees := s.view.Pin().Subtrees()
 			path := FromTop(subtrees.Top(), s.path)
-			if !subtrees.Contain(strings.Trim(path, "/")) {
+			if s.endsIn != nil && s.endsIn != s.view {
+				return Report{}, fmt.Errorf("%.300q leads into a view that is mounted in another; give its path without links or \"..\"", path)
+			} else if !subtrees.Contain(strings.Trim(path, "/")) {
 				return Report{}, fmt.Errorf("%.300q is more than its view shows; name each of that view's subtrees", path)
 			} else if err := each(path, glob.Fix(path, len(glob.Split(subtrees.Top()))+s.plain), s.listed); err != nil {
 				return Report{}, err

@@ -93,21 +93,25 @@ func TestAPathAboveAJobsSubtreeMeansTheJobsView(t *testing.T) {
 		".": "job /", top + "/projects": "job /projects", "**/*.tar": "job /**/*.tar", "projects/vision/../speech": "job /projects/speech",
 		"projects/vision/a": "job a", "..": " ..", "/elsewhere": " /elsewhere", "own/lib": "job current/lib", "loop": "job /loop",
 	} {
-		view, within := l.locate(path)
-		assert.Equal(t, want, view+" "+within, path)
+		in, within := l.locate(path)
+		assert.Equal(t, want, in.view+" "+within, path)
 	}
 }
 
 func TestAPathMeansTheInnermostViewOnItsWay(t *testing.T) {
 	views := map[string]func() mount{}
 	for point, view := range map[string]string{"/at": "outer", "/at/a/p": "inner", "/at/a/p/q": "third", "/at/hidden": ""} {
-		views[point] = func() mount { return mount{view: view} }
+		views[point] = func() mount { return mount{view: view, point: point} }
 	}
-	l := &locator{mounts: views, here: "/at"}
+	l := &locator{mounts: views, here: "/at", inner: map[string][]*pb.InnerView{}}
 	for path, want := range map[string]string{
 		"a/p/input": "inner input", "./a/p": "inner ", "a/p/q/*": "third *", "a/other": "outer a/other", "hidden/x": "outer hidden/x", "x/../a/p": "outer x/../a/p",
 	} {
-		view, within := l.locate(path)
-		assert.Equal(t, want, view+" "+within, path)
+		in, within := l.locate(path)
+		assert.Equal(t, want, in.view+" "+within, path)
 	}
+	inner := l.viewsIn(views["/at"]())
+	require.Len(t, inner, 1)
+	require.Len(t, inner[0].Inner, 1)
+	assert.Equal(t, []string{"/a/p", "inner", "/q", "third"}, []string{string(inner[0].At), inner[0].View, string(inner[0].Inner[0].At), inner[0].Inner[0].View})
 }

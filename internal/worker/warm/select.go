@@ -22,9 +22,10 @@ const selectors = 16
 // selection is a target that has been found good. One that names a single file
 // keeps it, so that a long list is looked up only once.
 type selection struct {
-	view   *view.View
-	path   string // from the view's top
-	plain  int    // how many of its first names are no patterns
+	view   *viewTree
+	path   string    // from the view's top
+	plain  int       // how many of its first names are no patterns
+	endsIn *viewTree // which may be mounted in that view; nil for a glob
 	file   *file
 	listed bool // it is no argument
 }
@@ -35,12 +36,15 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	if len(targets) > maxPartTargets {
 		return nil, fmt.Errorf("a part of the list has more than %d paths", maxPartTargets)
 	}
-	for _, target := range targets {
-		if _, err := t.open(ctx, target.View); err != nil {
+	var whole *viewTree
+	trees := make([]*viewTree, len(targets))
+	for i, target := range targets {
+		var err error
+		if trees[i], err = t.treeOf(ctx, target.View, target.Inner); err != nil {
 			return nil, err
 		} else if len(target.FromTop) == 0 {
 			continue
-		} else if _, err := t.open(ctx, ""); err != nil {
+		} else if whole, err = t.treeOf(ctx, "", nil); err != nil {
 			return nil, err
 		}
 	}
@@ -49,9 +53,9 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	lookups.SetLimit(selectors)
 	for i, target := range targets {
 		lookups.Go(func() error {
-			part[i], failures[i] = t.selectOne(ctx, t.views[target.View], target)
+			part[i], failures[i] = t.selectOne(ctx, trees[i], target)
 			if failures[i] == nil && len(target.FromTop) > 0 {
-				failures[i] = t.checkSameFromTop(ctx, part[i], string(target.FromTop))
+				failures[i] = t.checkSameFromTop(ctx, whole, part[i], string(target.FromTop))
 			}
 			return nil
 		})
@@ -73,8 +77,8 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 }
 
 // checkSameFromTop refuses a line that names one file in a mount, and another from the top of the tree, as a recorded list has it.
-func (t *Task) checkSameFromTop(ctx context.Context, mounted selection, path string) error {
-	fromTop, err := t.selectInTree(ctx, t.views[""], path)
+func (t *Task) checkSameFromTop(ctx context.Context, whole *viewTree, mounted selection, path string) error {
+	fromTop, err := t.selectInTree(ctx, whole, path)
 	switch {
 	case errors.As(err, new(*glob.DeadEnd)):
 		return nil
@@ -86,6 +90,8 @@ func (t *Task) checkSameFromTop(ctx context.Context, mounted selection, path str
 }
 
 func (t *Task) open(ctx context.Context, id string) (_ *view.View, err error) {
+	t.opening.Lock()
+	defer t.opening.Unlock()
 	if t.views[id] == nil {
 		t.views[id], err = t.Open(ctx, id)
 	}
@@ -94,7 +100,7 @@ func (t *Task) open(ctx context.Context, id string) (_ *view.View, err error) {
 
 // selectOne refuses an absolute path that can be read in two ways, unless the user has said
 // where the source has the tree.
-func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarget) (selection, error) {
+func (t *Task) selectOne(ctx context.Context, v *viewTree, target *pb.WarmTarget) (selection, error) {
 	if len(target.Verbatim) > 0 {
 		if s, err := t.selectOne(ctx, v, &pb.WarmTarget{View: target.View, Path: target.Verbatim}); !errors.As(err, new(*glob.DeadEnd)) {
 			return s, err
@@ -130,7 +136,7 @@ func (t *Task) selectOne(ctx context.Context, v *view.View, target *pb.WarmTarge
 		"give --source-path for the first, or leave out the leading slash for the second")}
 }
 
-func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (selection, error) {
+func (t *Task) selectInTree(ctx context.Context, v *viewTree, path string) (selection, error) {
 	within, err := withinPin(path, v.Pin())
 	if err != nil {
 		return selection{}, &glob.DeadEnd{Why: err}
@@ -138,11 +144,14 @@ func (t *Task) selectInTree(ctx context.Context, v *view.View, path string) (sel
 	return t.selectInView(ctx, v, within+glob.LastSlash(path))
 }
 
-func (t *Task) selectInView(ctx context.Context, v *view.View, path string) (selection, error) {
+func (t *Task) selectInView(ctx context.Context, v *viewTree, path string) (selection, error) {
 	s := selection{view: v, path: path}
 	errFound := errors.New("found")
-	m := glob.Matcher{Tree: viewTree{v, t.sourcePath}, May: t.May, Denied: func(error) {}, Unfollowed: func(int64) {}}
+	m := glob.Matcher{Tree: v, May: t.May, Denied: func(error) {}, Unfollowed: func(int64) {}}
 	m.Found = func(at *glob.Chain) error {
+		if !m.Globbed {
+			s.endsIn = at.In.(*viewTree)
+		}
 		if e := &at.Entry; e.IsRegular() && !m.Globbed {
 			if !t.May(&e.Attr, access.Read) {
 				return glob.ErrDenied

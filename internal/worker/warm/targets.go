@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"google.golang.org/protobuf/proto"
+
 	"farsnap/internal/rpc/pb"
 )
 
@@ -66,19 +68,19 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 		}
 		target := &pb.WarmTarget{Path: []byte(path), Line: line}
 		if len(path) <= maxPath { // A longer one may have been cut short, and is refused as it is.
-			view, within := t.mounts.locate(path)
-			target.View, target.Path = view, []byte(within)
-			if line > 0 && view != "" && t.mounts.mayBeFromTop(path) {
+			in, within := t.mounts.locate(path)
+			target.View, target.Path, target.Inner = in.view, []byte(within), t.mounts.viewsIn(in)
+			if line > 0 && in.view != "" && t.mounts.mayBeFromTop(path) {
 				target.FromTop = []byte(path)
 			}
 			if line > 0 && t.list.verbatim != path {
-				if other, verbatim := t.mounts.locate(t.list.verbatim); other == view {
+				if other, verbatim := t.mounts.locate(t.list.verbatim); other.view == in.view {
 					target.Verbatim = []byte(verbatim)
 				}
 			}
 		}
 		part = append(part, target)
-		t.any, bytes = true, bytes+len(target.Path)+len(target.Verbatim)+len(target.FromTop)
+		t.any, bytes = true, bytes+proto.Size(target)
 	}
 	return part, nil
 }

@@ -146,3 +146,20 @@ func TestALineThatNamesAnotherFileFromTheTopIsRefused(t *testing.T) {
 		assert.Equal(t, bad, report.BadLines > 0, fromTop)
 	}
 }
+
+func TestEveryWayIntoAnInnerViewMeansItsFiles(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	inner := []*pb.InnerView{
+		{At: []byte("data/deep"), View: "inner", Inner: []*pb.InnerView{{At: []byte("data"), View: "third", Root: []byte("sets/own")}}},
+		{At: []byte("only/in/a/layer"), View: "inner"},
+	}
+	for path, bytes := range map[string]int64{
+		"far/deep/other": 1000, "links/../data/deep/other": 1000, "data/*/other": 1000, "data/**/other": 1000,
+		"data": 1101, "far/deep/data": 0, "far/deep/../c.txt": 100,
+	} {
+		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte(path), Inner: inner})
+		require.NoError(t, err, path)
+		assert.Equal(t, bytes, report.Bytes, path)
+	}
+}

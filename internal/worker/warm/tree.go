@@ -14,11 +14,12 @@ import (
 type viewTree struct {
 	*view.View
 	sourcePath sourcePath
+	covers     map[tree.Ino]cover
 }
 
-func (v viewTree) Number() uint64 { return v.Pin().Snapshot.GetNumber() }
+func (v *viewTree) Number() uint64 { return v.Pin().Snapshot.GetNumber() }
 
-func (v viewTree) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+func (v *viewTree) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
 	e, err := v.View.Lookup(ctx, dir, name)
 	if errors.Is(err, view.ErrCovered) {
 		err = glob.ErrGap
@@ -26,7 +27,7 @@ func (v viewTree) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.E
 	return e, err
 }
 
-func (v viewTree) List(ctx context.Context, dir tree.Ino, each func(*tree.Entry) error) (failure error) {
+func (v *viewTree) List(ctx context.Context, dir tree.Ino, each func(*tree.Entry) error) (failure error) {
 	err := v.ReadDir(ctx, dir, 0, func(e *tree.Entry) bool {
 		failure = cmp.Or(ctx.Err(), each(e))
 		return failure == nil
@@ -34,7 +35,7 @@ func (v viewTree) List(ctx context.Context, dir tree.Ino, each func(*tree.Entry)
 	return cmp.Or(err, failure)
 }
 
-func (v viewTree) Absolute(target string) (within string, found bool, err error) {
+func (v *viewTree) Absolute(target string) (within string, found bool, err error) {
 	if within, found, err = v.sourcePath.cut(target); found {
 		within, found = glob.Cut(within, "/"+v.Pin().Subtrees().Top())
 	}

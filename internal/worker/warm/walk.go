@@ -3,6 +3,7 @@ package warm
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -61,9 +62,8 @@ func (s seen) add(ino tree.Ino) (isNew bool) {
 
 // walker visits once each file that some selections name and the user may read.
 type walker struct {
-	may        func(*tree.Attr, access.Bit) bool
-	denied     func(why error)
-	sourcePath sourcePath
+	may    func(*tree.Attr, access.Bit) bool
+	denied func(why error)
 	// unfollowed counts the symbolic links that are left out. It is nil for an evict, which
 	// follows only those that the user has named.
 	unfollowed func(links int64)
@@ -76,7 +76,7 @@ type walker struct {
 func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 	for _, s := range part {
 		if s.file != nil {
-			err = w.once(s.view, []file{*s.file})
+			err = w.once(s.endsIn.View, []file{*s.file})
 		} else {
 			err = w.walkPath(ctx, s)
 		}
@@ -93,10 +93,10 @@ type contents struct{ files, links atomic.Int64 }
 // walkPath follows the symbolic links below a directory only if they are all that it has.
 // In others they may lead to far more than the user meant.
 func (w *walker) walkPath(ctx context.Context, s selection) error {
-	m := glob.Matcher{Tree: viewTree{s.view, w.sourcePath}, May: w.may, Denied: w.denied, Unfollowed: w.unfollowed}
+	m := glob.Matcher{Tree: s.view, May: w.may, Denied: w.denied, Unfollowed: w.unfollowed}
 	m.Found = func(at *glob.Chain) error {
 		var below, linked contents
-		if err := w.walkFrom(ctx, s.view, &at.Attr, &below); err != nil || w.unfollowed == nil || below.links.Load() == 0 {
+		if err := w.walkFrom(ctx, at.In.(*viewTree), &at.Attr, &below); err != nil || w.unfollowed == nil || below.links.Load() == 0 {
 			return err
 		}
 		if below.files.Load() > 0 {
@@ -107,7 +107,7 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 		ends.Unfollowed = func(int64) {} // They are counted below.
 		ends.Found = func(end *glob.Chain) error {
 			followed++
-			return w.walkFrom(ctx, s.view, &end.Attr, &linked)
+			return w.walkFrom(ctx, end.In.(*viewTree), &end.Attr, &linked)
 		}
 		err := ends.Below(ctx, at)
 		w.unfollowed(max(below.links.Load()-followed, 0) + linked.links.Load())
@@ -116,21 +116,42 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 	return m.Run(ctx, s.path)
 }
 
-func (w *walker) walkFrom(ctx context.Context, v *view.View, top *tree.Attr, sum *contents) error {
-	s := view.Sweeper{
-		Enter: func(dir *tree.Attr) bool { return glob.CheckList(w.may, dir) == nil },
-		Visit: func(files iter.Seq[*tree.Attr]) error { return w.once(v, w.readable(files, sum)) },
+func (w *walker) walkFrom(ctx context.Context, v *viewTree, top *tree.Attr, sum *contents) error {
+	if !top.IsDir() || glob.CheckList(w.may, top) != nil {
+		files, _ := w.readable(slices.Values([]*tree.Attr{top}), nil, sum)
+		return w.once(v.View, files)
 	}
-	if top.IsDir() && s.Enter(top) {
-		return v.Sweep(ctx, top.Ino, s)
-	}
-	return s.Visit(slices.Values([]*tree.Attr{top}))
+	return v.Sweep(ctx, top.Ino, view.Sweeper{
+		Enter: func(dir *tree.Attr) bool { return v.covers[dir.Ino] == nil && glob.CheckList(w.may, dir) == nil },
+		Visit: func(all iter.Seq[*tree.Attr]) error {
+			files, covers := w.readable(all, v.covers, sum)
+			for _, open := range covers {
+				if err := w.walkInner(ctx, open, sum); err != nil {
+					return err
+				}
+			}
+			return w.once(v.View, files)
+		},
+	})
 }
 
-// readable returns the regular files that the user may read, and counts what is denied.
-func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file) {
+func (w *walker) walkInner(ctx context.Context, open cover, sum *contents) error {
+	inner, top, err := open(ctx)
+	if errors.Is(err, glob.ErrDenied) {
+		w.denied(err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return w.walkFrom(ctx, inner, &top.Attr, sum)
+}
+
+// readable returns the regular files that the user may read and the covers that it meets, and counts what is denied.
+func (w *walker) readable(all iter.Seq[*tree.Attr], covers map[tree.Ino]cover, sum *contents) (files []file, met []cover) {
 	for e := range all {
 		switch {
+		case covers[e.Ino] != nil:
+			met = append(met, covers[e.Ino])
 		case e.IsCovered():
 			w.denied(glob.ErrGap)
 		case e.IsRegular() && w.may(e, access.Read):
@@ -146,7 +167,7 @@ func (w *walker) readable(all iter.Seq[*tree.Attr], sum *contents) (files []file
 		}
 	}
 	sum.files.Add(int64(len(files)))
-	return files
+	return files, met
 }
 
 func (w *walker) once(v *view.View, files []file) error {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +49,10 @@ type Task struct {
 	SourcePath string
 
 	sourcePath sourcePath
+	opening    sync.Mutex
 	views      map[string]*view.View // by the id that Open got
+	trees      sync.Map              // *viewTree by a view's id and those in it
+	treesBytes atomic.Int64          // of those keys
 	confirming bool                  // the stores have said that they fetched everything
 }
 
@@ -101,7 +105,7 @@ func (t *Task) pass(ctx context.Context, verb pb.WarmVerb, totals *tally) error 
 // count checks the targets, hands them on, and for a warm adds up their files.
 func (t *Task) count(ctx context.Context, verb pb.WarmVerb, totals *tally, parts chan<- []selection) error {
 	defer close(parts)
-	counter := walker{may: t.May, sourcePath: t.sourcePath, seen: map[*view.View]seen{}, denied: totals.deny, unfollowed: totals.unfollowed}
+	counter := walker{may: t.May, seen: map[*view.View]seen{}, denied: totals.deny, unfollowed: totals.unfollowed}
 	counter.visit = func(_ *view.View, files []file) error {
 		totals.found(files)
 		return nil
@@ -169,7 +173,7 @@ type callPool struct {
 func (t *Task) work(ctx context.Context, verb pb.WarmVerb, totals *tally, parts <-chan []selection) error {
 	c := &callPool{}
 	c.calls, c.ctx = errgroup.WithContext(ctx)
-	worker := walker{may: t.May, sourcePath: t.sourcePath, seen: map[*view.View]seen{}}
+	worker := walker{may: t.May, seen: map[*view.View]seen{}}
 	var flush func()
 	if verb == pb.WarmVerb_WARM_VERB_WARM {
 		b := &batcher{callPool: c, totals: totals}
