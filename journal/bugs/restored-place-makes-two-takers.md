@@ -7,5 +7,4 @@ Both then take snapshots and run `hold` and `release`. `status` may be clean, sn
 
 **Cause.** `Place.Succeed` counts on from what the place and this machine know, so it repeats the successor's reign number. `Reign.Give` accepts any token in the folder with that number, and `laterTaker` heeds only higher ones.
 
-**Fix.** [An earlier fix](restored-place-stops-a-live-taker.md) opened this for a frozen taker, which used to exit. It was undone, and the script is the test.
-[A taker that is started after the restore](restarted-taker-repeats-a-reign.md) still does it.
+**Fix.** [An earlier fix](restored-place-stops-a-live-taker.md) opened this for a frozen taker, which used to exit. Now [no reign's number is repeated](restarted-taker-repeats-a-reign.md). The script is the test.

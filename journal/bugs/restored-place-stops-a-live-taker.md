@@ -6,6 +6,6 @@
 
 **Cause.** Any other reign with its own address counted as such a machine's, also an earlier one.
 
-**What failed.** Counting only a later reign, and beginning a new one otherwise. That could make [two takers](restored-place-makes-two-takers.md), so it was undone, and the bug is open.
+**Fix.** Only a later reign counts, and otherwise the taker begins a new one. By itself that made [two takers](restored-place-makes-two-takers.md). It is safe now that [no reign's number is repeated](restarted-taker-repeats-a-reign.md).
 
 The lead was a hold that leaked once in such a restore. That didn't show, whether the place was replaced before or after `hold` took effect.

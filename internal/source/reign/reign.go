@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,6 +101,12 @@ func (p Place) Look() (Holder, error) {
 	return h, err
 }
 
+// newNumber doesn't just count on: a place that was lost or restored has forgotten reigns, and a taker of one of those
+// mustn't find a folder with its own number. The random step is for a clock that is behind.
+func newNumber(above uint64) uint64 {
+	return max(uint64(time.Now().UnixMicro()), above+1+rand.Uint64N(1<<16))
+}
+
 // Found begins a reign in a place that has none, with a number above that one.
 func (p Place) Found(above uint64, machine *pb.SourceMachine) (*Reign, error) {
 	staging, err := os.MkdirTemp(filepath.Dir(string(p)), p.Name()+"-")
@@ -107,8 +114,7 @@ func (p Place) Found(above uint64, machine *pb.SourceMachine) (*Reign, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(staging)
-	// A paused taker of a place that was lost mustn't find a folder with its own number.
-	number, t := max(uint64(time.Now().UnixMicro()), above+1), newToken(0, 0)
+	number, t := newNumber(above), newToken(0, 0)
 	dir := Place(staging).folder(number)
 	if err := cmp.Or(prepare(dir, machine), touch(dir, wholeFile), touch(dir, t.name)); err != nil {
 		return nil, err
@@ -148,7 +154,7 @@ func (p Place) Succeed(last, above uint64, machine *pb.SourceMachine) (*Reign, e
 	if err != nil {
 		return nil, err
 	}
-	number := slices.Max(append(numbers, last, above)) + 1
+	number := newNumber(slices.Max(append(numbers, last, above)))
 	dir := p.folder(number)
 	if err := p.withRoom(func() error { return prepare(dir, machine) }); err != nil {
 		return nil, err

@@ -175,6 +175,20 @@ func TestATakerOfALostPlaceStaysDeposed(t *testing.T) {
 	assert.ErrorIs(t, a.Confirm(t.Context()), ErrLost)
 }
 
+func TestARestoredPlaceRepeatsNoReign(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	place, a := found(t, dir)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(dir)))
+	b, err := place.Succeed(a.Number, 0, machine("b"))
+	require.NoError(t, err)
+
+	require.NoError(t, errors.Join(os.RemoveAll(string(place)), os.CopyFS(dir, os.DirFS(backup)), os.Chmod(string(place), 0o700)))
+	again, err := place.Succeed(a.Number, a.Number, machine("a"))
+	require.NoError(t, err)
+	assert.ErrorIs(t, b.Confirm(t.Context()), ErrLost)
+	assert.NoError(t, again.Confirm(t.Context()))
+}
+
 func TestFrozen(t *testing.T) {
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {

@@ -109,10 +109,10 @@ func (t *Taker) Run(ctx context.Context) error {
 			t.failures.Note("take or release snapshots at "+t.self.Address, PlaceRemedy, err)
 			continue
 		}
-		if holder, err := t.Look(ctx); err == nil && holder.Number != t.reign.Number && holder.Machine.Address == t.self.Address {
+		if holder, err := t.Look(ctx); err == nil && holder.Number > t.reign.Number && holder.Machine.Address == t.self.Address {
 			return fmt.Errorf("another machine has started with source.advertise = %q; give each its own address", t.self.Address)
 		}
-		return ErrDeposed // If the place is only unmounted, it takes a new reign once that is back.
+		return ErrDeposed // If the place is only unmounted or restored, it takes a new reign there.
 	}
 	return nil
 }
