@@ -39,12 +39,15 @@ var errPaused = errors.New("replication is paused; `farsnap resume` ends that")
 
 type pauseRecord struct {
 	SinceUnix int64 `json:"since_unix"` // 0 after a resume
+	// Decided rises with each pause or resume at a source of several machines. It is 0 in a record that doesn't say.
+	Decided int64 `json:"decided,omitempty"`
 }
 
 type pauseState struct {
 	saving    sync.Mutex
 	sinceUnix atomic.Int64
-	recorded  bool // source.dir has a record; under saving
+	recorded  bool  // source.dir has a record; under saving
+	decided   int64 // of the record in force; under saving
 	// bequeath, if any, leaves a record for the next taker, whose copy of source.dir may be old.
 	bequeath func(pauseRecord) error
 }
@@ -52,14 +55,22 @@ type pauseState struct {
 func (p *pauseState) on() bool { return p.sinceUnix.Load() != 0 }
 
 func (p *pauseState) load(dir string) error {
-	r := pauseRecord{p.sinceUnix.Load()}
+	var r pauseRecord
 	err := durable.Load(filepath.Join(dir, pauseFile), pauseFormat, &r)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; delete that file, and then see in `farsnap status` whether there is a pause", err)
 	}
-	p.recorded = err == nil
-	p.sinceUnix.Store(r.SinceUnix)
+	if p.recorded = err == nil; p.recorded {
+		p.use(r)
+	}
 	return nil
+}
+
+func (p *pauseState) record() pauseRecord { return pauseRecord{p.sinceUnix.Load(), p.decided} }
+
+func (p *pauseState) use(r pauseRecord) {
+	p.sinceUnix.Store(r.SinceUnix)
+	p.decided = r.Decided
 }
 
 // shelter brings a single source's copy up to date, or goes by that if source.dir has no record.
@@ -77,7 +88,7 @@ func (p *pauseState) shelter(dir, sourceDir string) error {
 		p.sinceUnix.Store(kept.SinceUnix)
 		p.recorded = savePause(sourceDir, kept) == nil // Otherwise the next pass tries again.
 	}
-	own := pauseRecord{p.sinceUnix.Load()}
+	own := pauseRecord{SinceUnix: p.sinceUnix.Load()}
 	p.saving.Unlock()
 	if own == kept {
 		return nil
@@ -87,8 +98,8 @@ func (p *pauseState) shelter(dir, sourceDir string) error {
 	return backup.WithRoom(dir, func() error { return durable.Save(path, pauseFormat, own) })
 }
 
-// inherit comes after load. The last taker's record, if it left one, replaces that of source.dir,
-// which counts again if the site goes back to one machine.
+// inherit comes after load. The last taker's record, if it left one, replaces that of source.dir, unless a restore
+// has made it the earlier. That of source.dir counts again if the site goes back to one machine.
 func (p *pauseState) inherit(ctx context.Context, r *reign.Reign, sourceDir string) error {
 	note := func(record pauseRecord) {
 		if err := savePause(sourceDir, record); err != nil {
@@ -102,12 +113,20 @@ func (p *pauseState) inherit(ctx context.Context, r *reign.Reign, sourceDir stri
 		note(record)
 		return nil
 	}
-	own := p.sinceUnix.Load()
-	err := p.load(filepath.Join(r.Folder(), pauseFolder))
-	if err == nil && own != p.sinceUnix.Load() {
-		note(pauseRecord{p.sinceUnix.Load()})
+	own := p.record()
+	if err := p.load(filepath.Join(r.Folder(), pauseFolder)); err != nil {
+		return err
 	}
-	return err
+	switch left := p.record(); {
+	case own.Decided > 0 && !p.recorded, own.Decided > left.Decided && left.Decided > 0:
+		if err := p.bequeath(own); err != nil { // The readers still copy source.dir's.
+			slog.Warn("can't leave the last pause or resume for the next taker", "error", err)
+		}
+		p.use(own)
+	case left != own:
+		note(left)
+	}
+	return nil
 }
 
 func savePause(dir string, r pauseRecord) error {
@@ -125,13 +144,14 @@ func (p *pauseState) set(dir string, on bool) (changed bool, err error) {
 		r.SinceUnix = cmp.Or(p.sinceUnix.Load(), time.Now().Unix())
 	}
 	if changed = on != p.on(); p.bequeath != nil {
+		r.Decided = max(time.Now().UnixMicro(), p.decided+1)
 		err = p.bequeath(r)
 	} else if changed || !p.recorded {
 		err = savePause(dir, r)
 		p.recorded = p.recorded || err == nil
 	}
 	if err == nil {
-		p.sinceUnix.Store(r.SinceUnix)
+		p.use(r)
 	}
 	return changed, err
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/reign"
 )
 
 const frozenPause = `{"format":1,"state":{"since_unix":1799446065},"checksum":"e410a08446fcd9db"}`
@@ -43,4 +45,32 @@ func TestAPauseOutlastsSourceDir(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(filepath.Join(shelter, ".farsnap-paused.json"), []byte(frozenPause), 0o600))
 	require.EqualValues(t, 1799446065, start(t.TempDir()).sinceUnix.Load())
+}
+
+func TestAPauseOutlastsARestoreOfThePlace(t *testing.T) {
+	place := reign.Place(t.TempDir() + "/place")
+	r, err := place.Found(0, &pb.SourceMachine{})
+	require.NoError(t, err)
+	start := func(dir string) *pauseState {
+		var p pauseState
+		require.NoError(t, cmp.Or(p.load(dir), p.inherit(t.Context(), r, dir)))
+		return &p
+	}
+	dir, path := t.TempDir(), filepath.Join(r.Folder(), pauseFolder, pauseFile)
+	set := func(on bool) {
+		_, err := start(dir).set(dir, on)
+		require.NoError(t, err)
+	}
+	for _, on := range []bool{true, false} {
+		set(!on)
+		backup, err := os.ReadFile(path)
+		require.NoError(t, err)
+		set(on)
+		require.NoError(t, os.WriteFile(path, backup, 0o600))
+		require.Equal(t, on, start(dir).on())
+		require.Equal(t, on, start(t.TempDir()).on(), "the next taker")
+	}
+
+	require.NoError(t, os.WriteFile(path, []byte(frozenPause), 0o600))
+	require.True(t, start(dir).on(), "a taker of an earlier release has paused")
 }
