@@ -14,6 +14,12 @@ import (
 	"farsnap/internal/worker/local"
 )
 
+// The sizes of an ACL's parts, and the tags that its lines begin with, from linux/posix_acl_xattr.h and posix_acl.h.
+const (
+	aclHeader, aclLine           = 4, 8
+	aclOwner, aclMask, aclOthers = 0x01, 0x10, 0x20
+)
+
 var errTooOpen = errors.New("it is open to users whom the view's top keeps out, and you can't close it; give a directory of your own")
 
 func (e entry) attr() *tree.Attr {
@@ -100,19 +106,33 @@ func (e entry) withheld() (bits fs.FileMode) {
 
 // givenToAll returns the rights that all but an entry's owner have, whichever line of its ACL is theirs.
 func (e entry) givenToAll() fs.FileMode {
-	const header, line, owner = 4, 8, 1 // from linux/posix_acl_xattr.h
 	rights := e.Mode & (e.Mode >> 3) & 0o007
-	for at := header; at+line <= len(e.ACL); at += line {
-		if e.ACL[at] != owner {
+	for at := aclHeader; at+aclLine <= len(e.ACL); at += aclLine {
+		if e.ACL[at] != aclOwner {
 			rights &= fs.FileMode(e.ACL[at+2])
 		}
 	}
 	return rights
 }
 
+// sharesACL reports whether two entries' ACLs differ at most in the lines that are their modes.
+func (e entry) sharesACL(other entry) bool {
+	if len(e.ACL) != len(other.ACL) {
+		return false
+	}
+	for at := aclHeader; at+aclLine <= len(e.ACL); at += aclLine {
+		ours, theirs := e.ACL[at:at+aclLine], other.ACL[at:at+aclLine]
+		if tag := ours[0]; tag != theirs[0] || tag != aclOwner && tag != aclMask && tag != aclOthers && !bytes.Equal(ours, theirs) {
+			return false
+		}
+	}
+	// Under an empty mask Linux skips the ACL, and a user whom it keeps out gets the rights of others.
+	return bytes.Equal(e.ACL, other.ACL) || e.Mode&other.Mode&0o070 != 0
+}
+
 // narrowTo closes an entry to the users whom another keeps out.
 func (e *entry) narrowTo(other entry) {
-	if e.Stat.Gid == other.Stat.Gid && bytes.Equal(e.ACL, other.ACL) {
+	if e.Stat.Gid == other.Stat.Gid && e.sharesACL(other) {
 		e.Mode &^= 0o077 &^ other.Mode
 	} else {
 		e.Mode &^= 0o077 &^ (other.givenToAll() * 0o011)

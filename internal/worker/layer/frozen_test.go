@@ -52,15 +52,17 @@ func TestFrozen(t *testing.T) {
 		map[uint64]author{4: {Layer: "id", Run: "styled", Start: 3, At: spec.Since, Lingers: true}},
 		map[uint64]mark{keyOf("c", itself): {Save: 4, Doubted: true, Ctime: 5, Renamed: 6}, keyOf("c", styled): {Save: 4, Narrowed: true}, keyOf("run/c", replaced): {Save: 4}},
 	}
-	latest := third
-	latest.record.Run, latest.baseline.seen = "dated", 10
-	latest.baseline.stamps = map[string]stamp{"d": {Ino: 11, From: 12, By: 13, Links: 1, SavedInDoubt: true, StyledAt: 16, StyledWithin: 2}}
-	latest.manifest.TopGroup, latest.manifest.Originals = new(uint32(50)), []original{{[]byte("c"), os.ModeDir | 0o750, 50, []byte{1}, []byte{2}, style{0o40700, 1001, 0}}}
-	latest.history = history{
+	fourth := third
+	fourth.record.Run, fourth.baseline.seen = "dated", 10
+	fourth.baseline.stamps = map[string]stamp{"d": {Ino: 11, From: 12, By: 13, Links: 1, SavedInDoubt: true, StyledAt: 16, StyledWithin: 2}}
+	fourth.manifest.TopGroup, fourth.manifest.Originals = new(uint32(50)), []original{{[]byte("c"), os.ModeDir | 0o750, 50, []byte{1}, []byte{2}, style{0o40700, 1001, 0}}}
+	fourth.history = history{
 		map[uint64]author{4: {Layer: "id", At: spec.Since}},
 		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, AsMade: true, Ctime: 5, By: 6}},
 	}
-	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": latest}
+	latest := fourth
+	latest.record.Run, latest.history.Authors = "numbered", map[uint64]author{4: {Layer: "id", Job: "4.json", At: spec.Since}}
+	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": latest}
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{

@@ -62,10 +62,19 @@ func (m mark) during(at span) mark {
 type author struct {
 	Layer string    `json:"layer"`
 	Run   string    `json:"run,omitzero"`
+	Job   string    `json:"job,omitzero"`   // the name of its JobFile
 	Start uint64    `json:"start,omitzero"` // the last save that its layer started with
 	At    time.Time `json:"at"`             // when its job or step ended
 	// Lingers says that a scheduler gave that time. A cancelled job may still write, and each such change has its own time.
 	Lingers bool `json:"lingers,omitzero"`
+}
+
+// sharesRun goes by the job's id for a layer of format 1, which doesn't name its run.
+func (a author) sharesRun(other author) bool {
+	if a.Run == "" || other.Run == "" {
+		return a.Job != "" && a.Job == other.Job
+	}
+	return a.Run == other.Run
 }
 
 // counts returns when a change counts against other jobs' changes.
@@ -154,7 +163,7 @@ func (r *referee) rivalsAt(m mark, ours span) rivals {
 	if m.Save <= r.start || by.Layer == r.self.Layer {
 		return rivals{}
 	}
-	otherJob := by.Run == "" || by.Run != r.self.Run
+	otherJob := !by.sharesRun(r.self)
 	byEnds := otherJob || m.Doubted // A job's nodes end together, so there the later change wins.
 	switch {
 	case byEnds:

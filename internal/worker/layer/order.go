@@ -27,6 +27,8 @@ type place struct {
 	ctime  int64
 	moved  span // when a rename last brought them there
 	taken  span // when what it has replaced went, if it is new
+	// movedBack is when a rename brought it, or a directory above it, back to where the last survey saw it.
+	movedBack span
 }
 
 // date bounds the time of each change that the survey has found. A ctime is only an upper bound, since it is
@@ -54,17 +56,25 @@ func (s *survey) dateFound(f found, parent place, heard testimony) place {
 	now, was, key := s.stamps[name], s.before[name], nameKey(parent.handle, path.Base(name))
 	sinceSeen := span{From: max(s.seen, s.since.UnixNano(), 1), To: ctime}.before(ctime)
 	isNew := name != "." && now.Due == changed && !now.hasInodeOf(was)
-	own, at := place{f.handle, ctime, parent.moved, parent.taken}, span{From: was.From, To: was.By}
+	own, at := place{f.handle, ctime, parent.moved, parent.taken, parent.movedBack}, span{From: was.From, To: was.By}
 	switch {
 	case now.IsDir && isNew:
 		by := min(ctime, parent.ctime)
 		if at = parent.moved.andThen(heard.narrow(key, span{To: by})); !heard.isMade(key, by) {
 			own.moved = at
 		}
-	case !now.IsDir && now.Due < doubted && !now.Mirror && !was.isOf(f.entry) && heard.Events[key].From > s.seen: // It was moved away and back.
-		now.Due, at = changed, heard.written(key, f, true, sinceSeen)
-	case !now.IsDir && now.Due == changed && (isNew || !was.isOf(f.entry) && (now.Wrote == 0 || now.Wrote != was.Wrote)):
+	case now.IsDir:
+		// The event that first brought it there may have arrived only during the last survey.
+		if name != "." && now.hasInodeOf(was) && !was.isOf(f.entry) && heard.Events[key].From > max(s.seen, was.Ctime+int64(promptly)) {
+			own.movedBack = own.movedBack.andThen(parent.moved).andThen(heard.narrow(key, sinceSeen))
+		}
+	case now.Due < doubted && !now.Mirror && !was.isOf(f.entry) && heard.Events[key].From > s.seen: // It was moved away and back.
+		now.Due, at = changed, parent.moved.andThen(heard.written(key, f, true, sinceSeen))
+	case now.Due == changed && (isNew || !was.isOf(f.entry) && (now.Wrote == 0 || now.Wrote != was.Wrote)):
 		at = parent.moved.andThen(heard.written(key, f, isNew, sinceSeen))
+	}
+	if !now.IsDir && !now.Mirror && parent.movedBack != (span{}) {
+		now.Due, at = changed, at.andThen(parent.movedBack)
 	}
 	if now.From, now.By = at.From, at.To; isNew {
 		if own.taken = cmp.Or(parent.taken, heard.vacated(key, at, s.seen)); now.IsDir && now.Clears {

@@ -139,6 +139,20 @@ func TestOverlappingChanges(t *testing.T) {
 			"a1 run echo 2 >best; echo 0 >e; ln e g | a2 step echo 1 >g | a1 end cp -p best g | a2 end", "cat g", "2"},
 		"a file that is moved back counts from then": {
 			"a2 run | a1 step echo good >g | a1 run mv g e | a2 step echo bad >g | a1 end mv e g | a2 end", "cat g", "good"},
+		"so does one whose directory is": {
+			"a2 run | a1 step mkdir -p g/in; echo good >g/in/f; sleep 0.1 | a1 run mv g e | a2 step mkdir -p g/in; echo bad >g/in/f | a1 end mv e g | a2 end", "cat g/in/f", "good"},
+		"also after a restart, and if an earlier job kept it": {
+			"z end mkdir g; echo good >g/f | a1 run sleep 0.1; mv g e | a1 restart | a2 step echo bad >g/f | a1 end mv e g; touch g/log | a2 end", "cat g/f", "good"},
+		"or if it comes back in a new directory": {
+			"a2 run | a1 step mkdir -p g/in; echo good|tee g/f >g/in/f; sleep 0.1 | a1 run mkdir e; mv g/* e; rmdir g | a2 step mkdir -p g/in; echo bad|tee g/f >g/in/f | a1 end mv e g | a2 end", "cat g/f g/in/f", "good good"},
+		"but it loses to a write after that": {
+			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a1 run mv g e; mv e g | a2 step mkdir g; echo final >g/f | a1 end touch g/log | a2 end", "cat g/f", "final"},
+		"and it counts only once": {
+			"z end mkdir g; echo draft >g/f | a step sleep 0.1; mv g e; mv e g | b end echo final >g/f | a step touch g/log | a end", "cat g/f", "final"},
+		"a chmod shuts out none whom both ACLs let in": {
+			"z end setfacl -dm u:6:rwx d | a2 run | a1 step mkdir d/g | a1 run chmod o-rx d/g | a2 step mkdir d/g | a1 end | a2 end", "stat -c %a d/g", "770"},
+		"and lets in none whom one keeps out": {
+			"z end setfacl -dm u:6:- d | a2 run | a1 step mkdir d/g | a1 run chmod 705 d/g | a2 step mkdir d/g | a1 end | a2 end", "stat -c %a d/g", "700"},
 		"a move into a new directory is no chmod": {
 			"a1 run mkdir -p g/in | a2 step mkdir -p g/in; chmod 700 g/in | a1 end sleep 0.1; mv f g/in | a2 end", "stat -c %a g/in", "700"},
 		"opening a draft for writing doesn't date it": {
@@ -341,6 +355,39 @@ func TestAnEarlierReleasesLayerNeitherTakesNorLosesAResultInSilence(t *testing.T
 	assert.Contains(t, s.End(0, restore).Failure, "has changed since")
 	assert.Contains(t, s.End(0, chmod).Failure, "has changed since")
 	assert.Equal(t, "new\nnew", shell(t, keep, "cat model result"))
+}
+
+func TestAnEarlierReleasesChmodOfADirectoryIsNotLostInSilence(t *testing.T) {
+	for script, want := range map[string]string{"chmod 700 out": "700", "touch out/a": "755"} {
+		for first := range 2 {
+			s, keep, join := plainSet(t)
+			require.Empty(t, s.End(0, oldJob(t, join, "mkdir -m 755 out")).Failure)
+			nodes := []*pb.LayerRequest{oldJob(t, join, script), oldJob(t, join, "touch out/log")}
+			require.Empty(t, s.End(0, nodes[first]).Failure)
+			failure := s.End(0, nodes[1-first]).Failure
+			assert.Equal(t, want == "700", strings.Contains(failure, "nothing tells which came later"), failure)
+			assert.Equal(t, "out/log\n"+want, shell(t, keep, "ls out/log; stat -c %a out"))
+		}
+	}
+}
+
+// A layer from before the upgrade doesn't name its run. The node that wrote first ends last.
+func TestAnEarlierReleasesLayerKnowsItsJobsOtherNodes(t *testing.T) {
+	for _, c := range []struct{ job, run, want string }{{"7.json", "run", "done"}, {"7.json", "", "done"}, {"8.json", "run", "started"}} {
+		s, keep, join := plainSet(t)
+		node := func(job, run, script string) *pb.LayerRequest {
+			spec := Spec{JobFile: t.TempDir() + "/" + job, Run: run}
+			require.NoError(t, os.WriteFile(spec.JobFile, nil, 0o600))
+			id, top, err := join(spec)
+			require.NoError(t, err)
+			shell(t, top, script)
+			s.find(0, &pb.LayerRequest{Id: id}).witness.Load().testify()
+			return &pb.LayerRequest{Id: id}
+		}
+		first, second := node("7.json", "", "echo started >status"), node(c.job, c.run, "echo done >status")
+		require.Empty(t, s.End(0, second).Failure+s.End(0, first).Failure)
+		assert.Equal(t, c.want, shell(t, keep, "cat status"), c)
+	}
 }
 
 func play(t *testing.T, events []string) (keep string) {

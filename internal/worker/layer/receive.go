@@ -63,7 +63,8 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	if got.origin = o.Origin; !a.current {
 		got.origin = origin{Kept: k.ID}
 	}
-	self := author{o.Save.ID, o.Save.Run, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && o.Save.JobFile != ""}
+	_, job := path.Split(o.Save.JobFile)
+	self := author{o.Save.ID, o.Save.Run, job, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && job != ""}
 	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
@@ -83,6 +84,7 @@ type applier struct {
 	w         *writer
 	current   bool                 // The directory has all that isn't due.
 	begun     bool                 // It has this copy's marker.
+	resumed   bool                 // It had that already, from a copy that didn't end.
 	passed    map[string]entry     // the layer's directories that it hasn't copied
 	entered   map[string]bool      // those that were needed all the same
 	stripped  map[string]bool      // of each directory that it has written
@@ -223,7 +225,7 @@ func (a *applier) sharesCopy(p packet) bool {
 
 // hasNewer reports whether another file was written at a path after the job's end. That finds what the history lacks, such as a user's own edits.
 func (a *applier) hasNewer(p packet) bool {
-	if by := a.Authors[a.get(string(p.Path), itself).Save]; !a.late && (by.Layer == a.self.Layer || by.Run != "" && by.Run == a.self.Run) {
+	if by := a.Authors[a.get(string(p.Path), itself).Save]; !a.late && (by.Layer == a.self.Layer || by.sharesRun(a.self)) {
 		return false // A step's copy takes what other steps write meanwhile.
 	}
 	there, err := a.w.read(keptPath(string(p.Path)))
@@ -251,6 +253,8 @@ func (a *applier) begin() (err error) {
 	if a.running, err = a.preserveStarts(); err != nil {
 		return err
 	}
+	_, err = a.root.Lstat(a.marker())
+	a.resumed = err == nil
 	host, _ := os.Hostname()
 	if err := cmp.Or(a.root.WriteFile(a.marker(), []byte(host), 0o600), durable.SyncDir(ownDir)); err != nil {
 		return err
@@ -293,7 +297,7 @@ func (a *applier) apply(p packet) error {
 	if err == nil && !p.Mode.IsDir() && p.Stat.Nlink > 1 {
 		a.Marks[keyOf(name, linked)] = mark{Save: a.Saves}
 	}
-	if err == nil && p.hasNewStyle() && a.self.Run != "" {
+	if err == nil && p.hasNewStyle() && a.self.Job != "" {
 		a.noteMade(name, p)
 	}
 	if err == nil && theirs != nil {
@@ -335,6 +339,9 @@ func (a *applier) enter(name string) error {
 	e.Path = []byte(keptPath(name))
 	there, err := a.w.read(keptPath(name))
 	if err == nil && there.Mode.IsDir() {
+		if a.resumed && !a.isRivals(a.get(name, within)) { // It may have the time of that copy.
+			a.w.keepTime(e)
+		}
 		a.w.keepTime(there)
 		closed := there
 		if closed.narrowTo(e); closed.Mode != there.Mode && e.Stat.Uid != a.order.UID {

@@ -75,17 +75,26 @@ func (a *applier) keepsStyle(p packet, there entry) bool {
 
 // disputesStyle reports whether another layer has given a path another style, and nothing tells which came later.
 func (a *applier) disputesStyle(p packet) bool {
-	isDue := p.Stamp.Restyled != nil && p.Stamp.StyleSaved == 0
-	if p.Stamp.Due == changed {
-		isDue = p.Mode.IsDir() && p.hasNewStyle()
-	}
-	if !isDue {
-		return false
-	} else if others := a.lastStylersOf(p); !others.unordered || others.later {
+	if !a.lacksStyleOrder(p) {
 		return false
 	}
 	there, err := a.w.read(keptPath(string(p.Path)))
 	return err == nil && there.Mode.Type() == p.Mode.Type() && there.Target == nil && !a.keepsStyle(p, there)
+}
+
+func (a *applier) lacksStyleOrder(p packet) bool {
+	name, isDue := string(p.Path), p.Stamp.Restyled != nil && p.Stamp.StyleSaved == 0
+	switch {
+	case p.Stamp.Due == changed:
+		isDue = p.Mode.IsDir() && p.hasNewStyle()
+	case p.Stamp.Due == doubted && p.Mode.IsDir() && name != ".": // It may have had a chmod at any time, or none.
+		return (a.isRivals(a.get(name, itself)) || a.stylersOf(p).any) && !a.isChosenLater(p)
+	}
+	if !isDue {
+		return false
+	}
+	others := a.lastStylersOf(p)
+	return others.unordered && !others.later
 }
 
 // narrow closes a path that stays as another layer has it to those whom this one keeps out.

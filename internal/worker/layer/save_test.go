@@ -536,3 +536,15 @@ func TestTwoNodesDirectoryKeepsAStyleThatItsCopyLacks(t *testing.T) {
 	assert.Equal(t, made, found)
 	require.Empty(t, s.End(0, next).Failure)
 }
+
+func TestACopyAfterAKilledOneSetsTheDirectoriesTimes(t *testing.T) {
+	s, keep, join := plainSet(t)
+	view := t.TempDir()
+	shell(t, view, "mkdir -p p/a; echo old >p/a/f; touch -d @1000000000 p p/a")
+	id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view})
+	require.NoError(t, err)
+	shell(t, top, "echo new >>p/a/f")
+	shell(t, keep, "mkdir -p p/a; touch "+filepath.Join(ownDir, savingPrefix+id)) // as a killed copy leaves it
+	require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure)
+	assert.Equal(t, "1000000000\n1000000000", shell(t, keep, "stat -c %Y p p/a"))
+}
