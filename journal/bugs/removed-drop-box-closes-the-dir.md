@@ -1,8 +1,8 @@
-# A removed drop box closes the `DIR`
+# A removed drop box closed the `DIR`
 
-- **Found by** the tester of clients and connectors.
-- **How it shows.** A job removes another user's directory that it may write but not list. Every later job is refused that `DIR`.
-- **Cause.** The manifest has only the topmost removed path, and the copy in must list what is below that, with the user's rights.
-- **Test.** `e2e/bugs/layers/removed-drop-box-closes-the-dir.sh`.
-
-Open, and no fix was built. The copy out would have to walk the view below each removed directory, as root, and list the names that its user can't. That would make results wait for the view.
+- **Found by** the tester of clients and connectors. ca881442 has it too.
+- **How it showed.** A job removed another user's directory that it may write but not list. Every later job was refused that `DIR`.
+- **Cause.** The manifest had only the topmost removed path, and the copy in must list what is below that, with the user's rights. `os.RemoveAll` also lists the directory above the one that it empties.
+- **Fix.** The copy out lists the view below each newly removed directory, as root, and adds the names that its user can't list to the manifest. They are no secret, since the job has removed each. The copy in removes those first.
+- **Test.** `TestOnlyChangesAreKept` and `e2e/bugs/layers/removed-drop-box-closes-the-dir.sh`.
+- **Cost.** A copy lists each removed tree once more. If the view is silent for 10 s, or gone after a reboot, the results are copied without those names, and that `DIR` is refused as before.

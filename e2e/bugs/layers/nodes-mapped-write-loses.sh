@@ -13,16 +13,22 @@ slurm
 cat >"$OUT/work.py" <<'END'
 import mmap, os, subprocess, sys, time
 path = os.environ["AT"] + "/p/state"
-with open(path, "w+b") as f:
-    f.truncate(4)
-    with mmap.mmap(f.fileno(), 4) as m:
-        m[:] = b"1st\n"
-        if sys.argv[1]:
+for attempt in range(20):
+    with open(path, "w+b") as f:
+        f.truncate(4)
+        with mmap.mmap(f.fileno(), 4) as m:
+            m[:] = b"1st\n"
+            first = os.stat(path).st_mtime_ns
+            if sys.argv[1]:
+                m.flush()
+            subprocess.run(["srun", "-N1", "-w", "worker-1", "sh", "-c", "sleep 0.2; echo 2nd >" + path], check=True)
+            time.sleep(0.2)
+            m[:] = b"3rd\n"
             m.flush()
-        subprocess.run(["srun", "-N1", "-w", "worker-1", "sh", "-c", "sleep 1; echo 2nd >" + path], check=True)
-        time.sleep(1)
-        m[:] = b"3rd\n"
-        m.flush()
+    # Anybody's sync, or the kernel's own writeback, cleans the page as the control's flush does.
+    if sys.argv[1] or os.stat(path).st_mtime_ns == first:
+        sys.exit()
+sys.exit("the page never stayed dirty")
 END
 echo "python3 work.py '${CONTROL:-}'" >"$OUT/script"
 id=$(submit -N2 --farsnap-pin=trial --farsnap-writable="$KEPT" --farsnap-writable-size=64MiB "sh -e script")

@@ -37,6 +37,8 @@ func newOddWritableRig(t *testing.T) writableRig {
 		fillWritable(t, top)
 		mkdir(t, top+"/team", 0o777, bob)
 		write(t, mkdir(t, top+"/team/cache", 0o777, bob)+"/index", 0o644, bob, nil)
+		inbox := mkdir(t, mkdir(t, mkdir(t, top+"/drop", 0o777, bob)+"/inbox", 0o777, bob)+"/in", 0o733, bob)
+		write(t, mkdir(t, inbox+"/mine", 0o755, alice)+"/report", 0o644, alice, nil)
 		write(t, top+"/log", 0o644, alice, noise(1, 40<<20))
 		write(t, top+"/alice/linked", 0o644, alice, []byte("source\n"))
 		require.NoError(t, os.Link(top+"/alice/linked", top+"/alice/twin"))
@@ -72,6 +74,9 @@ func TestOnlyChangesAreKept(t *testing.T) {
 		"a deep path":                            {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
 		"a colleague's directory":                {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
 		"a link in its place":                    {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
+		"a colleague's drop box":                 {"", "cd ../drop; rm -r inbox/in/mine; rmdir inbox/in inbox", "", "ls ../drop", ""},
+		"a directory in its place":               {"", "cd ../drop/inbox; rm -r in/mine; rmdir in; mkdir -p in/mine; touch in/mine/new", "", "ls ../drop/inbox/in/mine", "new"},
+		"one that an earlier job emptied":        {"rm -r ../drop/inbox/in/mine", "rmdir ../drop/inbox/in", "", "ls ../drop/inbox", ""},
 		"a large file that can't be made":        {"", "echo short >../log", "", "cat ../log", "short"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,6 +154,12 @@ func TestALayerAnswersAsTheSourceWould(t *testing.T) {
 		}
 		refused(t, asRoot(`os.open("linked", os.O_RDWR)`), "Too many links")
 		refused(t, asRoot(`m = mmap.mmap(os.open("f", 0), 0, prot=mmap.PROT_READ); os.open("f", os.O_RDWR)`), "Text file busy")
+	})
+	t.Run("a mapping misses no write after an unshare", func(t *testing.T) {
+		testenv.NeedPrograms(t, "python3")
+		program := fmt.Sprintf(`import ctypes; os.chdir("%s/alice"); m = mmap.mmap(os.open("f", 0), 0, prot=mmap.PROT_READ); `+
+			`assert ctypes.CDLL(None).unshare(%d) == 0; os.open("f", os.O_RDWR)`, r.at, unix.CLONE_NEWNS)
+		refused(t, r.farsnap(root, "run", "--at", r.at, "--writable", "--writable-size=32MiB", "--", "sh", "-c", python(program)), "Text file busy")
 	})
 	t.Run("a mapping misses no write though its first thread has ended", func(t *testing.T) {
 		testenv.NeedPrograms(t, "python3")

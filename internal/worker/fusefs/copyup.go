@@ -116,14 +116,14 @@ func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr, orPrivately bool)
 				byRoot[[2]uint64{root.Mnt_id, root.Ino}] = mounts
 			}
 		}
-		if mounts != nil && process.hasMapping(file, mounts, orPrivately) {
+		if mounts != nil && process.hasMapping(file, overlay, mounts, orPrivately) {
 			return true
 		}
 	}
 	return false
 }
 
-func (t thread) hasMapping(file *tree.Attr, mounts []uint64, orPrivately bool) bool {
+func (t thread) hasMapping(file *tree.Attr, overlay *mountinfo.Info, mounts []uint64, orPrivately bool) bool {
 	text, _ := t.read("maps")
 	for line := range strings.Lines(text) {
 		var start, end, ino uint64
@@ -133,7 +133,9 @@ func (t thread) hasMapping(file *tree.Attr, mounts []uint64, orPrivately bool) b
 			continue
 		}
 		stat, err := cachedStat(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/map_files/%x-%x", t, start, end))
-		if err == nil && slices.Contains(mounts, stat.Mnt_id) && (heldFile{ino: stat.Ino}).is(file.Ino.Shown()) &&
+		// After an unshare, a mapping's mount is the old namespace's. Files of an overlay without xino have another device.
+		isThrough := slices.Contains(mounts, stat.Mnt_id) || int(stat.Dev_major) == overlay.Major && int(stat.Dev_minor) == overlay.Minor
+		if err == nil && isThrough && (heldFile{ino: stat.Ino}).is(file.Ino.Shown()) &&
 			int64(stat.Size) == file.Size && stat.Ctime.Sec == file.Ctime.Sec {
 			return true
 		}

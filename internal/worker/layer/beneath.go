@@ -92,11 +92,18 @@ func removeAll(name string) error {
 	if !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	_ = filepath.WalkDir(name, func(name string, e fs.DirEntry, err error) error { // The second try reports what fails here.
+	_ = filepath.WalkDir(name, func(name string, e fs.DirEntry, err error) error { // The last try reports what fails here.
 		if err == nil && e.IsDir() {
 			_ = os.Chmod(name, 0o700)
 		}
 		return nil
 	})
+	// os.RemoveAll empties a directory only if it may list the one above.
+	if info, err := os.Lstat(name); err == nil && info.IsDir() {
+		children, _ := os.ReadDir(name)
+		for _, child := range children {
+			_ = os.RemoveAll(name + "/" + child.Name())
+		}
+	}
 	return os.RemoveAll(name)
 }

@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -162,7 +164,7 @@ func (k kept) replayBelow(w *writer) error {
 	// A directory's removals come after its mode, which may allow them, and before its new files.
 	removeIn := func(dir string) (err error) {
 		for _, name := range removed[dir] {
-			err = cmp.Or(err, w.remove(name, removeAll))
+			err = cmp.Or(err, k.repeatRemoval(w, name))
 			beat()
 		}
 		delete(removed, dir)
@@ -194,6 +196,21 @@ func (k kept) replayBelow(w *writer) error {
 		err = cmp.Or(err, removeIn(dir))
 	}
 	return cmp.Or(err, w.finish())
+}
+
+// repeatRemoval goes by the manifest for what the user may remove but not list.
+func (k kept) repeatRemoval(w *writer, name string) error {
+	if err := w.remove(name, removeAll); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	prefix := []byte(name + "/")
+	below := slices.DeleteFunc(slices.Clone(k.Removed), func(path []byte) bool { return !bytes.HasPrefix(path, prefix) })
+	slices.SortFunc(below, bytes.Compare)
+	for _, path := range slices.Backward(below) {
+		_ = w.remove(string(path), removeAll) // The last try reports what fails here.
+		beat()
+	}
+	return w.remove(name, removeAll)
 }
 
 // overwrite is for a file that the user may write but not replace. A chmod would fetch the old contents, so it comes only if it must.

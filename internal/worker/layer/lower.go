@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"math"
 	"os"
+	"path"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
 	"farsnap/internal/worker/mounts"
 )
 
@@ -62,6 +67,32 @@ func (v *lower) read(name string, open bool) (_ entry, err error) {
 		})
 		return e, err
 	})
+}
+
+// unlisted returns the paths at any depth below a directory that a user can't find by listing. It gives up where the view doesn't answer.
+func (v *lower) unlisted(name string, user access.User) (found []string) {
+	const batch = 1024
+	dir, err := ask(v, func() (*os.File, error) { return beneath{v.top}.open(name, os.O_RDONLY|unix.O_DIRECTORY) })
+	if beat(); err != nil {
+		return nil
+	}
+	defer dir.Close()
+	e, err := v.read(name, false)
+	isClosed := e.Stat.Uid != user.UID && !user.May(e.attr(), access.Read) // Its owner can open it.
+	for err == nil {
+		var children []fs.DirEntry
+		children, err = ask(v, func() ([]fs.DirEntry, error) { return dir.ReadDir(batch) })
+		for _, child := range children {
+			if isClosed {
+				found = append(found, path.Join(name, child.Name()))
+			}
+			if child.IsDir() {
+				found = append(found, v.unlisted(path.Join(name, child.Name()), user)...)
+			}
+		}
+		beat()
+	}
+	return found
 }
 
 // isCopyOf reports whether a file or link of the upper directory is a copy-up of the view's, with the same contents.

@@ -106,6 +106,9 @@ func (a *applier) receive(conn *local.Conn) error {
 		}
 		if p.Stamp.Absent && a.failed.count > 0 { // It may be the old name of a file that has failed.
 			continue
+		} else if p.Unlisted {
+			a.Removed = append(a.Removed, p.Path) // It is saved only if the copy has begun, as for the path above it.
+			continue
 		}
 		p.file = conn.Take()
 		act, copies := a.choose(&p)

@@ -44,6 +44,8 @@ type outcome struct {
 type packet struct {
 	entry
 	Stamp stamp
+	// Unlisted marks a path below one that hides. The job has removed it by name, and the copy in must too.
+	Unlisted bool `json:",omitzero"`
 
 	repeated bool // The receiver takes it again, though a step has saved it.
 }
@@ -194,11 +196,25 @@ func (s *sender) sendAll(left *failures) error {
 			left.add([]byte(name), s.send(entry{Path: []byte(name), Mode: fs.ModeIrregular}))
 		}
 	}
+	if (!s.restless || s.final) && left.count == 0 {
+		s.sendUnlisted(left)
+	}
 	last := packet{}
 	if left.count > 0 {
 		last.Stamp.Due = changed
 	}
 	return json.NewEncoder(s.conn).Encode(last)
+}
+
+// sendUnlisted tells the user no secret: overlayfs hides a directory only once the job has emptied it.
+func (s *sender) sendUnlisted(left *failures) {
+	for name, now := range s.stamps {
+		if now.Hides && (now.Clears || s.order.Elsewhere) && s.view.top != nil {
+			for _, below := range s.view.unlisted(name, s.order.user()) {
+				left.add([]byte(below), json.NewEncoder(s.conn).Encode(packet{entry: entry{Path: []byte(below)}, Stamp: stamp{Absent: true}, Unlisted: true}))
+			}
+		}
+	}
 }
 
 // newLinksLast lets a file's new names lead to the copy that an old one has.
