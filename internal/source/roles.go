@@ -131,7 +131,7 @@ func (m *machine) driverConfig(r *reign.Reign) *config.Config {
 func (s *daemon) Sync(ctx context.Context, req *pb.SyncRequest) (*pb.SyncReply, error) {
 	if s.team == nil {
 		return s.sync(ctx, req)
-	} else if err := s.team.Admit(req); err != nil {
+	} else if err := s.team.Admit(ctx, req); err != nil {
 		return nil, err
 	}
 	reply, err := s.sync(ctx, req)
@@ -156,6 +156,13 @@ func (s *daemon) Trees(ctx context.Context, newest tree.Snapshot) (trees team.Tr
 		trees.Needed = trees.Needed.With(s.treesLocked(s.ledger.Destinations[name])...)
 	}
 	return trees
+}
+
+// Footing implements team.Daemon.
+func (s *daemon) Footing() team.Footing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return team.FootingOf(s.ledger, s.history)
 }
 
 // awaitReader keeps a head that several machines serve from being replaced by one that would stop with this machine.

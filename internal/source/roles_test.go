@@ -330,26 +330,61 @@ func TestATakerThatRestartsWithoutTheLinkGoesOnAdopting(t *testing.T) {
 	c.awaitMachines(lab.Source, 2, 3)
 }
 
-func TestARestoredTakerYieldsToANewerReader(t *testing.T) {
-	t.Parallel()
-	c := newTeam(t, 1)
+// restoredTeam returns a team whose taker, place and catalog node are down, and restored from before a job's pin. Its reader is down too.
+func restoredTeam(t *testing.T) (c team, job *client.FS) {
+	c = newTeam(t, 1)
 	cfg, err := config.Load(c.Config(lab.Source))
 	require.NoError(t, err)
 	dirs := strings.Join([]string{cfg.Source.Dir, cfg.Source.CatalogCopy, c.Data("catalog-0")}, " ")
-	whileDown := func(script string) {
+	stopAnd := func(script string) {
 		require.NoError(t, errors.Join(c.Kill(lab.Source), c.Kill("catalog-0")))
 		c.shell("for d in " + dirs + "; do " + script + "; done")
-		require.NoError(t, errors.Join(c.Start(t.Context(), lab.Source), c.Start(t.Context(), "catalog-0")))
 	}
-	whileDown(`cp -a "$d" "backup-${d##*/}"`)
+	stopAnd(`cp -a "$d" "backup-${d##*/}"`)
+	c.start(lab.Source, "catalog-0")
 	c.publish("2")
 	c.Run(lab.Source, "snapshot", "--wait")
-	job := c.view("job")
+	job = c.view("job")
 	c.publish("3")
 	c.Run(lab.Source, "snapshot", "--wait")
 	c.awaitMachines(lab.Source, 2, 3)
 
-	whileDown(`rm -r "${d:?}"; cp -a "backup-${d##*/}" "$d"`)
+	require.NoError(t, c.Kill("reader-0"))
+	stopAnd(`rm -r "${d:?}"; cp -a "backup-${d##*/}" "$d"`)
+	return c, job
+}
+
+func (c team) start(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, c.Start(c.t.Context(), name))
+	}
+}
+
+func TestARestoredTakerYieldsToANewerReader(t *testing.T) {
+	t.Parallel()
+	c, job := restoredTeam(t)
+	c.start("reader-0", lab.Source, "catalog-0")
 	c.read(c.view("next"), "3")
 	c.read(job, "2")
+}
+
+func TestATakerWithANewDiskYieldsToALateReader(t *testing.T) {
+	t.Parallel()
+	c, job := restoredTeam(t)
+	require.NoError(t, c.Wipe(lab.Source))
+	c.start(lab.Source, "catalog-0")
+	c.awaitSaid("replication waits for the source's other machines", lab.Source, "status")
+	c.start("reader-0")
+	c.read(c.view("next"), "3")
+	c.read(job, "2")
+}
+
+func TestARestoredTakerGoesOnWithoutItsReaderAtTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c, _ := restoredTeam(t)
+	c.start(lab.Source, "catalog-0")
+	c.awaitSaid("replication waits for source machine", lab.Source, "status")
+	c.publish("4")
+	c.Run(lab.Source, "handover")
+	c.read(c.view("next"), "4")
 }

@@ -191,7 +191,7 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		next.Number = max(s.history.Newest().Number, s.ledger.Highest, s.loop.taken) + 1
 	})
 	if s.team != nil {
-		if next.Number, err = s.team.Number(ctx, next.Number); err != nil {
+		if next.Number, err = s.team.Number(ctx, next.Number, taken.UUID); err != nil {
 			return err
 		}
 	}
@@ -260,6 +260,8 @@ func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 	defer s.holding.Unlock()
 	if s.pause.on() {
 		return driver.Snapshot{}, errPaused
+	} else if s.team != nil && s.team.Hindrance() != nil {
+		return driver.Snapshot{}, errors.New("a reader may have newer ones")
 	}
 	floor := s.floor()
 	taken, err := s.takeFunc()(ctx)

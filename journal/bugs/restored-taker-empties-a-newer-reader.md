@@ -13,4 +13,4 @@ A refusal would have stopped a source whose destination is intact, which recover
 
 **Cost.** After a reboot or a restore, the taker starts up to 10 s later while a reader is down.
 
-**Left.** [A reader that starts later](restored-taker-empties-a-late-reader.md).
+[A reader that starts later](restored-taker-empties-a-late-reader.md) took another fix.

@@ -1,10 +1,11 @@
 #!/bin/bash
 # A live pin reads while its snapshot is held and some machine has its tree (PIN1). The taker, source.catalog_copy and the catalog node are restored from before a pin.
 # A reader has kept its disk, but drops the trees that the taker lacks, and the pin ends. In the control the operator first hands over to that reader.
-#   LATE=1   the reader starts only after the taker has answered the destination
+#   LATE=1   the reader starts only after the taker has answered the destination, or has said for 20 s that it waits
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 . "$(dirname "$0")/../source/common.bash"
+. "$(dirname "$0")/late.bash"
 copies_source
 fill "$DATA/file" && publish 1001
 small_up --source "directory:$COPIES/*" --readers 1
@@ -25,7 +26,7 @@ must rm -r "${LAB:?}/data/catalog-copy" && must cp -a "$W/backup-catalog-copy" "
 if control; then
 	each start reader-0 && must on reader-0 handover >/dev/null && each start source catalog-0
 elif [ -n "${LATE:-}" ]; then
-	each start source catalog-0 && LIMIT=120 must job 0 -- true && each start reader-0
+	each start source catalog-0 && go_on_or_wait && each start reader-0
 else
 	each start reader-0 && each start source catalog-0
 fi

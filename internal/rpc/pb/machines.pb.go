@@ -238,9 +238,10 @@ type MachineReport struct {
 	// In a SourceReport, these are part of the totals instead.
 	Link     *LinkReport `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	Problems []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
-	// These two are only for the other machines.
-	Reign         uint64 `protobuf:"varint,9,opt,name=reign,proto3" json:"reign,omitempty"`        // if it believes itself the taker
-	Followed      uint64 `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"` // the newest snapshot that it has copied from the taker, or 0 while anything is in the way
+	// These three are only for the other machines.
+	Reign         uint64    `protobuf:"varint,9,opt,name=reign,proto3" json:"reign,omitempty"`        // if it believes itself the taker
+	Followed      uint64    `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"` // the newest snapshot that it has copied from the taker, or 0 while anything is in the way
+	Last          *Snapshot `protobuf:"bytes,11,opt,name=last,proto3" json:"last,omitempty"`          // the newest in a reader's catalog; an earlier release sends none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,10 +346,18 @@ func (x *MachineReport) GetFollowed() uint64 {
 	return 0
 }
 
+func (x *MachineReport) GetLast() *Snapshot {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 type TakerStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Machine       *SourceMachine         `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
 	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"` // of the state that the caller has
+	Last          *Snapshot              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`         // as in MachineReport
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +404,13 @@ func (x *TakerStateRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *TakerStateRequest) GetLast() *Snapshot {
+	if x != nil {
+		return x.Last
+	}
+	return nil
 }
 
 type TakerState struct {
@@ -642,7 +658,7 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12\x1b\n" +
 	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\x12.\n" +
-	"\x06chosen\x18\x05 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06chosen\"\xb8\x02\n" +
+	"\x06chosen\x18\x05 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06chosen\"\xe2\x02\n" +
 	"\rMachineReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05takes\x18\x02 \x01(\bR\x05takes\x12\x0e\n" +
@@ -654,10 +670,12 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\bproblems\x18\b \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12\x14\n" +
 	"\x05reign\x18\t \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bfollowed\x18\n" +
-	" \x01(\x04R\bfollowed\"b\n" +
+	" \x01(\x04R\bfollowed\x12(\n" +
+	"\x04last\x18\v \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\"\x8c\x01\n" +
 	"\x11TakerStateRequest\x123\n" +
 	"\amachine\x18\x01 \x01(\v2\x19.farsnap.v3.SourceMachineR\amachine\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\xf1\x02\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12(\n" +
+	"\x04last\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\"\xf1\x02\n" +
 	"\n" +
 	"TakerState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x126\n" +
@@ -723,31 +741,33 @@ var file_farsnap_v3_machines_proto_depIdxs = []int32{
 	10, // 2: farsnap.v3.MachineLoad.chosen:type_name -> farsnap.v3.LinkLimits
 	11, // 3: farsnap.v3.MachineReport.link:type_name -> farsnap.v3.LinkReport
 	12, // 4: farsnap.v3.MachineReport.problems:type_name -> farsnap.v3.Problem
-	0,  // 5: farsnap.v3.TakerStateRequest.machine:type_name -> farsnap.v3.SourceMachine
-	1,  // 6: farsnap.v3.TakerState.machines:type_name -> farsnap.v3.SourceMachines
-	13, // 7: farsnap.v3.TakerState.history:type_name -> farsnap.v3.Snapshot
-	13, // 8: farsnap.v3.TakerState.needed:type_name -> farsnap.v3.Snapshot
-	13, // 9: farsnap.v3.TakerState.held:type_name -> farsnap.v3.Snapshot
-	9,  // 10: farsnap.v3.TakerState.files:type_name -> farsnap.v3.TakerState.FilesEntry
-	14, // 11: farsnap.v3.Machines.List:input_type -> farsnap.v3.Empty
-	14, // 12: farsnap.v3.Machines.Load:input_type -> farsnap.v3.Empty
-	14, // 13: farsnap.v3.Machines.Describe:input_type -> farsnap.v3.Empty
-	4,  // 14: farsnap.v3.Machines.Follow:input_type -> farsnap.v3.TakerStateRequest
-	6,  // 15: farsnap.v3.Machines.Export:input_type -> farsnap.v3.ExportRequest
-	8,  // 16: farsnap.v3.Machines.Handover:input_type -> farsnap.v3.HandoverRequest
-	0,  // 17: farsnap.v3.Machines.Remove:input_type -> farsnap.v3.SourceMachine
-	1,  // 18: farsnap.v3.Machines.List:output_type -> farsnap.v3.SourceMachines
-	2,  // 19: farsnap.v3.Machines.Load:output_type -> farsnap.v3.MachineLoad
-	3,  // 20: farsnap.v3.Machines.Describe:output_type -> farsnap.v3.MachineReport
-	5,  // 21: farsnap.v3.Machines.Follow:output_type -> farsnap.v3.TakerState
-	7,  // 22: farsnap.v3.Machines.Export:output_type -> farsnap.v3.ExportPart
-	14, // 23: farsnap.v3.Machines.Handover:output_type -> farsnap.v3.Empty
-	14, // 24: farsnap.v3.Machines.Remove:output_type -> farsnap.v3.Empty
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 5: farsnap.v3.MachineReport.last:type_name -> farsnap.v3.Snapshot
+	0,  // 6: farsnap.v3.TakerStateRequest.machine:type_name -> farsnap.v3.SourceMachine
+	13, // 7: farsnap.v3.TakerStateRequest.last:type_name -> farsnap.v3.Snapshot
+	1,  // 8: farsnap.v3.TakerState.machines:type_name -> farsnap.v3.SourceMachines
+	13, // 9: farsnap.v3.TakerState.history:type_name -> farsnap.v3.Snapshot
+	13, // 10: farsnap.v3.TakerState.needed:type_name -> farsnap.v3.Snapshot
+	13, // 11: farsnap.v3.TakerState.held:type_name -> farsnap.v3.Snapshot
+	9,  // 12: farsnap.v3.TakerState.files:type_name -> farsnap.v3.TakerState.FilesEntry
+	14, // 13: farsnap.v3.Machines.List:input_type -> farsnap.v3.Empty
+	14, // 14: farsnap.v3.Machines.Load:input_type -> farsnap.v3.Empty
+	14, // 15: farsnap.v3.Machines.Describe:input_type -> farsnap.v3.Empty
+	4,  // 16: farsnap.v3.Machines.Follow:input_type -> farsnap.v3.TakerStateRequest
+	6,  // 17: farsnap.v3.Machines.Export:input_type -> farsnap.v3.ExportRequest
+	8,  // 18: farsnap.v3.Machines.Handover:input_type -> farsnap.v3.HandoverRequest
+	0,  // 19: farsnap.v3.Machines.Remove:input_type -> farsnap.v3.SourceMachine
+	1,  // 20: farsnap.v3.Machines.List:output_type -> farsnap.v3.SourceMachines
+	2,  // 21: farsnap.v3.Machines.Load:output_type -> farsnap.v3.MachineLoad
+	3,  // 22: farsnap.v3.Machines.Describe:output_type -> farsnap.v3.MachineReport
+	5,  // 23: farsnap.v3.Machines.Follow:output_type -> farsnap.v3.TakerState
+	7,  // 24: farsnap.v3.Machines.Export:output_type -> farsnap.v3.ExportPart
+	14, // 25: farsnap.v3.Machines.Handover:output_type -> farsnap.v3.Empty
+	14, // 26: farsnap.v3.Machines.Remove:output_type -> farsnap.v3.Empty
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_machines_proto_init() }

@@ -50,7 +50,11 @@ func (r *reader) Handover(ctx context.Context, request *pb.HandoverRequest) (*pb
 		return nil, status.Errorf(codes.FailedPrecondition, "%v; %s", err, PlaceRemedy)
 	}
 	r.adoptLimits(ctx)
-	err = r.claim(func() (*reign.Reign, error) { return r.begin(ctx, seen) })
+	err = r.claim(func() (*reign.Reign, error) {
+		won, err := r.begin(ctx, seen)
+		r.mu.Update(func() { r.appointed = won })
+		return won, err
+	})
 	if err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "%v; if no other handover came first, check source.catalog_copy and try again", err)
 	}
@@ -96,6 +100,7 @@ func (r *reader) checkSight(ctx context.Context) error {
 // Describe implements pb.MachinesServer.
 func (r *reader) Describe(context.Context, *pb.Empty) (*pb.MachineReport, error) {
 	report := &pb.MachineReport{Address: r.self.Address, Newest: r.files.Holds().Snapshots.Newest().Number, Link: r.link.Report(), Problems: r.problems()}
+	report.Last = pb.FromSnapshot(r.catalog.Newest())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answered && len(r.failures.List()) == 0 {

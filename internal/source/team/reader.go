@@ -165,7 +165,7 @@ func (r *reader) followTaker(ctx context.Context, conn *grpc.ClientConn) {
 			monitor.Sleep(ctx, retryDelay)
 		}
 		call, cancel := context.WithTimeout(ctx, followTimeout)
-		state, err := pb.NewMachinesClient(conn).Follow(call, &pb.TakerStateRequest{Machine: r.self, Version: version})
+		state, err := pb.NewMachinesClient(conn).Follow(call, &pb.TakerStateRequest{Machine: r.self, Version: version, Last: pb.FromSnapshot(r.catalog.Newest())})
 		cancel()
 		r.mu.Update(func() { r.answered = err == nil })
 		if err == nil {

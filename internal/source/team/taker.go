@@ -48,6 +48,8 @@ type Trees struct {
 type Daemon interface {
 	// Trees returns once the newest snapshot isn't that one, or ctx has ended.
 	Trees(ctx context.Context, newest tree.Snapshot) Trees
+	// Footing doesn't wait.
+	Footing() Footing
 }
 
 // Taker is the daemon's part in the team, for one reign.
@@ -57,6 +59,12 @@ type Taker struct {
 	daemon   Daemon
 	driver   driver.Sharer
 	failures trouble.Log
+	began    time.Time
+
+	// Member.mu guards these.
+	given   tree.Snapshot            // the last that got a number in this reign
+	lasts   map[string]tree.Snapshot // the newest of each machine that has called, or was removed, in this reign
+	refusal refusal
 }
 
 // Take comes before the daemon's first snapshot. The caller must Run the taker.
@@ -66,7 +74,7 @@ func (m *Member) Take(r *reign.Reign, daemon Daemon, d driver.Driver, server *li
 		return nil, err
 	}
 	sharer.UseFence(r)
-	t := &Taker{peers: newPeers(m, server, true), reign: r, daemon: daemon, driver: sharer}
+	t := &Taker{peers: newPeers(m, server, true), reign: r, daemon: daemon, driver: sharer, began: time.Now(), lasts: map[string]tree.Snapshot{}}
 	server.Vouches = func(ctx context.Context) bool { return r.Confirm(ctx) == nil }
 	slog.Info("this machine takes the snapshots", "reign", r.Number)
 	return t, nil
@@ -132,11 +140,11 @@ func (t *Taker) AwaitReader(ctx context.Context, last, newest uint64) {
 }
 
 // Admit comes before the daemon acts on a destination's word. One that means another machine may yet publish that one's offer.
-func (t *Taker) Admit(request *pb.SyncRequest) error {
+func (t *Taker) Admit(ctx context.Context, request *pb.SyncRequest) error {
 	if request.Taker != t.self.Address {
 		return status.Errorf(codes.Unavailable, "the destination has yet to learn that %s takes the snapshots; if this lasts, run the same release at both sites", t.self.Address)
 	}
-	return nil
+	return t.spareReaders(ctx, request)
 }
 
 // Vouch comes before a destination gets an answer. So once it has had one from a later taker, it gets none from this.
@@ -148,14 +156,18 @@ func (t *Taker) Vouch(ctx context.Context) error {
 }
 
 // Number returns the number for a new snapshot: the least from that one on that no earlier taker has given. No later one gives it.
-func (t *Taker) Number(ctx context.Context, least uint64) (uint64, error) {
+func (t *Taker) Number(ctx context.Context, least uint64, id uuid.UUID) (uint64, error) {
 	number := max(least, t.reign.GivenBefore()+1)
+	t.mu.Update(func() { t.given = tree.Snapshot{Number: number, UUID: id} })
 	return number, t.reign.Give(ctx, number)
 }
 
 // AddTo gives the daemon's report the other machines' parts.
 func (t *Taker) AddTo(report *pb.SourceReport) {
 	report.Problems = append(report.Problems, t.failures.List()...)
+	if problem := t.Hindrance(); problem != nil {
+		report.Problems = append(report.Problems, problem)
+	}
 	t.addTo(report)
 }
 
@@ -174,6 +186,7 @@ func (t *Taker) Follow(ctx context.Context, request *pb.TakerStateRequest) (stat
 			err = status.Errorf(codes.ResourceExhausted, "a source has at most %d machines; run `farsnap machines remove` for those that are gone", maxMachines)
 		default:
 			enrol(roster, request.Machine)
+			t.lasts[address] = request.Last.Tree()
 		}
 	})
 	if err != nil {
@@ -187,6 +200,10 @@ func (t *Taker) Follow(ctx context.Context, request *pb.TakerStateRequest) (stat
 	}
 	if err != nil {
 		return nil, err
+	}
+	if t.footing().isBehind(request.Last.Tree()) { // It keeps its trees for a handover.
+		<-ctx.Done()
+		state.History = nil
 	}
 	if state.Version == request.Version || len(state.History) == 0 {
 		state = &pb.TakerState{Version: request.Version}
@@ -219,6 +236,7 @@ func (t *Taker) Export(request *pb.ExportRequest, stream pb.Machines_ExportServe
 
 // Handover implements pb.MachinesServer.
 func (t *Taker) Handover(ctx context.Context, _ *pb.HandoverRequest) (*pb.Empty, error) {
+	t.mu.Update(func() { t.appointed = t.reign })
 	return &pb.Empty{}, t.Vouch(ctx)
 }
 
@@ -234,6 +252,7 @@ func (t *Taker) Remove(ctx context.Context, machine *pb.SourceMachine) (_ *pb.Em
 			err = status.Errorf(codes.FailedPrecondition, "%s is running, and would come back; first stop `farsnap source` there", machine.Address)
 		default:
 			roster.Machines = slices.DeleteFunc(roster.Machines, at(machine.Address))
+			t.lasts[machine.Address] = tree.Snapshot{}
 			slog.Info("a machine was removed", "address", machine.Address, "by", wire.Asker(ctx))
 		}
 	})

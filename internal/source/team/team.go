@@ -47,9 +47,10 @@ type Member struct {
 	shelter       driver.Folder
 	looks, claims *stuck.Calls
 
-	mu     monitor.Monitor
-	roster *pb.SourceMachines // replaced, never changed
-	limits *pb.LinkLimits     // what the operator has set at the last taker
+	mu        monitor.Monitor
+	appointed *reign.Reign       // the last that a handover began or confirmed
+	roster    *pb.SourceMachines // replaced, never changed
+	limits    *pb.LinkLimits     // what the operator has set at the last taker
 }
 
 // Join returns the member that cfg describes. It changes nothing.
