@@ -10,3 +10,5 @@ Taking the names from every `mount` would be simpler, but [a runner makes a repe
 **Tests.** The script, and `TestAPathIsPrivateOnlyBelowADirectoryThatKeepsOthersOut`. Two tests of runners, `lab burst` and `lab check` now mount below such a directory.
 
 **Cost.** A mount that others may enter loses that gain, as does any mount before Linux 5.12. `run` keeps it. Whoever got in before the directory was closed [could still watch](runner-shows-a-list-to-who-came-before-chmod.md).
+
+**Later.** That check and its Go test are gone, since [no `mount` gets a list's names](runner-shows-a-list-to-who-was-inside.md).

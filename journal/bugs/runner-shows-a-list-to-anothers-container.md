@@ -11,4 +11,4 @@ The mount's path alone won't do, since a volume often has the same, and a walk i
 
 **Cost.** A look through `/proc` each second, for each runner in a private `mount`.
 
-**Left.** Who is let in while a runner is at work can watch it for up to a second. An agent in a PID namespace of its own sees no other containers.
+**Later.** That check and its Go test are gone, since [no `mount` gets a list's names](runner-shows-a-list-to-who-was-inside.md).

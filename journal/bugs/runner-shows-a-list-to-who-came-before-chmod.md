@@ -10,4 +10,4 @@
 
 **Cost.** A `mount` from before this release has no runner along its list.
 
-**Left.** The agent looks only at the mount's making and while a runner lives, and a restart forgets all but the first look. It misses a directory that is opened and closed again in between.
+**Later.** That check and its Go test are gone, since [no `mount` gets a list's names](runner-shows-a-list-to-who-was-inside.md).

@@ -2,7 +2,6 @@
 # No user can see a reading list's names (BURST4). Alice's job loads a common program, and then reads 200 records of her choice, of 5,000. Bob has a shell in a directory
 # of her home. She closes her home with chmod, makes a `mount` in that directory, and loads only the program there. Her runner tells Bob's inotify those records' names.
 # In the control her home stays open.
-# Cause: IsPrivate in mounts/private.go goes by the modes above the mount, which keep out nobody who is inside already.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/runners.bash"
 alice_makes_a_list always

@@ -102,7 +102,7 @@ func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View
 
 // mount runs `farsnap mount`, as a job's script would.
 func (t *Team) mount(ctx context.Context, configPath, at, pin string) (*workload.View, error) {
-	if err := os.MkdirAll(at, 0o700); err != nil { // A mount that others can watch has no runner along a list.
+	if err := os.MkdirAll(at, 0o700); err != nil {
 		return nil, err
 	}
 	var pinned agent.PinReport

@@ -52,7 +52,7 @@ func openLibrary(ctx context.Context, cfg *config.Config, v *viewEntry) (subject
 }
 
 func openMount(ctx context.Context, cfg *config.Config, v *viewEntry) (subject, func(), error) {
-	private, err := os.MkdirTemp("", "farsnap-check-view-") // A mount that others can watch has no runner along a list.
+	private, err := os.MkdirTemp("", "farsnap-check-view-")
 	at := filepath.Join(private, "view")
 	if err == nil {
 		err = os.Mkdir(at, 0o700)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
 )
 
 // feignColdCrowd has many of alice's views wait for the source at the end of the saved list, until the test ends.
@@ -47,8 +48,7 @@ func TestACrowdLooksUpNamesWhileItsFrontIsCold(t *testing.T) {
 	r.learn(t, order[:listed])
 	r.restart(t)
 	r.feignColdCrowd(t)
-	dir := r.privateMount(t, "--look-ahead")
-	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
+	p := r.runProgram(t, "", "--look-ahead")
 	requests := func() float64 { return r.counter(t, "farsnap_fuse_requests_total") }
 	for read := 0; requests() < modules; read++ {
 		require.Less(t, read, listed-1, "nobody has looked up the names that the list lacks")
@@ -58,6 +58,12 @@ func TestACrowdLooksUpNamesWhileItsFrontIsCold(t *testing.T) {
 	var before float64
 	for ; before != requests(); time.Sleep(time.Second) {
 		before = requests()
+	}
+	var dir string
+	for _, pid := range local.Descendants(p.Process.Pid) {
+		if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.HasPrefix(string(command), "sh\x00-c\x00"+importer) {
+			dir = fmt.Sprintf("/proc/%d/cwd", pid)
+		}
 	}
 	for _, path := range order[listed:] {
 		require.FileExists(t, filepath.Join(dir, path))

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"log/slog"
 	"runtime"
 	"time"
@@ -10,9 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/view"
-	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/mounts"
 	"farsnap/internal/worker/runner"
 )
@@ -22,8 +19,6 @@ const (
 	overlayNewsKernel = 6_007
 	// runnerRetry follows a runner that couldn't start, or a crowded machine.
 	runnerRetry = time.Minute
-	// privacyInterval is how often a runner's `mount` is looked for in other users' reach.
-	privacyInterval = time.Second
 )
 
 var startedRunners = promauto.NewCounter(prometheus.CounterOpts{
@@ -64,24 +59,6 @@ func (m *mounted) unheard() bool {
 	return err != nil || table.LayersOver(m.id) != nil
 }
 
-// isPrivate reports whether no ordinary user but its owner has been seen to reach a `mount`. One who has may still watch it with inotify.
-func (m *mounted) isPrivate(owner uint32) bool {
-	if !m.exposed.Load() && !mounts.ShowsOnlyTo(m.id, fusefs.Top, owner) {
-		m.exposed.Store(true)
-	}
-	return !m.exposed.Load()
-}
-
-// endOnceOpen kills a runner that has its user's names, if others come to reach its `mount`.
-func (m *mounted) endOnceOpen(ctx context.Context, r *runner.Runner, owner uint32) {
-	for monitor.Sleep(ctx, privacyInterval) {
-		if !m.isPrivate(owner) {
-			r.Kill()
-			return
-		}
-	}
-}
-
 // crowded reports whether the machine has more views than cores. Those then idle only while the jobs wait
 // for their bytes, and a runner would take what the jobs are about to need.
 func (rs *runners) crowded() bool {
@@ -98,8 +75,6 @@ func (rs *runners) guide(m *mounted) {
 	}
 	go rs.cores.Spare() // The job's first read then finds a recent look.
 	var failed, crowded time.Time
-	owner := m.options().User
-	m.exposed.Store(!m.Uses[0].Private)
 	m.view.Guide(func(duty view.Duty) view.Runner {
 		if time.Since(failed) < runnerRetry || duty == view.Help && time.Since(crowded) < runnerRetry || duty != view.Lead && !rs.cores.Worth() || m.unheard() {
 			return nil
@@ -127,13 +102,8 @@ func (rs *runners) guide(m *mounted) {
 			return nil
 		}
 		startedRunners.Inc()
-		watched := m.public && !m.isPrivate(owner)
-		m.view.RunAs(user.UID, watched)
-		seated, leave := context.WithCancel(context.Background())
-		if m.public && !watched {
-			go m.endOnceOpen(seated, r, owner)
-		}
+		m.view.RunAs(user.UID, m.public) // Nothing proves that no other user watches a `mount` with inotify.
 		dismiss := m.fs.Admit(r, view.Ahead{View: m.view})
-		return seatedRunner{r, func() { leave(); dismiss(); rs.seats.Release(1) }}
+		return seatedRunner{r, func() { dismiss(); rs.seats.Release(1) }}
 	})
 }

@@ -23,9 +23,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/view"
-	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/local"
-	"farsnap/internal/worker/mounts"
 )
 
 // A module has its path for contents, which makes a line of moduleBytes.
@@ -204,16 +202,6 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 			assert.Eventually(t, func() bool { return len(r.runners()) == 0 }, soon, tick)
 		})
 	}
-	t.Run("a mount, which it doesn't keep busy", func(t *testing.T) {
-		r.restart(t)
-		dir := r.privateMount(t)
-		p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
-		r.readBehindRunner(t, p, order)
-		p.in.Close()
-		require.NoError(t, p.Wait())
-		require.NoError(t, unix.Unmount(dir, 0))
-		r.awaitNothing(t)
-	})
 	t.Run("across a restart, on a kernel that fails an agent's last requests", func(t *testing.T) {
 		feignOldKernel(t)
 		r.restart(t)
@@ -232,65 +220,29 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 // privateMount makes one of alice's, in a directory that only she may enter.
 func (r *rig) privateMount(t *testing.T, flags ...string) string {
 	dir := emptyDir(t, alice)
-	closeAbove(t, dir)
+	require.NoError(t, errors.Join(os.Chown(filepath.Dir(dir), alice, alice), os.Chmod(filepath.Dir(dir), 0o700)))
 	ok(t, r.farsnap(alice, append([]string{"mount", dir}, flags...)...))
 	return dir
 }
 
-func closeAbove(t *testing.T, dir string) {
-	require.NoError(t, errors.Join(os.Chown(filepath.Dir(dir), alice, alice), os.Chmod(filepath.Dir(dir), 0o700)))
+func TestARunnerKeepsNoMountBusy(t *testing.T) {
+	order, fill := environment(t)
+	r := newRig(t, fill)
+	dir := r.privateMount(t, "--look-ahead")
+	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
+	p.read(t, r.readUntilAhead(t, p, order)...)
+	p.in.Close()
+	require.NoError(t, p.Wait())
+	require.NoError(t, unix.Unmount(dir, 0))
+	r.awaitNothing(t)
 }
 
-// contain starts a process of a user in a namespace of its own, after a command there.
-func contain(t *testing.T, user int, command string) *program {
-	script := fmt.Sprintf("%s && exec setpriv --reuid %d cat", command, user)
-	p := startProgram(t, exec.Command("unshare", "-m", "sh", "-c", script))
-	p.read(t, "started")
-	return p
-}
-
-func TestAMountInAnothersContainerIsNotPrivate(t *testing.T) {
+func TestEvenAPrivateMountsRunnerGetsNoListsNames(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, fill)
 	r.learn(t, order)
 	r.restart(t)
 	dir := r.privateMount(t)
-	volume := fmt.Sprintf("mount --bind %s %s", dir, emptyDir(t, root))
-	records, _ := filepath.Glob(r.config(t).Agent.Dir + "/views/*.json")
-	require.Len(t, records, 1)
-	id := strings.TrimSuffix(filepath.Base(records[0]), ".json")
-	for _, c := range []struct {
-		user    int
-		command string
-		private bool
-	}{
-		{bob, "true", true},
-		{alice, volume, true},
-		{bob, fmt.Sprintf("mount --rbind %s %s", filepath.Dir(dir), emptyDir(t, root)), true},
-		{bob, volume, false},
-		{root, volume, false},
-		{bob, fmt.Sprintf("cd %s && mount -t tmpfs home .. && mkdir %[1]s && mount -c --bind . %[1]s", dir), false},
-	} {
-		container := contain(t, c.user, c.command)
-		assert.Equal(t, c.private, mounts.ShowsOnlyTo(id, fusefs.Top, alice), c)
-		container.in.Close()
-		require.NoError(t, container.Wait())
-	}
-
-	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
-	r.readUntilAhead(t, p, order)
-	before := r.runners()
-	contain(t, bob, volume)
-	assert.Eventually(t, func() bool { return !slices.ContainsFunc(before, isRunner) }, 20*time.Second, tick, "an idle one ends only after 30 s")
-}
-
-func TestAMountThatWasMadeInTheOpenStaysWithoutItsListsNames(t *testing.T) {
-	order, fill := environment(t)
-	r := newRig(t, fill)
-	r.learn(t, order)
-	r.restart(t)
-	dir := r.mount(t, alice)
-	closeAbove(t, dir)
 	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
 	for _, path := range order[:len(order)/2] {
 		p.read(t, path)

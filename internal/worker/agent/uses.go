@@ -46,7 +46,6 @@ type use struct {
 	Shell   bool          `json:"shell,omitzero"`
 	Groups  []uint32      `json:"groups,omitempty"`
 	ForJob  bool          `json:"for_job,omitzero"`
-	Private bool          `json:"private,omitzero"` // a mount was made where no other user could reach it
 
 	Copy    uint64 `json:"copy,omitzero"`    // the id of a job's copy of the mount
 	Failure string `json:"failure,omitzero"` // a job's first failed read
@@ -87,8 +86,6 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 		if u.Process, err = local.FindProcess(caller.PID); err != nil {
 			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
 		}
-	} else {
-		u.Private = mounts.IsPrivate(dir, caller.UID)
 	}
 	m, err := a.join(ctx, caller, r, u)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/google/uuid"
 
@@ -31,9 +30,8 @@ type mounted struct {
 	view       *view.View
 	recorder   *recorder // nil but for `run --record`
 	fs         *fusefs.FS
-	saving     sync.Mutex  // orders the writes of the record, and its removal
-	public     bool        // it is a `mount`
-	exposed    atomic.Bool // other users have been able to reach that
+	saving     sync.Mutex // orders the writes of the record, and its removal
+	public     bool       // it is a `mount`
 	// blamed has the loop devices to which failed reads were traced.
 	blamed map[loopDevice]blame
 }
