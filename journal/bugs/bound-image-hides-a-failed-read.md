@@ -11,4 +11,4 @@ Alone, it had all jobs killed (`bound-image-kills-another-job`). So did a leftov
 
 **Cost.** A job whose device on a file of that size is busy throughout the same 0.1 s fails too.
 
-**Left.** A renamed image whose device [ends earlier](failed-image-kills-a-job-with-a-local-one.md) still matches nothing, with both results.
+**Later.** That guess and its test are gone, since [Linux names the device](mapped-image-hides-a-failed-read.md).

@@ -4,8 +4,9 @@
 
 **Cause.** Where the reader has no descriptor for the file, the agent took the catalog's first name.
 
-**What failed.** Naming such a file by its inode number. Loop devices are matched by that name too, so [a job exited with 0 after a failed read](linked-sif-hides-a-failed-read.md). It was undone, and the bug is open.
+**Fix.** Such a file is named by its inode number. That was undone once, since loop devices were matched by the name, and [a job exited with 0](linked-sif-hides-a-failed-read.md).
+Now [Linux names the device](mapped-image-hides-a-failed-read.md), and the file's name is only for people.
 
-**Left to try.** The agent could match devices by the name without telling it.
+**Tests.** The script, and `TestAFailureTellsNoOtherNameOfAFile`.
 
-**Test.** `e2e/bugs/reads/failed-exec-names-a-closed-link.sh`.
+**Cost.** A failed read of a hard-linked program or image gives no name.

@@ -11,3 +11,5 @@ The view remembers the devices that it has blamed, and charges nobody while one 
 **Tests.** `TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile`, `TestTheLastReadsOfAnEndedJobsLoopDeviceFailNoOtherJob`.
 
 **Cost.** A job's first such failure comes 0.1 s later. Jobs that share one device [still fail together](shared-loop-device-fails-both-jobs.md), since nothing shows for whom it reads. `mount -o loop` reuses a device for the same file.
+
+**Later.** The matching of names and its test are gone, since [Linux names the device](mapped-image-hides-a-failed-read.md).

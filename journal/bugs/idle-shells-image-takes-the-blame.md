@@ -11,4 +11,4 @@ and in a file system that is unmounted but still open. A blame lasts only while 
 
 **Cost.** A job with such an overlay fails with any loop device's read in its view, so with one of the same user, pin and worker.
 
-**Left.** A job that has only a mapping in an unmounted image is still spared, if another is seen to have that device.
+**Left.** A job that has only a mapping in an unmounted image [was still spared](mapped-image-hides-a-failed-read.md).

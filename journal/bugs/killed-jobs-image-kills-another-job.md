@@ -5,7 +5,9 @@ Script: `e2e/bugs/reads/killed-jobs-image-kills-another-job.sh`.
 
 **Cause.** No process has the device any more, so all jobs are charged.
 
-**Why it stays.** The agent could find the device among all in sysfs, and charge nobody. But a device that nobody is seen to have looks just like one that a live job has in a way that the agent misses,
-such as only by a mapping. That job would then exit with 0, which is worse. It would take a list of each job's devices, made while it runs. Neither was built.
+**Why it stays.** [Linux names the device](mapped-image-hides-a-failed-read.md), so the agent could charge nobody. But a live job can read a device that nobody is seen to have:
+`mount /dev/loop3 DIR` reads it with neither a descriptor nor a mount. That job could then exit with 0, which is worse. It would take a list of each job's devices, made while it runs.
+
+The script waits until the device has a request, and until no process of the killed job is left in its namespace. That makes it certain.
 
 Open.

@@ -7,3 +7,5 @@
 **Fix.** The name matches with or without that ending.
 
 **Tests.** The script, and `TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile`.
+
+**Later.** The matching of names and its test are gone, since [Linux names the device](mapped-image-hides-a-failed-read.md).

@@ -2,6 +2,7 @@
 # Another job's failed read doesn't count (READ7). One job's SquashFS image is partly lost with a broken hold. The user's other job has a smaller image from elsewhere, attached
 # with a size limit, as Apptainer attaches a SIF. It lies in another worker's mount, which is paused, as a slow file server is. That job is killed too.
 # In the control its device has no size limit.
+. "$(dirname "$0")/apart.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/images.bash"
 btrfs_source 300M

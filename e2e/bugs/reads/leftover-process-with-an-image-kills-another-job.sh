@@ -2,6 +2,7 @@
 # The read of a process that has outlived its job doesn't count (READ7). A job mounts a SquashFS image from its view, leaves a process behind,
 # and ends well. That process then meets a part that is lost with a broken hold, and the user's other job on the pin, which read nothing, is killed.
 # In the control the process reads the image as a file. It needs squashfs-tools.
+. "$(dirname "$0")/apart.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/images.bash"
 start_with_an_image

@@ -1,6 +1,7 @@
 #!/bin/bash
 # The read of a process that has outlived its job doesn't count (READ7). As leftover-process-with-an-image-kills-another-job.sh, but the image has a second name, a hard link.
 # The agent knows the failed file by that one, and so finds no device. In the control it has one name. It needs squashfs-tools.
+. "$(dirname "$0")/apart.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/images.bash"
 start_with_an_image

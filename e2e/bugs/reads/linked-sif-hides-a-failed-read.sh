@@ -2,7 +2,6 @@
 # After a failed read `run` never exits 0 (READ4). An image has a second hard link, and a signature after its file system, as a SIF has. A job binds its view at another path,
 # as a container's volume does, and mounts the image under its own name. A shell of the same user and pin has a loop device of its own on it, and keeps trying a part
 # that is lost with a broken hold. The job then meets a lost part, and exits 0, since its read is taken for the shell's. In the control the image has one link.
-# Cause: as in linked-sif-kills-another-job.sh.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/images.bash"
 start_with_an_image

@@ -2,7 +2,7 @@
 # Another job's failed read doesn't count (READ7). An image has a second hard link, and a signature after its file system, as a SIF has. A job binds its view at another
 # path, as a container's volume does, and mounts the image under its own name. Part of it is lost with a broken hold, and the user's other job is killed too.
 # In the control the image has one link.
-# Cause: FS.name in fusefs/failure.go gives no name for a file with several links, so mayHave in agent/loops.go has only the size, and this device ends before its file.
+. "$(dirname "$0")/apart.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/images.bash"
 start_with_an_image

@@ -46,7 +46,7 @@ func (a *agent) noteFailure(m *mounted, failure fusefs.Failure) {
 	table, _ := mounts.ReadOf(failure.Thread) // Without it, ancestry must do.
 	var uses []*use
 	if failure.Thread == 0 {
-		uses = a.suspects(m, failure)
+		uses = a.suspects(m, loopDeviceNamed(failure.Loop))
 	}
 	a.mu.Lock()
 	if failure.Thread != 0 {

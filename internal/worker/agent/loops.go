@@ -2,13 +2,10 @@ package agent
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,9 +13,6 @@ import (
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
-
-// idleLooks is how often a job's busy loop device is looked at, a millisecond apart.
-const idleLooks = 100
 
 // loopDevice is its directory in sysfs.
 type loopDevice string
@@ -30,43 +24,51 @@ type blame struct {
 	processes  []int  // of that job, which may read on for a moment after its end
 }
 
-// suspects returns the uses for which a kernel thread may have read. Nothing tells for whom a loop device reads.
-// So those are the jobs whose devices have waited for the file, with all that may have one unseen, or else all.
-func (a *agent) suspects(m *mounted, failed fusefs.Failure) (found []*use) {
+// suspects returns the uses for which a kernel thread may have read. Linux names the loop device, but not for whom that reads.
+// So those are the jobs that have the device, with all that may have it unseen. If nobody is known to have it, they are all.
+func (a *agent) suspects(m *mounted, device loopDevice) (found []*use) {
 	a.mu.Lock()
-	all, blamed := slices.Clone(m.Uses), maps.Clone(m.blamed)
+	all, last := slices.Clone(m.Uses), m.blamed[device]
 	settled := m.public || len(all) == 1 && all[0].Failure != ""
 	a.mu.Unlock()
-	if settled {
+	if settled || device == "" {
 		return all
 	}
-	maps.DeleteFunc(blamed, func(device loopDevice, b blame) bool { return !b.stillReads(device, all) })
-	traced := len(blamed) > 0
-	trace := func(u *use, processes []int, top string) bool {
-		devices, suspected := loopDevicesOf(processes)
-		for _, device := range devices {
-			if _, known := blamed[device]; known && device.mayHave(failed, top) || device.mayWaitFor(failed, top) {
-				traced, suspected = true, true
-				b := blame{device.read("diskseq"), u, processes}
-				a.mu.Lock()
-				m.blamed[device] = b
-				a.mu.Unlock()
-			}
+	traced := last.stillReads(device, all)
+	trace := func(u *use, processes []int) bool {
+		devices, mayHide := loopDevicesOf(processes, false)
+		if !slices.Contains(devices, device) { // The reader's own mappings may be locked until this failure is answered, so they come last.
+			devices, mayHide = loopDevicesOf(processes, true)
 		}
-		return suspected
+		if !slices.Contains(devices, device) {
+			return mayHide
+		}
+		b := blame{device.read("diskseq"), u, processes}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		m.blamed[device], traced = b, true
+		return true
 	}
 	for _, u := range all {
-		if !u.isHold() && trace(u, local.Descendants(u.Process.PID), string(u.Path)) {
+		if !u.isHold() && trace(u, local.Descendants(u.Process.PID)) {
 			found = append(found, u)
 		}
 	}
-	if !traced { // It may be the device of a process that has outlived its job, whose path to the view isn't known.
-		trace(nil, withCopyOf(m.id), "")
+	if !traced { // It may be the device of a process that has outlived its job.
+		trace(nil, withCopyOf(m.id))
 	}
 	if !traced {
 		return all
 	}
 	return found
+}
+
+// loopDeviceNamed returns "" for no name.
+func loopDeviceNamed(name string) loopDevice {
+	if devices := loopDevicesAt("/sys/class/block/" + name); name != "" && len(devices) == 1 {
+		return devices[0]
+	}
+	return ""
 }
 
 // withCopyOf returns the processes that have a job's mount of a view.
@@ -80,10 +82,10 @@ func withCopyOf(view string) (processes []int) {
 	return processes
 }
 
-// stillReads reports whether the device has the same attachment and a request, and something of its job is left.
+// stillReads reports whether the device has the same attachment, and something of its job is left.
 func (b blame) stillReads(device loopDevice, uses []*use) bool {
 	runs := func(pid int) bool { _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); return err == nil } // A zombie has none.
-	return b.attachment != "" && device.read("diskseq") == b.attachment && !device.isIdle() && (slices.Contains(uses, b.use) || slices.ContainsFunc(b.processes, runs))
+	return b.attachment != "" && device.read("diskseq") == b.attachment && (slices.Contains(uses, b.use) || slices.ContainsFunc(b.processes, runs))
 }
 
 func (d loopDevice) read(name string) string {
@@ -91,48 +93,19 @@ func (d loopDevice) read(name string) string {
 	return strings.TrimSuffix(string(text), "\n")
 }
 
-func (d loopDevice) isIdle() bool {
-	return d.read("queue/iostats") == "1" && slices.Equal(strings.Fields(d.read("inflight")), []string{"0", "0"})
-}
-
-// mayHave reports whether the device may be attached to the file of a failed read of the view at top. A container may show the
-// file at another path, so there its name or its size will do. The name stays once a job has removed it from its layer.
-func (d loopDevice) mayHave(failed fusefs.Failure, top string) bool {
-	file := d.read("loop/backing_file")
-	isNamed := func(path string) bool { return strconv.Quote(filepath.Base(path)) == failed.File }
-	if isNamed(file) || isNamed(strings.TrimSuffix(file, " (deleted)")) {
-		return true
-	} else if top != "" && strings.HasPrefix(file, top+"/") {
-		return !failed.OnlyName
-	}
-	const sector = 512
-	number := func(name string) int64 { n, _ := strconv.ParseInt(d.read(name), 10, 64); return n } // A detached device has none.
-	rest := failed.Size - number("loop/offset") - number("size")*sector
-	return file != "" && failed.Size > 0 && rest >= 0 && rest < sector
-}
-
-// mayWaitFor reports whether the device may have made that read.
-func (d loopDevice) mayWaitFor(failed fusefs.Failure, top string) bool {
-	if !d.mayHave(failed, top) {
-		return false
-	}
-	for range idleLooks { // That read is answered only after this, so a device that is ever idle didn't make it.
-		if d.isIdle() {
-			return false
-		}
-		time.Sleep(time.Millisecond)
-	}
-	return true
-}
-
-// loopDevicesOf returns those below what the processes have mounted or opened. An overlay of their own may hide more, since its layers
-// need no mounts. Any file system that they use and that no table shows, as after a chroot, may be such an overlay.
-func loopDevicesOf(processes []int) (devices []loopDevice, mayHide bool) {
+// loopDevicesOf returns those below what the processes have mounted or opened, or also mapped. An overlay of their own may hide more,
+// since its layers need no mounts. Any file system that they use and that no table shows, as after a chroot, may be such an overlay.
+func loopDevicesOf(processes []int, mappings bool) (devices []loopDevice, mayHide bool) {
 	machines, _ := mounts.Read() // Without it, each overlay is the job's own.
 	var held []fusefs.Holding
 	numbers := map[uint64]bool{}
 	for _, pid := range processes {
-		for _, h := range fusefs.HoldingsOf(pid) {
+		holdings := fusefs.HoldingsOf(pid)
+		if mappings {
+			mapped, known := fusefs.MappingsOf(pid)
+			holdings, mayHide = append(holdings, mapped...), mayHide || !known
+		}
+		for _, h := range holdings {
 			if numbers[h.Device] = true; h.Mount != 0 && unix.Major(h.Device) == 0 {
 				held = append(held, h)
 			}

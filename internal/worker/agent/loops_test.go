@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +15,6 @@ import (
 
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab/loopdisk"
-	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/local"
 )
 
@@ -22,8 +22,12 @@ import (
 func jobWithImage(t *testing.T, command string) *use {
 	dir := t.TempDir()
 	testenv.NeedRoot(t)
-	require.NoError(t, loopdisk.Run("mkfs.ext4", "-q", dir+"/own.img", "4M"))
-	job := exec.Command("unshare", "-m", "sh", "-c", "mkdir disk empty over && mount -o loop,ro own.img disk && "+command+" && (echo ready; cat); true")
+	files := t.TempDir()
+	require.NoError(t, os.WriteFile(files+"/file", []byte("contents"), 0o600))
+	require.NoError(t, loopdisk.Run("mkfs.ext4", "-q", "-d", files, dir+"/own.img", "4M"))
+	// Another test's overlay would look like the job's own, once that test had unmounted it.
+	leaveOverlays := fmt.Sprintf("findmnt -rn -t overlay -o TARGET | grep '^%s/' | xargs -r umount -cl; ", os.TempDir())
+	job := exec.Command("unshare", "-m", "sh", "-c", leaveOverlays+"mkdir disk empty over && mount -o loop,ro own.img disk && findmnt -no SOURCE disk >device && "+command+" && (echo ready; cat); true")
 	job.Dir = dir
 	in, err := job.StdinPipe()
 	require.NoError(t, err)
@@ -35,16 +39,26 @@ func jobWithImage(t *testing.T, command string) *use {
 	return &use{Process: local.Process{PID: job.Process.Pid}, Path: []byte(dir)}
 }
 
+// onlyMapped keeps nothing of the image but a mapping.
+const onlyMapped = `python3 -c 'import ctypes, os
+file = os.open("disk/file", os.O_RDONLY)
+ctypes.CDLL(None).mmap(None, 4096, 1, 1, file, None)
+os.close(file)
+assert os.system("umount -l disk") == 0
+print("ready", flush=True)
+os.read(0, 1)'`
+
 func TestAJobsLoopDeviceIsFoundWithoutItsMount(t *testing.T) {
 	for command, want := range map[string]bool{
 		"true":                          true,
+		onlyMapped:                      true,
 		"umount disk":                   false,
 		"cd disk && umount -l ../disk":  true,
 		"exec 3<disk && umount -l disk": true,
 		"exec 3<$(findmnt -no SOURCE disk) && umount disk": true,
 	} {
 		u := jobWithImage(t, command)
-		devices, _ := loopDevicesOf(local.Descendants(u.Process.PID))
+		devices, _ := loopDevicesOf(local.Descendants(u.Process.PID), true)
 		found := false
 		for _, device := range devices {
 			found = found || strings.HasPrefix(device.read("loop/backing_file"), filepath.Join(string(u.Path), "own.img"))
@@ -55,8 +69,9 @@ func TestAJobsLoopDeviceIsFoundWithoutItsMount(t *testing.T) {
 
 func TestAJobWhoseOverlayMayHideALoopDeviceIsNotSpared(t *testing.T) {
 	hider, blamed := jobWithImage(t, "mount -t overlay -o lowerdir=empty:disk overlay over && umount disk"), &use{Process: local.Process{PID: -1}}
-	m := &mounted{record: record{Uses: []*use{blamed, hider}}, blamed: map[loopDevice]blame{busyDevice(t): {attachment: "7", use: blamed}}}
-	assert.Equal(t, []*use{hider}, (&agent{}).suspects(m, fusefs.Failure{}))
+	device := attachedDevice(t)
+	m := &mounted{record: record{Uses: []*use{blamed, hider}}, blamed: map[loopDevice]blame{device: {attachment: "7", use: blamed}}}
+	assert.Equal(t, []*use{hider}, (&agent{}).suspects(m, device))
 }
 
 func TestAnOverlayThatNoTableShowsMayHideALoopDevice(t *testing.T) {
@@ -67,73 +82,45 @@ func TestAnOverlayThatNoTableShowsMayHideALoopDevice(t *testing.T) {
 		overlay + "exec 3<over && umount -l over": true,
 		overlay + "cd over && umount -l ../over":  true,
 	} {
-		_, mayHide := loopDevicesOf(local.Descendants(jobWithImage(t, command).Process.PID))
+		_, mayHide := loopDevicesOf(local.Descendants(jobWithImage(t, command).Process.PID), true)
 		assert.Equal(t, want, mayHide, command)
 	}
 }
 
-func TestAnImageUnderAnotherNameIsKnownByItsSize(t *testing.T) {
-	for _, c := range []struct {
-		file, sectors, offset, limit string
-		may                          bool
-	}{
-		{"/container.img", "8", "0", "0", true},
-		{"/container.img", "6", "1024", "0", true},
-		{"/container.img", "2", "1024", "1024", false},
-		{"/container.img", "7", "0", "0", false},
-		{"/container.img", "9", "0", "4608", false},
-		{"/at/other.img", "8", "0", "0", false},
-	} {
-		device := t.TempDir()
-		require.NoError(t, os.CopyFS(device, fstest.MapFS{
-			"loop/backing_file": {Data: []byte(c.file)}, "size": {Data: []byte(c.sectors)}, "loop/offset": {Data: []byte(c.offset)}, "loop/sizelimit": {Data: []byte(c.limit)},
-		}))
-		assert.Equal(t, c.may, loopDevice(device).mayHave(fusefs.Failure{File: `"env.sqsh"`, OnlyName: true, Size: 4100}, "/at"), c)
-	}
+// deviceOf returns the one of jobWithImage.
+func deviceOf(t *testing.T, job *use) loopDevice {
+	name, err := os.ReadFile(string(job.Path) + "/device")
+	require.NoError(t, err)
+	return loopDeviceNamed(filepath.Base(strings.TrimSpace(string(name))))
 }
 
-func TestALoopDeviceIsSuspectedOnlyWhileItMayWaitForTheFile(t *testing.T) {
-	for _, c := range []struct {
-		file, inflight, counted string
-		onlyName, suspected     bool
-	}{
-		{"/at/env.sqsh", "  1   0", "1", true, true},
-		{"/at/env.sqsh", "  0   0", "1", true, false},
-		{"/at/env.sqsh", "  0   0", "0", true, true},
-		{"/container/env.sqsh", "  1   0", "1", true, true},
-		{"/at/env.sqsh (deleted)", "  1   0", "1", true, true},
-		{"/at/other.sqsh (deleted)", "  1   0", "1", true, false},
-		{"/at/other.sqsh", "  1   0", "1", true, false},
-		{"/at/link.sqsh", "  1   0", "1", false, true},
-		{"/local/other.sqsh", "  1   0", "1", false, false},
-	} {
-		device := t.TempDir()
-		require.NoError(t, os.CopyFS(device, fstest.MapFS{
-			"loop/backing_file": {Data: []byte(c.file + "\n")}, "inflight": {Data: []byte(c.inflight + "\n")}, "queue/iostats": {Data: []byte(c.counted + "\n")},
-		}))
-		assert.Equal(t, c.suspected, loopDevice(device).mayWaitFor(fusefs.Failure{File: `"env.sqsh"`, OnlyName: c.onlyName}, "/at"), c)
+func TestOnlyTheJobsThatHaveTheNamedDeviceAreSuspected(t *testing.T) {
+	first, second := jobWithImage(t, "true"), jobWithImage(t, "true")
+	suspects := func(device loopDevice) []*use {
+		return (&agent{}).suspects(&mounted{record: record{Uses: []*use{first, second}}, blamed: map[loopDevice]blame{}}, device)
 	}
+	assert.Equal(t, []*use{first}, suspects(deviceOf(t, first)))
+	assert.Equal(t, []*use{second}, suspects(deviceOf(t, second)))
+	assert.Len(t, suspects(loopDeviceNamed("")), 2, "a failure that can't be traced counts for all")
+	assert.Len(t, suspects(attachedDevice(t)), 2)
 }
 
-// busyDevice has a request, and the attachment "7".
-func busyDevice(t *testing.T) loopDevice {
+// attachedDevice has the attachment "7".
+func attachedDevice(t *testing.T) loopDevice {
 	device := t.TempDir()
-	require.NoError(t, os.CopyFS(device, fstest.MapFS{"diskseq": {Data: []byte("7\n")}, "inflight": {Data: []byte("1 0")}, "queue/iostats": {Data: []byte("1")}}))
+	require.NoError(t, os.CopyFS(device, fstest.MapFS{"diskseq": {Data: []byte("7\n")}}))
 	return loopDevice(device)
 }
 
 func TestTheLastReadsOfAnEndedJobsLoopDeviceFailNoOtherJob(t *testing.T) {
-	device := busyDevice(t)
+	device := attachedDevice(t)
 	readers := []int{os.Getpid()}
 	suspects := func(attachment string) []*use {
 		m := &mounted{record: record{Uses: []*use{{Process: local.Process{PID: -1}}}}, blamed: map[loopDevice]blame{device: {attachment: attachment, processes: readers}}}
-		return (&agent{}).suspects(m, fusefs.Failure{})
+		return (&agent{}).suspects(m, device)
 	}
 	assert.Empty(t, suspects("7"))
 	assert.Len(t, suspects("6"), 1, "it is now another's")
 	readers[0] = -1
 	assert.Len(t, suspects("7"), 1, "its job is gone, so another that shares it is reading")
-	readers[0] = os.Getpid()
-	require.NoError(t, os.WriteFile(string(device)+"/inflight", []byte("0 0"), 0o600))
-	assert.Len(t, suspects("7"), 1)
 }

@@ -38,9 +38,7 @@ type Failure struct {
 	File   string // for people: a quoted path or name, or an inode's number
 	Err    error
 	Signal unix.Signal // that the reader gets in place of an error, or 0
-	// OnlyName is set if File is the quoted name of a file that has no other.
-	OnlyName bool
-	Size     int64 // of the file that was read, or 0
+	Loop   string      // the loop device that has made the read, such as "loop3", if Linux names one
 	// Gap is set if the snapshot lacks that part of the tree. Whoever may write all of these files can cause that.
 	Gap []tree.Attr
 }
@@ -70,17 +68,14 @@ func (f *FS) fail(c *call, request []byte, err error) {
 			return
 		}
 		failure.Signal = f.signal(c, at)
-		if c.entry.Ino == f.ino(c.in.NodeId) {
-			failure.Size = c.entry.Size
-		}
 	}
 	if t.ofNoProgram() {
-		failure.Thread = 0
+		failure.Thread, failure.Loop = 0, t.loopDevice()
 	}
 	if c.in.Opcode == opLookup {
 		failure.File = strconv.Quote(nameAfter[fuse.InHeader](request))
 	} else {
-		failure.File, failure.OnlyName = f.name(c, t)
+		failure.File = f.name(c, t)
 	}
 	if c.in.Opcode != opRead && view.IsGap(err) {
 		failure.Gap = f.gapAt(c)
@@ -199,17 +194,17 @@ func (f *FS) signal(c *call, at position) unix.Signal {
 }
 
 // name says which file a request is for, by the path at which a thread has it if it can.
-func (f *FS) name(c *call, t thread) (name string, only bool) {
+func (f *FS) name(c *call, t thread) string {
 	ino := f.ino(c.in.NodeId)
 	if c.entry.Ino == ino {
 		if path := t.pathOf(&c.entry.Attr); path != "" {
-			return strconv.Quote(path), false
+			return strconv.Quote(path)
 		}
 	}
 	ctx, stop := context.WithTimeout(c, namingTime)
 	defer stop()
-	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" {
-		return strconv.Quote(e.Name), e.Nlink == 1
+	if e, err := f.view.Stat(ctx, ino); err == nil && e.Name != "" && (e.IsDir() || e.Nlink == 1) { // Another name may lie in a closed directory.
+		return strconv.Quote(e.Name)
 	}
-	return fmt.Sprint("inode ", ino.Shown()), false
+	return fmt.Sprint("inode ", ino.Shown())
 }

@@ -127,6 +127,23 @@ func TestAReaderOfAnotherViewWaitsForAnotherFileThoughTheSizesMatch(t *testing.T
 	assert.True(t, New(newFakeView(), tree.Snapshot{}, NewEntries(MaxEntriesBytes)).waitsForOtherFile(c, at))
 }
 
+func TestAFailureTellsNoOtherNameOfAFile(t *testing.T) {
+	v := newFakeView()
+	c := &call{server: &server{fs: New(v, tree.Snapshot{}, NewEntries(MaxEntriesBytes))}}
+	c.in.NodeId = uint64(v.add(tree.Root, "secret", unix.S_IFREG, 1))
+	for links, want := range map[uint32]string{1: `"secret"`, 2: fmt.Sprint("inode ", c.in.NodeId)} {
+		v.entries[c.in.NodeId].Nlink = links
+		assert.Equal(t, want, c.server.fs.name(c, 0))
+	}
+}
+
+func TestAKernelsThreadIsNamedAfterItsLoopDevice(t *testing.T) {
+	for name, is := range map[string]bool{"kworker/u130:1+loop37\n": true, "loop37\n": true, "kworker/u130:1-loop37\n": false, "kworker/u8:0+events\n": false} {
+		match := loopWorker.FindStringSubmatch(name)
+		assert.Equal(t, is, match != nil && match[1] == "loop37", name)
+	}
+}
+
 func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 	r, _ := newHalfRig(t, func(ctx context.Context, v *fakeView) error { return v.stall(ctx) })
 	idle := r.python("signal.pthread_sigmask(0, [1]); os.read(f, 1); signal.sigwait([1]); os.read(f, 2 * B)")

@@ -12,8 +12,10 @@ import (
 // Listing a process's mappings takes its lock of them. A page fault can hold that lock until the agent
 // answers, so no answer may depend on the listing.
 const (
-	// mappingsTime is how long anybody waits for a listing, from its start.
+	// mappingsTime is how long a request waits for a listing, from its start.
 	mappingsTime = 200 * time.Millisecond
+	// holdingsTime takes its place where a job fails without the listing.
+	holdingsTime = 5 * time.Second
 	// maxListings bounds the threads that stuck listings take.
 	maxListings = 64
 )
@@ -23,6 +25,8 @@ type heldFile struct {
 	ino, size  uint64
 	path       string
 	dev, mount uint64
+	kind       uint16 // as in a mode
+	rdev       uint64
 }
 
 // is compares only the low bits, since an overlay may put a mark of its own in the others.
@@ -32,7 +36,7 @@ func (h heldFile) is(node uint64) bool { return uint32(h.ino) == uint32(node) }
 func heldAt(link string) (heldFile, error) {
 	stat, err := cachedStat(unix.AT_FDCWD, link)
 	path, _ := os.Readlink(link) // It may have been closed since.
-	return heldFile{stat.Ino, stat.Size, path, unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id}, err
+	return heldFile{stat.Ino, stat.Size, path, unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id, stat.Mode & unix.S_IFMT, unix.Mkdev(stat.Rdev_major, stat.Rdev_minor)}, err
 }
 
 // held returns the files that the links in one of the thread's directories in /proc lead to.
@@ -48,7 +52,7 @@ func (t thread) held(dir string) (files []heldFile) {
 func (t thread) openFiles() []heldFile { return t.held("fd") }
 
 type listing struct {
-	due   time.Time
+	began time.Time
 	done  chan struct{}
 	files []heldFile
 }
@@ -61,12 +65,17 @@ var listings = struct {
 
 // mappedFiles returns nil if it can't tell soon.
 func (t thread) mappedFiles() []heldFile {
+	files, _ := t.mappedWithin(mappingsTime)
+	return files
+}
+
+func (t thread) mappedWithin(limit time.Duration) (files []heldFile, known bool) {
 	status, _ := t.read("status")
 	process := field(status, "Tgid")
 	listings.Lock()
 	l := listings.of[process]
 	if l == nil && len(listings.of) < maxListings {
-		l = &listing{due: time.Now().Add(mappingsTime), done: make(chan struct{})}
+		l = &listing{began: time.Now(), done: make(chan struct{})}
 		listings.of[process] = l
 		go func() {
 			defer close(l.done)
@@ -78,13 +87,13 @@ func (t thread) mappedFiles() []heldFile {
 	}
 	listings.Unlock()
 	if l == nil {
-		return nil
+		return nil, false
 	}
 	select {
 	case <-l.done:
-		return l.files
-	case <-time.After(time.Until(l.due)):
-		return nil
+		return l.files, true
+	case <-time.After(limit - time.Since(l.began)):
+		return nil, false
 	}
 }
 

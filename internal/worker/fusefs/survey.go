@@ -72,17 +72,28 @@ type Holding struct {
 // HoldingsOf returns a process's descriptors, root, working directory and program.
 func HoldingsOf(process int) (all []Holding) {
 	for _, link := range append(thread(process).pathStarts(), fmt.Sprintf("/proc/%d/exe", process)) {
-		stat, err := cachedStat(unix.AT_FDCWD, link)
-		path, _ := os.Readlink(link) // It may have been closed since.
-		switch kind := stat.Mode & unix.S_IFMT; {
-		case err != nil:
-		case kind == unix.S_IFBLK:
-			all = append(all, Holding{Device: unix.Mkdev(stat.Rdev_major, stat.Rdev_minor)})
-		case (kind == unix.S_IFREG || kind == unix.S_IFDIR) && strings.HasPrefix(path, "/") && !strings.HasSuffix(path, " (deleted)"):
-			all = append(all, Holding{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id})
-		default:
-			all = append(all, Holding{Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor)})
+		if file, err := heldAt(link); err == nil {
+			all = append(all, file.holding())
 		}
 	}
 	return all
+}
+
+// MappingsOf returns the files that a process has mapped. It gives up on a process that is stuck.
+func MappingsOf(process int) (all []Holding, known bool) {
+	files, known := thread(process).mappedWithin(holdingsTime)
+	for _, file := range files {
+		all = append(all, file.holding())
+	}
+	return all, known
+}
+
+func (h heldFile) holding() Holding {
+	switch {
+	case h.kind == unix.S_IFBLK:
+		return Holding{Device: h.rdev}
+	case (h.kind == unix.S_IFREG || h.kind == unix.S_IFDIR) && strings.HasPrefix(h.path, "/") && !strings.HasSuffix(h.path, " (deleted)"):
+		return Holding{h.dev, h.mount}
+	}
+	return Holding{Device: h.dev}
 }

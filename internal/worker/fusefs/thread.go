@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -127,6 +128,17 @@ func (t thread) ofNoProgram() bool {
 	}
 	flags, _ := strconv.ParseUint(fields[flagsField], 10, 64)
 	return flags&kernelThread != 0
+}
+
+// A kernel's worker is named after the queue whose work it is doing, and each loop device has its own. Before Linux 5.14 each has a thread.
+var loopWorker = regexp.MustCompile(`^(?:kworker/[^+]*\+)?(loop\d+)\n$`)
+
+// loopDevice returns the one for which a kernel's thread is working, or "".
+func (t thread) loopDevice() string {
+	if match := loopWorker.FindStringSubmatch(t.readStart("comm")); match != nil {
+		return match[1]
+	}
+	return ""
 }
 
 func signalSet(status, name string) uint64 {
