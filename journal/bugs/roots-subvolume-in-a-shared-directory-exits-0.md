@@ -9,4 +9,4 @@ A pin outlived that loss in a trial whose subvolume had been deleted meanwhile.
 
 **Tests.** The script, `TestANestedSubvolumesOwnerIsFoundWhereverItHasMoved` and `TestANestedSubvolumesGapHasItsLastKnownOwner`.
 
-**Left.** A gap has no owner in an earlier release's snapshots, or if its subvolume was deleted before the source listed the entry. It then goes by its directory, as before.
+**Left.** A gap has no owner in [an earlier release's snapshots](upgraded-pin-passes-over-roots-subvolume.md), or if [its subvolume was deleted first](deleted-subvolume-of-roots-exits-0.md).

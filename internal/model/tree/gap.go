@@ -12,7 +12,8 @@ import (
 var gapXattr = Xattr{UnreadableXattr, "nested"}
 
 // gapOwnerXattr has the uid that owned a nested subvolume when the source listed the snapshot, which itself doesn't show that.
-const gapOwnerXattr = "farsnap.owner"
+// It is noOwner if the subvolume had been deleted. Earlier releases wrote neither.
+const gapOwnerXattr, noOwner = "farsnap.owner", "none"
 
 // IsUnreadable reports whether listing a directory, or looking up a name in it, is an error.
 func (a *Attr) IsUnreadable() bool {
@@ -48,6 +49,18 @@ func (a *Attr) GapOwner() (uid uint32, known bool) {
 func (a *Attr) SetGapOwner(uid uint32) {
 	if a.IsGap() {
 		a.putXattr(Xattr{gapOwnerXattr, strconv.FormatUint(uint64(uid), 10)})
+	}
+}
+
+// IsOwnerSought reports whether the source has looked for a gap's owner.
+func (a *Attr) IsOwnerSought() bool {
+	return slices.ContainsFunc(a.Xattrs, func(x Xattr) bool { return x.Name == gapOwnerXattr })
+}
+
+// SetOwnerless says that the source has found no owner of a gap, unless it did earlier. It is otherwise like SetGapOwner.
+func (a *Attr) SetOwnerless() {
+	if a.IsGap() && !a.IsOwnerSought() {
+		a.putXattr(Xattr{gapOwnerXattr, noOwner})
 	}
 }
 

@@ -44,6 +44,8 @@ func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, 
 			if a.SetGap(isGap(f)); a.IsGap() && f.Attr.Ino >= tree.FirstMadeUp && gaps.Owner != nil {
 				if uid, known := gaps.Owner(f.Links[0]); known {
 					a.SetGapOwner(uid)
+				} else {
+					a.SetOwnerless()
 				}
 			}
 			return a.Xattrs, !slices.Equal(a.Xattrs, f.Attr.Xattrs)

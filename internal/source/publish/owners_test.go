@@ -48,6 +48,9 @@ func TestANestedSubvolumesGapHasItsLastKnownOwner(t *testing.T) {
 		require.Empty(t, difference)
 		return gap
 	}
+	deleted := next(-1)
+	_, known := deleted.GapOwner()
+	require.True(t, deleted.IsOwnerSought() && !known)
 	for _, step := range []struct{ live, listed int }{{0, 0}, {1001, 1001}, {-1, 1001}, {0, 0}} {
 		gap := next(step.live)
 		owner, known := gap.GapOwner()

@@ -85,6 +85,7 @@ func (f *FS) fail(c *call, request []byte, err error) {
 
 // gapAt returns what a user must be able to write, to make a request's gap: a mount's own mount point,
 // or a nested subvolume's directory and, if its owner is known, a file that stands for that.
+// It returns nil for a subvolume in an earlier release's snapshot, which may well be root's.
 func (f *FS) gapAt(c *call) []tree.Attr {
 	gap := c.entry
 	if !gap.IsCovered() || c.in.Opcode != opLookup {
@@ -93,7 +94,7 @@ func (f *FS) gapAt(c *call) []tree.Attr {
 		}
 	}
 	owner, known := gap.GapOwner()
-	if gap.Ino >= tree.FirstMadeUp && f.find(c, f.node(gap.Parent), &gap) != nil {
+	if gap.Ino >= tree.FirstMadeUp && (!gap.IsOwnerSought() || f.find(c, f.node(gap.Parent), &gap) != nil) {
 		return nil
 	} else if known {
 		return []tree.Attr{gap.Attr, {UID: owner}}

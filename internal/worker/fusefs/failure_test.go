@@ -195,6 +195,11 @@ func TestAMountsGapGoesByItsMountPointAndASubvolumesByItsDirectory(t *testing.T)
 		f.entries.put(&gap)
 		c := &call{}
 		c.in.NodeId = uint64(ino)
+		if ino >= tree.FirstMadeUp {
+			assert.Nil(t, f.gapAt(c), "an earlier release has listed it")
+			gap.SetOwnerless()
+			f.entries.put(&gap)
+		}
 		require.Len(t, f.gapAt(c), 1)
 		assert.Equal(t, want, f.gapAt(c)[0].Ino)
 		gap.SetGapOwner(1001)
