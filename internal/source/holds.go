@@ -124,6 +124,7 @@ func (s *daemon) noteOfferLocked(offer tree.Snapshot) error {
 	if !ok || offer.Number == 0 || offer.UUID == s.noted {
 		return nil
 	}
+	defer s.shareDisk()() // A sync is several writes in turn, and each would wait behind all of the jobs' reads.
 	err := witness.NoteOffer(offer.UUID)
 	s.failures.Note("record an offer", "make room on the source's file system, or run `farsnap holds break`", err)
 	if err == nil {

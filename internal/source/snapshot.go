@@ -19,6 +19,10 @@ import (
 
 const retryDelay = 30 * time.Second
 
+// offerTime is how long after a new snapshot the disk stays shared. Its offer has yet to be recorded
+// there, and a moment's gap would let a thousand reads in ahead of that.
+const offerTime = 2 * time.Second
+
 // What the snapshot loop is doing.
 const (
 	idle       = "idle"
@@ -123,7 +127,7 @@ func (s *daemon) round(ctx context.Context) error {
 	})
 	go s.watchRound(ctx)
 	go s.watchDir(ctx)
-	last := s.catalog.Newest().Number
+	last, unshare := s.catalog.Newest().Number, s.shareDisk()
 	err := s.takeAndFold(ctx)
 	looked := err == nil || errors.Is(err, driver.ErrOlder) || errors.Is(err, errPaused) && s.isCurrent()
 	s.noteGiven(s.catalog.Newest().Number)
@@ -153,6 +157,11 @@ func (s *daemon) round(ctx context.Context) error {
 		}
 	})
 	s.savePublished()
+	if s.catalog.Newest().Number > last {
+		time.AfterFunc(offerTime, unshare)
+	} else {
+		unshare()
+	}
 	s.awaitReader(ctx)
 	if err == nil {
 		s.failures.Note("reclaim old catalog versions", "make room in source.dir, or mend its disk", s.reclaim(ctx))
@@ -161,7 +170,6 @@ func (s *daemon) round(ctx context.Context) error {
 }
 
 func (s *daemon) takeAndFold(ctx context.Context) error {
-	defer s.link.ShareDisk()()
 	if err := s.catalog.Mend(); err != nil {
 		return err
 	}

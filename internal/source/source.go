@@ -52,6 +52,7 @@ type daemon struct {
 	driver    driver.Driver
 	catalog   *catalog.Catalog
 	link      *link.Server
+	shareDisk func() (done func()) // the link's
 	files     serve.Files
 	publisher *publish.Publisher
 	team      *team.Taker // nil for a single source
@@ -124,6 +125,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	}
 	s.files.RulesOut = s.rulesOutUnlisted
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
+	s.shareDisk = s.link.ShareDisk
 	s.link.IsLost, s.link.PathOf, s.link.StillMatch = s.isLost, s.files.PathOf, s.files.StillMatch
 	if s.catalog, err = m.openCatalog(s.link); err != nil {
 		return err

@@ -8,6 +8,23 @@ The tester under stress found it. A snapshot of 200 changes took over two minute
 
 **Test.** `TestADiffFindsFewReadsAheadOfItOnASlowDisk`.
 
-**Cost.** Where a read takes over 50 ms even on an idle file system, only 8 to 16 run at once during a snapshot.
+**Cost.** Where a read takes over 50 ms even on an idle file system, only 8 to 16 run at once during a snapshot, and for 2 s after it.
 
-**Still open in some runs.** On a quiet machine, beside `saturated-heir-slows-a-retirement`, the snapshot took 106 s or over 121 at 84d9a039, and 33 to 64 s at 33acbfdf. It took over 121 s once on an overloaded one. The cause wasn't traced.
+## The offer starved too
+
+The snapshot then took about 30 s in most runs, and 86 to over 121 s in the others. The source's kernel stacks, sampled each second, showed where a run of 106 s went:
+
+| Step | Time | Reads ahead of it |
+|---|---|---|
+| The snapshot, while the queue drains | 8 s | 1,300, falling |
+| The diff: about 200 reads in turn | 23 s | 40 |
+| One `fsync` | 74 s | 1,550 |
+
+**Cause.** The limit ended with the diff. The btrfs driver then syncs its record of the offer, which is several writes in turn, under the daemon's lock.
+A run was quick only if the next round had begun by then.
+
+**Fix.** The limit lasts for the whole round, for 2 s after a new snapshot, and while an offer is recorded.
+
+**Tests.** `TestAnOfferIsRecordedWithFewReadsAheadOfIt`, and the script.
+
+**The script** sometimes had no changes to find, and took 10 s. Its `umount` wrote nothing while another mount namespace had a copy of the mount. It now syncs first.

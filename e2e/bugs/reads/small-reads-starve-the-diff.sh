@@ -13,6 +13,7 @@ must on source pause >/dev/null
 (cd "$DATA/work" && seq -f f%g 0 80 15999 | xargs touch)
 
 lab kill source
+must sync -f "$FS" # Unmounting writes nothing while another mount namespace has a copy of the mount.
 must within 20 umount "$FS"
 mkdir "$W/fast" "$W/slow"
 mv "$FS.img" "$W/fast/img"
