@@ -34,5 +34,5 @@ Pins whose first copies fail side by side are tried again one at a time.
 
 An endangered pin's blocks are read twice on the stores, and have 130 more bytes of labels each until the move ends. They cross the link once.
 A pin that fits once but not twice now keeps its room until it ends, where it used to lose its files. A later pin may then not fit.
-If that pin's `copied_to` stays the head until the site deletes it, nothing keeps the files that change next.
+If that pin's `copied_to` expires while it is the head, the pin gets [one copy of all of its files](bugs/expiring-head-loses-a-copied-pins-files.md), if those fit.
 Only the leader makes second copies of first ones, and a new leader begins once it has heard from the source.

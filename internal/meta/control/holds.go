@@ -128,6 +128,20 @@ func (n *Node) ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 	})
 }
 
+// NoteAllCopied ends a try that has one copy of all that the pins can reach, so that they need no later snapshot.
+// It replaces their earlier first copies only if it could read every block.
+func (n *Node) NoteAllCopied(ctx context.Context, moving []*pb.Pin, allRead bool) error {
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		if !allRead && pin.HasCopiedAll() { // Or each try would add its labels.
+			abandon(tx, pin, max(pin.Moved, thisSpan(tx).Epoch))
+			return
+		} else if allRead || pin.FirstCopies == nil {
+			pin.FirstCopies = &pb.Moves{After: pin.Move - 1}
+		}
+		pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), 0, 0
+	})
+}
+
 func (n *Node) endTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
 	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		change(tx, pin)

@@ -65,6 +65,14 @@ func TestOnlyTheLastWholeFirstCopyOutlastsAnAbandonment(t *testing.T) {
 	require.Equal(t, []bool{false, false, true}, try(n.NoteFirstCopies, n.AbandonMove))
 	require.Equal(t, []bool{false, false, true, true}, try(n.ExtendFirstCopies))
 	require.Equal(t, []bool{false, false, true, true, false}, try(n.AbandonMove))
+	copiedAll := func(allRead bool) func(context.Context, []*pb.Pin) error {
+		return func(ctx context.Context, moving []*pb.Pin) error { return n.NoteAllCopied(ctx, moving, allRead) }
+	}
+	require.Equal(t, []bool{true, true}, try(copiedAll(false))[2:4])
+	require.Equal(t, []uint64{1}, n.pins().Pins[0].Holds())
+	require.Equal(t, []bool{true, false}, try(copiedAll(false))[5:])
+	require.Equal(t, []bool{false, false, false, false, false, false, false, true}, try(copiedAll(true)))
+	require.Equal(t, []bool{true, false}, try(n.AbandonMove)[7:])
 	require.NotContains(t, try(n.NoteFirstCopies, arrive), true)
 	require.Equal(t, []uint64{2}, n.pins().Pins[0].Holds())
 }

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -40,6 +41,8 @@ var (
 	ErrOvertaken = errors.New("a snapshot that it relies on may soon be deleted")
 	// ErrUnreadable is the failure of a move that has kept all that could be read.
 	ErrUnreadable = errors.New("the source can't read some blocks, and the stores have all the others")
+
+	errHeadExpires = errors.New("its second copy waits for a store, and the site may soon delete the newest snapshot")
 )
 
 // Stores is what store.Keeper does.
@@ -58,6 +61,7 @@ type Control interface {
 	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error
+	NoteAllCopied(ctx context.Context, moving []*pb.Pin, allRead bool) error
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
 	AbandonMove(ctx context.Context, moving []*pb.Pin) error
 	AbandonRescue(ctx context.Context, moving []*pb.Pin) error
@@ -105,6 +109,8 @@ type slice struct {
 	parts    []*part
 	shipped  [2]chan *pass // by copies; gets each part's when it has ended
 	uncopied bool          // its first copy isn't whole
+	exposed  atomic.Bool   // it has a first copy, and only the next hold has its other files
+	stranded bool          // it has a first copy, and has given up the second
 }
 
 func slicesOf(pins []*pb.Pin) (all []*slice) {
@@ -163,8 +169,8 @@ type (
 	divider  func(context.Context, []*slice) []*part
 )
 
-// moveAll gives the slices that found no room for a first copy another try, one at a time.
-// Side by side, one that can't fit takes the room of those that can.
+// moveAll gives the slices that found no room for a first copy another try, and those that are stranded before
+// an expiring head their copyAll, one at a time. Side by side, one that can't fit takes the room of those that can.
 func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin beginner, divide divider) {
 	moving, err := begin(ctx, pins)
 	all, begun := slicesOf(moving), map[string]bool{}
@@ -183,14 +189,19 @@ func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin beginner,
 		moves.Go(func() {
 			err := e.move(ctx, s)
 			trying.Update(func() { tries-- })
-			if !s.uncopied || !store.LacksRoom(err) || len(all) == 1 {
+			copiesAll := s.stranded && e.leadsToExpiringHead(s)
+			if !copiesAll && (!s.uncopied || !store.LacksRoom(err) || len(all) == 1) {
 				e.Leader.Ended(s.pins, s.explain(err))
 				return
 			}
 			trying.AwaitFor(ctx, turn, func() bool { return tries == 0 }) // Those that failed with it give their room back.
 			alone.Lock()
 			defer alone.Unlock()
-			e.moveAll(ctx, s.pins, begin, divide)
+			if copiesAll {
+				e.Leader.Ended(s.pins, s.explain(cmp.Or(e.copyAll(ctx, s), err)))
+			} else {
+				e.moveAll(ctx, s.pins, begin, divide)
+			}
 		})
 	}
 	moves.Wait()
@@ -207,6 +218,8 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 				cancel(ErrPinsEnded)
 			} else if e.isOvertaken(s, urgent) {
 				cancel(ErrOvertaken)
+			} else if s.exposed.Load() && s.isHeldUp() && e.leadsToExpiringHead(s) {
+				cancel(errHeadExpires)
 			}
 		}
 	}()
@@ -215,6 +228,7 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	if urgent {
 		err = e.copyOnce(ctx, s)
 	}
+	copied := urgent && err == nil
 	if err == nil {
 		lostFiles, err = e.secure(ctx, s)
 	}
@@ -226,7 +240,7 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	}
 	if abandon := e.abandoner(parent, s, err); abandon != nil {
 		failed := e.giveBack(parent, abandon, s.pins)
-		if failed == nil && s.uncopied {
+		if s.stranded = copied && failed == nil; failed == nil && s.uncopied {
 			_ = e.copyChanges(ctx, s) // The lack of room is the news either way.
 		}
 		return cmp.Or(failed, err)
@@ -240,7 +254,11 @@ func (e *Evacuator) isOvertaken(s *slice, urgent bool) bool {
 	if !urgent {
 		return s.needsFirstCopy(word)
 	}
-	return head > s.to && endangers(word, s.to) && slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
+	return head > s.to && endangers(word, s.to) && s.isHeldUp()
+}
+
+func (s *slice) isHeldUp() bool {
+	return slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
 }
 
 type abandoner func(context.Context, []*pb.Pin) error
@@ -253,7 +271,8 @@ func (e *Evacuator) giveBack(ctx context.Context, abandon abandoner, pins []*pb.
 // abandoner says how a try that has ended with err gives its room back. It is nil if that must
 // keep its labels, since they may be those of a whole move or of a whole first copy.
 func (e *Evacuator) abandoner(ctx context.Context, s *slice, err error) abandoner {
-	if !store.LacksRoom(err) || slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.KeptWhole && s.to == 0 || pin.FirstCopied }) {
+	givesUp := store.LacksRoom(err) || errors.Is(err, errHeadExpires)
+	if !givesUp || slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.KeptWhole && s.to == 0 || pin.FirstCopied }) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, turn)

@@ -143,6 +143,11 @@ func (w *world) ExtendFirstCopies(context.Context, []*pb.Pin) error {
 	return nil
 }
 
+func (w *world) NoteAllCopied(context.Context, []*pb.Pin, bool) error {
+	w.step("noted all")
+	return nil
+}
+
 func (w *world) AbandonRescue(context.Context, []*pb.Pin) error {
 	w.step("abandoned the recent")
 	return nil

@@ -8,19 +8,66 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
 )
 
 // copyOnce labels all of a slice's files afresh, which also replaces the first copies that a store has lost.
 func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
 	_, err := s.ship(ctx, firstCopy)
-	if s.uncopied = err != nil; err == nil {
-		return e.Control.NoteFirstCopies(ctx, s.pins)
-	} else if !errors.Is(err, ErrUnreadable) {
+	if s.uncopied = err != nil; err != nil && !errors.Is(err, ErrUnreadable) {
 		return err
 	}
-	// An earlier first copy stays, since it may have those blocks on a store that is down.
-	return e.Control.NoteFirstCopies(ctx, slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return pin.FirstCopies != nil || pin.FirstCopied }))
+	pins := slices.Clone(s.pins)
+	if word, _ := e.Leader.Known(); endangers(word, s.to) { // A copy of all their files is worth more than this one.
+		pins = slices.DeleteFunc(pins, (*pb.Pin).HasCopiedAll)
+	}
+	exposed := slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return !pin.KeptWhole })
+	if s.uncopied { // An earlier first copy stays, since it may have those blocks on a store that is down.
+		pins = slices.DeleteFunc(pins, func(pin *pb.Pin) bool { return pin.FirstCopies != nil || pin.FirstCopied })
+	}
+	err = e.Control.NoteFirstCopies(ctx, pins)
+	s.exposed.Store(exposed && err == nil)
+	return err
+}
+
+// leadsToExpiringHead reports whether the site may delete the slice's next hold before any snapshot shows which of its files will change.
+func (e *Evacuator) leadsToExpiringHead(s *slice) bool {
+	word, head := e.Leader.Known()
+	return s.to != 0 && s.to == head && slices.Contains(word.GetExpiring(), head)
+}
+
+// copyAll is MoveWhole for pins that can't get to the expiring head, since they have only first copies.
+// It makes one copy of all of their files, in a try of its own.
+func (e *Evacuator) copyAll(parent context.Context, failed *slice) error {
+	moving, err := e.Control.BeginMove(parent, slices.DeleteFunc(slices.Clone(failed.pins), func(pin *pb.Pin) bool { return pin.KeptWhole }))
+	if len(moving) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	go func() {
+		for ids := failed.pinIDs(); monitor.Sleep(ctx, pollEvery); {
+			if _, head := e.Leader.Known(); !e.Leader.Live(ids) {
+				cancel(ErrPinsEnded)
+			} else if head > failed.to { // What has changed must come first.
+				cancel(ErrOvertaken)
+			}
+		}
+	}()
+	s := &slice{route: failed.route, pins: moving}
+	s.to = 0
+	e.prepareAll(ctx, []*slice{s}, apart(ctx, []*slice{s}))
+	_, err = s.ship(ctx, firstCopy)
+	s.parts[0].leave()
+	switch {
+	case err == nil || errors.Is(err, ErrUnreadable):
+		return e.Control.NoteAllCopied(parent, moving, err == nil)
+	case store.LacksRoom(err):
+		return cmp.Or(e.giveBack(parent, e.Control.AbandonRescue, moving), err)
+	}
+	return cmp.Or(e.Control.EndMove(parent, moving, false, false), context.Cause(ctx), err)
 }
 
 // shipOnce counts a first copy as whole if it has all that can be read.

@@ -145,3 +145,47 @@ func TestAFirstCopyThatLacksUnreadableBlocksReplacesNoEarlierOne(t *testing.T) {
 		require.Equal(t, earlier == nil, w.hasDone("noted"))
 	}
 }
+
+func TestAPinWithOneCopyGetsAllOfItsFilesBeforeTheHeadExpires(t *testing.T) {
+	for name, c := range map[string]struct {
+		storeDown, hasAll, tooLarge bool
+		want                        []string
+	}{
+		"no room for two": {want: []string{"one copy", "noted", "two copies", "abandoned", "one copy", "noted all"}},
+		"a store is down": {storeDown: true, want: []string{"one copy", "noted", "abandoned", "one copy", "noted all"}},
+		"the next try":    {hasAll: true, want: []string{"one copy", "two copies", "abandoned", "one copy", "noted all"}},
+		"too large":       {tooLarge: true, want: []string{"one copy", "noted", "two copies", "abandoned", "abandoned the recent"}},
+	} {
+		e, w := newEvacuator(t)
+		model := catalogtest.New(1)
+		dir := model.Fill("data", 20)
+		old := model.Fold(t, e.Catalog, catalog.Full)
+		for i := range tree.Ino(10) {
+			model.Overwrite(dir + 1 + i)
+		}
+		head := model.Fold(t, e.Catalog, catalog.Changes)
+		for i := range tree.Ino(10) {
+			model.Overwrite(dir + 11 + i)
+		}
+		next := model.Fold(t, e.Catalog, catalog.Changes)
+		pin := movingPin("job", 1, old, old, head)
+		w.say(&pb.SyncReply{Intact: []uint64{pin.Hold, pin.NextHold}, Expiring: []uint64{pin.Hold, pin.NextHold}}, pin.NextHold)
+		if c.storeDown {
+			w.secondStoreUp = make(chan struct{})
+		} else if c.hasAll {
+			pin.FirstCopies = &pb.Moves{After: 1, Last: 2}
+		}
+		w.capacity = map[bool]int64{false: 1 << 60}[c.tooLarge]
+		w.answer = func(context.Context, uint32, []block.ID) (store.Shortfall, error) {
+			return store.Shortfall{}, map[bool]error{true: store.ErrUserShare}[w.hasDone("two copies") && !w.hasDone("abandoned")]
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		e.Move(ctx, []*pb.Pin{pin})
+		cancel()
+		assert.Equal(t, c.want, w.steps, name)
+		assert.Error(t, w.outcome(pin).err, name)
+		if !c.tooLarge {
+			assert.Subset(t, w.kept["job"], lostByMove(tree.Root, old, head, next), name)
+		}
+	}
+}

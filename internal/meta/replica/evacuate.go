@@ -54,8 +54,13 @@ type evacuation struct {
 	// also rests by itself after a failure, since new ones keep coming to the head.
 	whole map[string]rest
 	head  uint64
-	// hurried has each hold whose rest was cut short, with the snapshot whose expiry did that.
-	hurried map[[2]uint64]bool
+	// hurried has each hold whose rest was cut short, with the expiry that did that.
+	hurried map[hurry]bool
+}
+
+type hurry struct {
+	hold, expiring uint64
+	isHead         bool
 }
 
 // evacuate works in rounds. Each moves all pins that are due to one snapshot, so evacuated
@@ -125,14 +130,15 @@ func (v *evacuation) followHeadLocked() {
 }
 
 // hurryLocked ends a rest, once, when the last snapshot that has some pins' other files begins to expire.
+// If that is the head, it does so again once there is a later one.
 func (v *evacuation) hurryLocked() {
 	if !v.canEvacuateLocked() {
 		return
 	}
-	hurried := map[[2]uint64]bool{}
+	hurried := map[hurry]bool{}
 	for _, pins := range v.state.Pins.Groups() {
-		if last := max(pins.Hold, pins.CopiedTo); last < v.head && slices.Contains(v.lastSync.reply.Expiring, last) {
-			key := [2]uint64{pins.Hold, last}
+		if last := max(pins.Hold, pins.CopiedTo); pins.Hold < v.head && slices.Contains(v.lastSync.reply.Expiring, last) {
+			key := hurry{pins.Hold, last, last == v.head}
 			if hurried[key] = true; !v.hurried[key] {
 				delete(v.rests, pins.Hold)
 			}

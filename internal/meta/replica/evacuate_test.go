@@ -45,3 +45,17 @@ func TestAPinWithOneCopyHoldsWhatHasTheRestAndLeavesThatInTime(t *testing.T) {
 	require.False(t, rests(2, 5))
 	require.True(t, rests(2, 5), "a try that has failed since rests as usual")
 }
+
+func TestAPinWithOneCopyStopsRestingWhenTheHeadExpiresAndAgainForTheNext(t *testing.T) {
+	pin := pinOn("2", 2, 0)
+	pin.CopiedTo = 9
+	r := leader("9", "2 9", "9", "9", pin)
+	r.lastSync.reply = &pb.SyncReply{Expiring: []uint64{2, 9}}
+	v := &evacuation{Replica: r}
+	rests := func(head uint64) bool {
+		v.rests, v.head = map[uint64]rest{2: {time.Now(), time.Hour}}, head
+		v.hurryLocked()
+		return !v.rests[2].over()
+	}
+	require.Equal(t, []bool{false, true, false, true}, []bool{rests(9), rests(9), rests(10), rests(10)})
+}

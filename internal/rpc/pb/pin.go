@@ -127,6 +127,9 @@ func (p *Pin) NeedsFirstCopy(move int64) bool {
 	return !hasTwo && (!p.HasAbandoned(move) || p.FirstCopies.has(move))
 }
 
+// HasCopiedAll reports whether the pin's first copies have all of its files.
+func (p *Pin) HasCopiedAll() bool { return p.FirstCopies != nil && p.CopiedTo == 0 }
+
 func (m *Moves) has(move int64) bool { return m.GetAfter() < move && move <= m.GetLast() }
 
 // ChangesPin reports whether the request sets what only a pin's owner may.
