@@ -111,6 +111,20 @@ func (r *Reader) LinkedAfter(e *tree.Entry, number uint64) (after bool, err erro
 	return after, err
 }
 
+// Origin returns the number of the snapshot with which the catalog got the tree's top, and so all that it then had.
+func (r *Reader) Origin() (number uint64, err error) {
+	top, err := r.Lookup(0, "")
+	if err != nil {
+		return 0, err
+	}
+	err = r.points.versions(fileKey(nil, top.Ino, top.Link), func(written, _ uint64, _ []byte) {
+		if written <= r.snapshot.Number {
+			number = max(number, written)
+		}
+	})
+	return number, err
+}
+
 // Inos calls fn, in order and while it returns true, for the inode numbers in use
 // from first to last. fn mustn't use r.
 func (r *Reader) Inos(first, last tree.Ino, fn func(tree.Ino) bool) error {

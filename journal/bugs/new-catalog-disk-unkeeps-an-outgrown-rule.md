@@ -4,4 +4,9 @@
 
 **Cause.** [The fix for many moves](many-moved-files-unkeep-a-rule.md) asks the catalog when each name came. To one that got its tree in one piece, all are equally new. The state has only 32 of them.
 
-**Open.** Nothing was built. The state would need a record that grows with the moves, or the stores' marks would have to be counted.
+**Fix.** The stores' marks already are the record of what the rule had, since an outgrown rule marks nothing. So under such a leader it covers all the old files that came with the catalog's tree,
+leaves out the names that have come since, and keeps the room that it was promised.
+
+**Test.** `TestAnOutgrownRuleKeepsWhatItHadUnderALeaderWithANewDisk`.
+
+**Cost.** Until it fits again, `keep --list` counts the moved files among its own. Moved files that still have a removed rule's marks stay too, though they aren't in its promise.

@@ -14,6 +14,9 @@ import (
 //
 // A catalog knows when each name came, however many there are, but takes all that it got in one catch-up for equally new.
 // So the rule first tries without the few that it has noted, which the state has for the next leader.
+//
+// A catalog that got its whole tree since then can't tell any of its first names apart, and the rule keeps them all. The stores
+// ask only about marked blocks, and an outgrown rule marks none. So it covers what it had, and keeps the room that it was promised.
 
 const maxArrivals = 32
 
@@ -43,9 +46,14 @@ func (r *rule) noteArrival(link tree.Link, old, now *tree.Attr) {
 }
 
 // leavesOut takes an entry of that reader's snapshot.
-func (r *rule) leavesOut(in *catalog.Reader, e *tree.Entry) (bool, error) {
+func (r *rule) leavesOut(in *catalog.Reader, e *tree.Entry) (_ bool, err error) {
 	if r.omits == allArrivals {
-		return in.LinkedAfter(e, r.upTo)
+		if r.origin == 0 {
+			if r.origin, err = in.Origin(); err != nil {
+				return false, err
+			}
+		}
+		return in.LinkedAfter(e, max(r.upTo, r.origin))
 	}
 	return r.omits == notedArrivals && slices.Contains(r.arrivals, hashOf(e.Link)), nil
 }

@@ -95,6 +95,8 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	need := claim{r.distinct().cost(), r.memory}
 	if r.overflowed {
 		need.room = hugeFile
+	} else if r.origin > r.upTo && r.promised > 0 { // See arrivals.go.
+		need.room = min(need.room, r.promised)
 	}
 	switch {
 	case r.top == nil:
@@ -133,7 +135,7 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 func (t *term) recount(r *rule, upTo uint64, omits omission) {
 	t.forget(r)
 	paths, _ := pb.UnpackPaths(r.packed) // Change has checked them.
-	r.worked, r.upTo, r.omits = 0, upTo, omits
+	r.worked, r.upTo, r.omits, r.origin = 0, upTo, omits, 0
 	t.index.begin(r, paths)
 }
 

@@ -341,3 +341,68 @@ func TestAFilesSecondNameCountsNothingWhicheverComesFirst(t *testing.T) {
 	s.addFile(&linked)
 	assert.Equal(t, alone.Size, s.rule.distinct().bytes)
 }
+
+// saying is a control state that has one answer about the rules.
+type saying struct {
+	Control
+	rules control.Rules
+	err   error
+}
+
+func (s saying) Rules(context.Context, control.Rules) (control.Rules, error) { return s.rules, s.err }
+
+func TestOnlyALeaderThatIsUpToDateCallsABlockUncovered(t *testing.T) {
+	s := newTwoUsers(t)
+	s.fit()
+	head, asked := s.index.snapshot.Number, block.PackIDs([]block.ID{{Stub: tree.Stub{Ino: s.files["3a"], Size: 1}}})
+	ask := func(state saying) (*pb.RuledFiles, error) {
+		s.Keeper = &Keeper{Control: state}
+		s.current.Store(s.term)
+		return service{k: s.Keeper}.Cover(t.Context(), &pb.RuledFiles{Ids: asked})
+	}
+	for i, state := range []control.Rules{{Head: head}, {Head: head + 1}, {Head: head, Changed: 1}} {
+		reply, err := ask(saying{rules: state})
+		require.NoError(t, err)
+		assert.Equal(t, i == 0, len(reply.Ids) == 0, state)
+	}
+	_, err := ask(saying{err: context.DeadlineExceeded})
+	assert.ErrorIs(t, err, errNotLeading)
+}
+
+func TestAnOutgrownRuleKeepsWhatItHadUnderALeaderWithANewDisk(t *testing.T) {
+	s := newTwoUsers(t)
+	s.resize("1a", 30)
+	s.resize("3a", 5)
+	for i := range 100 {
+		name := fmt.Sprint("m", i)
+		s.files[name] = s.model.Add(s.files["3"], name, syscall.S_IFREG)
+		s.resize(name, 1)
+	}
+	s.fit()
+	for i := range 100 {
+		name := fmt.Sprint("m", i)
+		s.model.Rename(s.files[name], tree.Link{Parent: s.files["1"], Name: name})
+	}
+	s.fit()
+	promise := s.ordered[0].promiseToRecord()
+	old, head := s.index.catalog, s.index.snapshot
+	s.index.catalog = openCatalog(t)
+	whole, err := s.index.catalog.Begin(t.Context(), head.Number, catalog.Full)
+	require.NoError(t, err)
+	for _, space := range []byte{catalog.FilesSpace, catalog.NamesSpace} {
+		keys := catalog.Range{Lo: []byte{space}, Hi: []byte{space + 1}}
+		require.NoError(t, whole.Write(keys, func(put func(key, value []byte) error) error {
+			return old.Diff(t.Context(), tree.Snapshot{}, head, keys, func(key, value []byte) bool { return assert.NoError(t, put(key, value)) })
+		}))
+	}
+	require.NoError(t, whole.Commit(t.Context(), head))
+	whole.Close()
+	s.elect(promise.PromisedBytes, 0)
+	s.ordered[0].fitted, s.ordered[0].arrivals = promise.FittedIn, promise.Arrivals
+	s.model.Rename(s.files["3a"], tree.Link{Parent: s.files["1"], Name: "c"})
+	assert.Equal(t, []bool{false, true}, s.fit())
+	assert.True(t, s.covers("1a"))
+	assert.False(t, s.covers("1c"), "it can tell what has come since")
+	assert.False(t, s.ordered[0].mayFetch())
+	assert.Equal(t, promise.PromisedBytes, s.ordered[0].promised)
+}

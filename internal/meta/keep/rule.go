@@ -28,7 +28,8 @@ type rule struct {
 
 	arrivals []uint32 // see arrivals.go
 	omits    omission
-	inNeed   bool // see maxNamesInNeed
+	origin   uint64 // catalog.Reader.Origin, once it has left out allArrivals
+	inNeed   bool   // see maxNamesInNeed
 
 	indexed  int64       // its memory when it was last counted
 	outgrown *pb.Problem // why it has no room for more than it had

@@ -20,6 +20,8 @@ import (
 const (
 	// listPatience is how long a list waits for the leader to catch up with the state.
 	listPatience = 500 * time.Millisecond
+	// confirmPatience leaves a store time to ask the next node.
+	confirmPatience = 250 * time.Millisecond
 	// maxProblems is how many rules `status` names.
 	maxProblems = 5
 )
@@ -44,7 +46,7 @@ func (t *term) catchUp(ctx context.Context) (stored control.Rules, current bool,
 		return stored, false, err
 	}
 	t.mu.AwaitFor(ctx, listPatience, func() bool {
-		current = t.stored.Changed >= stored.Changed && t.index.snapshot.Number >= stored.Head
+		current = t.hasLocked(stored)
 		return current && t.stores.known
 	})
 	return stored, current, nil
@@ -112,7 +114,30 @@ func (s service) Cover(ctx context.Context, request *pb.RuledFiles) (*pb.RuledFi
 	if t == nil {
 		return nil, errNotLeading
 	}
-	return &pb.RuledFiles{Ids: block.PackIDs(t.cover(ctx, ids))}, nil
+	if current, err := t.isCurrent(ctx); err != nil {
+		return nil, errNotLeading
+	} else if current {
+		ids = t.cover(ctx, ids)
+	}
+	return &pb.RuledFiles{Ids: block.PackIDs(ids)}, nil
+}
+
+// isCurrent reports whether this node has the site's rules and head. A leader whose disk hangs
+// never learns that it was deposed, and on its word the stores would take off the next one's marks.
+func (t *term) isCurrent(ctx context.Context) (bool, error) {
+	t.mu.Lock()
+	known := t.stored
+	t.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	stored, err := t.Control.Rules(ctx, known)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.hasLocked(stored), err
+}
+
+func (t *term) hasLocked(stored control.Rules) bool {
+	return t.stored.Changed >= stored.Changed && t.index.snapshot.Number >= stored.Head
 }
 
 // Problems returns those of the rules, if this node leads. It waits for nothing.
