@@ -2,6 +2,7 @@ package control
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,10 @@ func TestFrozen(t *testing.T) {
 			n.pin("ended")
 			require.NoError(t, n.unpin(&pb.UnpinRequest{Name: "ended", Caller: alice}))
 			n.publish(1, 2)
+			var moving []*pb.Pin
+			require.NoError(t, settle(func() (err error) { moving, err = n.BeginMove(n.c.ctx, []*pb.Pin{{Id: "live-id"}}); return err }))
+			require.NoError(t, settle(func() error { return n.NoteFirstCopies(n.c.ctx, moving) }))
+			require.NoError(t, settle(func() error { return n.AbandonMove(n.c.ctx, moving) }))
 			require.NoError(t, n.changeRules(&pb.RuleChange{Put: []*pb.Rule{rule}}))
 			require.NoError(t, settle(func() error { return n.Hear(n.c.ctx, 3, nil) }))
 			_, err = retry(n.c.ctx, n.as(pki.Store).Enrol, store)
@@ -60,6 +65,11 @@ func TestFrozen(t *testing.T) {
 			require.True(t, snapshot(2).Same(state.Head.Tree()))
 			require.Len(t, state.Pins, 1)
 			pin := state.Pins[0]
+			if !slices.Contains([]string{"1.zip", "2.zip", "3.zip"}, filepath.Base(t.Name())) {
+				move := pin.FirstCopies.GetAfter() + 1
+				require.True(t, pin.CopiedTo == 2 && move >= pin.Revision && pin.HasAbandoned(move) && pin.NeedsFirstCopy(move), "%v", pin)
+				pin.CopiedTo, pin.FirstCopies, pin.Abandoned = 0, nil, nil
+			}
 			require.True(t, proto.Equal(pin, &pb.Pin{
 				Id: "live-id", Name: "live", Snapshot: pb.FromSnapshot(snapshot(1)), Subtree: []byte("projects/\xff"), Owner: alice,
 				Hold: 1, CreatedUnix: pin.CreatedUnix, Revision: pin.Revision, Sharing: pin.Sharing, Site: pin.Site, Changed: pin.Changed,
