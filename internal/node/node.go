@@ -71,11 +71,15 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	go id.Follow(ctx)
+	twin := findTwin(ctx, cfg.Node, id, false) // A port that is in use is the likelier news.
 	listener, err := wire.Listen("node.listen", cfg.Node.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	if twin != nil {
+		return twin
+	}
 	if s := cfg.Node.Store; s != nil && len(s.Dirs) > 0 { // Those may show that node.dir isn't mounted.
 		if err := disk.CheckNoneLeftOut(cfg.Node.Dir, s.Dirs); err != nil {
 			return err
@@ -164,6 +168,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		run = append(run, s.Run)
 	}
 	run = append(run, func(ctx context.Context) error { return dropOldTrees(ctx, cfg, id) })
+	run = append(run, func(ctx context.Context) error { return findTwin(ctx, cfg.Node, id, true) })
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range run {

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -26,6 +27,7 @@ var ErrRevoked = errors.New("is revoked")
 // must call Follow. The CA stays as first read.
 type Identity struct {
 	files    config.TLS
+	process  string // random
 	ca       *x509.Certificate
 	roots    *x509.CertPool
 	pair     atomic.Pointer[tls.Certificate]
@@ -44,7 +46,7 @@ func LoadIdentity(files config.TLS) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tls.ca: %w", err)
 	}
-	id := &Identity{files: files, ca: ca, roots: x509.NewCertPool(), conns: map[*guardedConn]parties{}}
+	id := &Identity{files: files, process: rand.Text(), ca: ca, roots: x509.NewCertPool(), conns: map[*guardedConn]parties{}}
 	id.roots.AddCert(ca)
 	// Most processes have none, or may not read them. Those of an earlier CA no longer matter.
 	kept, _ := pki.ReadRevocations(files.Kept, ca)

@@ -21,6 +21,7 @@ import (
 const (
 	clockKey   = "farsnap-clock"
 	releaseKey = "farsnap-release"
+	processKey = "farsnap-process"
 )
 
 // Peer is what one round trip shows of a daemon.
@@ -29,6 +30,12 @@ type Peer struct {
 	ClockOffset time.Duration // how far its clock is ahead, give or take half the round trip
 	Release     string
 	Certificate *x509.Certificate // as presented when the connection was made
+	process     string
+}
+
+// IsTwin reports whether a peer has this identity's name, and is another process.
+func (id *Identity) IsTwin(p Peer) bool {
+	return p.process != id.process && p.Certificate.Subject.CommonName == id.Certificate().Subject.CommonName
 }
 
 // Probe is Ping with a report.
@@ -41,6 +48,7 @@ func Probe(ctx context.Context, conn grpc.ClientConnInterface) (Peer, error) {
 		return Peer{}, err
 	}
 	p := Peer{RoundTrip: time.Since(sent), Release: strings.Join(trailer.Get(releaseKey), "")}
+	p.process = strings.Join(trailer.Get(processKey), "")
 	clock, err := time.Parse(time.RFC3339Nano, strings.Join(trailer.Get(clockKey), ""))
 	info, secure := remote.AuthInfo.(credentials.TLSInfo)
 	if err != nil || !secure {
@@ -64,11 +72,12 @@ func (id *Identity) NameAt(ctx context.Context, address string, role pki.Role) s
 // healthService answers Ping and Probe.
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
+	process string
 }
 
 var ownRelease = release.Version()
 
-func (healthService) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	err := grpc.SetTrailer(ctx, metadata.Pairs(clockKey, time.Now().UTC().Format(time.RFC3339Nano), releaseKey, ownRelease))
+func (h healthService) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	err := grpc.SetTrailer(ctx, metadata.Pairs(clockKey, time.Now().UTC().Format(time.RFC3339Nano), releaseKey, ownRelease, processKey, h.process))
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, err
 }

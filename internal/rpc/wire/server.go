@@ -85,7 +85,7 @@ func (id *Identity) NewServer() *Server {
 		// With this, an unknown method reaches authorize, which explains it.
 		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return status.Error(codes.Unimplemented, "") }),
 	)
-	s.Register(&grpc_health_v1.Health_ServiceDesc, healthService{}, Access{"Check": {pki.Source, pki.Catalog, pki.Store, pki.Worker}})
+	s.Register(&grpc_health_v1.Health_ServiceDesc, healthService{process: id.process}, Access{"Check": {pki.Source, pki.Catalog, pki.Store, pki.Worker}})
 	return s
 }
 
