@@ -258,3 +258,14 @@ func TestADroppedRoleRevokesTheCertificatesThatHadIt(t *testing.T) {
 	assert.Equal(t, Changed, changes["source"], "every machine needs the list")
 	assert.True(t, identity(t, dir, "extra").Revocations().Has(earlier))
 }
+
+func TestANodeThatIsNoLongerAWorkerKeepsItsCertificateInUse(t *testing.T) {
+	dir := t.TempDir()
+	_, err := write(t, dir, withAStore+"worker = true\n", false)
+	require.NoError(t, err)
+	earlier := identity(t, dir, "extra").Certificate()
+	_, err = write(t, dir, withAStore, true)
+	require.NoError(t, err)
+	assert.False(t, identity(t, dir, "extra").Revocations().Has(earlier))
+	assert.False(t, pki.HasRole(identity(t, dir, "extra").Certificate(), pki.Worker))
+}

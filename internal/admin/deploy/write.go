@@ -150,11 +150,13 @@ func (d *Deployment) certify(name string, roles []pki.Role) (Change, error) {
 	return Unchanged, nil
 }
 
-// revokeWider revokes a machine's certificates that have any other role than those.
+// revokeWider revokes a machine's certificates that have any other role than those. It spares those of a node that has only
+// stopped being a worker too. Many do that at once, and while their files are handed out they would refuse each other.
 func (d *Deployment) revokeWider(name string, roles []pki.Role) error {
 	issued, err := d.ca.Issued(name)
 	wider := slices.DeleteFunc(issued, func(cert *x509.Certificate) bool {
-		return !slices.ContainsFunc(pki.Roles(cert), func(role pki.Role) bool { return !slices.Contains(roles, role) })
+		had := pki.Roles(cert)
+		return !slices.ContainsFunc(had, func(role pki.Role) bool { return !slices.Contains(roles, role) && (role != pki.Worker || len(had) == 1) })
 	})
 	if len(wider) == 0 {
 		return err
