@@ -19,6 +19,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/disk"
 )
 
 // These tests are of disks that can't be seen for a while, which mustn't pass for empty or full ones.
@@ -123,6 +124,37 @@ func TestStalledDisksAreNotFull(t *testing.T) {
 	r.read("job", files(1, 2000))
 	r.eventually("the stall", func() bool { return strings.Contains(fmt.Sprint(n.disk.WriteFailure()), "an operation") })
 	r.read("job", ids)
+	open()
+	r.awaitTwoCopies(ids)
+}
+
+func TestAStoreWhoseLabelStallsSaysSoAndRefusesTheNext(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 1, 1), files(2, 2000)
+	n := r.nodes[0]
+	shut, open := n.gated(func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate })
+	n.plant(ids)
+	claim, err := disk.NewClaim([]string{r.pin()})
+	require.NoError(t, err)
+	shut()
+	var first sync.WaitGroup
+	first.Go(func() { _, _ = n.disk.Label(claim, ids[:1], disk.Terms{}) })
+	r.eventually("the stall", func() bool { return strings.Contains(fmt.Sprint(n.disk.WriteFailure()), "an operation") })
+	_, err = n.disk.Label(claim, ids[1:], disk.Terms{})
+	require.ErrorContains(t, err, "stuck")
+	open()
+	first.Wait()
+	r.eventually("its end", func() bool { return n.disk.WriteFailure() == nil })
+}
+
+func TestABatchThatLandsAfterItsStallIsCopied(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 2, 2), files(1, 2000)
+	n, stalled := r.nodes[0], make(chan error)
+	shut, open := n.gated(func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSyncData })
+	shut()
+	n.disk.Put(block.Seal(nil, ids[0], contents(ids[0]), block.Plain), 0, disk.Bulk, func(err error) { stalled <- err })
+	require.Error(t, <-stalled)
 	open()
 	r.awaitTwoCopies(ids)
 }

@@ -2,11 +2,15 @@ package store
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/lru"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -16,15 +20,54 @@ import (
 // maxFetchers bounds the accounts that a store remembers. The jobs of the others count as running.
 const maxFetchers = 4096
 
+const fetchersFile, fetchersFormat = "fetchers.json", 1
+
 // fetchers is the accounts that have lately asked for cold blocks. The disks know only their hashes.
 type fetchers struct {
+	path    string
+	unsaved atomic.Bool
+
 	mu       sync.Mutex
 	accounts *lru.Cache[string, struct{}]
+}
+
+// load takes the accounts from before a restart. They are only a hint, so a file that can't be read counts as absent.
+func (f *fetchers) load(dir string) {
+	f.path, f.accounts = filepath.Join(dir, fetchersFile), lru.New[string, struct{}](maxFetchers)
+	var saved [][]byte // A pin's name needn't be UTF-8.
+	if durable.Load(f.path, fetchersFormat, &saved) == nil {
+		for _, account := range saved {
+			f.accounts.Add(string(account), struct{}{})
+		}
+	}
+}
+
+func (f *fetchers) save() {
+	if !f.unsaved.Swap(false) {
+		return
+	}
+	var accounts [][]byte
+	for _, account := range f.all() {
+		accounts = append(accounts, []byte(account))
+	}
+	if durable.Save(f.path, fetchersFormat, accounts) != nil { // rememberStores reports that disk.
+		f.unsaved.Store(true)
+	}
+}
+
+func (s *Store) rememberFetchers(ctx context.Context) {
+	defer s.fetchers.save()
+	for monitor.Sleep(ctx, s.timing.release) {
+		s.fetchers.save()
+	}
 }
 
 func (f *fetchers) note(account string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if !f.accounts.Contains(account) {
+		f.unsaved.Store(true)
+	}
 	f.accounts.Add(account, struct{}{})
 }
 

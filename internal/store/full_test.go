@@ -241,6 +241,22 @@ func TestAnHeirThatIsFullAndNeverIdleTakesAHandOver(t *testing.T) {
 	n.retire()
 }
 
+func TestAnHeirWhoseDiskIsBehindItsFetchesTakesAHandOverAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
+	heir, ids := r.nodes[1], files(24, block.Size)
+	plantUntilFull(1000, heir)
+	r.nodes[0].plant(ids)
+	handOver := func() error {
+		return r.nodes[0].give(r.ctx, r.nodes[0].roster.Load().others()[0], ids, noRest, func() *pb.StoreFrames {
+			return &pb.StoreFrames{IfRoom: true, Thin: true}
+		})
+	}
+	require.ErrorContains(t, handOver(), "full")
+	heir.link.AddBacklog(64 << 20)
+	r.eventually("the hand-over", func() bool { return handOver() == nil })
+}
+
 func TestRetiringWaitsForTheLinkIfItsBlocksDoNotFit(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })

@@ -40,9 +40,9 @@ func (s *Store) repairCopies(ctx context.Context) {
 			placed = l
 			s.placed.Store(&now)
 		}
-		if doubts := s.disk.Stats().Doubts; doubts != s.offeredAt.Load() {
+		if surprises := s.surprises(); surprises != s.offeredAt.Load() {
 			r.offerAgain()
-			s.offeredAt.Store(doubts)
+			s.offeredAt.Store(surprises)
 		}
 		started := time.Now()
 		err := s.offerAll(ctx, l)
@@ -55,6 +55,12 @@ func (s *Store) repairCopies(ctx context.Context) {
 		}
 		rested = time.Now().Add(s.timing.restAfter(time.Since(started)))
 	}
+}
+
+// surprises rises whenever the disks may have blocks that nobody has copied.
+func (s *Store) surprises() int64 {
+	stats := s.disk.Stats()
+	return stats.Doubts + stats.LateBatches
 }
 
 func (r *roster) offerAgain() {
@@ -85,7 +91,7 @@ func (s *Store) repairing(r *roster) bool {
 // from the fresh copies to this, and from each sign here to the next, so they are read in that order.
 func (s *Store) owesPass(r *roster) bool {
 	lostAfter := s.timing.copiesLost
-	return s.disk.Stats().Doubts != s.offeredAt.Load() ||
+	return s.surprises() != s.offeredAt.Load() ||
 		len(r.others()) > 0 && r.layout(lostAfter).placement() != *s.placed.Load() || len(r.behind(lostAfter)) > 0
 }
 

@@ -167,8 +167,11 @@ func (r *roster) onNone(ctx context.Context, ids []block.ID) (lacking []block.ID
 	return lacking, nil
 }
 
-// fetching reports whether blocks are coming from the source. A full store is then evicting, and what it evicts can be fetched again.
-func (s *Store) fetching() bool { return s.link.DeliveredWithin(time.Second) }
+// fetching reports whether blocks are coming from the source, or would if the disk kept up. A full store is then
+// evicting, and what it evicts can be fetched again.
+func (s *Store) fetching() bool {
+	return s.link.DeliveredWithin(time.Second) || s.link.Backlogged() && !s.unlinked.Load()
+}
 
 // thin makes room by dropping blocks that their owner has just read from its disk, and reports
 // whether that sufficed. An owner drops nothing, so two stores can't each rely on the other.

@@ -154,10 +154,15 @@ func (v service) Put(stream pb.Store_PutServer) error {
 	}
 	err := v.put(request, priority)
 	for request.Thin && status.Code(err) == codes.ResourceExhausted {
-		// Second copies may take the room first, so this goes on while there is more to drop.
-		request.Thin, err = v.s.thin(stream.Context(), 2*int64(len(request.Frames)))
-		// Fetches may take it every time, so beside those the frames evict as they do.
-		request.IfRoom = !request.Thin || !v.s.fetching()
+		if v.s.link.Backlogged() && v.s.link.Answers(stream.Context()) {
+			// The disk evicts as fast as it can write, whoever's frames it takes. Thinning would only add to its work.
+			request.Thin, request.IfRoom, err = false, false, nil
+		} else {
+			// Second copies may take the room first, so this goes on while there is more to drop.
+			request.Thin, err = v.s.thin(stream.Context(), 2*int64(len(request.Frames)))
+			// Fetches may take it every time, so beside those the frames evict as they do.
+			request.IfRoom = !request.Thin || !v.s.fetching()
+		}
 		if err = cmp.Or(err, stream.Context().Err()); err == nil {
 			err = v.put(request, priority)
 		}

@@ -108,7 +108,7 @@ type Store struct {
 	blindSpots   atomic.Int64  // rises whenever a search can't ask the source, or some store or disk
 	keptDue      atomic.Bool
 	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
-	offeredAt    atomic.Int64 // the disk's count of doubts that repairCopies has acted on
+	offeredAt    atomic.Int64 // the count of surprises that repairCopies has acted on
 	scrubbed     atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
 	// The placement that repairCopies has acted on, and the state that repairKept has checked.
 	placed, keptChecked atomic.Pointer[string]
@@ -155,7 +155,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
-	s.fetchers.accounts = lru.New[string, struct{}](maxFetchers)
+	s.fetchers.load(node.Dir)
 	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
 	s.roster.Store(&roster{})
 	s.staying, s.stopStaying = context.WithCancel(context.Background())
@@ -195,7 +195,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.rememberStores, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.spreadShared,
+		s.followSite, s.rememberStores, s.rememberFetchers, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.spreadShared,
 		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks, s.announceMended,
 	} {
 		tasks.Go(func() { task(ctx) })

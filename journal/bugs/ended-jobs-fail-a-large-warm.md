@@ -10,5 +10,8 @@ sparing the other jobs' blocks, second copies included.
 
 **Tests.** `TestOnlyEndedJobsMakeWayForALargeWarm`, and the script.
 
-**Cost.** One more call of the protocol, and a list of the pins for each store. A store knows the names of the last 4,096 jobs since its start, and goes on sparing the others. Blocks that two
+**Cost.** One more call of the protocol, and a list of the pins for each store. A store knows the names of the last 4,096 jobs, and goes on sparing the others. Blocks that two
 jobs have read stay protected, so a large `warm` can still fail beside those.
+
+**After a restart.** The disks remembered whom to spare, but the names were only in memory, so the `warm` failed again (`RESTART=1`). A store now saves them every 5 s and when it stops.
+Sparing only the live pins' jobs would need no file, but a store can't tell which users have joined a pin.

@@ -1,6 +1,6 @@
 # An expiring head loses the files of a pin with one copy
 
-**Found by** reading. Script: `e2e/bugs/source/expiring-head-loses-a-copied-pins-files.sh`, also with `DOWN=1`. A pin had [only a first copy](../room-for-evacuation.md), since a second didn't fit or a store was down.
+**Found by** reading. Script: `e2e/bugs/source/expiring-head-loses-a-copied-pins-files.sh`, also with `DOWN=1`. The tester of the core found it too, with `one-copy-loses-an-expiring-head.sh`. A pin had [only a first copy](../room-for-evacuation.md), since a second didn't fit or a store was down.
 The head stayed for all of `kept_for`, and the site deleted it when it made the next. The file that changed then gave `EIO`, though the stores had room.
 
 **Cause.** A first copy has only what the head lacks. All files were kept only for pins that had arrived on an expiring head, which takes two copies.

@@ -15,4 +15,8 @@ The script's `retire` takes 50 s.
 
 **Test.** `store.TestARetirementPassesAnHeirsQueuedFetches`.
 
-**Still open in some runs.** On a quiet machine, beside `small-reads-starve-the-diff`, it took 61 and 101 s in two runs of six, and over 120 s in the rest, at 84d9a039 and at 33acbfdf alike. The cause wasn't traced.
+**Once the heir was full.** The script still took over 120 s in four runs of six. Timing each put showed that those were the runs in which the heir filled first (`FULL=1` makes that likelier). It then thinned for each put of 2 MiB,
+which took up to 55 s. [That stops early](busy-heirs-hold-a-retirement.md) only while blocks arrive from the source, and behind a saturated disk they come in bursts, seconds apart.
+
+Now an heir whose disk is 4 MiB behind its fetches doesn't thin, as long as the source answers. It is evicting as fast as it can write anyway, so the hand-over's frames only take the fetches' turns.
+A put then takes 1 to 2 s, which is what that disk needs for 2 MiB. Test: `TestAnHeirWhoseDiskIsBehindItsFetchesTakesAHandOverAtOnce`.

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A store is retired while a `warm` saturates another's slow disk. Its blocks' new copies get one write in eight batches there,
 # so `retire` doesn't end while the warm lasts. Breaks STORE17. In the control the disk is as slow, and nothing is warmed.
+#   FULL=1   the warm has filled that disk before the retirement
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source
@@ -19,6 +20,7 @@ slow_down() { while [ ! -e "$W/enough" ] && fsfreeze -f "$slow"; do sleep 0.3 &&
 background slow_down
 control || LIMIT=300 background on worker-0 warm large >/dev/null 2>&1
 sleep 1
+[ -z "${FULL:-}" ] || sleep 7
 began=$SECONDS
 on catalog-0 retire store-2 >"$W/said" 2>&1 || bug "retire didn't end in $((SECONDS - began)) s; status: $(problems)"
 held "retire took $((SECONDS - began)) s"

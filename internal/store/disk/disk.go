@@ -72,6 +72,7 @@ type Options struct {
 
 	promptRows int                                   // unless zero, in place of the constant
 	lent       func() int64                          // unless nil, what the store's other disks leave of their parts
+	probation  func(tally) int64                     // unless nil, Set.addProbation
 	owed       func() int64                          // unless nil, what of its own part they need for evacuated data
 	rehome     func(from *Disk, ids []block.ID) bool // unless nil, Set.rehome
 }
@@ -121,6 +122,7 @@ type Disk struct {
 	homeless        atomic.Pointer[error] // why the index is in memory, if it is
 	failure         atomic.Pointer[error] // of the last write, if it failed
 	stalls          atomic.Int32          // the batches that are past stallLimit
+	lateBatches     atomic.Int64
 	unreadable      atomic.Pointer[unreadable]
 
 	ctx     context.Context
@@ -227,6 +229,7 @@ type Stats struct {
 	Shed                  int64 // of the evicted, what such a rule covered
 	Damaged               int64 // frames, labels and indexes found damaged since Open
 	Doubts                int64 // rises whenever a kept frame may have been lost
+	LateBatches           int64 // that were written after their callers had been told of a stall
 	LabelsAdded           int64 // rises whenever Claims gains one
 	Changes               int64 // rises whenever a disk of a Set goes out of use, or comes into it
 	Recoveries            int64 // rises whenever one of several disks takes writes again
@@ -238,7 +241,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (d *Disk) Stats() Stats {
-	s := Stats{Kept: d.claims.charged(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load()}
+	s := Stats{Kept: d.claims.charged(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load(), LateBatches: d.lateBatches.Load()}
 	s.Unverified = s.Damaged > d.verified.Load()
 	s.Used, s.Evicted = d.space.figures()
 	s.Usable, s.LabelsAdded = d.space.usable(), d.claims.added.Load()

@@ -124,7 +124,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residents []resident, bytes [pools + 1]int64) {
 	var spared, copies map[uint32]bool
 	if pressed && from == probation {
-		spared, copies = d.space.sparedJobs()
+		spared, copies = d.sparedJobs()
 	}
 	for _, r := range rows {
 		if at, _, ok := d.locate(r.id); ok && at.samePlace(seg.locationOf(r, Use{})) {

@@ -131,22 +131,55 @@ func (s *space) adoptTally(seg *segment, rows []tallyRow) {
 	}
 }
 
-// sparedJobs returns the light jobs. The others have half of probation, and so can make room by
-// themselves: sparing copies about as much as eviction frees.
-// Their second copies are spared too, unless they have over a quarter. The remains of large jobs
-// get only the room that is left after that, and only for first copies.
-func (s *space) sparedJobs() (spared, copies map[uint32]bool) {
+// addProbation adds what each job has on probation to a tally, and returns the bytes of that pool.
+func (s *space) addProbation(to tally) (total int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all, total := tally{}, int64(0)
 	for _, seg := range s.segments {
 		if seg.pool == probation {
 			total += seg.records
 			for job, bytes := range seg.filled {
-				all[job] += bytes
+				to[job] += bytes
 			}
 		}
 	}
+	return total
+}
+
+// addProbation is space.addProbation for all disks.
+func (s *Set) addProbation(to tally) (total int64) {
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil {
+			total += d.space.addProbation(to)
+		}
+	}
+	return total
+}
+
+// evenShares returns what each job would have of this disk's probation if the store's disks filled alike.
+// Neighbouring files share a disk, so there a small job could pass for a large one.
+func (d *Disk) evenShares(here tally, total int64) tally {
+	if d.opts.probation == nil {
+		return here
+	}
+	shares := tally{}
+	whole := max(d.opts.probation(shares), total, 1)
+	for job, bytes := range shares {
+		shares[job] = int64(float64(bytes) * float64(total) / float64(whole))
+	}
+	return shares
+}
+
+// sparedJobs returns the light jobs. The others have half of probation, and so can make room by
+// themselves: sparing copies about as much as eviction frees.
+// Their second copies are spared too, unless they have over a quarter. The remains of large jobs
+// get only the room that is left after that, and only for first copies.
+func (d *Disk) sparedJobs() (spared, copies map[uint32]bool) {
+	s, here := &d.space, tally{}
+	total := s.addProbation(here)
+	all := d.evenShares(here, total)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	// A job's size is the most that it has had here, up to four times what it has now. Otherwise
 	// what is left of each job would pass for light among its equals.
 	yielding := total
@@ -154,13 +187,13 @@ func (s *space) sparedJobs() (spared, copies map[uint32]bool) {
 		if s.peak[job] > max(4*all[job], total/smallPart) {
 			s.dwindled[job] = true
 		}
-		s.peak[job], yielding = min(max(s.peak[job], all[job]), 4*all[job]), yielding-all[job]
+		s.peak[job], yielding = min(max(s.peak[job], all[job]), 4*all[job]), yielding-here[job]
 	}
 	jobs := slices.SortedFunc(maps.Keys(s.lastFetch), func(a, b uint32) int { return cmp.Compare(s.peak[a], s.peak[b]) })
 	heavy := int64(math.MaxInt64)
 	for _, job := range slices.Backward(jobs) {
 		if yielding <= total/4 {
-			heavy, yielding = s.peak[job], yielding+all[job]
+			heavy, yielding = s.peak[job], yielding+here[job]
 		}
 	}
 	rank := func(job uint32) int64 {
@@ -176,11 +209,11 @@ func (s *space) sparedJobs() (spared, copies map[uint32]bool) {
 	spared, copies = map[uint32]bool{}, map[uint32]bool{}
 	var sizes int64 // as before their second copies went, so that no further jobs take that room
 	for _, job := range jobs {
-		size := s.peak[job]
-		if lightFactor*float64(size) >= float64(heavy) || sizes+size > total/2 || s.spared+all[job] > s.sparedLimitLocked() {
+		size := max(s.peak[job], here[job])
+		if lightFactor*float64(s.peak[job]) >= float64(heavy) || sizes+size > total/2 || s.spared+here[job] > s.sparedLimitLocked() {
 			continue
 		}
-		switch spared[job], s.spared, sizes = true, s.spared+all[job], sizes+size; {
+		switch spared[job], s.spared, sizes = true, s.spared+here[job], sizes+size; {
 		case s.dwindled[job]:
 		case sizes <= total/4:
 			copies[job] = true

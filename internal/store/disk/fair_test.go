@@ -146,3 +146,22 @@ func putFor(t *testing.T, d *Disk, job uint32, ids []block.ID) {
 		require.NoError(t, <-done)
 	}
 }
+
+func TestALightJobIsSparedThoughOneDiskHasAllOfIt(t *testing.T) {
+	t.Parallel()
+	const each, size, jobs = 16 << 20, 64 << 10, 8
+	s := newShelf(t, 3, each)
+	first := s.bays[0].disk(forWrites)
+	light := fresh(each/jobs/size, size)
+	putFor(t, first, 1, light)
+	for range 2 * 3 * each / size / (3 * jobs) {
+		done := make(chan error, 3*jobs)
+		for i, id := range fresh(cap(done), size) {
+			s.bays[i/jobs].disk(forWrites).Put(frameOf(id), 2+uint32(i%jobs), Bulk, func(err error) { done <- err })
+		}
+		for range cap(done) {
+			require.NoError(t, <-done)
+		}
+	}
+	assert.Equal(t, len(light), present(t, first, light))
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/timedfs"
 )
 
 // Subdir is the directory that a store makes in node.dir, or in each of node.store.dirs.
@@ -33,11 +34,14 @@ func OpenAlone(nodeDir string, opts Options) (*Set, error) {
 	if _, err := adoptDirs(nodeDir, nil); err != nil {
 		return nil, err
 	}
-	d, err := Open(opts.FS.PathJoin(nodeDir, Subdir), opts)
+	files := timedfs.New(opts.FS) // A label or an eviction can stall too, while no frame is being written.
+	opts.FS = files
+	d, err := Open(files.PathJoin(nodeDir, Subdir), opts)
 	if err != nil {
 		return nil, err
 	}
 	s := alone(d)
+	s.bays[0].files.Store(&bayFS{FS: files})
 	d.running.Go(func() { s.bays[0].watch(d.ctx) })
 	d.running.Go(d.probeReads)
 	return s, nil
@@ -61,7 +65,7 @@ func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Set{cancel: cancel}
 	for i, dir := range dirs {
-		opts.rehome, opts.owed = s.rehome, s.owedByEach
+		opts.rehome, opts.owed, opts.probation = s.rehome, s.owedByEach, s.addProbation
 		opts.lent = func() int64 { return s.unusedBeside(i) }
 		s.bays = append(s.bays, newBay(dir, opts, mounts, &s.changes))
 	}
@@ -174,12 +178,13 @@ func (s Stats) Losses() int64 { return s.Damaged + s.Changes + s.Recoveries }
 
 // counts returns the figures that only rise.
 func (s Stats) counts() Stats {
-	return Stats{Evicted: s.Evicted, Shed: s.Shed, Damaged: s.Damaged, Doubts: s.Doubts, LabelsAdded: s.LabelsAdded}
+	return Stats{Evicted: s.Evicted, Shed: s.Shed, Damaged: s.Damaged, Doubts: s.Doubts, LateBatches: s.LateBatches, LabelsAdded: s.LabelsAdded}
 }
 
 func (s *Stats) add(o Stats) {
 	s.Used, s.Kept, s.KeptLimit, s.Usable = s.Used+o.Used, s.Kept+o.Kept, s.KeptLimit+o.KeptLimit, s.Usable+o.Usable
 	s.Evicted, s.Damaged, s.Doubts, s.LabelsAdded = s.Evicted+o.Evicted, s.Damaged+o.Damaged, s.Doubts+o.Doubts, s.LabelsAdded+o.LabelsAdded
+	s.LateBatches += o.LateBatches
 	s.RuleRoom, s.Shed, s.Recoveries = s.RuleRoom+o.RuleRoom, s.Shed+o.Shed, s.Recoveries+o.Recoveries
 	s.Failure, s.ReadFailure, s.Indexing = cmp.Or(s.Failure, o.Failure), cmp.Or(s.ReadFailure, o.ReadFailure), s.Indexing || o.Indexing
 }

@@ -31,8 +31,11 @@ func (d *Disk) watched(l *lane, batch []write, run func() error) {
 		}
 	})
 	err := run()
-	close(over)
-	if watch.Stop() {
+	inTime := watch.Stop()
+	if !inTime && err == nil {
+		d.lateBatches.Add(1)
+	}
+	if close(over); inTime {
 		answer(batch, err)
 	}
 }

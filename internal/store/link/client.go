@@ -123,6 +123,13 @@ func (c *Client) AddBacklog(bytes int) {
 	c.wakeAllLocked((*machine).backlogIsNewsLocked)
 }
 
+// Backlogged reports whether the disk is so far behind the link that the source is told to send less.
+func (c *Client) Backlogged() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.backlog >= backlogStep
+}
+
 func (m *machine) backlogIsNewsLocked() bool {
 	return max(m.backlog-m.toldBacklog, m.toldBacklog-m.backlog) >= backlogStep
 }
