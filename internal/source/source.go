@@ -120,6 +120,9 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 		return err
 	}
 	defer s.driver.Close()
+	if reholder, ok := s.driver.(driver.Reholder); ok && !s.original {
+		reholder.MayBeOld()
+	}
 	if s.backup.Shelter, err = chooseShelter(cfg, s.driver); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-# A deposed taker's late hold is never released
+# A deposed taker's late hold was never released
 
 **Found by** the tester of the operator's tools. Script: `e2e/bugs/machines/deposed-takers-late-hold-is-never-released.sh`.
 
@@ -6,4 +6,12 @@ The taker's machine froze as it began `hold`. Another took over, and released th
 
 **Cause.** The fence is checked only before the command, and a reader forgets its own records.
 
-**Open.** No fix was built. The old taker can't release it, since the new one may need it by then. Left to try: a mark beside the reigns for each `hold`, as for each `release`, by which the taker releases a name that it doesn't hold.
+**Fix.** The fence is checked after the command too, so a late one leaves its record unfinished. A reader sends such records to the taker before it forgets them.
+The taker sweeps them like its own: under the snapshot's present name, once all holds are known, and unless it holds that snapshot too.
+The old taker can't release it by itself, since the new one may need it by then.
+
+**Test.** `TestTheNextTakerReleasesALateHold`, and the script.
+
+**Cost.** One more rename in `source.catalog_copy` for each `hold`. A `release` may be run twice after a handover.
+
+**Left.** The record is in the old taker's `source.dir`, so the hold stays until that machine is back. A late renewal has its record only once the command has ended.

@@ -40,6 +40,12 @@ func (d *Driver) Share() ([]byte, error) { return json.Marshal(d.current()) }
 // Export implements driver.Sharer. A snapshot's UUID says all about it.
 func (d *Driver) Export(context.Context, uuid.UUID, func([]byte) error) error { return nil }
 
+// Unfinished implements driver.Sharer. A hold here is taken in one step.
+func (d *Driver) Unfinished() ([]byte, error) { return nil, nil }
+
+// Finish implements driver.Sharer.
+func (d *Driver) Finish([]byte) error { return nil }
+
 // Mirror implements driver.Sharer.
 func (d *Driver) Mirror(_ context.Context, shared []byte, _ func(uuid.UUID, func([]byte) error) error) error {
 	var theirs state

@@ -356,8 +356,9 @@ func (x *MachineReport) GetLast() *Snapshot {
 type TakerStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Machine       *SourceMachine         `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"` // of the state that the caller has
-	Last          *Snapshot              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`         // as in MachineReport
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`     // of the state that the caller has
+	Last          *Snapshot              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`             // as in MachineReport
+	Unfinished    []byte                 `protobuf:"bytes,4,opt,name=unfinished,proto3" json:"unfinished,omitempty"` // see driver.Sharer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +410,13 @@ func (x *TakerStateRequest) GetVersion() uint64 {
 func (x *TakerStateRequest) GetLast() *Snapshot {
 	if x != nil {
 		return x.Last
+	}
+	return nil
+}
+
+func (x *TakerStateRequest) GetUnfinished() []byte {
+	if x != nil {
+		return x.Unfinished
 	}
 	return nil
 }
@@ -671,11 +679,14 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x05reign\x18\t \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bfollowed\x18\n" +
 	" \x01(\x04R\bfollowed\x12(\n" +
-	"\x04last\x18\v \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\"\x8c\x01\n" +
+	"\x04last\x18\v \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\"\xac\x01\n" +
 	"\x11TakerStateRequest\x123\n" +
 	"\amachine\x18\x01 \x01(\v2\x19.farsnap.v3.SourceMachineR\amachine\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12(\n" +
-	"\x04last\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\"\xf1\x02\n" +
+	"\x04last\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x04 \x01(\fR\n" +
+	"unfinished\"\xf1\x02\n" +
 	"\n" +
 	"TakerState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x126\n" +

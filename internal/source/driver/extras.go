@@ -49,6 +49,8 @@ type Reholder interface {
 	// if the snapshot was deleted or changed. After any other error, the source calls again
 	// every few seconds. Calls overlap no Take, and one comes before the first.
 	Rehold(ctx context.Context, snapshot Snapshot, listing Listing) error
+	// MayBeOld comes before any Take, if its state may be from a backup.
+	MayBeOld()
 	// ReleaseStrays ends whatever holds an earlier run may have had, other than those that Held
 	// lists. It comes after a loss of state, once all that any destination needs is held again.
 	// Calls overlap no Take.

@@ -9,7 +9,7 @@ import (
 )
 
 // Sharer is a Driver whose snapshots several machines can see. One of them, the taker, uses it as usual.
-// The others copy the taker's record of the holds, and call only Mirror, Recheck, Held, Open and Close.
+// The others copy the taker's record of the holds, and call only Unfinished, Mirror, Recheck, Held, Open and Close.
 type Sharer interface {
 	// UseFence comes before the taker's first Take.
 	UseFence(Fence)
@@ -19,6 +19,10 @@ type Sharer interface {
 	Share() ([]byte, error)
 	// Export sends, in parts of a few megabytes at most, whatever else it takes to read one hold.
 	Export(ctx context.Context, id uuid.UUID, send func([]byte) error) error
+	// Unfinished returns the holds that this machine began as the taker and didn't finish, which Mirror forgets. It is empty if there are none.
+	Unfinished() ([]byte, error)
+	// Finish has the taker release those of another machine, unless it holds them too.
+	Finish(unfinished []byte) error
 	// Mirror makes the driver's state a copy of the taker's, from which it can go on if it becomes the taker.
 	// It holds and releases nothing. export calls the taker's Export. Calls don't overlap.
 	Mirror(ctx context.Context, shared []byte, export func(id uuid.UUID, take func([]byte) error) error) error

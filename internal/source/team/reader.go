@@ -164,9 +164,7 @@ func (r *reader) followTaker(ctx context.Context, conn *grpc.ClientConn) {
 			version = 0
 			monitor.Sleep(ctx, retryDelay)
 		}
-		call, cancel := context.WithTimeout(ctx, followTimeout)
-		state, err := pb.NewMachinesClient(conn).Follow(call, &pb.TakerStateRequest{Machine: r.self, Version: version, Last: pb.FromSnapshot(r.catalog.Newest())})
-		cancel()
+		state, err := r.askTaker(ctx, conn, version)
 		r.mu.Update(func() { r.answered = err == nil })
 		if err == nil {
 			r.amendRoster(func(roster *pb.SourceMachines) { roster.Machines = state.Machines.GetMachines() })
@@ -189,6 +187,16 @@ func (r *reader) followTaker(ctx context.Context, conn *grpc.ClientConn) {
 			monitor.Sleep(ctx, retryDelay)
 		}
 	}
+}
+
+func (r *reader) askTaker(ctx context.Context, conn *grpc.ClientConn, version uint64) (*pb.TakerState, error) {
+	unfinished, err := r.sharer.Unfinished()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, followTimeout)
+	defer cancel()
+	return pb.NewMachinesClient(conn).Follow(ctx, &pb.TakerStateRequest{Machine: r.self, Version: version, Last: pb.FromSnapshot(r.catalog.Newest()), Unfinished: unfinished})
 }
 
 // lacksRecords reports whether the driver needs another Mirror, though the taker has no news.

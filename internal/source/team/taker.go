@@ -189,6 +189,9 @@ func (t *Taker) Follow(ctx context.Context, request *pb.TakerStateRequest) (stat
 			t.lasts[address] = request.Last.Tree()
 		}
 	})
+	if err == nil {
+		err = t.driver.Finish(request.Unfinished)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -244,9 +244,9 @@ func (r *round) adopt(ctx context.Context, s *subject) (*hold, error) {
 	}
 	r.mounts.Store(h.Manifest, sighting{in: s.top.mountID()})
 	err := r.runHold(ctx, h)
+	r.state.amend(edit(h, func(h *hold) { h.Commanded = err == nil }))
 	if h.Inherited { // This record now stands for the earlier tries.
 		tries := slices.DeleteFunc(r.twins(h), func(other checked) bool { return other.Ready || !other.Identity.is(h.Identity) })
-		r.state.amend(edit(h, func(h *hold) { h.Commanded = err == nil }))
 		for _, try := range tries {
 			r.forget(&try.hold)
 		}

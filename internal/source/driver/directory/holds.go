@@ -206,6 +206,9 @@ func (d *Driver) releaseGone(ctx context.Context, h *hold) error {
 	return err
 }
 
+// isUnfinished reports whether the hold's adoption didn't end.
+func (h *hold) isUnfinished() bool { return !h.Ready && h.UUID == none }
+
 // isAbandoned reports whether the hold's adoption or release didn't end, and nobody can need it.
 func isAbandoned(h hold) bool { return !h.Ready && !h.Inherited }
 
@@ -271,7 +274,7 @@ func (d *Driver) runHold(ctx context.Context, h *hold) error {
 		return nil
 	}
 	h.HeldBy = d.commandID()
-	return cmp.Or(d.holdCommand(ctx, string(h.Path)), d.checkHit(h, h.Inherited))
+	return cmp.Or(d.holdCommand(ctx, h), d.checkHit(h, h.Inherited))
 }
 
 // checkStill returns errMoved if h's snapshot has left that path.
@@ -287,7 +290,7 @@ func (h *hold) checkStill(path string) error {
 
 // holdAgain returns the command's failure, unless a rotation has made it miss.
 func (d *Driver) holdAgain(ctx context.Context, h *hold) error {
-	err := d.holdCommand(ctx, string(h.Path))
+	err := d.holdCommand(ctx, h)
 	if err != nil {
 		slog.Info("could not hold a snapshot that may be held already", "error", err)
 	}

@@ -139,6 +139,7 @@ func (d *Driver) keepIn(ctx context.Context, dir, configPath string, written *ke
 			return err
 		}
 		d.migrate(lists, &found)
+		d.dropOutdated(found.Holds)
 		k.Update(func() { k.read, k.earlier = true, found })
 	}
 	var next keptHolds
@@ -157,6 +158,15 @@ func (d *Driver) keepIn(ctx context.Context, dir, configPath string, written *ke
 	*written = next
 	lists.remove()
 	return nil
+}
+
+// dropOutdated takes from an old state the adoptions that the copy has seen end. They would hide the copy's records.
+func (d *Driver) dropOutdated(kept []hold) {
+	for _, h := range d.state.get().Holds {
+		if h.isUnfinished() && slices.ContainsFunc(kept, func(later hold) bool { return later.Ready && h.is(later) }) {
+			d.state.amend(func(s *state) { s.Holds = slices.DeleteFunc(s.Holds, h.is) })
+		}
+	}
 }
 
 // loadKept adds a gap unless the state and the copy end with the same hold, which shows both to be current.

@@ -95,3 +95,29 @@ func TestARenamedHeadLetsNoOlderCopyIn(t *testing.T) {
 	require.Equal(t, "20200102000000", d.state.get().Last.Rank)
 	requireNothingNew(t, h)
 }
+
+func TestAnOldStatesUnfinishedAdoptionEndsNoHold(t *testing.T) {
+	t.Parallel()
+	for _, copyToo := range []bool{false, true} {
+		s := newSite(t, t.TempDir())
+		s.markHolds()
+		h := drivertest.New(t, s.subject(publish))
+		h.Take()
+		files := s.stateDir + "/directory.json"
+		if copyToo {
+			files += " " + string(s.shelter) + "/" + keptFile
+		}
+		s.shell("mkdir backup; echo 'cp " + files + " backup' >after-hold")
+		pinned := h.Take()
+		h.Restart(func() { s.shell("for f in " + files + "; do cp backup/${f##*/} $f; done; " + nextHourly) })
+		h.Driver.(*Driver).MayBeOld()
+		requireAdopts(t, h, "f")
+		s.requireMarked("1 2 h.0")
+		if !copyToo {
+			s.shell("mv snaps/2 snaps/3")
+		}
+		rehold(t, h, pinned)
+		require.NoError(t, h.Driver.(*Driver).ReleaseStrays(t.Context()))
+		s.shell("[ $(ls marks | wc -l) = 3 ]")
+	}
+}

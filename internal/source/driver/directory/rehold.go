@@ -255,6 +255,15 @@ func (d *Driver) reholdNewest(ctx context.Context) error {
 	return err
 }
 
+// MayBeOld implements driver.Reholder. An adoption that the state shows unfinished may have ended since, and be pinned.
+func (d *Driver) MayBeOld() {
+	for _, h := range d.state.get().Holds {
+		if h.isUnfinished() && !h.Inherited {
+			d.state.amend(edit(&h, func(h *hold) { h.Inherited = true }))
+		}
+	}
+}
+
 // ReleaseStrays implements driver.Reholder. It releases the holds that only the shelter's copy has. If that
 // was lost too, it can only name the matches that may be held.
 func (d *Driver) ReleaseStrays(ctx context.Context) error {

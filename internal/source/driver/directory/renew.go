@@ -105,7 +105,7 @@ func (d *Driver) renew(ctx context.Context) {
 	for _, listed := range d.state.get().Holds {
 		d.releasing.Lock()
 		if h, err := d.find(listed.UUID); err == nil && (d.fence == nil || d.fence.Confirm(ctx) == nil) && d.check(h) == nil { // This finds its present name.
-			_ = run(ctx, d.config.Hold, string(h.Path))
+			_ = d.holdInTime(ctx, h)
 			_ = d.checkHit(h, !d.accounted.Load()) // The next renewal has its new name.
 		}
 		d.releasing.Unlock()

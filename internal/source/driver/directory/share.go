@@ -24,13 +24,62 @@ var _ driver.Sharer = (*Driver)(nil)
 // UseFence implements driver.Sharer.
 func (d *Driver) UseFence(fence driver.Fence) { d.fence = fence }
 
-func (d *Driver) holdCommand(ctx context.Context, path string) error {
+func (d *Driver) holdCommand(ctx context.Context, h *hold) error {
 	if d.fence != nil && len(d.config.Hold) > 0 {
-		if err := d.fence.CheckName(ctx, hash(path)); err != nil {
+		if err := d.fence.CheckName(ctx, hash(string(h.Path))); err != nil {
 			return fmt.Errorf("%w: %w", errFenced, err)
 		}
 	}
-	return run(ctx, d.config.Hold, path)
+	return d.holdInTime(ctx, h)
+}
+
+// holdInTime fails if the command may have ended after the reign, and so after the next taker's release. It then leaves an unfinished hold.
+func (d *Driver) holdInTime(ctx context.Context, h *hold) error {
+	err := run(ctx, d.config.Hold, string(h.Path))
+	if d.fence == nil || len(d.config.Hold) == 0 {
+		return err
+	}
+	late := d.fence.Confirm(context.WithoutCancel(ctx))
+	if late != nil && h.Ready {
+		d.noteStray(*h)
+	}
+	return cmp.Or(err, late)
+}
+
+// noteStray has a sweep release h's snapshot, unless another hold stands for that.
+func (d *Driver) noteStray(h hold) {
+	h.Manifest, h.UUID = uuid.NewSHA1(h.Manifest, nil), none
+	h.Ready, h.Inherited, h.Commanded = false, true, false
+	if slices.ContainsFunc(d.state.get().Holds, h.is) {
+		return
+	}
+	d.state.amend(func(s *state) { s.Holds = append(slices.DeleteFunc(s.Holds, h.is), h) })
+	if d.accounted.Load() { // ReleaseStrays may not come again.
+		d.state.amend(edit(&h, func(h *hold) { h.Inherited = false }))
+	}
+}
+
+// Unfinished implements driver.Sharer.
+func (d *Driver) Unfinished() ([]byte, error) {
+	holds := slices.DeleteFunc(slices.Clone(d.state.get().Holds), func(h hold) bool { return !h.isUnfinished() })
+	if len(holds) == 0 {
+		return nil, nil
+	}
+	return json.Marshal(holds)
+}
+
+// Finish implements driver.Sharer.
+func (d *Driver) Finish(unfinished []byte) error {
+	var holds []hold
+	if len(unfinished) == 0 {
+		return nil
+	} else if err := json.Unmarshal(unfinished, &holds); err != nil {
+		return err
+	}
+	for _, h := range holds {
+		d.noteStray(h)
+	}
+	return nil
 }
 
 func (d *Driver) releaseCommand(ctx context.Context, path string) (err error) {
