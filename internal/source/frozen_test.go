@@ -47,6 +47,9 @@ func TestFrozen(t *testing.T) {
 	// These came with the fifth.
 	later.Destinations["west"].Unserved = true
 	moved := homes{"btrfs", map[uuid.UUID]string{broken: "the directory driver"}} // the seventh
+	// These came with the tenth.
+	later.Pruned = later.Broken
+	resumed := pauseRecord{Decided: 1 << 51}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			s := &daemon{cfg: &config.Source{Dir: dir}, ledger: later, history: tree.History{snapshot(7)}, held: []driver.Snapshot{newest}}
@@ -55,7 +58,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, s.recordLocked("east", func(*pb.DestinationLedger) {}))
 			require.NoError(t, recovery.NoteAncestors(s.cfg.Dir, tree.History{snapshot(1), snapshot(3)}))
 			retain.SaveMostFree(dir, mostFree)
-			require.NoError(t, moved.save(dir))
+			require.NoError(t, errors.Join(moved.save(dir), savePause(dir, resumed)))
 			require.NoError(t, publish.WaysRecord{broken: []byte(ways.Encode()), newest.UUID: {}}.Save(dir))
 			require.NoError(t, publish.MarkWaysStale(dir))
 			s.backup.Shelter = shelterIn{dir: dir}
@@ -69,12 +72,17 @@ func TestFrozen(t *testing.T) {
 				return err
 			}
 			s, want := &daemon{cfg: &config.Source{Dir: dir}, ledger: &pb.SourceLedger{}}, book
-			require.NoError(t, errors.Join(s.guard.Load(dir), s.loadRoll()))
+			require.NoError(t, errors.Join(s.guard.Load(dir), s.loadRoll(), s.pause.load(dir)))
 			_, earlier := os.Stat(filepath.Join(dir, ".farsnap-ways.stale"))
 			fifth := earlier == nil
 			if loaded.Identity != "" {
 				want, loaded.Identity = proto.CloneOf(later), ""
 				want.Destinations["west"].Unserved = fifth
+				if tenth := s.pause.recorded; tenth {
+					require.Equal(t, resumed, s.pause.record())
+				} else {
+					want.Pruned = nil
+				}
 				require.Equal(t, newest.Age, s.guard.Floor(snapshot(7), nil))
 			}
 			require.True(t, proto.Equal(want, loaded), "%v", loaded)

@@ -1,6 +1,7 @@
 #!/bin/bash
 # As failing-new-hold-command-is-silent (DIR3, PIN1, UP3), but ca881442 adopted the job's snapshot, so it has no `held_by`. The upgraded source runs with
 # `kept_for`, and then gets a `hold` that fails. Status says nothing. In the control the command works.
+#   AT_ONCE=1   the command comes with the upgrade
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 . "$(dirname "$0")/common.bash"
@@ -22,8 +23,8 @@ fill "$DATA/file" && publish 1002
 must within 30 holds_are "1 2"
 each kill source destination worker-0
 FARSNAP=$TESTED
-each start source destination worker-0
-must snap >/dev/null
+each start destination worker-0
+[ -n "${AT_ONCE:-}" ] || { each start source && must snap >/dev/null; }
 control || touch "$W/refuse"
 reconfigure -e '/^ *kept_for/d' -e "/^\[source.directory\]/a hold = ['$W/mark', 'hold']\nrelease = ['$W/mark', 'release']"
 must within 30 test -e "$W/tried"

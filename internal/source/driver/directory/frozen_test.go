@@ -57,6 +57,10 @@ func TestFrozen(t *testing.T) {
 	h.Made, h.Age.Series, h.Age.Rank = at(2), dateSeries, "20010909014640"
 	sample := third
 	sample.Holds, sample.Last, sample.Looked = []hold{h, third.Holds[1]}, h.Age, []uint64{7, 1 << 63}
+	// The fifth sample adds these.
+	fourth := sample
+	h.HeldBy = 1 << 63
+	sample.Holds, sample.CutShort = []hold{h, third.Holds[1]}, at(3)
 	kept := keptHolds{Gaps: []gap{{at(1), at(2)}}, Paths: map[uuid.UUID][]byte{{7}: []byte("/snapshots/0")}}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
@@ -85,10 +89,12 @@ func TestFrozen(t *testing.T) {
 			m := d.manifests.of(&d.state.get().Holds[0])
 			want, earlier := map[string]state{"1.zip": first, "2.zip": second, "3.zip": third}[filepath.Base(t.Name())]
 			if !earlier {
-				want = sample
+				if want = sample; filepath.Base(t.Name()) == "4.zip" {
+					want = fourth
+				}
 				copied, err := d.loadKept(filepath.Join(dir, ".farsnap-holds.json"))
 				require.NoError(t, err)
-				require.Equal(t, keptHolds{sample.Holds, sample.LastIno, kept.Gaps, kept.Paths}, copied)
+				require.Equal(t, keptHolds{want.Holds, want.LastIno, kept.Gaps, kept.Paths}, copied)
 			}
 			require.Equal(t, want, *d.state.get())
 			require.NoError(t, d.manifests.check(&want.Holds[0]))
