@@ -140,6 +140,7 @@ func (f *follower) ReleaseStrays(context.Context) error {
 var _ driver.Reholder = (*follower)(nil)
 
 func (f *follower) TakeAgain(ctx context.Context) (driver.Snapshot, error) { return f.Take(ctx) }
+func (*follower) MayBeOld()                                                {}
 func (*follower) Outdated() bool                                           { return false }
 func (*follower) Audit(context.Context, uuid.UUID) (string, error)         { return "", nil }
 
