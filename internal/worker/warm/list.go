@@ -28,6 +28,7 @@ type list struct {
 	line     int64
 	started  bool   // the kind of list is known
 	exact    bool   // NUL-separated, so every byte counts
+	several  bool   // such a list has more than one path
 	top      string // the first path, if it is one byte that names everything
 	common   string // what all paths so far start with, up to two bytes
 	verbatim string // the last path as it was written
@@ -48,7 +49,7 @@ func (l *list) split(data []byte, atEOF bool) (advance int, token []byte, err er
 		if !atEOF && len(data) < maxLine {
 			return 0, nil, nil
 		}
-		l.exact = bytes.IndexByte(data, 0) >= 0
+		l.exact, l.several = bytes.IndexByte(data, 0) >= 0, bytes.IndexByte(bytes.TrimRight(data, "\x00"), 0) >= 0
 		if l.started = true; l.exact && isBareUTF16(data) {
 			return 0, nil, errBareUTF16
 		}
@@ -103,6 +104,8 @@ func (l *list) next() (string, error) {
 			path, l.verbatim = exact, exact
 		} else if !l.exact {
 			path = unquote(strings.TrimSpace(path))
+		} else if path == "*" && l.several { // It is a file's name, or a piece of UTF-16 that mustn't match everything.
+			path, l.verbatim = "[*]", "[*]"
 		}
 		l.odd = l.odd || path != "" && !isPlainPath(path)
 		if l.exact && l.hasStrayTop(path) && l.odd {
@@ -121,7 +124,7 @@ func (l *list) next() (string, error) {
 // hasStrayTop notices where UTF-16 of any alphabet leaves one byte between NULs, that names all
 // of the tree. In a true list the paths before it, or the one after a first, start with it.
 func (l *list) hasStrayTop(path string) bool {
-	isTop := path == "/" || path == "." || path == "*"
+	isTop := path == "/" || path == "."
 	if l.line == 1 && isTop {
 		l.top = path
 		return false

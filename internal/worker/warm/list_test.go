@@ -68,6 +68,14 @@ func TestUTF16WithoutAMarkIsNotTakenForTheWholeTree(t *testing.T) {
 	assert.Equal(t, []string{"a", "b"}, paths)
 }
 
+func TestAStarAmongNULSeparatedPathsIsOnlyAName(t *testing.T) {
+	for list, want := range map[string][]string{"0\x00*\x00": {"0", "[*]"}, "*\x000\x00": {"[*]", "0"}, "*\x00": {"*"}} {
+		paths, _, err := readList(strings.NewReader(list))
+		require.NoError(t, err)
+		assert.Equal(t, want, paths)
+	}
+}
+
 func TestNULKeepsEveryByte(t *testing.T) {
 	want := []string{" a\r\nb ", `"q"`, "\xff"}
 	paths, _, err := readList(strings.NewReader(strings.Join(want, "\x00")))
