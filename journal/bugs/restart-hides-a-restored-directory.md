@@ -5,4 +5,6 @@
 - **Cause.** Only the witness knows of the rename, and it is in memory.
 - **Test.** `e2e/bugs/layers/restart-hides-a-restored-directory.sh`.
 
-Open.
+Open. On disk the rename leaves only new ctimes on the directory and its parent, and so does a script that adds a file to each. In that history the other node's write is the later.
+Failing both would fail plain jobs that have run through a restart and whose nodes write one path.
+A log of the witness on disk would still lack a rename during the restart. Both were judged by reading.

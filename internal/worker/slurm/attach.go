@@ -77,9 +77,7 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 	case "save":
 		return s.saveLayer(ctx, cfg, options.StartTimeout)
 	}
-	attempt, cancel := context.WithTimeout(ctx, options.StartTimeout)
-	defer cancel()
-	grant, tree, err := s.awaitView(attempt, cfg, options)
+	grant, tree, err := s.awaitView(ctx, cfg, options)
 	if errors.As(err, &outageError{}) {
 		next := "try again when `farsnap status` shows no problem"
 		if s.batch {
@@ -116,8 +114,13 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 	return nil
 }
 
-// awaitView tries until it gets a view or a refusal, or ctx ends.
+// awaitView tries until it gets a view or a refusal, or time is up.
 func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
+	if err := s.awaitPredecessors(ctx, cfg, options.StartTimeout); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.StartTimeout)
+	defer cancel()
 	var outage error
 	for {
 		grant, tree, err := s.borrowPastRestore(ctx, cfg, options)

@@ -113,16 +113,20 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+func loadRecord(cfg *config.Config, job string) (r record, err error) {
+	if err = durable.LoadSince(recordPath(cfg, job, live), 1, recordFormat, &r); errors.Is(err, fs.ErrNotExist) {
+		err = durable.LoadSince(recordPath(cfg, job, retired), 1, recordFormat, &r)
+		r.Own = "" // It may have been that of a scrontab entry's last run.
+	}
+	return r, err
+}
+
 // record returns the whole record of the step's job.
 func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err error) {
 	if !s.alloc { // The prolog was told what some step asked for, not what the job did.
 		return r, errors.New("slurm.conf lacks PrologFlags=Alloc; the administrator should add it and restart Slurm's daemons")
 	}
-	if err = durable.LoadSince(recordPath(cfg, s.job, live), 1, recordFormat, &r); errors.Is(err, fs.ErrNotExist) {
-		err = durable.LoadSince(recordPath(cfg, s.job, retired), 1, recordFormat, &r)
-		r.Own = "" // It may have been that of a scrontab entry's last run.
-	}
-	if err != nil {
+	if r, err = loadRecord(cfg, s.job); err != nil {
 		return r, fmt.Errorf("the prolog left no record of the job (%w); submit it again, or see slurmd's log", err)
 	}
 	if r.Own != "" {

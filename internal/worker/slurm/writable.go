@@ -250,6 +250,7 @@ func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout t
 	} else if err != nil {
 		err = fmt.Errorf("the job's writes aren't copied out yet (%w); the agent copies them when it can, and `farsnap layers` lists them until then", err)
 	} else if err = job.JudgeLayer(io.Discard, report, ""); err == nil {
+		s.releaseSuccessors(ctx, cfg)
 		return nil
 	}
 	markJob(ctx, s.job, unsaved)

@@ -59,8 +59,28 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		ok(t, r.as(t, alice, "scancel", j.id))
 		r.submit(t, "sleep 2; echo newer >$DATA/mine/a", smallLayer, keep, "--nodelist=worker-1").awaitState("COMPLETED")
 		require.NoError(t, unix.Kill(slurmd, unix.SIGCONT))
+		j.awaitState("CANCELLED")
+		require.NoError(t, unix.Kill(slurmd, unix.SIGHUP)) // It registers again. Slurm would take it for silent until its next ping.
 		r.awaitIdle(t)
 		assert.Equal(t, "newer\n", read(home+"/late/mine/a"))
+	})
+	t.Run("a job waits for the writes of a completing one with its directory", func(t *testing.T) {
+		keep := "--farsnap-writable=" + home + "/chain"
+		first := r.submit(t, "echo 100 >$DATA/mine/epoch; echo ready; exec sleep 600", smallLayer, keep, "--nodelist=worker-0")
+		first.awaitLines("ready")
+		lock, err := os.Open(home + "/chain/.farsnap-layer/lock")
+		require.NoError(t, err)
+		defer lock.Close()
+		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_SH)) // That holds up a copy out, but no copy in.
+		ok(t, r.as(t, alice, "scancel", first.id))
+		await(t, "the script's end", func() bool {
+			return strings.Trim(ok(t, r.as(t, root, "squeue", "--noheader", "--jobs="+first.id, "--Format=exit_code")), "0:") != ""
+		})
+		next := r.submit(t, "cat $DATA/mine/epoch", smallLayer, keep, "--nodelist=worker-1")
+		next.awaitState("RUNNING")
+		r.submit(t, "true", smallLayer, keep+"-apart", "--nodelist=worker-1").awaitState("COMPLETED")
+		lock.Close()
+		next.awaitLines("100")
 	})
 	t.Run("no step gets an empty layer in place of one that has ended", func(t *testing.T) {
 		j := r.submit(t, "set -e; srun touch $DATA/mine/a; echo ready; GATE; srun true", smallLayer, "--farsnap-writable", "--nodes=2")

@@ -1,0 +1,117 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+)
+
+// A killed job's writes are copied out by its epilog, while it is COMPLETING. By then its srun has returned, and Slurm has
+// started the next job of a singleton chain or a throttled array. So a job waits for those that have its directory.
+const (
+	// keepsNote, in a job's AdminComment, comes before a hash of its directory, or 0 once no copy is due.
+	keepsNote           = "farsnap:keeps="
+	predecessorInterval = 2 * time.Second
+	// epilogSlack is for a job that has outlived KillWait, until its copy has locked the directory.
+	epilogSlack = 15 * time.Second
+)
+
+var killWaitSetting = regexp.MustCompile(`(?m)^KillWait\s*= (\d+)`)
+
+// listed is a job as the wait for predecessors sees it. A time that Slurm doesn't know is 0.
+type listed struct {
+	id, state  string
+	hasFailed  bool // Its exit code is other than 0, so its script or srun is known to have ended.
+	start, end int64
+	notes      []string
+}
+
+func listJobs(ctx context.Context, filter ...string) (jobs []listed, _ error) {
+	const format = "--Format=JobID:|,State:|,exit_code:|,StartTime:|,EndTime:|,admin_comment:" + endOfComment
+	output, err := command(ctx, "squeue", append([]string{"--all", "--local", "--noheader", format}, filter...)...)
+	for text := range strings.SplitSeq(output, endOfComment+"\n") {
+		if fields := strings.SplitN(text, "|", 6); len(fields) == 6 {
+			job := listed{id: fields[0], state: fields[1], hasFailed: strings.Trim(fields[2], "0:") != "", notes: strings.Split(fields[5], ",")}
+			_, _ = fmt.Sscan(fields[3], &job.start)
+			_, _ = fmt.Sscan(fields[4], &job.end)
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs, err
+}
+
+// awaitPredecessors comes before a job's first step on this node. It has a timeout of its own, since the copy in may need all of the next.
+func (s *step) awaitPredecessors(ctx context.Context, cfg *config.Config, timeout time.Duration) error {
+	r, err := loadRecord(cfg, s.job)
+	dir := string(r.Writable.Dir)
+	if err != nil || r.Own != "" || dir == "" || dir == os.DevNull {
+		return nil //nolint:nilerr // The step reads the record again, and says what is wrong.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for note := fmt.Sprint(keepsNote, xxh3.HashString(filepath.Clean(dir))); ; {
+		earlier, failure := s.findPredecessor(ctx, note)
+		if failure == nil && earlier == "" {
+			return nil
+		} else if failure == nil {
+			err = fmt.Errorf("job %s has ended, but is still completing, and %q may lack its writes until then", earlier, dir)
+		} else if err == nil || ctx.Err() == nil { // An attempt that was cut short says less.
+			err = failure
+		}
+		if !monitor.Sleep(ctx, predecessorInterval) {
+			return outageError{err}
+		}
+	}
+}
+
+// findPredecessor gives this job the note, and returns a job with that note which ended before this one began, and is completing.
+func (s *step) findPredecessor(ctx context.Context, note string) (id string, _ error) {
+	own, err := listJobs(ctx, "--jobs="+s.job)
+	i := slices.IndexFunc(own, func(job listed) bool { return job.id == s.job })
+	if i < 0 || own[i].state == "COMPLETING" {
+		return "", err
+	} else if !slices.Contains(own[i].notes, note) {
+		markJob(ctx, s.job, note)
+	}
+	others, err := listJobs(ctx, fmt.Sprint("--user=", s.borrower.Uid), "--states=COMPLETING")
+	for _, job := range others {
+		if job.end == 0 || job.end > own[i].start || !slices.Contains(job.notes, note) {
+			continue
+		} else if job.hasFailed {
+			return job.id, nil
+		}
+		// Its node may be paused or cut off, which Slurm notices only after minutes. That mustn't stop a rerun.
+		if killWait, err := readKillWait(ctx); err != nil || time.Since(time.Unix(job.end, 0)) < killWait+epilogSlack {
+			return job.id, err
+		}
+	}
+	return "", err
+}
+
+func readKillWait(ctx context.Context) (time.Duration, error) {
+	output, err := command(ctx, "scontrol", "show", "config")
+	seconds := 30 // Slurm's default
+	if match := killWaitSetting.FindStringSubmatch(output); match != nil {
+		seconds, _ = strconv.Atoi(match[1])
+	}
+	return time.Duration(seconds) * time.Second, err
+}
+
+// releaseSuccessors follows a step's copy. If that was the whole job's, they needn't wait for the site's own epilog.
+// Ours can't say so, since Slurm changes no note of a job that has ended.
+func (s *step) releaseSuccessors(ctx context.Context, cfg *config.Config) {
+	if r, err := loadRecord(cfg, s.job); err == nil && s.batch && r.Nodes == 1 {
+		markJob(ctx, s.job, keepsNote+"0")
+	}
+}
