@@ -39,15 +39,14 @@ func (s *daemon) commitLocked(next *pb.SourceLedger) error {
 }
 
 func (s *daemon) saveLocked(book *pb.SourceLedger) error {
-	if proto.Equal(book, s.saved) {
-		return nil
+	before := s.written.Saved
+	err := s.written.Save(s.cfg.Dir, book)
+	if err != nil || s.written.Saved != before { // Otherwise nothing was tried.
+		s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
 	}
-	err := ledger.Save(s.cfg.Dir, book)
-	s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
 	if err != nil {
 		return fmt.Errorf("the source can't write its ledger: %w", err)
 	}
-	s.saved = book
 	return nil
 }
 

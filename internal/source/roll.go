@@ -105,6 +105,8 @@ func (s *daemon) saveRollLocked(book *pb.SourceLedger) error {
 	roll := ledger.RollOf(book)
 	if slices.Equal(roll, s.roll) {
 		return nil
+	} else if _, apart := s.driver.(driver.Witness); !apart && s.written.Stalled() {
+		return fmt.Errorf("the source can't record its destinations in source.dir: %w", ledger.ErrStalled)
 	}
 	s.rolling.Lock()
 	defer s.rolling.Unlock()

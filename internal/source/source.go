@@ -78,7 +78,7 @@ type daemon struct {
 
 	mu           monitor.Monitor
 	ledger       *pb.SourceLedger // replaced, never changed
-	saved        *pb.SourceLedger // as on disk: it may lack the last acknowledgement
+	written      ledger.Writer    // what is on disk may lack the last acknowledgement
 	roll         []string         // as on disk
 	marks        ledger.Marks     // likewise, unless that write failed
 	rollKnown    bool             // no destination has been forgotten with the source's directory
@@ -167,7 +167,8 @@ func (s *daemon) indexOf(c *catalog.Catalog) serve.Index {
 }
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachines func(*wire.Server)) error {
-	s.saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
+	s.written.Saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
+	defer s.mu.Update(s.written.Wait)
 	s.noteRestore()
 	if err := s.loadRoll(); err != nil {
 		return err

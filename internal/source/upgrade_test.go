@@ -32,7 +32,7 @@ func TestAnUpgradedSiteHearsOfNoNumberThatItWasNeverOffered(t *testing.T) {
 			start := func(newest, given uint64, site string) *daemon {
 				book, err := ledger.Load(dir)
 				require.NoError(t, err)
-				s := &daemon{cfg: &config.Source{Dir: dir}, backup: catalogcopy.Copy{Shelter: shelterIn{dir: t.TempDir()}}, saved: book, original: ledger.IsOriginal(dir, book), givenBefore: given, history: tree.History{{Number: newest}}}
+				s := &daemon{cfg: &config.Source{Dir: dir}, backup: catalogcopy.Copy{Shelter: shelterIn{dir: t.TempDir()}}, written: ledger.Writer{Saved: book}, original: ledger.IsOriginal(dir, book), givenBefore: given, history: tree.History{{Number: newest}}}
 				if s.ledger = (ledger.Entry{Name: "east", Site: []byte(site)}).Enrol(book); witness {
 					s.driver = witnessDriver{}
 				}
@@ -71,7 +71,7 @@ func TestAShelterTellsARebootInTheUpgradeFromAnOldImage(t *testing.T) {
 	boot := func(given uint64) *daemon {
 		book, err := ledger.Load(dir)
 		require.NoError(t, err)
-		s := &daemon{cfg: &config.Source{Dir: dir}, backup: catalogcopy.Copy{Shelter: shelter}, ledger: book, saved: book, givenBefore: given, history: tree.History{{Number: 3}}}
+		s := &daemon{cfg: &config.Source{Dir: dir}, backup: catalogcopy.Copy{Shelter: shelter}, ledger: book, written: ledger.Writer{Saved: book}, givenBefore: given, history: tree.History{{Number: 3}}}
 		s.findUnserved(t.Context())
 		return s
 	}
