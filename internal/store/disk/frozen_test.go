@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,7 +25,10 @@ func TestFrozen(t *testing.T) {
 		if strings.HasSuffix(t.Name(), "/2.zip") {
 			return "pin-a\npin-b\nuid:1001"
 		}
-		return "move:7\npin-a\npin-b\nuid:1001"
+		if slices.Contains([]string{"3.zip", "3b.zip", "4.zip"}, filepath.Base(t.Name())) {
+			return "move:7\npin-a\npin-b\nuid:1001"
+		}
+		return "copies:1\nmove:7\npin-a\npin-b\nuid:1001"
 	}
 	stub := tree.Stub{Ino: 7, Version: tree.Version{Number: 3, Tag: 1<<63 + 5}, Size: 2*block.Size + 5}
 	ids := []block.ID{{Stub: stub}, {Stub: stub, Index: 1}, {Stub: stub, Index: 2}}
