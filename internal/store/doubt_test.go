@@ -147,6 +147,30 @@ func TestAStoreWhoseLabelStallsSaysSoAndRefusesTheNext(t *testing.T) {
 	r.eventually("its end", func() bool { return n.disk.WriteFailure() == nil })
 }
 
+func TestALabelThatLandsAfterItsStallIsNotKeptTwice(t *testing.T) {
+	t.Parallel()
+	r, ids := newRig(t, 1, 1), files(40, 2000)
+	n := r.nodes[0]
+	n.giveDisks(2)
+	first := n.cfg.Node.Store.Dirs[0]
+	var landed atomic.Bool
+	shut, open := n.gated(func(op errorfs.Op) bool {
+		if !strings.HasPrefix(op.Path, first) || !strings.Contains(op.Path, ".keep") {
+			return false
+		}
+		landed.CompareAndSwap(false, op.Kind == errorfs.OpRename)
+		return true
+	})
+	n.plant(ids)
+	pin := r.pin()
+	shut()
+	r.evacuate(ids, pin)
+	once := r.keptBytes()
+	open()
+	r.eventually("the late label", func() bool { return landed.Load() && n.disk.Stats().Recoveries > 0 })
+	r.eventually("one copy", func() bool { return r.keptBytes() < once+2000 })
+}
+
 func TestABatchThatLandsAfterItsStallIsCopied(t *testing.T) {
 	t.Parallel()
 	r, ids := newRig(t, 2, 2), files(1, 2000)

@@ -410,7 +410,11 @@ func pinSetOf(reply *pb.PinsReply) pinSet {
 // scrubKept finds damage to a kept frame before its other copy is damaged too. It reads them all
 // after a start, when the disk may be another or an older one, after other damage, and daily.
 func (s *Store) scrubKept(ctx context.Context) {
-	for last := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
+	for last, recoveries := time.Now(), int64(0); monitor.Sleep(ctx, s.timing.tick); {
+		if now := s.disk.Stats().Recoveries; now != recoveries { // A label that had stalled may have landed beside its stand-in.
+			recoveries = now
+			s.disk.DropTwins(ctx)
+		}
 		if s.scrubbed.Load() == s.disk.Stats().Doubts && time.Since(last) <= s.timing.scrub {
 			continue
 		}

@@ -12,6 +12,11 @@ import (
 // A block goes only if a disk before this one in its order has its label and has just read it, so two can't rely on each other.
 func (s *Set) DropTwins(ctx context.Context) {
 	for _, b := range s.bays {
+		if len(s.bays) > 1 { // A label that had stalled may still be under way.
+			_, _ = ask(b, forWrites, func(d *Disk) (any, error) { d.keepMu.Lock(); defer d.keepMu.Unlock(); return nil, nil })
+		}
+	}
+	for _, b := range s.bays {
 		d := b.disk(forWrites)
 		if d == nil || len(s.bays) == 1 {
 			continue
