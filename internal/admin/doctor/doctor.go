@@ -39,6 +39,8 @@ type Finding struct {
 type Report struct {
 	Findings []Finding `json:"findings"`
 	Failures int       `json:"failures"`
+
+	ports []ownPort // that have been checked
 }
 
 // Examine makes every check that the config's roles call for.

@@ -67,6 +67,10 @@ func TestAWorkersPortIsChecked(t *testing.T) {
 	assertFinds(t, Examine(t.Context(), cfg), OK, "agent.peer_listen: this machine's daemon is running")
 	cfg.Agent.PeerListen = taken
 	assertFinds(t, Examine(t.Context(), cfg), Failure, "agent.peer_listen")
+	cfg.Agent.PeerListen, cfg.Agent.Socket, cfg.Status = own, filepath.Join(t.TempDir(), "absent", "agent.sock"), &config.Status{Listen: own}
+	r := Examine(t.Context(), cfg)
+	assertFinds(t, r, Failure, "also the port of agent.peer_listen")
+	assertFinds(t, r, Failure, "agent.socket")
 }
 
 func TestClocksKernelsAndRoutesAreJudged(t *testing.T) {
@@ -94,6 +98,8 @@ func TestNestedSubvolumesAreReportedBesideARunningSource(t *testing.T) {
 		return r
 	}
 	assertFinds(t, check(fs.Config()), Warning, `(1: "inner")`)
+	assertFinds(t, check(config.Btrfs{Subvolume: fs.Subvolume, Snapshots: filepath.Join(fs.Subvolume, "new")}), Failure, "inside the subvolume")
+	assertFinds(t, check(config.Btrfs{Subvolume: fs.Subvolume, Follow: "[0-9"}), Failure, "not a valid pattern")
 	running, err := btrfs.Open(fs.Config())
 	require.NoError(t, err)
 	defer running.Close()

@@ -154,7 +154,11 @@ func (r *Report) worker(cfg *config.Config) {
 			"%s is mounted nosuid or noexec, so ordinary users' `run` and `shell` show other owners as nobody", a.Dir)
 	}
 	r.openToUsers(cfg.Path)
-	r.openToUsers(filepath.Dir(a.Socket))
+	socketDir := filepath.Dir(a.Socket)
+	if _, err := os.Stat(socketDir); errors.Is(err, fs.ErrNotExist) && !strings.HasPrefix(filepath.Clean(a.Dir)+"/", socketDir+"/") { // The agent makes agent.dir.
+		r.add("directory", Failure, "make it at each boot, or correct agent.socket", "agent.socket: %s isn't there", socketDir)
+	}
+	r.openToUsers(socketDir)
 	for _, s := range a.Scratch {
 		if info, err := os.Stat(s.From); err != nil || !info.IsDir() {
 			r.add("directory", Failure, "make it, or correct agent.scratch.from", "the scratch directory %s isn't there", s.From)

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,8 +27,27 @@ const (
 	maxClockOffset = 2 * time.Second
 )
 
+// clashes fails a port that another key of the config has too. Each would be free by itself.
+func (r *Report) clashes(key, address string) bool {
+	host, port, _ := net.SplitHostPort(address)
+	isAny := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	for _, other := range r.ports {
+		if other.port == port && port != "0" && port != "" && (other.host == host || isAny(host) || isAny(other.host)) {
+			r.add("port", Failure, "choose another port for one of them", "%s: %s is also the port of %s", key, address, other.key)
+			return true
+		}
+	}
+	r.ports = append(r.ports, ownPort{key, host, port})
+	return false
+}
+
+type ownPort struct{ key, host, port string }
+
 // port passes if the address is free, or this machine's daemon has it.
 func (r *Report) port(ctx context.Context, id *wire.Identity, key, address string, role pki.Role) {
+	if r.clashes(key, address) {
+		return
+	}
 	listener, err := wire.Listen(key, address)
 	if err == nil {
 		_ = listener.Close()
@@ -44,6 +64,9 @@ func (r *Report) port(ctx context.Context, id *wire.Identity, key, address strin
 }
 
 func (r *Report) statusPort(address string) {
+	if r.clashes("status.listen", address) {
+		return
+	}
 	listener, err := wire.Listen("status.listen", address)
 	if err == nil {
 		_ = listener.Close()
@@ -86,12 +109,15 @@ func (r *Report) peers(ctx context.Context, id *wire.Identity, cfg *config.Confi
 		if cfg.Node != nil {
 			r.placement(cfg, current)
 		}
-		var stores []probe
+		var others []probe
 		for _, store := range current.GetStores() {
-			stores = append(stores, probe{role: pki.Store, address: store.Address})
+			others = append(others, probe{role: pki.Store, address: store.Address})
 		}
-		runAll(ctx, id, stores)
-		probes = append(probes, stores...)
+		for _, mirror := range current.GetMirrors() {
+			others = append(others, probe{role: pki.Catalog, address: mirror.Address})
+		}
+		runAll(ctx, id, others)
+		probes = append(probes, others...)
 	} else if cfg.Node == nil {
 		r.add("link", Failure, "start the catalog nodes, or correct destination.catalogs", "no catalog node answers")
 	}

@@ -81,8 +81,8 @@ func Open(cfg config.Btrfs) (*Driver, error) { return Resume(cfg, "", "") }
 // them again after the subvolume or the snapshots directory has moved. Given its
 // deployment, it does so even if stateDir is lost.
 func Resume(cfg config.Btrfs, stateDir, deployment string) (*Driver, error) {
-	if _, err := filepath.Match(cfg.Follow, ""); err != nil {
-		return nil, fmt.Errorf("follow = %q is not a valid pattern; write it like \"/data/.snapshots/*/snapshot\"", cfg.Follow)
+	if err := checkFollow(cfg.Follow); err != nil {
+		return nil, err
 	}
 	live, err := openSubvolume(cfg.Subvolume)
 	if err != nil {
@@ -104,6 +104,13 @@ func Resume(cfg config.Btrfs, stateDir, deployment string) (*Driver, error) {
 	d.freeing.add(false, deleted...) // any of them may be an earlier run's
 	d.freeing.add(true, notedReleases(d.dir())...)
 	return d, nil
+}
+
+func checkFollow(pattern string) error {
+	if _, err := filepath.Match(pattern, ""); err != nil {
+		return fmt.Errorf("follow = %q is not a valid pattern; write it like \"/data/.snapshots/*/snapshot\"", pattern)
+	}
+	return nil
 }
 
 // Close implements driver.Driver.

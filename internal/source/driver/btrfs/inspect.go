@@ -12,6 +12,9 @@ import (
 // Inspect makes Open's checks of the subvolume and the privileges, and returns
 // the notes about them. It changes nothing, and works beside a running source.
 func Inspect(cfg config.Btrfs) (notes []string, err error) {
+	if err := checkFollow(cfg.Follow); err != nil {
+		return nil, err
+	}
 	live, err := openSubvolume(cfg.Subvolume)
 	if err != nil {
 		return nil, err
@@ -32,6 +35,10 @@ func Inspect(cfg config.Btrfs) (notes []string, err error) {
 			return nil, err
 		}
 		d.dirs.Store(&[]*os.File{dir})
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if err := checkNewPlace(d.config.Snapshots, live); err != nil {
+			return nil, err
+		}
 	}
 	return d.Notes(), nil
 }

@@ -75,7 +75,8 @@ func isStandIn(dir *os.File) bool {
 	return inode == standInInode && isBtrfs(dir)
 }
 
-func makeSnapshots(path string, live *os.File) error {
+// checkNewPlace is checkPlace for a snapshots directory that has yet to be made.
+func checkNewPlace(path string, live *os.File) error {
 	above := filepath.Dir(path)
 	parent, err := openDirectory(above)
 	for errors.Is(err, fs.ErrNotExist) {
@@ -90,7 +91,16 @@ func makeSnapshots(path string, live *os.File) error {
 	if err != nil && (!errors.Is(err, errInside) || filepath.Base(path) != ownName) {
 		return err
 	}
+	return nil
+}
+
+func makeSnapshots(path string, live *os.File) error {
+	err := checkNewPlace(path, live)
+	if err != nil {
+		return err
+	}
 	if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
+		var parent *os.File
 		if parent, err = openDirectory(filepath.Dir(path)); err == nil {
 			err = byName(parent, iocSubvolCreate, filepath.Base(path))
 			parent.Close()
