@@ -156,7 +156,9 @@ func (d *Deployment) revokeWider(name string, roles []pki.Role) error {
 	issued, err := d.ca.Issued(name)
 	wider := slices.DeleteFunc(issued, func(cert *x509.Certificate) bool {
 		had := pki.Roles(cert)
-		return !slices.ContainsFunc(had, func(role pki.Role) bool { return !slices.Contains(roles, role) && (role != pki.Worker || len(had) == 1) })
+		return !slices.ContainsFunc(had, func(role pki.Role) bool {
+			return !slices.Contains(roles, role) && (role != pki.Worker || len(had) == 1)
+		})
 	})
 	if len(wider) == 0 {
 		return err
