@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 )
 
 const (
@@ -68,7 +70,7 @@ func (m *machine) session(ctx context.Context) error {
 			return err
 		}
 		calls.Go(func() error { m.sendAsks(ctx, stream, id); return nil })
-		calls.Go(func() error { m.openLanes(ctx, calls, id); return nil })
+		calls.Go(func() error { return m.openLanes(ctx, calls, pb.NewLinkClient(m.direct).Carry, id) })
 		calls.Go(func() error { return m.watchOverdue(ctx) })
 		for {
 			stalls, err := stream.Recv()
@@ -82,18 +84,45 @@ func (m *machine) session(ctx context.Context) error {
 }
 
 // openLanes adds lanes whenever more are wanted. The first is the express lane.
-func (m *machine) openLanes(ctx context.Context, calls *errgroup.Group, session uint64) {
+//
+// On a very slow link their handshakes together take too long. Each new session would begin them all
+// again, and so keep the link full for good. So after a timeout they take turns.
+func (m *machine) openLanes(ctx context.Context, calls *errgroup.Group, open opener, session uint64) error {
 	for lanes := 0; ctx.Err() == nil; {
-		for ; lanes < m.wantedLanes(); lanes++ {
+		inTurn := m.crowded.Load()
+		for lanes < m.wantedLanes() {
 			join := &pb.LinkReceipt{Session: session, Express: lanes == 0}
-			calls.Go(func() error { return m.receive(ctx, join) })
+			if !inTurn {
+				calls.Go(func() error {
+					began := time.Now()
+					stream, err := open(ctx)
+					if err == nil {
+						return m.receive(stream, join)
+					} else if time.Since(began) >= wire.ConnectTimeout {
+						m.crowded.Store(true)
+					}
+					return err
+				})
+				lanes++
+			} else if stream, err := open(ctx); err == nil {
+				calls.Go(func() error { return m.receive(stream, join) })
+				lanes++
+			} else if lanes == 0 || !monitor.Sleep(ctx, wire.ConnectTimeout) { // The others carry on meanwhile.
+				return err
+			}
+		}
+		if inTurn {
+			m.crowded.Store(false)
 		}
 		select {
 		case <-m.resized:
 		case <-ctx.Done():
 		}
 	}
+	return nil
 }
+
+type opener func(context.Context, ...grpc.CallOption) (pb.Link_CarryClient, error)
 
 func (c *Client) wantedLanes() int {
 	c.mu.Lock()
@@ -119,11 +148,7 @@ func (m *machine) sendAsks(ctx context.Context, stream pb.Link_AskClient, sessio
 }
 
 // receive runs one lane.
-func (m *machine) receive(ctx context.Context, join *pb.LinkReceipt) error {
-	stream, err := pb.NewLinkClient(m.direct).Carry(ctx)
-	if err != nil {
-		return err
-	}
+func (m *machine) receive(stream pb.Link_CarryClient, join *pb.LinkReceipt) error {
 	_ = stream.Send(join) // when a Send fails, Recv says why
 	for {
 		batch, err := stream.Recv()

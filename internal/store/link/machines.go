@@ -50,6 +50,7 @@ type machine struct {
 	resized chan struct{}
 	batches atomic.Int64 // rises while any arrive
 	choked  atomic.Bool  // see watchWay
+	crowded atomic.Bool  // see openLanes
 
 	// Client.mu guards the rest.
 	down    bool
