@@ -678,4 +678,8 @@ Load averages were 200 to 2,300, so verdicts on time are weak. No run had a wron
 | 250004 | `directory`, two sites, two restores | 20,720 | 29 of 29 | Passed, with 64 `EIO`s excused after all stores were restored |
 | 250005 | `directory`, handovers, faults of racks, `no-leak` | 8,597 | 29 of 29 | Passed |
 
-In 250002 a catalog node exited on `EIO`, 11 ms into a blackout. By reading, `dropUnsynced` shuts a disk down before its `SIGSTOP` has taken effect. That wasn't mended, and the seed wasn't run again.
+In 250002 a catalog node exited on `EIO`, 11 ms into a blackout. `dropUnsynced` shut the disk down without waiting for its `SIGSTOP`. That signal goes to one thread, and a small program showed that
+the others run on while that one is in an uninterruptible call. The record now signals every thread, and waits until one has stopped.
+
+The first run's options weren't kept. With `-seed 250002 -driver directory -readers 2 -extras -layers -for 4m -faults usual,blackout,power`, cbeea918 with a fix of the failure detector passed:
+16,523 checked calls, and 31 of 31 forgeries caught. That run had two power cuts, but no blackout.
