@@ -682,4 +682,5 @@ In 250002 a catalog node exited on `EIO`, 11 ms into a blackout. `dropUnsynced` 
 the others run on while that one is in an uninterruptible call. The record now signals every thread, and waits until one has stopped.
 
 The first run's options weren't kept. With `-seed 250002 -driver directory -readers 2 -extras -layers -for 4m -faults usual,blackout,power`, cbeea918 with a fix of the failure detector passed:
-16,523 checked calls, and 31 of 31 forgeries caught. That run had two power cuts, but no blackout.
+16,523 checked calls, and 31 of 31 forgeries caught. That run had two power cuts, but no blackout. So the seed also ran on fb6a295f, without layers, with
+`-for 100s -leaks=false -sparse=false -faults blackout,blackout,power,pause-many,link-cut`. It had two of each, and passed with 6,553 calls and 29 of 29.
