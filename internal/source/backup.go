@@ -185,7 +185,7 @@ func (s *daemon) restoreBackup(ctx context.Context, wanted bool) (err error) {
 		return held[snapshot.UUID] || forgetful && reholder.Recognizes(snapshot.UUID)
 	}
 	newest := s.catalog.Newest()
-	outdated := slices.ContainsFunc(saved, func(x tree.Snapshot) bool {
+	outdated := (s.team == nil || !s.team.IsHeir()) && slices.ContainsFunc(saved, func(x tree.Snapshot) bool {
 		return x.Number > newest.Number && isOwn(x) && (saved.Has(newest) || x.Taken.After(newest.Taken))
 	})
 	switch {

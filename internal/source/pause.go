@@ -118,7 +118,11 @@ func (p *pauseState) inherit(ctx context.Context, r *reign.Reign, sourceDir stri
 		return err
 	}
 	switch left := p.record(); {
-	case own.Decided > 0 && !p.recorded, own.Decided > left.Decided && left.Decided > 0:
+	case p.recorded && left.Decided == 0: // An earlier release's gets its place in the order now.
+		own = pauseRecord{left.SinceUnix, max(time.Now().UnixMicro(), own.Decided+1)}
+		note(own)
+		fallthrough
+	case own.Decided > 0 && !p.recorded, own.Decided > left.Decided:
 		if err := p.bequeath(own); err != nil { // The readers still copy source.dir's.
 			slog.Warn("can't leave the last pause or resume for the next taker", "error", err)
 		}

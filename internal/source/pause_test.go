@@ -73,4 +73,9 @@ func TestAPauseOutlastsARestoreOfThePlace(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, []byte(frozenPause), 0o600))
 	require.True(t, start(dir).on(), "a taker of an earlier release has paused")
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	set(false)
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	require.False(t, start(dir).on(), "a backup from after the upgrade")
 }

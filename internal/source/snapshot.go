@@ -268,7 +268,7 @@ func (s *daemon) take(ctx context.Context) (driver.Snapshot, error) {
 	defer s.holding.Unlock()
 	if s.pause.on() {
 		return driver.Snapshot{}, errPaused
-	} else if s.team != nil && s.team.Hindrance() != nil {
+	} else if s.team != nil && s.team.Hindrance() != nil { // Nothing could be released.
 		return driver.Snapshot{}, errors.New("a reader may have newer ones")
 	}
 	floor := s.floor()

@@ -603,7 +603,8 @@ func (x *ExportPart) GetData() []byte {
 
 type HandoverRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         bool                   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"` // the operator says that there is no taker
+	First         bool                   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`   // the operator says that there is no taker
+	Yields        bool                   `protobuf:"varint,2,opt,name=yields,proto3" json:"yields,omitempty"` // the taker says that it was restored, and so that the copy of its catalog has less than the reader
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +642,13 @@ func (*HandoverRequest) Descriptor() ([]byte, []int) {
 func (x *HandoverRequest) GetFirst() bool {
 	if x != nil {
 		return x.First
+	}
+	return false
+}
+
+func (x *HandoverRequest) GetYields() bool {
+	if x != nil {
+		return x.Yields
 	}
 	return false
 }
@@ -704,9 +712,10 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x04uuid\x18\x01 \x01(\fR\x04uuid\" \n" +
 	"\n" +
 	"ExportPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"'\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"?\n" +
 	"\x0fHandoverRequest\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\bR\x05first2\xa3\x03\n" +
+	"\x05first\x18\x01 \x01(\bR\x05first\x12\x16\n" +
+	"\x06yields\x18\x02 \x01(\bR\x06yields2\xa3\x03\n" +
 	"\bMachines\x125\n" +
 	"\x04List\x12\x11.farsnap.v3.Empty\x1a\x1a.farsnap.v3.SourceMachines\x122\n" +
 	"\x04Load\x12\x11.farsnap.v3.Empty\x1a\x17.farsnap.v3.MachineLoad\x128\n" +

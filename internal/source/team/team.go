@@ -49,6 +49,7 @@ type Member struct {
 
 	mu        monitor.Monitor
 	appointed *reign.Reign       // the last that a handover began or confirmed
+	yielded   *reign.Reign       // the last that a restored taker handed over
 	roster    *pb.SourceMachines // replaced, never changed
 	limits    *pb.LinkLimits     // what the operator has set at the last taker
 }

@@ -89,7 +89,11 @@ func (m *Member) yield(ctx context.Context, r *reign.Reign) bool {
 		defer conn.Close()
 		calls.Go(func() {
 			if report, err := describe(asking, pb.NewMachinesClient(conn), machine.Address); err == nil {
-				m.mu.Update(func() { lasts[machine.Address] = report.Last.Tree() })
+				last := report.Last.Tree()
+				if report.Last == nil { // An earlier release gives only the number.
+					last = tree.Snapshot{Number: report.Newest, Taken: time.Now()}
+				}
+				m.mu.Update(func() { lasts[machine.Address] = last })
 			}
 		})
 	}
@@ -97,7 +101,7 @@ func (m *Member) yield(ctx context.Context, r *reign.Reign) bool {
 	f := FootingOf(book, nil)
 	f.highest = max(f.highest, r.GivenBefore())
 	heir := f.heir(others, lasts)
-	return heir != nil && m.handTo(ctx, heir) == nil
+	return heir != nil && len(lasts) == len(others) && m.handTo(ctx, heir) == nil // One that is silent may be further ahead.
 }
 
 func (m *Member) handTo(ctx context.Context, heir *pb.SourceMachine) error {
@@ -108,10 +112,17 @@ func (m *Member) handTo(ctx context.Context, heir *pb.SourceMachine) error {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	if _, err = pb.NewMachinesClient(conn).Handover(ctx, &pb.HandoverRequest{}); err == nil {
+	if _, err = pb.NewMachinesClient(conn).Handover(ctx, &pb.HandoverRequest{Yields: true}); err == nil {
 		slog.Warn("source.dir and source.catalog_copy were older than a reader's; handed over to it", "reader", heir.Address)
 	}
 	return err
+}
+
+// IsHeir reports whether a restored taker has yielded this reign. Whatever it adopted alone is in the catalog's copy, which mustn't replace the catalog.
+func (t *Taker) IsHeir() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.yielded == t.reign
 }
 
 // footing is behind nobody after a handover to this machine. That was the operator's choice, or the last taker's.
@@ -145,17 +156,19 @@ func (t *Taker) spareReaders(ctx context.Context, request *pb.SyncRequest) error
 		_, called := t.lasts[m.Address]
 		return called || m.Address == t.self.Address
 	})
+	hasAll := seen.Number > 0 && t.lasts[heir.GetAddress()].Number >= seen.Number
 	t.mu.Unlock()
 
 	var problem *pb.Problem
+	goOn := "`farsnap handover` at " + t.self.Address
 	switch {
+	case heir == nil && (seen.Number <= theirs.Number || !f.hasForgotten(seen)):
+	case len(silent) > 0 && (heir == nil || !hasAll): // An heir waits for nobody.
+		heir, problem = nil, awaiting(fmt.Sprintf("source machine %s, which may have them", silent[0].Address), fmt.Sprintf("`farsnap machines remove %s`", silent[0].Address))
 	case heir != nil:
-		problem = t.awaiting(fmt.Sprintf("source machine %s, which has them, to take over", heir.Address))
-	case seen.Number <= theirs.Number || !f.hasForgotten(seen):
-	case len(silent) > 0:
-		problem = t.awaiting(fmt.Sprintf("source machine %s, which may have them", silent[0].Address))
+		problem = awaiting(fmt.Sprintf("source machine %s, which has them, to take over", heir.Address), goOn)
 	case alone || time.Since(t.began) < yieldWait: // It may have forgotten machines too.
-		problem = t.awaiting("the source's other machines, which may have them")
+		problem = awaiting("the source's other machines, which may have them", goOn)
 	}
 	t.mu.Update(func() {
 		if problem != nil || t.refusal.destination == request.Destination {
@@ -174,15 +187,14 @@ func (t *Taker) spareReaders(ctx context.Context, request *pb.SyncRequest) error
 	return status.Error(codes.Unavailable, why)
 }
 
-func (t *Taker) awaiting(whom string) *pb.Problem {
+func awaiting(whom, command string) *pb.Problem {
 	return &pb.Problem{
-		What: "both sites have lost snapshots in a restore, and replication waits for " + whom,
-		Remedy: fmt.Sprintf("start `farsnap source` there, and mend what `farsnap status` says there; "+
-			"to go on without it, and end the pins on those snapshots, run `farsnap handover` at %s", t.self.Address),
+		What:   "both sites have lost snapshots in a restore, and replication waits for " + whom,
+		Remedy: "start `farsnap source` there, and mend what `farsnap status` says there; to go on without it, and end the pins on those snapshots, run " + command,
 	}
 }
 
-// Hindrance says why no snapshot should be taken, or is nil. The next taker would take the catalog's copy with those for newer than its own.
+// Hindrance says why replication waits for a reader, or is nil.
 func (t *Taker) Hindrance() *pb.Problem {
 	t.mu.Lock()
 	defer t.mu.Unlock()
