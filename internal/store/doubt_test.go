@@ -142,9 +142,13 @@ func TestAStoreWhoseLabelStallsSaysSoAndRefusesTheNext(t *testing.T) {
 	r.eventually("the stall", func() bool { return strings.Contains(fmt.Sprint(n.disk.WriteFailure()), "an operation") })
 	_, err = n.disk.Label(claim, ids[1:], disk.Terms{})
 	require.ErrorContains(t, err, "stuck")
+	run := func() uint64 { state, _ := marksService{s: n.Store}.State(r.ctx, nil); return state.Run }
+	require.Empty(t, n.disk.Mark(ids))
+	stalled := run()
 	open()
 	first.Wait()
 	r.eventually("its end", func() bool { return n.disk.WriteFailure() == nil })
+	r.eventually("word that the marks are missing", func() bool { return run() != stalled })
 }
 
 func TestALabelThatLandsAfterItsStallIsNotKeptTwice(t *testing.T) {

@@ -43,7 +43,7 @@ func (m marksService) Mark(request *pb.BlockRequest, stream pb.Marks_MarkServer)
 
 func (m marksService) State(context.Context, *pb.Empty) (*pb.MarkState, error) {
 	stats := m.s.disk.Stats()
-	state := &pb.MarkState{Run: m.s.firstRun + uint64(stats.Doubts), RoomBytes: stats.RuleRoom, SlackBytes: stats.RuleSlack(), ShedBytes: stats.Shed}
+	state := &pb.MarkState{Run: m.s.firstRun + uint64(stats.Doubts+m.s.disk.MarksMissed()), RoomBytes: stats.RuleRoom, SlackBytes: stats.RuleSlack(), ShedBytes: stats.Shed}
 	for _, d := range m.s.disk.Parts() {
 		if d.Out != nil {
 			state.AbsentBytes += d.RuleRoom

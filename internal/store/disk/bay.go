@@ -47,8 +47,9 @@ type bay struct {
 	mounts  *mounts
 	changes *atomic.Int64
 
-	recoveries atomic.Int64 // see Stats
-	ruleRoom   atomic.Int64 // when it was last in use
+	recoveries  atomic.Int64 // see Stats
+	ruleRoom    atomic.Int64 // when it was last in use
+	missedMarks atomic.Bool  // see Set.MarksMissed
 
 	mu     sync.Mutex // for changes of state
 	state  atomic.Pointer[standing]

@@ -130,13 +130,29 @@ func (s *Set) Mark(ids []block.ID) (missing []block.ID) {
 		}
 	}
 	// A disk that takes no writes evicts nothing.
-	readOnly := slices.ContainsFunc(s.bays, func(b *bay) bool { return b.disk(forWrites) != b.disk(forReads) })
+	readOnly := false
+	for _, b := range s.bays {
+		if b.disk(forWrites) != b.disk(forReads) {
+			readOnly = true
+			b.missedMarks.Store(true)
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
 		if !found[id] && readOnly {
 			_, found[id] = s.Has(id)
 		}
 		return found[id]
 	})
+}
+
+// MarksMissed rises whenever a disk that Mark had to pass over takes writes again.
+func (s *Set) MarksMissed() int64 {
+	for _, b := range s.bays {
+		if b.disk(forWrites) != nil && b.missedMarks.Swap(false) {
+			s.marksMissed.Add(1)
+		}
+	}
+	return s.marksMissed.Load()
 }
 
 // Marked reports whether a rule has once covered the block.

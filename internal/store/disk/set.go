@@ -20,10 +20,11 @@ const Subdir = "store"
 // A group's new blocks go to the first disk in its order that takes writes. They are looked for on
 // each disk that has some of the group, so nothing has to move when disks fail, return or are added.
 type Set struct {
-	bays     []*bay
-	changes  atomic.Int64 // see Stats.Changes
-	alone    bool         // see OpenAlone
-	thinning atomic.Int64 // the bay that Thin is going through
+	bays        []*bay
+	changes     atomic.Int64 // see Stats.Changes
+	alone       bool         // see OpenAlone
+	thinning    atomic.Int64 // the bay that Thin is going through
+	marksMissed atomic.Int64
 
 	cancel  context.CancelFunc
 	running sync.WaitGroup
