@@ -74,6 +74,9 @@ func (m *Model) Overwrite(ino tree.Ino) { m.touched[ino] = true }
 // Rename gives a file one name, which must be free.
 func (m *Model) Rename(ino tree.Ino, to tree.Link) { m.set(m.Files[ino], to) }
 
+// Relink gives a file the links that it lists, with the same contents.
+func (m *Model) Relink(f tree.File) { m.set(f, f.Links...) }
+
 // SetXattrs replaces a file's extended attributes.
 func (m *Model) SetXattrs(ino tree.Ino, xattrs ...tree.Xattr) {
 	f := m.Files[ino]

@@ -2,6 +2,7 @@ package keep
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,6 +18,7 @@ import (
 //
 // A catalog that got its whole tree since then can't tell any of its first names apart, and the rule keeps them all. The stores
 // ask only about marked blocks, and an outgrown rule marks none. So it covers what it had, and keeps the room that it was promised.
+// That ends once another rule marks any of those files, since it would go on covering them after that rule's end.
 
 const maxArrivals = 32
 
@@ -56,4 +58,21 @@ func (r *rule) leavesOut(in *catalog.Reader, e *tree.Entry) (_ bool, err error) 
 		return in.LinkedAfter(e, max(r.upTo, r.origin))
 	}
 	return r.omits == notedArrivals && slices.Contains(r.arrivals, hashOf(e.Link)), nil
+}
+
+// reliesOnMarks reports whether the index may have more of the rule's files than it has room for.
+func (r *rule) reliesOnMarks() bool { return r.origin > r.upTo && r.promised > 0 }
+
+// noteMarkingLocked takes the files that are about to be marked, while the snapshot is open. Rules that rely on their marks lose their promise.
+func (t *term) noteMarkingLocked(files []file) error {
+	for _, r := range t.ordered {
+		for i := 0; i < len(files) && r.reliesOnMarks(); i++ {
+			if covered, err := t.index.coversFor(r, files[i].stub, time.Now().Add(coverPatience)); err != nil {
+				return err
+			} else if covered {
+				r.promised = 0
+			}
+		}
+	}
+	return nil
 }

@@ -100,7 +100,10 @@ func (f *feeder) next(ctx context.Context) (files []file, more bool) {
 	if ctx.Err() != nil || !f.rule.mayFetch() {
 		return nil, false
 	}
-	f.readLocked(func() (err error) { files, err = f.index.take(f.rule); return err })
+	f.readLocked(func() (err error) {
+		files, err = f.index.take(f.rule)
+		return cmp.Or(err, f.noteMarkingLocked(files))
+	})
 	return files, true
 }
 

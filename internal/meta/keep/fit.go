@@ -95,7 +95,7 @@ func (t *term) fitOne(ctx context.Context, r *rule, limit claim) {
 	need := claim{r.distinct().cost(), r.memory}
 	if r.overflowed {
 		need.room = hugeFile
-	} else if r.origin > r.upTo && r.promised > 0 { // See arrivals.go.
+	} else if r.reliesOnMarks() {
 		need.room = min(need.room, r.promised)
 	}
 	switch {

@@ -405,4 +405,20 @@ func TestAnOutgrownRuleKeepsWhatItHadUnderALeaderWithANewDisk(t *testing.T) {
 	assert.False(t, s.covers("1c"), "it can tell what has come since")
 	assert.False(t, s.ordered[0].mayFetch())
 	assert.Equal(t, promise.PromisedBytes, s.ordered[0].promised)
+
+	feed := func() {
+		s.fit()
+		for f, more := (&feeder{term: s.term, rule: s.ordered[1]}), true; more; {
+			_, more = f.next(t.Context())
+		}
+		s.fit()
+	}
+	s.resize("2a", 1)
+	feed()
+	assert.True(t, s.covers("1a"))
+	f := s.model.Files[s.files["m0"]]
+	f.Links, f.Attr.Nlink = append(f.Links, tree.Link{Parent: s.files["2"], Name: "m0"}), 2
+	s.model.Relink(f)
+	feed()
+	assert.False(t, s.covers("1m1"), "or it would keep all that other rules have ever marked there")
 }

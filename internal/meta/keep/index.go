@@ -169,12 +169,20 @@ func (x *index) visitIn(in *catalog.Reader, s *step, e *tree.Entry, found func(*
 
 // covers reports whether any rule has a file with that stub. After the deadline, any in a rule's directories counts.
 func (x *index) covers(stub tree.Stub, deadline time.Time) (covered bool, err error) {
+	return x.coversFor(nil, stub, deadline)
+}
+
+// coversFor is covers for only that rule, unless it is nil.
+func (x *index) coversFor(r *rule, stub tree.Stub, deadline time.Time) (covered bool, err error) {
+	watching := func(link tree.Link) []*step {
+		return slices.DeleteFunc(x.watchers.of(link), func(s *step) bool { return r != nil && s.rule != r })
+	}
 	links, err := x.reader.Links(stub.Ino)
 	for _, link := range links {
-		for _, s := range x.watchers.of(link) {
+		for _, s := range watching(link) {
 			covered = covered || slices.ContainsFunc(s.found, func(f file) bool { return f.stub == stub })
 		}
-		listings := x.watchers.of(tree.Link{Parent: link.Parent})
+		listings := watching(tree.Link{Parent: link.Parent})
 		if covered || len(listings) == 0 {
 			continue
 		}
