@@ -71,15 +71,12 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	go id.Follow(ctx)
-	twin := findTwin(ctx, cfg.Node, id, false) // A port that is in use is the likelier news.
+	twin := findTwin(ctx, cfg.Node, id, false) != nil // Once it has its port, a call to itself would wait.
 	listener, err := wire.Listen("node.listen", cfg.Node.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	if twin != nil {
-		return twin
-	}
 	if s := cfg.Node.Store; s != nil && len(s.Dirs) > 0 { // Those may show that node.dir isn't mounted.
 		if err := disk.CheckNoneLeftOut(cfg.Node.Dir, s.Dirs); err != nil {
 			return err
@@ -90,6 +87,9 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	defer lock.Close()
+	if err := checkNoTwin(ctx, cfg.Node, id, twin); err != nil {
+		return err
+	}
 	// Control is opened first, and refuses an unknown format of its own.
 	catalogDir := filepath.Join(cfg.Node.Dir, "catalog")
 	if err := cmp.Or(catalog.CheckFormat(vfs.Default, catalogDir), store.CheckFormat(cfg.Node)); err != nil {
@@ -168,7 +168,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		run = append(run, s.Run)
 	}
 	run = append(run, func(ctx context.Context) error { return dropOldTrees(ctx, cfg, id) })
-	run = append(run, func(ctx context.Context) error { return findTwin(ctx, cfg.Node, id, true) })
+	run = append(run, func(ctx context.Context) error { return refuseTwin(cfg.Node, findTwin(ctx, cfg.Node, id, true)) })
 	slog.Info("the node is serving", "name", cfg.Node.Name, "listen", cfg.Node.Listen)
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range run {

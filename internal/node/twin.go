@@ -2,10 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/durable"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/wire"
@@ -16,6 +20,28 @@ import (
 
 const twinTimeout, twinInterval = 2 * time.Second, 2 * time.Second
 
+// twinFile is empty. It keeps a copy from starting again, as a service does until it finds the other node down.
+const twinFile = "twin"
+
+// refuseTwin remembers an error of findTwin.
+func refuseTwin(node *config.Node, found error) error {
+	if found == nil {
+		return nil
+	}
+	return errors.Join(found, durable.WriteFile(filepath.Join(node.Dir, twinFile), nil, 0o600))
+}
+
+// checkNoTwin takes what findTwin said before the node had its port and its directory. That may have been its own last process.
+func checkNoTwin(ctx context.Context, node *config.Node, id *wire.Identity, suspected bool) error {
+	path := filepath.Join(node.Dir, twinFile)
+	if _, err := os.Stat(path); err == nil {
+		return fmt.Errorf("this machine was started with the config of node %q while that ran at %s; give it its own directory from `farsnap init`, or stop that node for good, and then remove %s", node.Name, node.Advertise, path)
+	} else if suspected {
+		return refuseTwin(node, findTwin(ctx, node, id, false))
+	}
+	return nil
+}
+
 // findTwin looks once, or if watching until ctx ends. Only an answer is proof, since a machine may be unable to call itself.
 func findTwin(ctx context.Context, node *config.Node, id *wire.Identity, watching bool) error {
 	role := pki.Catalog
@@ -24,7 +50,7 @@ func findTwin(ctx context.Context, node *config.Node, id *wire.Identity, watchin
 	}
 	conn, err := id.Dial(node.Advertise, role)
 	if err != nil {
-		return err
+		return nil //nolint:nilerr // That is no answer.
 	}
 	defer conn.Close()
 	for again := true; again; again = watching && monitor.Sleep(ctx, twinInterval) {

@@ -28,6 +28,8 @@ func TestACopyOfARunningNodeExits(t *testing.T) {
 			run()
 		}
 		require.ErrorContains(t, <-ended, "already runs at")
+		stop(original)
+		require.ErrorContains(t, node.Run(ctx, &cfg), "then remove", "or it would get in at the other's next restart")
 		cancel()
 	}
 }

@@ -66,6 +66,7 @@ func Examine(ctx context.Context, cfg *config.Config) *Report {
 		}
 		r.directory("node.dir", n.Dir, capacity)
 		r.port(ctx, id, "node.listen", n.Listen, role)
+		r.twin(ctx, id, n, role)
 		if n.Catalog != nil && !n.Catalog.Mirror {
 			r.port(ctx, id, "node.catalog.peer_listen", n.Catalog.PeerListen, pki.Catalog)
 		}

@@ -48,6 +48,8 @@ func TestANodesFaultsAreFound(t *testing.T) {
 	assertFinds(t, r, Warning, stopped+" isn't running")
 	assertFinds(t, r, Warning, "node.dir")
 	assert.NoDirExists(t, cfg.Node.Dir)
+	cfg.Node.Listen, cfg.Node.Advertise = "127.0.0.1:0", own
+	assertFinds(t, Examine(t.Context(), cfg), Failure, "already runs at")
 
 	cfg.TLS, cfg.Destination.Catalogs, cfg.Node.Listen = site.Files("w", pki.Worker), []string{stranger}, source
 	cfg.Node.Dir = filepath.Join(cfg.TLS.Cert, "below")

@@ -63,6 +63,20 @@ func (r *Report) port(ctx context.Context, id *wire.Identity, key, address strin
 	r.explained("port", Failure, err.Error())
 }
 
+// twin fails if this machine's daemon isn't running, and a namesake answers at its address.
+func (r *Report) twin(ctx context.Context, id *wire.Identity, n *config.Node, role pki.Role) {
+	listener, err := wire.Listen("node.listen", n.Listen)
+	if err != nil {
+		return
+	}
+	_ = listener.Close()
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if id != nil && id.NameAt(ctx, n.Advertise, role) == id.Certificate().Subject.CommonName {
+		r.add("port", Failure, "give this machine its own directory from `farsnap init`", "node.advertise: node %q already runs at %s", n.Name, n.Advertise)
+	}
+}
+
 func (r *Report) statusPort(address string) {
 	if r.clashes("status.listen", address) {
 		return
