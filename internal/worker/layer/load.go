@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -152,7 +153,19 @@ func (k kept) replay(w *writer) error {
 			last |= flag
 		}
 	}
-	return cmp.Or(changeMode(at, last|0o700), k.replayBelow(w), changeMode(at, last))
+	return cmp.Or(changeMode(at, last|0o700), k.replayBelow(w), k.replayTopTime(w, top), changeMode(at, last))
+}
+
+// replayTopTime gives the view's top the kept directory's time, in place of that of the copy.
+func (k kept) replayTopTime(w *writer, before entry) error {
+	if now, err := w.read("."); err != nil || now.Stat.Mtim == before.Stat.Mtim {
+		return err
+	}
+	info, err := k.root.Stat(".")
+	if err != nil {
+		return err
+	}
+	return w.setTime(".", entry{Stat: *info.Sys().(*syscall.Stat_t)})
 }
 
 func (k kept) replayBelow(w *writer) error {

@@ -169,6 +169,8 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end echo old >g | a run ln g a | b end ln g e | a end", "stat -c %h e", "3"},
 		"root's chmod of another's directory lasts": {
 			"a end chmod 700 bobs | b end touch bobs/new | c end stat -c %a bobs >mode", "cat mode; stat -c %a bobs", "700 700"},
+		"the top keeps its time": {
+			"a end touch g; touch -d @1000000000 . | b end echo more >>g | c end stat -c %Y . >d/time", "cat d/time", "1000000000"},
 		"the top's group lasts":                 {"a end chgrp 50 . | b end stat -c %g . >group", "cat group", "50"},
 		"a chmod removes no pipe":               {"a end chmod 600 pipe | b end ls pipe >found", "cat found", "pipe"},
 		"but its removal lasts":                 {"a step chmod 600 pipe | a end rm pipe | b end test -e pipe || touch gone", "ls", "gone"},

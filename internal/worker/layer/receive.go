@@ -268,6 +268,9 @@ func (a *applier) begin() (err error) {
 	a.begun, a.Saves = true, a.Saves+1
 	a.Authors[a.Saves] = a.self
 	if top, passed := a.passed["."]; passed {
+		if there, err := a.w.read("."); err == nil {
+			a.w.keepTime(there)
+		}
 		return closeLike(a.w.top, top, a.order.Guarded)
 	}
 	return nil
@@ -280,6 +283,7 @@ func (a *applier) apply(p packet) error {
 			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}.during(p.changed())
 			a.TopACL, a.TopDefault, a.TopGroup = p.ACL, p.Default, new(p.Stat.Gid)
 		}
+		a.w.times[name] = p.entry
 		return closeLike(a.w.top, p.entry, a.order.Guarded)
 	}
 	a.keepRunsMark(name)

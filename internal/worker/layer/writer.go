@@ -121,7 +121,7 @@ func (w *writer) mkdir(e entry) error {
 
 // keepTime comes before a change in a directory that is there already.
 func (w *writer) keepTime(dir entry) {
-	if _, known := w.times[string(dir.Path)]; !known && string(dir.Path) != "." {
+	if _, known := w.times[string(dir.Path)]; !known {
 		w.times[string(dir.Path)] = dir
 	}
 }
