@@ -5,4 +5,4 @@
 - **Cause.** The manifest had only the topmost removed path, and the copy in must list what is below that, with the user's rights. `os.RemoveAll` also lists the directory above the one that it empties.
 - **Fix.** The copy out lists the view below each newly removed directory, as root, and adds the names that its user can't list to the manifest. They are no secret, since the job has removed each. The copy in removes those first.
 - **Test.** `TestOnlyChangesAreKept` and `e2e/bugs/layers/removed-drop-box-closes-the-dir.sh`.
-- **Cost.** A copy lists each removed tree once more. If the view is silent for 10 s, or gone after a reboot, the results are copied without those names, and that `DIR` is refused as before.
+- **Cost.** A copy lists each removed tree once more. If no copy has a view that answers in 10 s, as after a reboot or `agent --stop`, the results are copied without those names, and that `DIR` is refused as before.

@@ -18,6 +18,8 @@ type baseline struct {
 	origin
 	stamps map[string]stamp
 	seen   int64 // when the survey for those began
+	// unlisted has the paths that the job has removed from directories which its user can't list.
+	unlisted [][]byte
 }
 
 // origin is the state of a kept directory that a layer started from.
@@ -120,8 +122,9 @@ func (l look) mayShareContents(was look) bool {
 // storedBaseline has paths as bytes, since they needn't be UTF-8.
 type storedBaseline struct {
 	origin
-	Entries []storedStamp `json:"entries"`
-	Seen    int64         `json:"seen_nanos,omitzero"`
+	Entries  []storedStamp `json:"entries"`
+	Seen     int64         `json:"seen_nanos,omitzero"`
+	Unlisted [][]byte      `json:"unlisted,omitempty"`
 }
 
 type storedStamp struct {
@@ -132,7 +135,7 @@ type storedStamp struct {
 func loadBaseline() (baseline, error) {
 	var stored storedBaseline
 	err := durable.LoadSince(baselineFile, 1, format, &stored)
-	b := baseline{stored.origin, map[string]stamp{}, stored.Seen}
+	b := baseline{stored.origin, map[string]stamp{}, stored.Seen, stored.Unlisted}
 	for _, e := range stored.Entries {
 		b.stamps[string(e.Path)] = e.stamp
 	}
@@ -148,7 +151,7 @@ func (b baseline) save(disk string) error {
 }
 
 func (b baseline) write() error {
-	stored := storedBaseline{origin: b.origin, Seen: b.seen}
+	stored := storedBaseline{origin: b.origin, Seen: b.seen, Unlisted: b.unlisted}
 	for name, stamp := range b.stamps {
 		stored.Entries = append(stored.Entries, storedStamp{[]byte(name), stamp})
 	}

@@ -288,5 +288,5 @@ var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err err
 	if err := s.run(); err != nil {
 		return none, err
 	}
-	return none, baseline{o.Origin, s.stamps, s.began}.write()
+	return none, baseline{o.Origin, s.stamps, s.began, nil}.write()
 })

@@ -29,7 +29,7 @@ func TestFrozen(t *testing.T) {
 		UID: 1001, GIDs: []uint32{50, 1001}, View: "view", Size: MinSize, Since: time.Unix(1_800_000_000, 0).UTC(),
 		Process: local.Process{PID: 2, Started: 3}, JobFile: "/agent/slurm/4.json", Keep: []byte("/home/\xff"), Base: base,
 	}
-	noted := baseline{origin{Kept: uuid.UUID{2}}, map[string]stamp{"a": {Ino: 11, Ctime: 12, IsDir: true}, "a/\xff": {Ino: 13, Ctime: 14}}, 0}
+	noted := baseline{origin{Kept: uuid.UUID{2}}, map[string]stamp{"a": {Ino: 11, Ctime: 12, IsDir: true}, "a/\xff": {Ino: 13, Ctime: 14}}, 0, nil}
 	listed := manifest{ID: uuid.UUID{2}, Base: base, Removed: [][]byte{[]byte("a/\xfe")}}
 	first := sample{record{Spec: spec}, noted, listed, history{map[uint64]author{}, map[uint64]mark{}}}
 	second := first
@@ -38,7 +38,7 @@ func TestFrozen(t *testing.T) {
 	second.baseline = baseline{origin{uuid.UUID{2}, 3}, map[string]stamp{
 		"a": {Ino: 11, Ctime: 12, look: look{style{0o100640, 50, 5}, 6, [2]int64{7, 8}}, Digest: []byte{9}, Mirror: true, Covers: true, Due: doubted, Own: true},
 		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
-	}, 0}
+	}, 0, nil}
 	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4
 	second.history = history{map[uint64]author{4: {Layer: "id", Run: "run", At: spec.Since}}, map[uint64]mark{keyOf("b", cleared): {Save: 4}}}
 	second.history.notePut("a/b", mark{Save: 4, IsFile: true, Covers: true})
@@ -60,9 +60,12 @@ func TestFrozen(t *testing.T) {
 		map[uint64]author{4: {Layer: "id", At: spec.Since}},
 		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, AsMade: true, Ctime: 5, By: 6}},
 	}
-	latest := fourth
-	latest.record.Run, latest.history.Authors = "numbered", map[uint64]author{4: {Layer: "id", Job: "4.json", At: spec.Since}}
-	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": latest}
+	fifth := fourth
+	fifth.record.Run, fifth.history.Authors = "numbered", map[uint64]author{4: {Layer: "id", Job: "4.json", At: spec.Since}}
+	latest := fifth
+	latest.record.Run, latest.baseline.unlisted = "unlisted", [][]byte{[]byte("e/\xff")}
+	latest.history.Marks = map[uint64]mark{keyOf("d", styled): {Save: 4, Was: style{0o40750, 50, 5}}}
+	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": fifth, "unlisted": latest}
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -44,6 +45,7 @@ type mark struct {
 	Ctime    int64  `json:"t,omitzero"` // The change came no earlier. It is 0 for a removal.
 	Renamed  int64  `json:"r,omitzero"` // Against other jobs, no earlier than this either.
 	By       int64  `json:"b,omitzero"` // The change may have come as late as that.
+	Was      style  `json:"w,omitzero"` // a directory's style before its first chmod
 }
 
 func (m mark) span() span { return span{m.Ctime, max(m.Ctime, m.By), m.Ctime == 0} }
@@ -69,10 +71,11 @@ type author struct {
 	Lingers bool `json:"lingers,omitzero"`
 }
 
-// sharesRun goes by the job's id for a layer of format 1, which doesn't name its run.
+// sharesRun goes by the job's id for a layer of format 1, which doesn't name its run. That may be an earlier one than any but the first.
 func (a author) sharesRun(other author) bool {
 	if a.Run == "" || other.Run == "" {
-		return a.Job != "" && a.Job == other.Job
+		named := a.Run + other.Run
+		return a.Job != "" && a.Job == other.Job && (named == "" || strings.HasSuffix(named, " 0"))
 	}
 	return a.Run == other.Run
 }

@@ -62,7 +62,7 @@ type Spec struct {
 	// The layer ends with its Process, or when its JobFile goes.
 	Process local.Process `json:"process,omitzero"`
 	JobFile string        `json:"job_file,omitzero"`
-	// Run tells one run of a scheduler's job from all others. All of its nodes have the same.
+	// Run tells one run of a scheduler's job from all others. All of its nodes have the same. Its last word counts the job's restarts.
 	Run string `json:"run,omitzero"`
 	// Guarded says that a directory above the view's top keeps some users out.
 	Guarded bool `json:"guarded,omitzero"`

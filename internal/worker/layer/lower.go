@@ -70,7 +70,7 @@ func (v *lower) read(name string, open bool) (_ entry, err error) {
 }
 
 // unlisted returns the paths at any depth below a directory that a user can't find by listing. It gives up where the view doesn't answer.
-func (v *lower) unlisted(name string, user access.User) (found []string) {
+func (v *lower) unlisted(name string, user access.User) (found [][]byte) {
 	const batch = 1024
 	dir, err := ask(v, func() (*os.File, error) { return beneath{v.top}.open(name, os.O_RDONLY|unix.O_DIRECTORY) })
 	if beat(); err != nil {
@@ -84,7 +84,7 @@ func (v *lower) unlisted(name string, user access.User) (found []string) {
 		children, err = ask(v, func() ([]fs.DirEntry, error) { return dir.ReadDir(batch) })
 		for _, child := range children {
 			if isClosed {
-				found = append(found, path.Join(name, child.Name()))
+				found = append(found, []byte(path.Join(name, child.Name())))
 			}
 			if child.IsDir() {
 				found = append(found, v.unlisted(path.Join(name, child.Name()), user)...)

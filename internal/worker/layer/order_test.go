@@ -21,7 +21,7 @@ import (
 
 // Each event is a node and what it does. A node starts at its first event, and a1 and a2 are those of one job.
 // "step" runs a script and copies, "run" only runs one, "stop" is the job's end (of all jobs for the node "*"), "miss" one that nobody saw, and "end" one with its last copy.
-// "deaf" ends the node's witness, and "restart" gives it another. "refused" is a last copy that can't tell an order.
+// "deaf" ends the node's witness, and "restart" gives it another. "blind" takes its view. "refused" is a last copy that can't tell an order.
 func TestOverlappingChanges(t *testing.T) {
 	testenv.NeedPrograms(t, "setfacl")
 	for name, c := range map[string]struct{ events, check, want string }{
@@ -145,6 +145,14 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end mkdir g; echo good >g/f | a1 run sleep 0.1; mv g e | a1 restart | a2 step echo bad >g/f | a1 end mv e g; touch g/log | a2 end", "cat g/f", "good"},
 		"or if it comes back in a new directory": {
 			"a2 run | a1 step mkdir -p g/in; echo good|tee g/f >g/in/f; sleep 0.1 | a1 run mkdir e; mv g/* e; rmdir g | a2 step mkdir -p g/in; echo bad|tee g/f >g/in/f | a1 end mv e g | a2 end", "cat g/f g/in/f", "good good"},
+		"an empty directory in it comes back too": {
+			"a2 run | a1 step mkdir -p g/in; sleep 0.1 | a1 run mv g e | a2 step echo bad >g | a1 end mv e g | a2 end", "find g -type d", "g g/in"},
+		"and it opens no directory that another node has closed": {
+			"z end mkdir -p g/in | a1 run sleep 0.1; mv g e | a2 step chmod 700 g g/in | a1 end mv e g | a2 end", "stat -c %a g g/in", "700 700"},
+		"a copy without a view undoes no chmod": {
+			"a run touch d/log | b end chmod 775 d | c end chmod 777 d | a blind | a end", "ls d; stat -c %a d", "log 777"},
+		"and loses none in silence": {
+			"a run chmod 700 d | b end chmod 775 d | a blind | a refused", "stat -c %a d", "700"},
 		"but it loses to a write after that": {
 			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a1 run mv g e; mv e g | a2 step mkdir g; echo final >g/f | a1 end touch g/log | a2 end", "cat g/f", "final"},
 		"and it counts only once": {
@@ -375,7 +383,9 @@ func TestAnEarlierReleasesChmodOfADirectoryIsNotLostInSilence(t *testing.T) {
 
 // A layer from before the upgrade doesn't name its run. The node that wrote first ends last.
 func TestAnEarlierReleasesLayerKnowsItsJobsOtherNodes(t *testing.T) {
-	for _, c := range []struct{ job, run, want string }{{"7.json", "run", "done"}, {"7.json", "", "done"}, {"8.json", "run", "started"}} {
+	for _, c := range []struct{ job, run, want string }{
+		{"7.json", "run 0", "done"}, {"7.json", "", "done"}, {"7.json", "run 1", "started"}, {"8.json", "run 0", "started"},
+	} {
 		s, keep, join := plainSet(t)
 		node := func(job, run, script string) *pb.LayerRequest {
 			spec := Spec{JobFile: t.TempDir() + "/" + job, Run: run}
@@ -427,6 +437,10 @@ func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
 			continue
 		case "deaf":
 			l.stopWitness()
+		case "blind":
+			s.mu.Lock()
+			l.Lower = ""
+			s.mu.Unlock()
 		case "restart":
 			l.stopWitness()
 			s.watchChanges(l, time.Now().UnixNano())

@@ -70,6 +70,9 @@ func (a *applier) keepsStyle(p packet, there entry) bool {
 	defer func() { _ = a.w.remove(partFile, os.Remove) }() // The next use tries again.
 	failure := cmp.Or(a.w.remove(partFile, os.Remove), create(partFile), a.w.setAttributes(partFile, p.entry))
 	trial, err := a.w.read(partFile)
+	if trial.Stat.Gid != p.Stat.Gid { // A copy then has whichever group it inherits, and gives that nothing.
+		trial.Stat.Gid = there.Stat.Gid
+	}
 	return cmp.Or(failure, err) == nil && lookOf(trial).style == lookOf(there).style
 }
 
@@ -88,7 +91,8 @@ func (a *applier) lacksStyleOrder(p packet) bool {
 	case p.Stamp.Due == changed:
 		isDue = p.Mode.IsDir() && p.hasNewStyle()
 	case p.Stamp.Due == doubted && p.Mode.IsDir() && name != ".": // It may have had a chmod at any time, or none.
-		return (a.isRivals(a.get(name, itself)) || a.stylersOf(p).any) && !a.isChosenLater(p)
+		isUnchanged := a.stylersOf(p).any && a.get(name, styled).Was == p.Stamp.style
+		return (a.isRivals(a.get(name, itself)) || a.stylersOf(p).any) && !a.isChosenLater(p) && !isUnchanged
 	}
 	if !isDue {
 		return false
@@ -134,7 +138,11 @@ func (a *applier) stylerSaw(p packet) bool {
 }
 
 func (a *applier) noteStyle(name string, p packet, narrowed bool) {
-	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed}.during(p.styled())
+	was := a.get(name, styled).Was
+	if p.Mode.IsDir() && p.Stamp.Restyled != nil {
+		was = cmp.Or(was, *p.Stamp.Restyled)
+	}
+	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed, Was: was}.during(p.styled())
 }
 
 // winsStyle reports whether a packet whose contents aren't wanted still has the last word on who may use its path.

@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -112,6 +113,8 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 		}
 		s.date(heard)
 		s.joinLinks()
+		b.unlisted = s.addUnlisted(b.unlisted)
+		s.unlisted = b.unlisted
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
 		if b.stamps, b.seen = s.stamps, s.began; s.hasDue() {
@@ -135,11 +138,12 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 type sender struct {
 	survey
 	outcome
-	order  saveOrder
-	final  bool // No later round or copy can make up for this one.
-	conn   *local.Conn
-	number uint64 // of the copy
-	sent   []string
+	order    saveOrder
+	final    bool // No later round or copy can make up for this one.
+	conn     *local.Conn
+	number   uint64 // of the copy
+	sent     []string
+	unlisted [][]byte
 }
 
 func (s *sender) hasDue() bool {
@@ -196,8 +200,10 @@ func (s *sender) sendAll(left *failures) error {
 			left.add([]byte(name), s.send(entry{Path: []byte(name), Mode: fs.ModeIrregular}))
 		}
 	}
-	if (!s.restless || s.final) && left.count == 0 {
-		s.sendUnlisted(left)
+	for _, name := range s.unlisted {
+		if (!s.restless || s.final) && left.count == 0 {
+			left.add(name, json.NewEncoder(s.conn).Encode(packet{entry: entry{Path: name}, Stamp: stamp{Absent: true}, Unlisted: true}))
+		}
 	}
 	last := packet{}
 	if left.count > 0 {
@@ -206,15 +212,15 @@ func (s *sender) sendAll(left *failures) error {
 	return json.NewEncoder(s.conn).Encode(last)
 }
 
-// sendUnlisted tells the user no secret: overlayfs hides a directory only once the job has emptied it.
-func (s *sender) sendUnlisted(left *failures) {
+// addUnlisted tells the user no secret: overlayfs hides a directory only once the job has emptied it.
+func (s *sender) addUnlisted(known [][]byte) [][]byte {
 	for name, now := range s.stamps {
-		if now.Hides && (now.Clears || s.order.Elsewhere) && s.view.top != nil {
-			for _, below := range s.view.unlisted(name, s.order.user()) {
-				left.add([]byte(below), json.NewEncoder(s.conn).Encode(packet{entry: entry{Path: []byte(below)}, Stamp: stamp{Absent: true}, Unlisted: true}))
-			}
+		if now.Clears && s.view.top != nil {
+			known = append(known, s.view.unlisted(name, s.order.user())...)
 		}
 	}
+	slices.SortFunc(known, bytes.Compare)
+	return slices.CompactFunc(known, bytes.Equal)
 }
 
 // newLinksLast lets a file's new names lead to the copy that an old one has.

@@ -548,3 +548,19 @@ func TestACopyAfterAKilledOneSetsTheDirectoriesTimes(t *testing.T) {
 	require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure)
 	assert.Equal(t, "1000000000\n1000000000", shell(t, keep, "stat -c %Y p p/a"))
 }
+
+func TestALateCopyKnowsTheRemovedNamesThatItsUserCannotList(t *testing.T) {
+	order, upper, _ := emptyLayer(t)
+	keep, err := os.MkdirTemp("", "kept")
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(keep)) })
+	order.UID, order.GIDs, order.Keep, order.Last = 5, []uint32{5}, []byte(keep), true
+	shell(t, order.Lower, "mkdir -m 733 inbox; touch inbox/report; mknod "+upper+"/inbox c 0 0")
+	require.ErrorContains(t, copyOut(t, order), "permission denied")
+	require.NoError(t, os.Chown(keep, 5, 5))
+	order.Lower = ""
+	require.NoError(t, copyOut(t, order))
+	var m manifest
+	require.NoError(t, loadOwn(filepath.Join(keep, manifestFile), &m))
+	assert.Equal(t, [][]byte{[]byte("inbox"), []byte("inbox/report")}, m.Removed)
+}

@@ -86,6 +86,9 @@ func (s *step) findPredecessor(ctx context.Context, note string) (id string, _ e
 	}
 	others, err := listJobs(ctx, fmt.Sprint("--user=", s.borrower.Uid), "--states=COMPLETING")
 	for _, job := range others {
+		if job.end == 0 && s.batch { // A requeue has taken its end.
+			job.end = own[i].start
+		}
 		if job.end == 0 || job.end > own[i].start || !slices.Contains(job.notes, note) {
 			continue
 		} else if job.hasFailed {
@@ -108,10 +111,15 @@ func readKillWait(ctx context.Context) (time.Duration, error) {
 	return time.Duration(seconds) * time.Second, err
 }
 
-// releaseSuccessors follows a step's copy. If that was the whole job's, they needn't wait for the site's own epilog.
-// Ours can't say so, since Slurm changes no note of a job that has ended.
-func (s *step) releaseSuccessors(ctx context.Context, cfg *config.Config) {
-	if r, err := loadRecord(cfg, s.job); err == nil && s.batch && r.Nodes == 1 {
-		markJob(ctx, s.job, keepsNote+"0")
+// isLastWriter reports whether this step is a script that leaves no other step running, on the job's only node.
+func (s *step) isLastWriter(ctx context.Context, cfg *config.Config) bool {
+	if r, err := loadRecord(cfg, s.job); err != nil || !s.batch || r.Nodes != 1 {
+		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	steps, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--steps", "--jobs="+s.job, "--format=%i")
+	return err == nil && !slices.ContainsFunc(strings.Fields(steps), func(id string) bool {
+		return !strings.HasSuffix(id, ".batch") && !strings.HasSuffix(id, ".extern")
+	})
 }

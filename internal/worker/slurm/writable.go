@@ -145,16 +145,29 @@ func (s *step) retireAbandoned(ctx context.Context, cfg *config.Config) {
 	for _, id := range others {
 		info, statErr := os.Stat(recordPath(cfg, id, live))
 		isOld := statErr == nil && asked.Sub(info.ModTime()) > time.Second // No new run's prolog has come meanwhile.
-		if job, listed := queue[id]; err == nil && isOld && (!listed || job.state == "PENDING" || hasRunAgain(cfg, id, job)) {
+		if job, listed := queue[id]; err == nil && isOld && (!listed || job.state == "PENDING" || hasRunAgain(ctx, cfg, id, job)) {
 			_ = retire(cfg, id)
 		}
 	}
 }
 
-func hasRunAgain(cfg *config.Config, id string, job queued) bool {
+func hasRunAgain(ctx context.Context, cfg *config.Config, id string, job queued) bool {
 	var r record
-	err := durable.LoadSince(recordPath(cfg, id, live), 1, recordFormat, &r)
-	return err == nil && r.Run != "" && job.state != "COMPLETING" && !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
+	switch err := durable.LoadSince(recordPath(cfg, id, live), 1, recordFormat, &r); {
+	case err != nil || job.state == "COMPLETING":
+		return false
+	case r.Run != "":
+		return !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
+	case r.Own == "" || job.restarts == 0:
+		return false
+	}
+	// A record of format 3 doesn't name its run, but was written after that had begun.
+	const slack = 5 // seconds, between the clocks
+	info, err := os.Stat(recordPath(cfg, id, live))
+	jobs, _ := listJobs(ctx, "--states=all", "--jobs="+id) // It then lists none.
+	return err == nil && slices.ContainsFunc(jobs, func(now listed) bool {
+		return now.id == id && (now.state == "PENDING" || now.start > info.ModTime().Unix()+slack)
+	})
 }
 
 // layerRequest waits for a copy only while that makes progress, so that no file server holds the node.
@@ -194,7 +207,7 @@ func (s *step) endOfRun(ctx context.Context, cfg *config.Config) (_ time.Time, o
 		var seconds int64
 		switch fields, _ := fmt.Sscanf(line, s.job+" %d %s %d", &job.restarts, &job.state, &seconds); {
 		case fields < 2:
-		case hasRunAgain(cfg, s.job, job):
+		case hasRunAgain(ctx, cfg, s.job, job):
 			return time.Time{}, true
 		case seconds > 0 && now.Sub(time.Unix(seconds, 0)) > slack && job.state != "RUNNING" && job.state != "SUSPENDED":
 			return time.Unix(seconds, 0), true
@@ -239,6 +252,7 @@ func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout t
 	} else if over { // The epilog makes the copy.
 		return nil
 	}
+	isLast := s.isLastWriter(ctx, cfg)
 	saving, stop := s.untilOver(ctx)
 	defer stop(nil)
 	report, err := agent.CallLayers(saving, cfg, pb.LayersClient.Save, request)
@@ -250,7 +264,9 @@ func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout t
 	} else if err != nil {
 		err = fmt.Errorf("the job's writes aren't copied out yet (%w); the agent copies them when it can, and `farsnap layers` lists them until then", err)
 	} else if err = job.JudgeLayer(io.Discard, report, ""); err == nil {
-		s.releaseSuccessors(ctx, cfg)
+		if isLast { // The next job needn't wait for the site's epilog. Ours can't say so: Slurm changes no note of a job that has ended.
+			markJob(ctx, s.job, keepsNote+"0")
+		}
 		return nil
 	}
 	markJob(ctx, s.job, unsaved)

@@ -57,7 +57,7 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, unix.Kill(slurmd, unix.SIGSTOP))
 		ok(t, r.as(t, alice, "scancel", j.id))
-		r.submit(t, "sleep 2; echo newer >$DATA/mine/a", smallLayer, keep, "--nodelist=worker-1").awaitState("COMPLETED")
+		r.submit(t, "sleep 2; echo newer >$DATA/mine/a; touch -d 2001-01-01 $DATA/mine/a", smallLayer, keep, "--nodelist=worker-1").awaitState("COMPLETED")
 		require.NoError(t, unix.Kill(slurmd, unix.SIGCONT))
 		j.awaitState("CANCELLED")
 		require.NoError(t, unix.Kill(slurmd, unix.SIGHUP)) // It registers again. Slurm would take it for silent until its next ping.
