@@ -19,10 +19,6 @@ import (
 
 const retryDelay = 30 * time.Second
 
-// offerTime is how long after a new snapshot the disk stays shared. Its offer has yet to be recorded
-// there, and a moment's gap would let a thousand reads in ahead of that.
-const offerTime = 2 * time.Second
-
 // What the snapshot loop is doing.
 const (
 	idle       = "idle"
@@ -157,11 +153,7 @@ func (s *daemon) round(ctx context.Context) error {
 		}
 	})
 	s.savePublished()
-	if s.catalog.Newest().Number > last {
-		time.AfterFunc(offerTime, unshare)
-	} else {
-		unshare()
-	}
+	unshare()
 	s.awaitReader(ctx)
 	if err == nil {
 		s.failures.Note("reclaim old catalog versions", "make room in source.dir, or mend its disk", s.reclaim(ctx))

@@ -8,7 +8,7 @@ The tester under stress found it. A snapshot of 200 changes took over two minute
 
 **Test.** `TestADiffFindsFewReadsAheadOfItOnASlowDisk`.
 
-**Cost.** Where a read takes over 50 ms even on an idle file system, only 8 to 16 run at once during a snapshot, and for 2 s after it.
+**Cost.** Where a read takes over 50 ms even on an idle file system, only 8 to 16 run at once during a snapshot.
 
 ## The offer starved too
 
@@ -23,7 +23,9 @@ The snapshot then took about 30 s in most runs, and 86 to over 121 s in the othe
 **Cause.** The limit ended with the diff. The btrfs driver then syncs its record of the offer, which is several writes in turn, under the daemon's lock.
 A run was quick only if the next round had begun by then.
 
-**Fix.** The limit lasts for the whole round, for 2 s after a new snapshot, and while an offer is recorded.
+**Fix.** The limit lasts for the whole round, and while an offer is recorded. The queue fills in between, and must drain once more.
+
+**Undone.** Keeping the limit for 2 s after a snapshot closed that gap. But with frequent snapshots it never ended, and where opens are slow `TestABusySourceDoesNotStarveEvacuation` failed.
 
 **Tests.** `TestAnOfferIsRecordedWithFewReadsAheadOfIt`, and the script.
 
