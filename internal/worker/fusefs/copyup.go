@@ -50,6 +50,9 @@ func (f *FS) checkCopyUp(c *call) error {
 func (f *FS) judgeCopyUp(t thread, file *tree.Attr) error {
 	stack := t.settle().stack
 	isWithin := func(kernelFunction string) bool { return strings.Contains(stack, kernelFunction) }
+	if isWithin("ovl_listxattr") { // A container's overlay is copying the file through the layer, which stays as it is.
+		return nil
+	}
 	overView, writes := f.overlays(int(t)), isWithin("ovl_open") || isWithin("truncate")
 	for _, m := range t.overlayMounts() {
 		switch {
