@@ -17,7 +17,7 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | A node with both roles writes below an unmounted `node.dir` before it refuses to start | Fixed |
 | An adoption that ca881442 left unfinished leaks a hold after a rotation | Fixed |
 | Holds that wait for the catalog's copy count against the budget, so later pins are evacuated for nothing | Fixed |
-| 3 MB take over 140 s at 150 KB/s and 600 ms, also at ca881442 | [Fixed](bugs/slow-link-sends-blocks-again.md) at that rate. At 100 KB/s twice the bytes cross, and at 60 KB/s 3 MB weren't read in 150 s; the emulator's queue isn't ruled out |
+| 3 MB take over 140 s at 150 KB/s and 600 ms, also at ca881442 | [Fixed](bugs/slow-link-sends-blocks-again.md) at that rate. The doubling at 60 and 100 KB/s is the emulator's queue. At 30 KB/s [handshakes filled the link](bugs/handshakes-fill-a-very-slow-link.md), which is fixed; behind a queue of 50 s, 3 MB still weren't read in 480 s |
 | A `refreservation` hides a shortage from the floor; an evacuation moves a pin onto an edited btrfs hold | Fixed |
 | A ZFS child's rollback starts no snapshot | True by reading, and left: one at once would hold the child again before the manual's `zfs rollback` |
 | A lease holds up a snapshot of a read-only btrfs mount | True. Now for 45 s a snapshot, not a file |
@@ -34,12 +34,24 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Scripts about late stores can miss their trigger | With `PLACE=lost` they must reach it. Three hold, and the fourth shows [an open bug](bugs/unrecorded-number-names-a-second-tree.md) |
 | A wipe is tested only without Slurm's sweep | [Tried, held](bugs/wipe-under-a-running-sweep-gives-a-second-tree.md) |
 | Rules of `keep` take more memory than is counted | [Fixed](bugs/rules-take-more-memory-than-counted.md) |
-| A process that maps a file, unshares its mount namespace and writes keeps the old bytes | Seen once, no time |
-| A container's own overlay over a layer is refused a write to a hard-linked file | Seen once, no time |
-| A loss of `source.dir` during a `release` of rotating mounts leaks the site's hold | Seen once, no time |
-| An old `source.dir` with an unfinished adoption releases a snapshot that a job has since pinned | By reading, no time |
-| A pin with one copy, whose later snapshot stays the head until the site deletes it, loses the files that change next | By reading, no time |
-| On stores of three small disks, large jobs evict a small job's files | Seen in one run of three, no time |
-| A deposed leader takes a rule's marks off for good | By reading, no time |
-| A copy-up waits for a process whose root is on a hung NFS | By reading, no time |
+| A process that maps a file, unshares its mount namespace and writes keeps the old bytes | [Fixed](bugs/unshared-mapping-misses-the-jobs-own-write.md) |
+| A container's own overlay over a layer is refused a write to a hard-linked file | [Fixed](bugs/containers-overlay-cant-write-a-hard-link.md) |
+| A loss of `source.dir` during a `release` of rotating mounts leaks the site's hold | Seen once, and held in five more tries. Not tried with a rotation during the recovery |
+| An old `source.dir` with an unfinished adoption releases a snapshot that a job has since pinned | [Fixed](bugs/old-unfinished-adoption-releases-a-pin.md) |
+| A pin with one copy, whose later snapshot stays the head until the site deletes it, loses the files that change next | [Fixed](bugs/expiring-head-loses-a-copied-pins-files.md) |
+| On stores of three small disks, large jobs evict a small job's files | [Fixed](bugs/small-disks-evict-a-small-jobs-files.md) |
+| A deposed leader takes a rule's marks off for good | [Fixed](bugs/deposed-leader-unmarks-a-rule.md) |
+| A copy-up waits for a process whose root is on a hung NFS | Not tried. By the kernel's source, its calls ask no server |
+| The record's seed 250002 stopped a daemon | The harness cut the disk before the daemon had stopped. Mended, and the seed held twice, though its first options weren't recorded |
+| `sbatch --wait` returns while a background step's writes are still being copied | Seen in two runs of three. `DIR` was whole a moment later. No time |
+| A job's `farsnap run` is killed, and the next job on another worker starts before that copy | Seen once, with the Slurm form, which is fixed. No time |
+| A drop box in the user's own directory of mode 0 closes `DIR` | Seen once, no time |
+| A note `keeps=` overwrites another that is set at once; `squeue --user` lists nothing on a node without that user | By reading, no time |
+| A paused store delays a pin's whole copy under an expiring head by 40 s | Seen. It lost files with `kept_for = 20s`. No time |
+| Under a leader with a new disk, an outgrown rule that shares files with another keeps nothing, or covers a removed rule's marks | The first by reading, the second seen once. No time |
+| Lowering `pin_lifetime` from 24 h to 15 s lapses open views' pins | Seen once, no time |
+| A clone whose advertised name resolves to itself isn't noticed; a clone of the only catalog node unclaims its pins | The first by reading, the second seen before clones were looked for. No time |
+| A running node takes up a certificate without its role; `doctor` passes one of another name | Seen once, no time |
+| `status` doesn't say to restart a node whose `catalog` folder was deleted, and lists a job twice; `verify` says that deleted segments can't be replaced | Each seen once, no time |
+| `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
