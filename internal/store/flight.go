@@ -53,6 +53,8 @@ type flight struct {
 	// decided is set by whichever comes first: a frame, a final error, or the
 	// last waiter's leaving. Only that one ends the flight.
 	decided atomic.Bool
+	// undenied says that the source lacks the block, and that the last search couldn't ask every store.
+	undenied atomic.Bool
 
 	// The rest is guarded by flights.mu.
 	class   pb.Class
@@ -74,6 +76,18 @@ type flight struct {
 	mapped  bool // a search has set out to get that map
 
 	absentFrom *roster // whose stores all lacked it in the last search, if they did
+}
+
+// undenied returns those of the blocks whose flights are.
+func (fs *flights) undenied(ids []block.ID) (some []block.ID) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, id := range ids {
+		if f := fs.byID[id]; f != nil && f.undenied.Load() {
+			some = append(some, id)
+		}
+	}
+	return some
 }
 
 // join moves the call's cold blocks into flights, as far as the windows allow.

@@ -30,6 +30,8 @@ const pinsTimeout = 10 * time.Second
 
 var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
+var errPassedOver = errors.New("the other blocks must be sought again")
+
 var errOneRack = errors.New("some blocks have both copies in one rack, since the stores in the others are down or full")
 
 var errPinsUnknown = errors.New("some blocks are gone, and the catalog nodes can't yet say whether their pins have ended")
@@ -71,6 +73,7 @@ func (s *Store) keep(ctx context.Context, claim disk.Claim, terms disk.Terms, ho
 
 // obtainLabelling obtains blocks, and labels some as they come. It returns the others, apart from those that
 // can't be had. A repair that gets nowhere ends with errUnheard: soon if somebody can't be asked, and otherwise only before its caller would give up.
+// A first copy can't wait for a silent store either, and lists as failed the blocks that only such a store may have.
 func (s *Store) obtainLabelling(ctx context.Context, claim disk.Claim, terms disk.Terms, ids []block.ID, send func(*pb.Reply) error) (left, lacking []block.ID, err error) {
 	left, judged := slices.Clone(ids), map[block.ID]bool{}
 	isJudged := func(id block.ID) bool { return judged[id] }
@@ -90,8 +93,17 @@ func (s *Store) obtainLabelling(ctx context.Context, claim disk.Claim, terms dis
 		} else if terms.PastUserShare && (s.blindSpots.Load() != blindSpots || time.Since(advanced) > repairTimeout/2) {
 			return errUnheard
 		}
+		if stuck := s.flights.undenied(left); err == nil && claim.IsFirstCopy() && len(stuck) > 0 {
+			for _, id := range stuck {
+				judged[id] = true
+			}
+			return cmp.Or(send(&pb.Reply{Rest: &pb.BlockReply{Failed: block.PackIDs(stuck)}}), errPassedOver)
+		}
 		return err
 	})
+	if errors.Is(err, errPassedOver) {
+		err = nil
+	}
 	return slices.DeleteFunc(left, isJudged), lacking, err
 }
 

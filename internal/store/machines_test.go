@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
 )
 
@@ -248,6 +250,21 @@ func TestAFirstCopyNeedsNoSecondMachine(t *testing.T) {
 	require.Empty(t, r.nodes[1].disk.Claims(), "part of a second copy could take another pin's room")
 	r.eventually("the second copies", func() bool { return r.keepOnce(Move{Pins: pins}, ids) == nil })
 	require.True(t, keptOn(ids, r.nodes[1]))
+}
+
+func TestAFirstCopyPassesOverWhatOnlyADownStoreMayHave(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2)
+	ids, gone := files(5, 100), files(1, 100)
+	r.doom(gone, driver.ErrGone)
+	move := Move{Pins: []string{r.pin()}, FirstCopy: true}
+	r.nodes[2].kill()
+	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+	defer cancel()
+	short, err := Keeper{r.worker}.Keep(ctx, move, append(ids, gone...), func(error) {})
+	require.NoError(t, err)
+	require.Equal(t, Shortfall{Unreadable: gone}, short)
+	require.Len(t, append(r.nodes[0].labelled(), r.nodes[1].labelled()...), len(ids))
 }
 
 func TestAFirstCopyDoesNotWaitForASilentStore(t *testing.T) {

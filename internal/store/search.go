@@ -237,7 +237,7 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 	var lost []*flight
 	for f, refusal := range refusals {
 		gone, doubt := errors.Is(refusal, link.ErrGone), cmp.Or(doubt, unread[f.id])
-		if gone && !found[f.id] && doubt != nil {
+		if f.undenied.Store(gone && !found[f.id] && doubt != nil); f.undenied.Load() {
 			waits = doubt
 		}
 		absent := !found[f.id] && (doubt == nil || !gone)

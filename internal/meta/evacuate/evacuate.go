@@ -110,6 +110,7 @@ type slice struct {
 	shipped  [2]chan *pass // by copies; gets each part's when it has ended
 	uncopied bool          // its first copy isn't whole
 	exposed  atomic.Bool   // it has a first copy, and only the next hold has its other files
+	gapped   atomic.Bool   // its first copy lacks unreadable blocks, for which the second may wait for ever
 	stranded bool          // it has a first copy, and has given up the second
 }
 
@@ -245,6 +246,9 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		}
 		return cmp.Or(failed, err)
 	}
+	if s.gapped.Load() && errors.Is(err, ErrOvertaken) { // Or the source would release the next hold before the next try has its files.
+		return cmp.Or(e.Control.ExtendFirstCopies(parent, s.pins), err)
+	}
 	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
 }
 
@@ -258,7 +262,7 @@ func (e *Evacuator) isOvertaken(s *slice, urgent bool) bool {
 }
 
 func (s *slice) isHeldUp() bool {
-	return slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
+	return s.gapped.Load() || slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
 }
 
 type abandoner func(context.Context, []*pb.Pin) error

@@ -29,6 +29,7 @@ func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
 	}
 	err = e.Control.NoteFirstCopies(ctx, pins)
 	s.exposed.Store(exposed && err == nil)
+	s.gapped.Store(s.uncopied && err == nil)
 	return err
 }
 

@@ -189,3 +189,22 @@ func TestAPinWithOneCopyGetsAllOfItsFilesBeforeTheHeadExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstCopyWithAGapFollowsTheHeadWhileTheSecondWaits(t *testing.T) {
+	e, w := newEvacuator(t)
+	pin, _ := onePin(t, e)
+	pin.FirstCopies, pin.CopiedTo = &pb.Moves{After: 1, Last: 2}, to
+	w.say(expiring(from), to)
+	w.answer = func(ctx context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+		if w.hasDone("two copies") {
+			w.say(expiring(from, to), to+1)
+			<-ctx.Done()
+		}
+		return store.Shortfall{Unreadable: ids[:1]}, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	e.Move(ctx, []*pb.Pin{pin})
+	require.ErrorIs(t, w.outcome(pin).err, ErrOvertaken)
+	require.Equal(t, []string{"one copy", "two copies", "extended"}, w.steps)
+}
