@@ -82,6 +82,14 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		lock.Close()
 		next.awaitLines("100")
 	})
+	t.Run("a script ends that wait only if it leaves no step", func(t *testing.T) {
+		for script, ends := range map[string]bool{"true": true, "srun sh -c 'touch gate; exec sleep 600' & GATE": false} {
+			j := r.submit(t, script, smallLayer, "--farsnap-writable="+home+"/steps", "--nodelist=worker-0")
+			j.awaitState("COMPLETED")
+			note := ok(t, r.as(t, root, "squeue", "--noheader", "--states=all", "--jobs="+j.id, "--Format=admin_comment: "))
+			assert.Equal(t, ends, note == "farsnap:keeps=0", note)
+		}
+	})
 	t.Run("no step gets an empty layer in place of one that has ended", func(t *testing.T) {
 		j := r.submit(t, "set -e; srun touch $DATA/mine/a; echo ready; GATE; srun true", smallLayer, "--farsnap-writable", "--nodes=2")
 		j.awaitLines("ready")
