@@ -2,13 +2,17 @@ package source
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/ledger"
 )
+
+const ledgerTask = "write the ledger"
 
 // noteRestore comes before the ledger's first write, which takes the signs of a restore with it.
 // It keeps what ours.lostWith needs until each destination has called, through any restart.
@@ -41,13 +45,27 @@ func (s *daemon) commitLocked(next *pb.SourceLedger) error {
 func (s *daemon) saveLocked(book *pb.SourceLedger) error {
 	before := s.written.Saved
 	err := s.written.Save(s.cfg.Dir, book)
-	if err != nil || s.written.Saved != before { // Otherwise nothing was tried.
-		s.failures.Note("write the ledger", "make room in source.dir, or mend its disk", err)
+	if s.stalled = errors.Is(err, ledger.ErrStalled); err != nil || s.written.Saved != before { // Otherwise nothing was tried.
+		s.failures.Note(ledgerTask, "make room in source.dir, or mend its disk", err)
 	}
 	if err != nil {
 		return fmt.Errorf("the source can't write its ledger: %w", err)
 	}
 	return nil
+}
+
+// outlastStallLocked follows a write that was given up, and takes back a retirement that was refused for it.
+// An offer may stay, so that a slow disk makes progress.
+func (s *daemon) outlastStallLocked() {
+	if !s.stalled || s.written.Stalled() {
+		return
+	}
+	if s.stalled = false; s.written.Saved != nil {
+		s.failures.Note(ledgerTask, "", nil)
+	}
+	if !slices.Equal(ledger.RollOf(s.ledger), s.roll) {
+		_ = s.commitLocked(s.ledger) // The status shows a failure.
+	}
 }
 
 // useLocked makes a change take effect, whether or not it is on disk.

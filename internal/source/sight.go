@@ -44,6 +44,9 @@ func (s *daemon) listHeld(ctx context.Context) error {
 // watchLoop looks at the holds while a long Take or Release keeps listHeld waiting.
 func (s *daemon) watchLoop(ctx context.Context) {
 	for monitor.Sleep(ctx, retain.MeasureInterval) {
+		s.mu.Lock()
+		s.outlastStallLocked()
+		s.mu.Unlock()
 		if time.Since(s.files.Holds().Seen) > retain.MeasureInterval {
 			_ = s.look(ctx, false) // The retention loop reports the failure.
 		}

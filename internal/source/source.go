@@ -79,6 +79,7 @@ type daemon struct {
 	mu           monitor.Monitor
 	ledger       *pb.SourceLedger // replaced, never changed
 	written      ledger.Writer    // what is on disk may lack the last acknowledgement
+	stalled      bool             // the last write of the ledger was given up
 	roll         []string         // as on disk
 	marks        ledger.Marks     // likewise, unless that write failed
 	rollKnown    bool             // no destination has been forgotten with the source's directory
@@ -168,7 +169,10 @@ func (s *daemon) indexOf(c *catalog.Catalog) serve.Index {
 
 func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachines func(*wire.Server)) error {
 	s.written.Saved, s.history, s.loop.activity = s.ledger, s.catalog.Snapshots(), waiting
-	defer s.mu.Update(s.written.Wait)
+	defer s.mu.Update(func() {
+		s.written.Wait()
+		s.outlastStallLocked()
+	})
 	s.noteRestore()
 	if err := s.loadRoll(); err != nil {
 		return err

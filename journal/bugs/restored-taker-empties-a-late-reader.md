@@ -8,7 +8,7 @@ The reader with the pin's last tree started only after the restored taker had an
 
 **Fix.** The destination tells the two apart: its witnesses have seen a number that neither it nor the token has. The taker then refuses its word, and takes no snapshot, until each reader has called.
 A reader's call names its newest snapshot. One that is ahead is sent no state, so it drops nothing, and the taker hands over to it.
-A machine that got its reign by a handover neither waits nor yields. That keeps two from passing it back and forth, and is the operator's way to go on.
+A machine that the operator has handed over to neither waits nor yields, which is the way to go on.
 
 **Rejected.** Serving new jobs meanwhile. The new snapshots' file ids would be given without the reader's, so its trees couldn't join that catalog.
 The script asked for a job to start before the reader did. It now also accepts a `status` that names the wait for 20 s, and still fails without the fix.

@@ -9,6 +9,6 @@ Nobody waits for it, and the pin ends with `ESTALE`. That breaks PIN1, and "Unti
 
 It is a gap in 89cbc82b. cbeea918 has it too.
 
-**Fix.** The taker hands over only once every reader has called, or to one that has the highest number that the witnesses have seen. The script is the test.
+**Fix.** An heir waits and yields in its turn, but only for a number above the token's and its own. So the reign can't go back to the first taker for what that adopted alone. The script is the test.
 
-**Rejected.** Letting the heir wait and yield in turn. What the first taker adopted alone would look newest, so the reign could go round for ever.
+**What failed.** Having the first taker wait for every reader. A dead one then [stopped a site whose destination was intact](dead-reader-stops-a-restored-taker.md).

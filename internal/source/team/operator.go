@@ -52,11 +52,7 @@ func (r *reader) Handover(ctx context.Context, request *pb.HandoverRequest) (*pb
 	r.adoptLimits(ctx)
 	err = r.claim(func() (*reign.Reign, error) {
 		won, err := r.begin(ctx, seen)
-		r.mu.Update(func() {
-			if r.appointed = won; request.Yields {
-				r.yielded = won
-			}
-		})
+		r.noteHandover(won, request)
 		return won, err
 	})
 	if err != nil {

@@ -238,8 +238,8 @@ func (t *Taker) Export(request *pb.ExportRequest, stream pb.Machines_ExportServe
 }
 
 // Handover implements pb.MachinesServer.
-func (t *Taker) Handover(ctx context.Context, _ *pb.HandoverRequest) (*pb.Empty, error) {
-	t.mu.Update(func() { t.appointed = t.reign })
+func (t *Taker) Handover(ctx context.Context, request *pb.HandoverRequest) (*pb.Empty, error) {
+	t.noteHandover(t.reign, request)
 	return &pb.Empty{}, t.Vouch(ctx)
 }
 

@@ -48,7 +48,7 @@ type Member struct {
 	looks, claims *stuck.Calls
 
 	mu        monitor.Monitor
-	appointed *reign.Reign       // the last that a handover began or confirmed
+	appointed *reign.Reign       // the last that the operator has given it
 	yielded   *reign.Reign       // the last that a restored taker handed over
 	roster    *pb.SourceMachines // replaced, never changed
 	limits    *pb.LinkLimits     // what the operator has set at the last taker

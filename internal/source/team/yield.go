@@ -101,7 +101,7 @@ func (m *Member) yield(ctx context.Context, r *reign.Reign) bool {
 	f := FootingOf(book, nil)
 	f.highest = max(f.highest, r.GivenBefore())
 	heir := f.heir(others, lasts)
-	return heir != nil && len(lasts) == len(others) && m.handTo(ctx, heir) == nil // One that is silent may be further ahead.
+	return heir != nil && m.handTo(ctx, heir) == nil
 }
 
 func (m *Member) handTo(ctx context.Context, heir *pb.SourceMachine) error {
@@ -118,6 +118,16 @@ func (m *Member) handTo(ctx context.Context, heir *pb.SourceMachine) error {
 	return err
 }
 
+func (m *Member) noteHandover(r *reign.Reign, request *pb.HandoverRequest) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if request.Yields {
+		m.yielded = r
+	} else {
+		m.appointed = r
+	}
+}
+
 // IsHeir reports whether a restored taker has yielded this reign. Whatever it adopted alone is in the catalog's copy, which mustn't replace the catalog.
 func (t *Taker) IsHeir() bool {
 	t.mu.Lock()
@@ -125,7 +135,7 @@ func (t *Taker) IsHeir() bool {
 	return t.yielded == t.reign
 }
 
-// footing is behind nobody after a handover to this machine. That was the operator's choice, or the last taker's.
+// footing is behind nobody if the operator has chosen this machine.
 func (t *Taker) footing() Footing {
 	f := t.daemon.Footing()
 	t.mu.Lock()
@@ -134,6 +144,9 @@ func (t *Taker) footing() Footing {
 		return Footing{highest: math.MaxUint64}
 	}
 	f.history, f.highest = f.history.With(t.given), max(f.highest, t.reign.GivenBefore(), t.given.Number)
+	if t.yielded == t.reign { // Only higher numbers count, or what the last taker adopted alone would win it the reign back.
+		f.history, f.highest = nil, max(f.highest, f.history.Newest().Number)
+	}
 	return f
 }
 
@@ -156,17 +169,16 @@ func (t *Taker) spareReaders(ctx context.Context, request *pb.SyncRequest) error
 		_, called := t.lasts[m.Address]
 		return called || m.Address == t.self.Address
 	})
-	hasAll := seen.Number > 0 && t.lasts[heir.GetAddress()].Number >= seen.Number
 	t.mu.Unlock()
 
 	var problem *pb.Problem
 	goOn := "`farsnap handover` at " + t.self.Address
 	switch {
-	case heir == nil && (seen.Number <= theirs.Number || !f.hasForgotten(seen)):
-	case len(silent) > 0 && (heir == nil || !hasAll): // An heir waits for nobody.
-		heir, problem = nil, awaiting(fmt.Sprintf("source machine %s, which may have them", silent[0].Address), fmt.Sprintf("`farsnap machines remove %s`", silent[0].Address))
 	case heir != nil:
 		problem = awaiting(fmt.Sprintf("source machine %s, which has them, to take over", heir.Address), goOn)
+	case seen.Number <= theirs.Number || !f.hasForgotten(seen):
+	case len(silent) > 0:
+		problem = awaiting(fmt.Sprintf("source machine %s, which may have them", silent[0].Address), goOn)
 	case alone || time.Since(t.began) < yieldWait: // It may have forgotten machines too.
 		problem = awaiting("the source's other machines, which may have them", goOn)
 	}
@@ -189,7 +201,7 @@ func (t *Taker) spareReaders(ctx context.Context, request *pb.SyncRequest) error
 
 func awaiting(whom, command string) *pb.Problem {
 	return &pb.Problem{
-		What:   "both sites have lost snapshots in a restore, and replication waits for " + whom,
+		What:   "snapshots were lost in a restore, and replication waits for " + whom,
 		Remedy: "start `farsnap source` there, and mend what `farsnap status` says there; to go on without it, and end the pins on those snapshots, run " + command,
 	}
 }
