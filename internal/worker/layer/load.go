@@ -219,7 +219,9 @@ func (k kept) repeatRemoval(w *writer, name string) error {
 	prefix := []byte(name + "/")
 	below := slices.DeleteFunc(slices.Clone(k.Removed), func(path []byte) bool { return !bytes.HasPrefix(path, prefix) })
 	slices.SortFunc(below, bytes.Compare)
-	for _, path := range slices.Backward(below) {
+	upwards := slices.Clone(below)
+	slices.Reverse(upwards)
+	for _, path := range slices.Concat(below, upwards) { // The way down opens the user's own directories.
 		_ = w.remove(string(path), removeAll) // The last try reports what fails here.
 		beat()
 	}
