@@ -19,7 +19,7 @@ control || said=$(LIMIT=25 on source holds retire destination 2>&1)
 [ $? != 124 ] || held "the command waited for the disk"
 must fsfreeze -u "$dir"
 control || [[ $said == *"can't write"* ]] || held "the command said: $said"
-sleep 3
+within 30 eval '[[ $(problems) != *ledger* ]]' || bug "the disk is back, and status says [$(problems)]"
 must lab kill source && must lab start source && must lab start catalog-0
 fill "$DATA/file" && LIMIT=30 snap >/dev/null 2>&1
 [[ $(problems) != *retired* ]] || bug "the command said [$said], but status now says [$(problems)]"
