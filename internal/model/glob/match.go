@@ -388,12 +388,17 @@ func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *i
 	target := e.Target
 	if strings.HasPrefix(target, "/") {
 		var inTree bool
-		if target, inTree, err = at.In.Absolute(target); err != nil {
+		in := m.Tree // Like Linux, this starts afresh outside a tree that is mounted in it.
+		if target, inTree, err = in.Absolute(e.Target); err == nil && !inTree {
+			in = at.In
+			target, inTree, err = in.Absolute(e.Target)
+		}
+		if err != nil {
 			return nil, err
 		} else if !inTree {
 			return nil, &DeadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
 		}
-		at = topOf(at.In)
+		at = topOf(in)
 	}
 	for _, name := range Split(target) {
 		dir := at

@@ -157,6 +157,7 @@ func TestEveryWayIntoAnInnerViewMeansItsFiles(t *testing.T) {
 	for path, bytes := range map[string]int64{
 		"far/deep/other": 1000, "links/../data/deep/other": 1000, "data/*/other": 1000, "data/**/other": 1000,
 		"data": 1101, "far/deep/data": 0, "far/deep/../c.txt": 100,
+		"far/deep/sets/own/up/../data/c.txt": 100, // An absolute link leads back to the outer view.
 	} {
 		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte(path), Inner: inner})
 		require.NoError(t, err, path)
