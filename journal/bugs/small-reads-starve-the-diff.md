@@ -27,6 +27,6 @@ A run was quick only if the next round had begun by then.
 
 **Undone.** Keeping the limit for 2 s after a snapshot closed that gap. But with frequent snapshots it never ended, and where opens are slow `TestABusySourceDoesNotStarveEvacuation` failed.
 
-**Tests.** `TestAnOfferIsRecordedWithFewReadsAheadOfIt`, and the script.
+**Tests.** `TestAnOfferIsRecordedWithFewReadsAheadOfIt`, and the script, which took 27 to 32 s in ten runs.
 
 **The script** sometimes had no changes to find, and took 10 s. Its `umount` wrote nothing while another mount namespace had a copy of the mount. It now syncs first.
