@@ -33,11 +33,18 @@ func refuseTwin(node *config.Node, found error) error {
 
 // checkNoTwin takes what findTwin said before the node had its port and its directory. That may have been its own last process.
 func checkNoTwin(ctx context.Context, node *config.Node, id *wire.Identity, suspected bool) error {
+	err := CheckNotMarked(node)
+	if err == nil && suspected {
+		return refuseTwin(node, findTwin(ctx, node, id, false))
+	}
+	return err
+}
+
+// CheckNotMarked fails if the node has once been found to be a copy of another.
+func CheckNotMarked(node *config.Node) error {
 	path := filepath.Join(node.Dir, twinFile)
 	if _, err := os.Stat(path); err == nil {
 		return fmt.Errorf("this machine was started with the config of node %q while that ran at %s; give it its own directory from `farsnap init`, or stop that node for good, and then remove %s", node.Name, node.Advertise, path)
-	} else if suspected {
-		return refuseTwin(node, findTwin(ctx, node, id, false))
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ A second machine was started with a running node's config. An empty store then e
 **Cause.** Namesakes were told apart by their addresses, and a copy advertises the same one.
 
 **Fix.** A node calls its own address before it starts, and every 2 s after. It exits if another process with its certificate's name answers. A ping's reply names its process for that.
-It leaves the empty file `node.dir/twin`, which stops later starts. Without that, its service restarted it every 2 s until the real node was silent (`restarted-copy-ends-a-retirement-early.sh`). `doctor` calls that address too.
+It leaves the empty file `node.dir/twin`, which stops later starts. Without that, its service restarted it every 2 s until the real node was silent (`restarted-copy-ends-a-retirement-early.sh`). `doctor` calls that address too, and looks for the file (`doctor-passes-a-marked-twin.sh`).
 
 **Test.** `TestACopyOfARunningNodeExits`.
 

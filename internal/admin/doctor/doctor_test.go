@@ -50,6 +50,9 @@ func TestANodesFaultsAreFound(t *testing.T) {
 	assert.NoDirExists(t, cfg.Node.Dir)
 	cfg.Node.Listen, cfg.Node.Advertise = "127.0.0.1:0", own
 	assertFinds(t, Examine(t.Context(), cfg), Failure, "already runs at")
+	cfg.Node.Dir = t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(cfg.Node.Dir, "twin"), nil, 0o600))
+	assertFinds(t, Examine(t.Context(), cfg), Failure, "was started with the config of")
 
 	cfg.TLS, cfg.Destination.Catalogs, cfg.Node.Listen = site.Files("w", pki.Worker), []string{stranger}, source
 	cfg.Node.Dir = filepath.Join(cfg.TLS.Cert, "below")

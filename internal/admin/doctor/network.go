@@ -15,6 +15,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/release"
+	"farsnap/internal/node"
 	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -63,8 +64,11 @@ func (r *Report) port(ctx context.Context, id *wire.Identity, key, address strin
 	r.explained("port", Failure, err.Error())
 }
 
-// twin fails if this machine's daemon isn't running, and a namesake answers at its address.
+// twin fails if this machine's daemon isn't running, and a namesake answers at its address, or once has.
 func (r *Report) twin(ctx context.Context, id *wire.Identity, n *config.Node, role pki.Role) {
+	if err := node.CheckNotMarked(n); err != nil {
+		r.explained("directory", Failure, err.Error())
+	}
 	listener, err := wire.Listen("node.listen", n.Listen)
 	if err != nil {
 		return
