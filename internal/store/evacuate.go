@@ -126,7 +126,11 @@ func (k Keeper) Release(ctx context.Context) {
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, m := range k.Site.Latest().GetStores() {
-		calls.Go(func() { _, _ = k.Site.Store(m.Address).Release(ctx, &pb.Empty{}) })
+		calls.Go(func() {
+			ctx, done := k.Site.StorePeer(m.Address).WhileUp(ctx) // A pin that can't wait may be next.
+			defer done()
+			_, _ = k.Site.Store(m.Address).Release(ctx, &pb.Empty{})
+		})
 	}
 	calls.Wait()
 }
@@ -140,6 +144,8 @@ func (k Keeper) Capacity(ctx context.Context) int64 {
 	var calls sync.WaitGroup
 	for i, m := range stores {
 		calls.Go(func() {
+			ctx, done := k.Site.StorePeer(m.Address).WhileUp(ctx)
+			defer done()
 			reply, _ := k.Site.Store(m.Address).Status(ctx, &pb.Empty{})
 			capacities[i] = reply.GetCapacityBytes()
 		})

@@ -288,6 +288,9 @@ func TestAFirstCopyDoesNotWaitForASilentStore(t *testing.T) {
 	k.wanted = 1
 	ctx, cancel := context.WithTimeout(r.ctx, keepTimeout*9/10) // Only a call that waits for the store meets this.
 	defer cancel()
+	Keeper{r.worker}.Release(ctx)
+	require.Positive(t, Keeper{r.worker}.Capacity(ctx))
+	require.NoError(t, ctx.Err())
 	_, took, err := k.call(ctx, k.ring.Order(ids[0])[0], ids, false)
 	require.NoError(t, err)
 	assert.False(t, took)
