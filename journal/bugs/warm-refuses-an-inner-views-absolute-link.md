@@ -9,4 +9,4 @@ A link in an inner view of a subtree led to a file of the outer view. `warm` ref
 
 **Tests.** The script, and `TestEveryWayIntoAnInnerViewMeansItsFiles`.
 
-**Left, by reading.** A plain path into the inner view begins there, so such a link is still refused or counted as not followed, as in ca881442.
+**Left.** [A path that begins in the inner view](warm-misses-a-link-out-of-an-inner-view.md).

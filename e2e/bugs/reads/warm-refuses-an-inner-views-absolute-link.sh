@@ -13,7 +13,7 @@ up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 1 --rtt 2ms
 inner=("$FARSNAP" run --pin new --subtree p --at "$DATA/p" --)
 ! control || inner=()
 job() { on worker-0 run --pin old --read-timeout 3s --at "$DATA" -- "${inner[@]}" "$@"; }
-declare -A paths=([glob]='*/model.*' [link]=latest/model.bin)
+declare -A paths=([glob]='*/model.*' [link]=latest/model.bin [inner]='p/model.*')
 said=$(job "$FARSNAP" warm "$DATA/${paths[${BY:-glob}]}" 2>&1) || bug "warm refused a file that the job can read: $said"
 must lab kill source
 job cmp "$DATA/p/model.bin" "$W/copy" || bug "warm exited 0, and the job's file is cold; it said: $said"
