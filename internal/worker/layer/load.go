@@ -83,6 +83,9 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from origin, err erro
 	if err := cmp.Or(k.closeLikeTopOf(w, o.Guarded), start.settleUnsure(w, o.Base)); err != nil {
 		return from, err
 	}
+	if start.Base.Snapshot != o.Base.Snapshot { // The view's top, which gets this time, may have new names.
+		_ = unix.Utimes(".", nil) // Not every file system has times.
+	}
 	switch err = start.replay(w); {
 	case errors.Is(err, unix.ENOSPC):
 		return from, fmt.Errorf("it doesn't fit in the layer (%w); give a larger --writable-size", err)

@@ -73,7 +73,7 @@ func (s *survey) dateFound(f found, parent place, heard testimony) place {
 	case now.Due == changed && (isNew || !was.isOf(f.entry) && (now.Wrote == 0 || now.Wrote != was.Wrote)):
 		at = parent.moved.andThen(heard.written(key, f, isNew, sinceSeen))
 	}
-	if !now.Mirror && own.movedBack != (span{}) {
+	if !now.IsDir && !now.Mirror && own.movedBack != (span{}) {
 		now.Due, at = changed, at.andThen(own.movedBack)
 	}
 	if now.From, now.By = at.From, at.To; isNew {

@@ -145,8 +145,8 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end mkdir g; echo good >g/f | a1 run sleep 0.1; mv g e | a1 restart | a2 step echo bad >g/f | a1 end mv e g; touch g/log | a2 end", "cat g/f", "good"},
 		"or if it comes back in a new directory": {
 			"a2 run | a1 step mkdir -p g/in; echo good|tee g/f >g/in/f; sleep 0.1 | a1 run mkdir e; mv g/* e; rmdir g | a2 step mkdir -p g/in; echo bad|tee g/f >g/in/f | a1 end mv e g | a2 end", "cat g/f g/in/f", "good good"},
-		"an empty directory in it comes back too": {
-			"a2 run | a1 step mkdir -p g/in; sleep 0.1 | a1 run mv g e | a2 step echo bad >g | a1 end mv e g | a2 end", "find g -type d", "g g/in"},
+		"a directory that is moved back undoes no later chmod": {
+			"z end mkdir -p g/in; chmod 700 g/in | a1 run sleep 0.1; mv g e; mv e g | a2 step chmod 755 g/in | a1 end | a2 end", "stat -c %a g/in", "755"},
 		"and it opens no directory that another node has closed": {
 			"z end mkdir -p g/in | a1 run sleep 0.1; mv g e | a2 step chmod 700 g g/in | a1 end mv e g | a2 end", "stat -c %a g g/in", "700 700"},
 		"a copy without a view undoes no chmod": {
