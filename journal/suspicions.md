@@ -44,14 +44,17 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | A copy-up waits for a process whose root is on a hung NFS | Not tried. By the kernel's source, its calls ask no server |
 | The record's seed 250002 stopped a daemon | The harness cut the disk before the daemon had stopped. Mended, and the seed held twice, though its first options weren't recorded |
 | `sbatch --wait` returns while a background step's writes are still being copied | Seen in two runs of three. `DIR` was whole a moment later. No time |
-| A job's `farsnap run` is killed, and the next job on another worker starts before that copy | Seen once, with the Slurm form, which is fixed. No time |
-| A drop box in the user's own directory of mode 0 closes `DIR` | Seen once, no time |
+| A job's `farsnap run` is killed, and the next job on another worker starts before that copy | [Open](bugs/next-run-misses-a-killed-runs-writes.md) |
+| A drop box in the user's own directory of mode 0 closes `DIR` | [Fixed](bugs/drop-box-in-a-closed-directory-closes-the-dir.md) |
 | A note `keeps=` overwrites another that is set at once; `squeue --user` lists nothing on a node without that user | By reading, no time |
-| A paused store delays a pin's whole copy under an expiring head by 40 s | Seen. It lost files with `kept_for = 20s`. No time |
-| Under a leader with a new disk, an outgrown rule that shares files with another keeps nothing, or covers a removed rule's marks | The first by reading, the second seen once. No time |
+| A paused store delays a pin's whole copy under an expiring head by 40 s | Shown, and cut to 20 s. By reading, a `kept_for` under about a minute can still lose files |
+| Under a leader with a new disk, an outgrown rule that shares files with another keeps nothing, or covers a removed rule's marks | The first is [open](bugs/new-catalog-disk-unkeeps-a-rule-that-shares.md). The second was seen once |
 | Lowering `pin_lifetime` from 24 h to 15 s lapses open views' pins | Seen once, no time |
 | A clone whose advertised name resolves to itself isn't noticed; a clone of the only catalog node unclaims its pins | The first by reading, the second seen before clones were looked for. No time |
 | A running node takes up a certificate without its role; `doctor` passes one of another name | Seen once, no time |
 | `status` doesn't say to restart a node whose `catalog` folder was deleted, and lists a job twice; `verify` says that deleted segments can't be replaced | Each seen once, no time |
+| After `agent --stop`, a job that wrote in a directory that another has made again stays unsaved, and narrows its mode | Seen once, and not at cbeea918. No time |
+| `DIR` doesn't keep the top's time after a lone `touch`, an append there, or if it is another user's | Seen once, no time |
+| With a `KillWait` of 45 s or more, the wait for a requeued job can outlast `--start-timeout` | By reading. It couldn't be shown |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
