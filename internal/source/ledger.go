@@ -63,7 +63,7 @@ func (s *daemon) outlastStallLocked() {
 	if s.stalled = false; s.written.Saved != nil {
 		s.failures.Note(ledgerTask, "", nil)
 	}
-	if !slices.Equal(ledger.RollOf(s.ledger), s.roll) {
+	if roll := ledger.RollOf(s.ledger); s.written.Saved == nil || !slices.Equal(roll, s.roll) || !slices.Equal(roll, ledger.RollOf(s.written.Saved)) {
 		_ = s.commitLocked(s.ledger) // The status shows a failure.
 	}
 }
