@@ -56,5 +56,9 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | After `agent --stop`, a job that wrote in a directory that another has made again stays unsaved, and narrows its mode | Seen once, and not at cbeea918. No time |
 | `DIR` doesn't keep the top's time after a lone `touch`, an append there, or if it is another user's | Seen once, no time |
 | With a `KillWait` of 45 s or more, the wait for a requeued job can outlast `--start-timeout` | By reading. It couldn't be shown |
+| The record's seed 546189 broke `recovers` | The harness ran `verify` at a reader, which refuses it, and now doesn't. That refusal wrongly blames the release; no time |
+| A reader of cbeea918 that starts late is emptied by a restored taker; a backup of `catalog_copy` from before the upgrade ends a pause | Left by their fixes, by reading. No time |
+| Releases wait for a stalled `source.dir`, and a refused `holds retire` stays if the source is killed in the stall | Left by their fixes, by reading. No time |
+| A job that has a shared loop device only through another, or in `io_uring`, isn't told of its failed read | By reading, no time |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
