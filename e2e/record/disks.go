@@ -218,8 +218,10 @@ func (f *strike) flipCatalog() {
 	f.startAll()
 	f.healed()
 	f.wait()
-	// Damage that nothing has read yet would be taken for a later fault's.
-	f.step("recovers", "verify repairs "+m.name, mending, func() error { return m.ask(time.Minute, 0, nil, "verify", "--all-snapshots") })
+	// Damage that nothing has read yet would be taken for a later fault's. Of the source's machines, only the taker has `verify`.
+	if m.verb != "source" || m == f.taker() {
+		f.step("recovers", "verify repairs "+m.name, mending, func() error { return m.ask(time.Minute, 0, nil, "verify", "--all-snapshots") })
+	}
 	f.allCatchUp()
 }
 
