@@ -424,7 +424,9 @@ func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
 			awaitTick()
 			continue
 		} else if requests[node] == nil {
-			id, top, err := join(Spec{JobFile: t.TempDir(), Run: node[:1], Lower: view})
+			way := t.TempDir() + "/view"
+			require.NoError(t, os.Symlink(view, way))
+			id, top, err := join(Spec{JobFile: t.TempDir(), Run: node[:1], Lower: way + "/"})
 			require.NoError(t, err)
 			tops[node], requests[node] = top, &pb.LayerRequest{Id: id}
 		}
@@ -438,9 +440,7 @@ func playUntilRefused(t *testing.T, events []string) (keep, refused string) {
 		case "deaf":
 			l.stopWitness()
 		case "blind":
-			s.mu.Lock()
-			l.Lower = ""
-			s.mu.Unlock()
+			require.NoError(t, os.Remove(strings.TrimSuffix(l.Lower, "/")))
 		case "restart":
 			l.stopWitness()
 			s.watchChanges(l, time.Now().UnixNano())
