@@ -684,3 +684,22 @@ the others run on while that one is in an uninterruptible call. The record now s
 The first run's options weren't kept. With `-seed 250002 -driver directory -readers 2 -extras -layers -for 4m -faults usual,blackout,power`, cbeea918 with a fix of the failure detector passed:
 16,523 checked calls, and 31 of 31 forgeries caught. That run had two power cuts, but no blackout. So the seed also ran on fb6a295f, without layers, with
 `-for 100s -leaks=false -sparse=false -faults blackout,blackout,power,pause-many,link-cut`. It had two of each, and passed with 6,553 calls and 29 of 29.
+
+## After the last fixes
+
+The program was cca148e3's. [The manual](../docs/promises.md#the-latest-results) has the results.
+
+- 270201: `-for 3m -stores 6 -racks 3 -dirs 2 -extras -layers -overlap 1 -faults usual,of-racks`
+- 270202: `-for 2m30s -driver directory -readers 2 -sites 2 -extras -faults handover,of-sources,kill,link-cut,lose-node,pause`
+- 270203: `-for 2m30s -faults restore-site,takeover,break,kill-agent`
+- 270204: `-for 2m -crowd 12 -caches -workers 4 -dirs 2 -layers -overlap 1 -faults of-workers,kill,power,pause`
+- 270301: `-for 2m -driver directory -readers 2 -sites 2 -extras -faults handover,of-sources`
+- 270302: `-for 2m -stores 6 -racks 3 -dirs 2 -extras -layers -faults of-racks,kill,power`
+- 270303: `-for 2m -overlap 1 -faults takeover,break,restore-site`
+- 270304: `-for 2m -crowd 12 -caches -workers 4 -dirs 2 -layers -faults of-workers,kill,power,pause`
+- 546189: `-for 2m -driver directory -readers 2 -faults usual,of-sources`
+
+The first four ran at once on 8 cores, beside all of `e2e/bugs`, while the host took 25 to 50% of the CPU. 270201, 270202 and 270204 broke `no-stall` 13, 50 and 11 times, and nothing else. In two of them a view took
+a median of 10 to 17 s before the first fault. As a control, those three ran once more on a calm machine, and none stalled. 270201 then met [a known bug](bugs/hard-linked-file-cant-be-written.md). 270203 broke nothing, but was too thin.
+
+**A weakness of the judge.** The step that waits for refilled stores counts all voters as sick until it ends, which took 104 s in one run. That hides stalls. It isn't mended.
