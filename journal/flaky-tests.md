@@ -146,3 +146,9 @@ That is inside OpenZFS, and didn't recur in 19 runs. The test is unchanged. An o
 ## A lock that outlived its daemon
 
 A child shares its parent's `flock` between `fork` and `exec`, so a killed daemon's lock can linger. `dirlock.Take` waits 2 s before it refuses. This was found by reading, after `TestEachStartIsJudgedAnew` failed once.
+
+## `strace` hung as it detached
+
+`TestEveryPromiseHoldsThroughFaults` once waited 20 minutes for `slow-source` to end. `strace` 6.1 had detached from half of the source's threads, and waited for one that was inside `clone`.
+Go starts a command with `vfork`, so that thread presumably waited for a child that `strace` had stopped. Killing `strace` freed them, and the run went on. `trace` now kills one that hasn't ended 5 s after it was told to.
+No fault, limit or seed changed. The hang wasn't made to repeat.

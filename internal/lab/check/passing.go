@@ -87,6 +87,7 @@ func (r *rig) slowSource(ctx context.Context, _ string) (func() error, error) {
 func (r *rig) trace(ctx context.Context, pid int, args ...string) (wait func() error, err error) {
 	tracer := exec.CommandContext(ctx, "strace", append([]string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(pid)}, args...)...)
 	tracer.Cancel = func() error { return tracer.Process.Signal(syscall.SIGTERM) }
+	tracer.WaitDelay = 5 * time.Second // strace can hang as it detaches. Killing it frees its tracees too.
 	return func() error {
 		if ended := tracer.Wait(); ctx.Err() == nil {
 			return fmt.Errorf("strace ended early: %w", ended)
