@@ -25,6 +25,12 @@ func TestAFrozenPauseLoadsAndADamagedOneIsNotTakenForNone(t *testing.T) {
 	require.ErrorContains(t, p.load(dir), "delete that file")
 }
 
+func TestFrozenPauseOfSeveralMachines(t *testing.T) {
+	var p pauseState
+	require.NoError(t, p.load("testdata/pause-decided"))
+	require.Equal(t, pauseRecord{SinceUnix: 1799446065, Decided: 1799446065000001}, p.record())
+}
+
 func TestAPauseOutlastsSourceDir(t *testing.T) {
 	shelter := t.TempDir()
 	start := func(dir string) *pauseState {

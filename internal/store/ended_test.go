@@ -37,3 +37,9 @@ func onlyEndedJobsMakeWay(t *testing.T, restart bool) {
 	assert.Zero(t, r.copiesOf(old))
 	assert.Equal(t, 1, r.copiesOf(used))
 }
+
+func TestFrozenFetchers(t *testing.T) {
+	var f fetchers
+	f.load("testdata/fetchers-1")
+	require.Equal(t, []string{"1000:job", "0:n\xffme"}, f.all())
+}

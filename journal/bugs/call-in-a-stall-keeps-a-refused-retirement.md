@@ -11,3 +11,5 @@ The disk under `source.dir` stalls, and `holds retire` fails with "can't write i
 It is a gap in 5a7c968e, and a regression from a4eebb44. In cbeea918 the command waits for the disk. ca881442 wasn't tried.
 
 **Fix.** The ledger that was written late is compared too, and replaced if its retirements differ or the write failed. The script is the test.
+
+**Cost.** At most one more write of the ledger after a stall.

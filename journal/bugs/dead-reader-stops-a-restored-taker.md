@@ -10,3 +10,5 @@ Only the taker and `source.catalog_copy` are restored. One reader has a snapshot
 A regression from 017f4ca9. cbeea918 and the commit before hand over to the reader.
 
 **Fix.** The taker yields at once again, and [its heir does the waiting](restored-taker-yields-to-a-less-old-reader.md), only if the witnesses show a loss. The script is the test.
+
+**Cost.** The wait moves to the heir: after a loss that the witnesses show, a dead reader still holds up new jobs until the operator acts.

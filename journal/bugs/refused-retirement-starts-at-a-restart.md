@@ -12,3 +12,5 @@ A regression from a4eebb44. In cbeea918 the command waits for the disk, with the
 **Fix.** Within 2 s of the late write's end, the source takes the retirement back and clears the problem. The script is the test.
 
 **Left.** A source that is killed before then keeps the retirement, as after any crash during the command. `takeover` ends it.
+
+**Cost.** One more write of the ledger after a stall.

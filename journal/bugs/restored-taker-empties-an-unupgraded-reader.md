@@ -11,3 +11,5 @@ A regression from 89cbc82b: a taker of cbeea918 hands over, and the pin reads.
 **Fix.** At its start the taker goes by such a reader's number, as before. The script is the test.
 
 **Left.** A reader of cbeea918 that is late is still emptied.
+
+**Cost.** None known. It was not timed.

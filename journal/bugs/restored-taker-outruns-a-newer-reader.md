@@ -11,3 +11,5 @@ The heir then logs "the catalog is lost or old; restoring its copy" (`restoreBac
 It is a gap in 89cbc82b. cbeea918 loses the pin for any late reader.
 
 **Fix.** The taker's handover says that it yields, and its heir then keeps its own catalog. The script is the test.
+
+**Cost.** What the restored taker adopted alone is not in its heir's catalog.

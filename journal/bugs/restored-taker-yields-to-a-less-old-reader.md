@@ -12,3 +12,5 @@ It is a gap in 89cbc82b. cbeea918 has it too.
 **Fix.** An heir waits and yields in its turn, but only for a number above the token's and its own. So the reign can't go back to the first taker for what that adopted alone. The script is the test.
 
 **What failed.** Having the first taker wait for every reader. A dead one then [stopped a site whose destination was intact](dead-reader-stops-a-restored-taker.md).
+
+**Cost.** After a restore, the reign can move more than once, and new jobs wait meanwhile.

@@ -11,3 +11,5 @@ It is a gap in ca6989c7. cbeea918 ends the pause after any such restore.
 **Fix.** A taker dates such a record at its start. A backup from before the upgrade still wins.
 
 **Test.** `TestAPauseOutlastsARestoreOfThePlace`.
+
+**Cost.** Two small writes at a taker's first start after the upgrade.
