@@ -88,11 +88,18 @@ func nextHasGap(t *testing.T, p *Publisher, age driver.Age) bool {
 	return len(p.Problems()) > 0
 }
 
+// watchMounts waits for the watcher's last save before the test's directories are removed.
+func watchMounts(t *testing.T, p *Publisher) {
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	watching.Go(func() { p.WatchMounts(t.Context()) })
+}
+
 func TestAMountThatNoAdoptionSawIsAGap(t *testing.T) {
 	testenv.NeedRoot(t)
 	m := &mounter{nested: &nested{dir: t.TempDir()}, live: t.TempDir()}
 	p := New(&config.Source{Dir: t.TempDir()}, m, newCatalogless(t, m).catalog)
-	go p.WatchMounts(t.Context())
+	watchMounts(t, p)
 	await := func(mounted bool) {
 		require.Eventually(t, func() bool {
 			point, seen := p.points.during(time.Time{}, time.Now())["b"]
@@ -133,7 +140,7 @@ func TestAMountIsFollowedThroughARename(t *testing.T) {
 	r := &renamer{nested: &nested{dir: t.TempDir()}}
 	p := New(&config.Source{Dir: t.TempDir()}, r, nil)
 	r.point.Store("old/b")
-	go p.WatchMounts(t.Context())
+	watchMounts(t, p)
 	for _, path := range []string{"old/b", "new/b"} {
 		r.point.Store(path)
 		require.Eventually(t, func() bool {
@@ -146,9 +153,7 @@ func TestAMountIsFollowedThroughARename(t *testing.T) {
 func TestARestartForgetsNoMount(t *testing.T) {
 	r, cfg := &renamer{nested: &nested{dir: t.TempDir()}}, &config.Source{Dir: t.TempDir()}
 	r.point.Store("b\xff")
-	var watching sync.WaitGroup
-	t.Cleanup(watching.Wait)
-	watching.Go(func() { New(cfg, r, nil).WatchMounts(t.Context()) })
+	watchMounts(t, New(cfg, r, nil))
 	knows := func(dir string) bool {
 		_, known := New(&config.Source{Dir: dir}, r, nil).points.during(time.Time{}, time.Now())["b\xff"]
 		return known
