@@ -2,8 +2,6 @@
 # A job's two nodes write different files at the top of a subtree: the script 100, 102 and so on, and then a step on the other node 101, 103
 # and so on. The job is COMPLETED, its layers are gone, and DIR lacks some of the script's files. In the control the names have four digits.
 # Promise (LAYER3, LAYER10): a job's changes are copied out, or it fails.
-# Cause: keyOf in layer/history.go gives xxh3 the aspect as its seed, and for paths of 3 or 7 bytes a small seed only flips bits of one byte.
-# So one file's own mark is the mark "something was put below it" of its neighbour, which then yields to a later change that nobody made.
 . "$(dirname "$0")/slurm.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

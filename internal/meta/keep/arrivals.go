@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,7 +33,12 @@ const (
 )
 
 func hashOf(link tree.Link) uint32 {
-	return uint32(xxh3.HashStringSeed(link.Name, uint64(link.Parent)))
+	return uint32(xxh3.HashString(fmt.Sprintf("%d/%s", link.Parent, link.Name)))
+}
+
+// hasNoted also knows a hash that is only read. Its seed just flips bits of a short name, so it can be that of a name in the next directory too.
+func (r *rule) hasNoted(link tree.Link) bool {
+	return slices.Contains(r.arrivals, hashOf(link)) || slices.Contains(r.arrivals, uint32(xxh3.HashStringSeed(link.Name, uint64(link.Parent))))
 }
 
 // noteArrival takes a name that the rule has read, as it was and as it is.
@@ -57,7 +63,7 @@ func (r *rule) leavesOut(in *catalog.Reader, e *tree.Entry) (_ bool, err error) 
 		}
 		return in.LinkedAfter(e, max(r.upTo, r.origin))
 	}
-	return r.omits == notedArrivals && slices.Contains(r.arrivals, hashOf(e.Link)), nil
+	return r.omits == notedArrivals && r.hasNoted(e.Link), nil
 }
 
 // reliesOnMarks reports whether the index may have more of the rule's files than it has room for.

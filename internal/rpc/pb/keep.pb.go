@@ -139,7 +139,7 @@ type Rule struct {
 	PromisedBytes int64                  `protobuf:"varint,9,opt,name=promised_bytes,json=promisedBytes,proto3" json:"promised_bytes,omitempty"` // of the stores, which no other rule may take; the leader sets it
 	Fixed         bool                   `protobuf:"varint,10,opt,name=fixed,proto3" json:"fixed,omitempty"`                                     // the paths are from glob.Fix; otherwise each snapshot decides which are globs
 	FittedIn      uint64                 `protobuf:"varint,11,opt,name=fitted_in,json=fittedIn,proto3" json:"fitted_in,omitempty"`               // the last snapshot in which it fitted, if it has outgrown its room; the leader sets it
-	Arrivals      []uint32               `protobuf:"fixed32,12,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`                       // some names that have come since, each as XXH3 seeded with its directory; the leader sets it
+	Arrivals      []uint32               `protobuf:"fixed32,12,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`                       // some names that have come since, each as the XXH3 of "DIRECTORY/NAME", or of NAME seeded with its directory; the leader sets it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -69,6 +69,7 @@ type author struct {
 	At    time.Time `json:"at"`             // when its job or step ended
 	// Lingers says that a scheduler gave that time. A cancelled job may still write, and each such change has its own time.
 	Lingers bool `json:"lingers,omitzero"`
+	Padded  bool `json:"padded,omitzero"` // Its marks are under keyOf. The others' are under seededKeyOf.
 }
 
 // sharesRun goes by the job's id for a layer of format 1, which doesn't name its run. That may be an earlier one than any but the first.
@@ -114,9 +115,20 @@ func (h history) saveHistory() error {
 	return durable.Save(historyFile, format, history{used, h.Marks})
 }
 
-func keyOf(name string, a aspect) uint64 { return xxh3.HashStringSeed(name, uint64(a)) }
+func keyOf(name string, a aspect) uint64 {
+	return xxh3.HashString(name + strings.Repeat("\x00", int(a)))
+}
 
-func (h history) get(name string, a aspect) mark { return h.Marks[keyOf(name, a)] }
+// seededKeyOf is only read. A small seed just flips bits of a short name, so such a key can be another path's too.
+func seededKeyOf(name string, a aspect) uint64 { return xxh3.HashStringSeed(name, uint64(a)) }
+
+func (h history) get(name string, a aspect) mark {
+	m := h.Marks[keyOf(name, a)]
+	if seeded := h.Marks[seededKeyOf(name, a)]; seeded.Save > m.Save && !h.Authors[seeded.Save].Padded {
+		return seeded
+	}
+	return m
+}
 
 // notePut also marks the directories above a path.
 func (h history) notePut(name string, m mark) {

@@ -64,7 +64,7 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 		got.origin = origin{Kept: k.ID}
 	}
 	_, job := path.Split(o.Save.JobFile)
-	self := author{o.Save.ID, o.Save.Run, job, got.Saves, o.Save.At, o.Save.Last && !o.Save.Late && job != ""}
+	self := author{Layer: o.Save.ID, Run: o.Save.Run, Job: job, Start: got.Saves, At: o.Save.At, Lingers: o.Save.Last && !o.Save.Late && job != "", Padded: true}
 	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
