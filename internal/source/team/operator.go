@@ -119,7 +119,7 @@ func (r *reader) problems() (problems []*pb.Problem) {
 	return problems
 }
 
-// registerSource adds a Source service that refers each call but Report to the taker.
+// registerSource adds Source and Auditor services that refer each call but Report to the taker.
 func (r *reader) registerSource(server *wire.Server) {
 	service, access := &grpc.ServiceDesc{ServiceName: pb.Source_ServiceDesc.ServiceName, HandlerType: new(any)}, wire.Access{}
 	for _, method := range pb.Source_ServiceDesc.Methods {
@@ -131,7 +131,16 @@ func (r *reader) registerSource(server *wire.Server) {
 		service.Methods, access[method.MethodName] = append(service.Methods, method), []pki.Role{pki.Source, pki.Catalog}
 	}
 	server.Register(service, reporter{reader: r}, access)
+	server.Register(&pb.Auditor_ServiceDesc, auditor{reader: r}, wire.Access{"Audit": {pki.Source}})
 }
+
+type auditor struct {
+	pb.UnimplementedAuditorServer
+	reader *reader
+}
+
+// Audit implements pb.AuditorServer.
+func (a auditor) Audit(*pb.AuditRequest, pb.Auditor_AuditServer) error { return a.reader.refer() }
 
 type reporter struct {
 	pb.UnimplementedSourceServer
