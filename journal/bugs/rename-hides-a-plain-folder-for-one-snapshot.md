@@ -1,9 +1,14 @@
-# A rename hides a plain folder for one snapshot
+# A rename hid a plain folder for one snapshot
 
-Left by [an earlier fix](snapshot-just-after-a-rename-gives-errors.md). Script: `e2e/bugs/source/rename-hides-a-plain-folder-for-one-snapshot.sh`, which pauses the source to keep it from looking. It is open.
+Left by [an earlier fix](snapshot-just-after-a-rename-gives-errors.md). Script: `e2e/bugs/source/rename-hides-a-plain-folder-for-one-snapshot.sh`, which pauses the source to keep it from looking.
 
-A folder above a nested mount that no snapshot has had is renamed, a plain one takes its name, and the site takes a snapshot within a second. The plain one gives `EIO` in that snapshot. No read is wrong.
+A folder above a nested mount that no snapshot had had was renamed, a plain one was made under its name, and the site took a snapshot within a second. The plain one gave `EIO` in that snapshot.
 
 **Cause.** The kernel reports no such rename, so until the source's next look the mount may have been at the old path. An error is the safe answer, since the other is an empty directory in place of a mount.
 
-**Not tried.** The record of mounts could follow each one's id, and so learn that it is the mount which the snapshot has at the new path. All three drivers give only paths.
+**Fix.** That doubt ends if both of these hold. A mount of the same last name came elsewhere between the same two looks, and is a gap now.
+And the snapshot's directory at the old path has changed since the mount was last seen there, which one under a mount doesn't.
+
+**Tests.** The script, and `TestANewDirectoryWhereANewMountWasRenamedAwayIsNoGap`.
+
+**Left.** [A folder that was made beforehand](swap-hides-a-plain-folder-for-one-snapshot.md).
