@@ -7,5 +7,9 @@ The command is tried again each minute, and a failure on the next new snapshot d
 
 **Cause.** ca881442 recorded no command. A site that had this one all along has the same state, and gives the same exit status if its `hold` fails on a snapshot that is held, as `zfs hold` does.
 
-**No fix.** The source can't tell the two apart. Reporting both would give each such site a false problem until its old pins end. Running `release` first would tell, but would leave a job's snapshot unheld.
+**Tried, and undone.** `unheldProblems` also reported a failure on a snapshot of ca881442, as long as the command had succeeded on no held snapshot. The script then held.
+But a site that had a working `hold` all along, which fails on a held snapshot, got the problem "the source's new hold command fails, so the site may delete a snapshot that jobs need" at its upgrade, with every snapshot held.
+That was shown in a lab with `mkdir` and `rmdir` as the commands. It would last until the site's next snapshot, which is also when a real failure shows now.
+
+**No fix.** The two sites have the same state and give the same exit status, so whatever the source says is wrong for one. Running `release` first would tell, but would leave a job's snapshot unheld.
 Upgrading first, and adding the command at a second restart, avoids it.
