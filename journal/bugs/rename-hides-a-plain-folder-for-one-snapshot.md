@@ -11,4 +11,6 @@ And the snapshot's directory at the old path has changed since the mount was las
 
 **Tests.** The script, and `TestANewDirectoryWhereANewMountWasRenamedAwayIsNoGap`.
 
+**Cost.** A directory under a mount that is changed by another way, such as over NFS, in the second in which that mount gives way to one of the same name, shows as the snapshot has it.
+
 **Left.** [A folder that was made beforehand](swap-hides-a-plain-folder-for-one-snapshot.md).

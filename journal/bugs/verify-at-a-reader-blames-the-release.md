@@ -7,3 +7,5 @@
 **Fix.** A reader answers as it does to `snapshot` and `holds`: it says that it only serves reads, and names the taker.
 
 **Test.** `TestVerifyAtAReaderSaysThatItIsOne`.
+
+**Cost.** None known.

@@ -1,11 +1,14 @@
-# `warm` misses a link out of an inner view
+# `warm` missed a link out of an inner view
 
 **Found by** the tester of the fixes to reads. Script: `e2e/bugs/reads/warm-misses-a-link-out-of-an-inner-view.sh`. cbeea918 has it too.
 
-A plain path leads into an inner view, where a link leads back to the outer one. `warm` refuses that path. A glob counts the link as not followed, and exits with 0.
+A plain path led into an inner view, where a link led back to the outer one. `warm` refused that path. A glob counted the link as not followed, and exited with 0.
 
-**Cause.** Such a target names only the inner view, so the agent doesn't know of the outer.
+**Cause.** Such a target named only the inner view, so the agent didn't know of the outer.
 
-**Not tried.** The target could begin in the outer view, as [those with links do](warm-follows-a-link-past-an-inner-view.md). But `--pin` and `keep` would then refuse plain paths that work now.
+**Fix.** The optional field `WarmTarget.outer` names the outermost view. A `..` from the inner view's top goes on there, and so does an absolute link into the tree, unless it leads below the inner view's mount point.
+The outer view is opened only then, so `--pin` still takes every path that stays in the inner one. `keep` ignores it, since a rule is a path in one tree.
 
-Open.
+**Tests.** The script, `TestALinkLeadsOutOfAnInnerView` and `TestALinkThatStaysInAnInnerViewNeedsNoOuterOne`.
+
+**Cost.** If the outer view is of another agent, or of another pin than `--pin`, a glob over a link that only it can resolve is refused.

@@ -9,6 +9,6 @@ A link in an inner view of a subtree led to a file of the outer view. `warm` ref
 
 **Tests.** The script, and `TestEveryWayIntoAnInnerViewMeansItsFiles`.
 
-**Left.** [A path that begins in the inner view](warm-misses-a-link-out-of-an-inner-view.md).
+A path that begins in the inner view has [a fix of its own](warm-misses-a-link-out-of-an-inner-view.md).
 
 **Cost.** None known. It was not timed.

@@ -102,6 +102,13 @@ type Host interface {
 	Over(ctx context.Context, dir tree.Ino) (Tree, tree.Entry, error)
 }
 
+// Guest is a Tree that may be mounted in another.
+type Guest interface {
+	// Outside takes ".." from the root, or a link's absolute target. It returns the outermost
+	// tree and the path from its root, or nil if that doesn't lead there.
+	Outside(ctx context.Context, path string) (outer Tree, within string, err error)
+}
+
 // Matcher finds what one path or glob names, as far as the user may look. A name
 // that exists is never taken for a pattern.
 type Matcher struct {
@@ -355,6 +362,11 @@ func (m *Matcher) step(ctx context.Context, at *Chain, name string, links *int) 
 	case !m.May(&dir.Attr, access.Search):
 		return nil, ErrDenied
 	case name == ".." && at.above == nil:
+		if outer, dir, err := outside(ctx, at.In, name); err != nil {
+			return nil, err
+		} else if outer != nil {
+			return m.along(ctx, topOf(outer), dir, links)
+		}
 		return nil, &DeadEnd{errors.New("it leads above the top of the snapshot; check the path")}
 	case name == "..":
 		return at.above, nil
@@ -380,27 +392,42 @@ func (m *Matcher) follow(ctx context.Context, at *Chain, e tree.Entry, links *in
 	return end, err
 }
 
-func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *int) (_ *Chain, err error) {
+func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *int) (*Chain, error) {
 	if *links == maxLinks {
 		return nil, &DeadEnd{fmt.Errorf("%q is in a loop of symbolic links; check the path", e.Name)}
 	}
 	*links++
-	target := e.Target
-	if strings.HasPrefix(target, "/") {
-		var inTree bool
-		in := m.Tree // Like Linux, this starts afresh outside a tree that is mounted in it.
-		if target, inTree, err = in.Absolute(e.Target); err == nil && !inTree {
-			in = at.In
-			target, inTree, err = in.Absolute(e.Target)
-		}
-		if err != nil {
-			return nil, err
-		} else if !inTree {
-			return nil, &DeadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
-		}
-		at = topOf(in)
+	if !strings.HasPrefix(e.Target, "/") {
+		return m.along(ctx, at, e.Target, links)
 	}
-	for _, name := range Split(target) {
+	// Like Linux, this starts afresh outside a tree that is mounted in another.
+	outer, within, unopened := outside(ctx, m.Tree, e.Target)
+	if outer != nil {
+		return m.along(ctx, topOf(outer), within, links)
+	}
+	for _, in := range []Tree{m.Tree, at.In} {
+		if within, inTree, err := in.Absolute(e.Target); err != nil {
+			return nil, err
+		} else if inTree {
+			return m.along(ctx, topOf(in), within, links)
+		}
+	}
+	if unopened != nil {
+		return nil, unopened
+	}
+	return nil, &DeadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
+}
+
+func outside(ctx context.Context, in Tree, path string) (Tree, string, error) {
+	if guest, ok := in.(Guest); ok {
+		return guest.Outside(ctx, path)
+	}
+	return nil, "", nil
+}
+
+// along follows a path that has no patterns.
+func (m *Matcher) along(ctx context.Context, at *Chain, path string, links *int) (_ *Chain, err error) {
+	for _, name := range Split(path) {
 		dir := at
 		if at, err = m.step(ctx, dir, name, links); errors.Is(err, fs.ErrNotExist) {
 			return nil, dir.missing(name)

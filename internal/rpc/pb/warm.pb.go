@@ -149,6 +149,7 @@ type WarmTarget struct {
 	Verbatim      []byte                 `protobuf:"bytes,4,opt,name=verbatim,proto3" json:"verbatim,omitempty"`              // the line with the spaces or quotes that path lacks, if any; it is tried first
 	FromTop       []byte                 `protobuf:"bytes,5,opt,name=from_top,json=fromTop,proto3" json:"from_top,omitempty"` // a relative line that leads into the view from outside, and so may be meant from the top of the tree
 	Inner         []*InnerView           `protobuf:"bytes,6,rep,name=inner,proto3" json:"inner,omitempty"`                    // those that the user has mounted in that view
+	Outer         *OuterView             `protobuf:"bytes,7,opt,name=outer,proto3" json:"outer,omitempty"`                    // if that view is mounted in another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +226,82 @@ func (x *WarmTarget) GetInner() []*InnerView {
 	return nil
 }
 
+func (x *WarmTarget) GetOuter() *OuterView {
+	if x != nil {
+		return x.Outer
+	}
+	return nil
+}
+
+// OuterView is the outermost view around a target's, to which a link may lead.
+type OuterView struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	Inner         []*InnerView           `protobuf:"bytes,2,rep,name=inner,proto3" json:"inner,omitempty"`
+	Dir           []byte                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`     // the directory that has the mount point of the target's view, from the top of this one
+	Point         []byte                 `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"` // that mount point's absolute path
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OuterView) Reset() {
+	*x = OuterView{}
+	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OuterView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OuterView) ProtoMessage() {}
+
+func (x *OuterView) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OuterView.ProtoReflect.Descriptor instead.
+func (*OuterView) Descriptor() ([]byte, []int) {
+	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OuterView) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
+}
+
+func (x *OuterView) GetInner() []*InnerView {
+	if x != nil {
+		return x.Inner
+	}
+	return nil
+}
+
+func (x *OuterView) GetDir() []byte {
+	if x != nil {
+		return x.Dir
+	}
+	return nil
+}
+
+func (x *OuterView) GetPoint() []byte {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 // InnerView is a view that covers a directory of another.
 type InnerView struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +315,7 @@ type InnerView struct {
 
 func (x *InnerView) Reset() {
 	*x = InnerView{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +327,7 @@ func (x *InnerView) String() string {
 func (*InnerView) ProtoMessage() {}
 
 func (x *InnerView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +340,7 @@ func (x *InnerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerView.ProtoReflect.Descriptor instead.
 func (*InnerView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InnerView) GetAt() []byte {
@@ -303,7 +380,7 @@ type WarmProgress struct {
 
 func (x *WarmProgress) Reset() {
 	*x = WarmProgress{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
+	mi := &file_farsnap_v3_warm_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +392,7 @@ func (x *WarmProgress) String() string {
 func (*WarmProgress) ProtoMessage() {}
 
 func (x *WarmProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
+	mi := &file_farsnap_v3_warm_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +405,7 @@ func (x *WarmProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmProgress.ProtoReflect.Descriptor instead.
 func (*WarmProgress) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WarmProgress) GetReport() []byte {
@@ -349,7 +426,7 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
 	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v3.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
-	"sourcePath\"\xac\x01\n" +
+	"sourcePath\"\xd9\x01\n" +
 	"\n" +
 	"WarmTarget\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12\x12\n" +
@@ -357,7 +434,13 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x04line\x18\x03 \x01(\x03R\x04line\x12\x1a\n" +
 	"\bverbatim\x18\x04 \x01(\fR\bverbatim\x12\x19\n" +
 	"\bfrom_top\x18\x05 \x01(\fR\afromTop\x12+\n" +
-	"\x05inner\x18\x06 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\"p\n" +
+	"\x05inner\x18\x06 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\x12+\n" +
+	"\x05outer\x18\a \x01(\v2\x15.farsnap.v3.OuterViewR\x05outer\"t\n" +
+	"\tOuterView\x12\x12\n" +
+	"\x04view\x18\x01 \x01(\tR\x04view\x12+\n" +
+	"\x05inner\x18\x02 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\x12\x10\n" +
+	"\x03dir\x18\x03 \x01(\fR\x03dir\x12\x14\n" +
+	"\x05point\x18\x04 \x01(\fR\x05point\"p\n" +
 	"\tInnerView\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\tR\x04view\x12\x12\n" +
@@ -385,26 +468,29 @@ func file_farsnap_v3_warm_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v3_warm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_farsnap_v3_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_farsnap_v3_warm_proto_goTypes = []any{
 	(WarmVerb)(0),        // 0: farsnap.v3.WarmVerb
 	(*WarmOrder)(nil),    // 1: farsnap.v3.WarmOrder
 	(*WarmTarget)(nil),   // 2: farsnap.v3.WarmTarget
-	(*InnerView)(nil),    // 3: farsnap.v3.InnerView
-	(*WarmProgress)(nil), // 4: farsnap.v3.WarmProgress
+	(*OuterView)(nil),    // 3: farsnap.v3.OuterView
+	(*InnerView)(nil),    // 4: farsnap.v3.InnerView
+	(*WarmProgress)(nil), // 5: farsnap.v3.WarmProgress
 }
 var file_farsnap_v3_warm_proto_depIdxs = []int32{
 	0, // 0: farsnap.v3.WarmOrder.verb:type_name -> farsnap.v3.WarmVerb
 	2, // 1: farsnap.v3.WarmOrder.targets:type_name -> farsnap.v3.WarmTarget
-	3, // 2: farsnap.v3.WarmTarget.inner:type_name -> farsnap.v3.InnerView
-	3, // 3: farsnap.v3.InnerView.inner:type_name -> farsnap.v3.InnerView
-	1, // 4: farsnap.v3.Warmer.Warm:input_type -> farsnap.v3.WarmOrder
-	4, // 5: farsnap.v3.Warmer.Warm:output_type -> farsnap.v3.WarmProgress
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: farsnap.v3.WarmTarget.inner:type_name -> farsnap.v3.InnerView
+	3, // 3: farsnap.v3.WarmTarget.outer:type_name -> farsnap.v3.OuterView
+	4, // 4: farsnap.v3.OuterView.inner:type_name -> farsnap.v3.InnerView
+	4, // 5: farsnap.v3.InnerView.inner:type_name -> farsnap.v3.InnerView
+	1, // 6: farsnap.v3.Warmer.Warm:input_type -> farsnap.v3.WarmOrder
+	5, // 7: farsnap.v3.Warmer.Warm:output_type -> farsnap.v3.WarmProgress
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v3_warm_proto_init() }
@@ -418,7 +504,7 @@ func file_farsnap_v3_warm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_warm_proto_rawDesc), len(file_farsnap_v3_warm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

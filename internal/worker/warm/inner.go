@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/model/access"
@@ -15,8 +16,10 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// maxTreesBytes bounds what a task is told of views in views.
-const maxTreesBytes = 1 << 20
+// These bound what a task is told of views in views.
+const maxTreesBytes, maxOwnDirs = 1 << 20, 1 << 14
+
+var errTooManyViews = errors.New("too many views are mounted in others; unmount some")
 
 // cover opens the view that is mounted on a directory, and returns its entry that shows there.
 // It is called only once a walk gets there, since that view may be of another pin or agent.
@@ -30,32 +33,66 @@ func (v *viewTree) Over(ctx context.Context, dir tree.Ino) (glob.Tree, tree.Entr
 	return nil, tree.Entry{}, nil
 }
 
-// treeOf returns a view, with those that the user has mounted in it.
-func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView) (*viewTree, error) {
-	key, err := proto.Marshal(&pb.InnerView{View: id, Inner: inner})
+// outerView is the outermost around a target's view. Like a cover, it is opened only once a link leads there.
+type outerView struct {
+	open       func(context.Context) (*viewTree, error)
+	dir, point string // as in pb.OuterView
+}
+
+// Outside implements glob.Guest.
+func (v *viewTree) Outside(ctx context.Context, path string) (_ glob.Tree, within string, err error) {
+	if v.outer == nil {
+		return nil, "", nil
+	}
+	if path != ".." {
+		_, stays := glob.Cut(path, v.outer.point)
+		if _, inTree, err := v.sourcePath.cut(path); stays || !inTree {
+			return nil, "", err
+		}
+	}
+	outer, err := v.outer.open(ctx)
+	if err != nil {
+		return nil, "", fmt.Errorf("a link leads out to the view around this one: %w", err)
+	} else if path == ".." {
+		return outer, v.outer.dir, nil
+	}
+	within, found, err := outer.Absolute(path)
+	if !found {
+		return nil, "", err
+	}
+	return outer, within, nil
+}
+
+// treeOf returns a view, with those that the user has mounted in it and around it.
+func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView, outer *pb.OuterView) (*viewTree, error) {
+	key, err := proto.Marshal(&pb.WarmTarget{View: id, Inner: inner, Outer: outer})
 	if err != nil {
 		return nil, err
 	} else if known, found := t.trees.Load(string(key)); found {
 		return known.(*viewTree), nil
 	} else if t.treesBytes.Add(int64(len(key))) > maxTreesBytes {
-		return nil, errors.New("too many views are mounted in others; unmount some")
+		return nil, errTooManyViews
 	}
-	v := &viewTree{sourcePath: t.sourcePath, covers: map[tree.Ino]cover{}}
+	v := &viewTree{sourcePath: t.sourcePath, covers: map[tree.Ino]cover{}, own: map[tree.Ino][]tree.Entry{}}
 	if v.View, err = t.open(ctx, id); err != nil {
 		return nil, err
 	}
+	if outer != nil && !t.forRules {
+		open := func(ctx context.Context) (*viewTree, error) { return t.treeOf(ctx, outer.View, outer.Inner, nil) }
+		v.outer = &outerView{open, string(outer.Dir), string(outer.Point)}
+	}
 	for _, in := range inner {
-		switch dir, err := t.findDir(ctx, v, string(in.At)); {
-		case errors.Is(err, fs.ErrNotExist), errors.Is(err, glob.ErrDenied): // No walk gets there. It may be in the job's own layer.
+		switch dir, err := t.findDir(ctx, v, string(in.At), !t.forRules); {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, glob.ErrDenied): // No walk gets there.
 		case err != nil:
 			return nil, err
 		default:
 			v.covers[dir.Ino] = func(ctx context.Context) (*viewTree, tree.Entry, error) {
-				over, err := t.treeOf(ctx, in.View, in.Inner)
+				over, err := t.treeOf(ctx, in.View, in.Inner, nil)
 				if err != nil {
 					return nil, dir, fmt.Errorf("the view that is mounted on %.300q: %w", dir.Name, err)
 				}
-				top, err := t.findDir(ctx, over, string(in.Root))
+				top, err := t.findDir(ctx, over, string(in.Root), false)
 				if errors.Is(err, fs.ErrNotExist) { // It is the job's own.
 					err = glob.ErrDenied
 				}
@@ -67,17 +104,52 @@ func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView) (*v
 	return known.(*viewTree), nil
 }
 
-// findDir takes a path with no links or patterns. It gives fs.ErrNotExist unless the snapshot has a directory there.
-func (t *Task) findDir(ctx context.Context, v *viewTree, path string) (dir tree.Entry, err error) {
+// findDir takes a path with no links or patterns. Where the snapshot has no directory on the
+// way, it takes that for one of the job's own if mayAdd is set, and otherwise gives fs.ErrNotExist.
+func (t *Task) findDir(ctx context.Context, v *viewTree, path string, mayAdd bool) (dir tree.Entry, err error) {
 	dir = v.Root()
 	for _, name := range glob.Split(path) {
 		if !t.May(&dir.Attr, access.Search) {
 			return dir, glob.ErrDenied
-		} else if dir, err = v.View.Lookup(ctx, dir.Ino, name); view.IsGap(err) || err == nil && !dir.IsDir() {
-			return dir, fs.ErrNotExist
+		}
+		parent := dir.Ino
+		if dir, err = v.Lookup(ctx, parent, name); view.IsGap(err) || errors.Is(err, glob.ErrGap) || err == nil && !dir.IsDir() {
+			err = fs.ErrNotExist
+		}
+		if mayAdd && errors.Is(err, fs.ErrNotExist) {
+			ino := tree.LastIno + tree.Ino(t.ownDirs.Add(1))
+			if ino > tree.LastIno+maxOwnDirs {
+				return dir, errTooManyViews
+			}
+			dir = tree.Entry{Link: tree.Link{Parent: parent, Name: name}, Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: unix.S_IFDIR | 0o555}}
+			v.own[parent] = append(v.own[parent], dir)
 		} else if err != nil {
 			return dir, err
 		}
 	}
 	return dir, nil
+}
+
+// isOwn reports whether findDir has made a number up.
+func isOwn(ino tree.Ino) bool { return ino > tree.LastIno }
+
+func (v *viewTree) ownDir(parent tree.Ino, name string) (tree.Entry, bool) {
+	for _, e := range v.own[parent] {
+		if e.Name == name {
+			return e, true
+		}
+	}
+	return tree.Entry{}, false
+}
+
+// coversThroughOwn returns those to which only the job's own directories lead from dir. No sweep of the snapshot meets them.
+func (v *viewTree) coversThroughOwn(dir tree.Ino) (covers []cover) {
+	for _, e := range v.own[dir] {
+		if open := v.covers[e.Ino]; open != nil {
+			covers = append(covers, open)
+		} else {
+			covers = append(covers, v.coversThroughOwn(e.Ino)...)
+		}
+	}
+	return covers
 }

@@ -156,6 +156,23 @@ func (l *locator) viewsIn(outer mount) []*pb.InnerView {
 	return found
 }
 
+// viewAround returns the outermost view that one is mounted in, or nil.
+func (l *locator) viewAround(in mount) *pb.OuterView {
+	outer := in
+	for outer.view != "" && outer.point != "/" {
+		next, _, found := l.mountOf(filepath.Dir(outer.point))
+		if !found {
+			break
+		}
+		outer = next
+	}
+	if outer == in {
+		return nil
+	}
+	dir, _ := glob.Cut(filepath.Dir(in.point), outer.point)
+	return &pb.OuterView{View: outer.view, Inner: l.viewsIn(outer), Dir: []byte(outer.root + "/" + dir), Point: []byte(in.point)}
+}
+
 // mayBeFromTop reports whether a path would count from the top of the tree, if it led into no view.
 func (l *locator) mayBeFromTop(path string) bool {
 	if filepath.IsAbs(path) || strings.HasPrefix(path, "./") || strings.HasPrefix(path, "../") {

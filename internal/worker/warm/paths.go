@@ -16,6 +16,7 @@ import (
 // The report has the lines of the list that were left out.
 func (t *Task) Paths(ctx context.Context, each func(path, fixed string, listed bool) error) (Report, error) {
 	totals := &tally{}
+	t.forRules = true
 	t.sourcePath, t.views = askSourcePath(ctx, t.Site, t.SourcePath), map[string]*view.View{}
 	for last := false; !last; {
 		part, err := t.selectNext(ctx, totals)

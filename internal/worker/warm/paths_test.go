@@ -114,4 +114,10 @@ func TestAPathMeansTheInnermostViewOnItsWay(t *testing.T) {
 	require.Len(t, inner, 1)
 	require.Len(t, inner[0].Inner, 1)
 	assert.Equal(t, []string{"/a/p", "inner", "/q", "third"}, []string{string(inner[0].At), inner[0].View, string(inner[0].Inner[0].At), inner[0].Inner[0].View})
+
+	outer := l.viewAround(views["/at/a/p/q"]())
+	assert.Equal(t, []string{"outer", "/a/p", "/at/a/p/q"}, []string{outer.View, string(outer.Dir), string(outer.Point)})
+	assert.Equal(t, inner, outer.Inner)
+	assert.Nil(t, l.viewAround(views["/at"]()))
+	assert.Nil(t, l.viewAround(mount{}))
 }

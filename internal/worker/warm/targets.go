@@ -69,7 +69,7 @@ func (t *Targets) Next() (part []*pb.WarmTarget, err error) {
 		target := &pb.WarmTarget{Path: []byte(path), Line: line}
 		if len(path) <= maxPath { // A longer one may have been cut short, and is refused as it is.
 			in, within := t.mounts.locate(path)
-			target.View, target.Path, target.Inner = in.view, []byte(within), t.mounts.viewsIn(in)
+			target.View, target.Path, target.Inner, target.Outer = in.view, []byte(within), t.mounts.viewsIn(in), t.mounts.viewAround(in)
 			if line > 0 && in.view != "" && t.mounts.mayBeFromTop(path) {
 				target.FromTop = []byte(path)
 			}

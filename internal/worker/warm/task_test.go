@@ -23,6 +23,9 @@ import (
 	"farsnap/internal/worker/warm"
 )
 
+// These views are not the one of runner's subtree, as all others are.
+const wholeTree, ofAnotherPin = "whole", "refused"
+
 // runner starts a site, and returns a function that runs a verb there for a user who owns nothing.
 // The files' sizes are powers of ten, so a sum says which were counted.
 func runner(t *testing.T, subtree string) func(pb.WarmVerb, ...*pb.WarmTarget) (warm.Report, error) {
@@ -47,19 +50,31 @@ func runner(t *testing.T, subtree string) func(pb.WarmVerb, ...*pb.WarmTarget) (
 	leases, err := lease.NewManager(site, "")
 	require.NoError(t, err)
 	t.Cleanup(leases.Close)
-	pin, err := leases.Acquire(t.Context(), lease.Request{Subtree: subtree, Owner: lease.OwnerOf(uint32(os.Getuid()))})
-	require.NoError(t, err)
-	v, err := view.NewHost(site, 16<<20).Open(t.Context(), pin, view.Options{})
-	require.NoError(t, err)
-	t.Cleanup(v.Close)
+	open := func(subtree string) *view.View {
+		pin, err := leases.Acquire(t.Context(), lease.Request{Subtree: subtree, Owner: lease.OwnerOf(uint32(os.Getuid()))})
+		require.NoError(t, err)
+		v, err := view.NewHost(site, 16<<20).Open(t.Context(), pin, view.Options{})
+		require.NoError(t, err)
+		t.Cleanup(v.Close)
+		return v
+	}
+	v, whole := open(subtree), open("")
 
 	return func(verb pb.WarmVerb, targets ...*pb.WarmTarget) (warm.Report, error) {
 		parts := slices.Collect(slices.Chunk(targets, 1000))
 		parts = slices.Concat(parts, [][]*pb.WarmTarget{nil}, parts, [][]*pb.WarmTarget{nil})
 		task := warm.Task{
 			Site: site, Verb: verb, SourcePath: "/tank", Progress: func(warm.Report) {},
-			Open: func(context.Context, string) (*view.View, error) { return v, nil },
-			May:  func(file *tree.Attr, bit access.Bit) bool { return file.Mode&uint32(bit) != 0 },
+			Open: func(_ context.Context, id string) (*view.View, error) {
+				switch id {
+				case wholeTree:
+					return whole, nil
+				case ofAnotherPin:
+					return nil, os.ErrPermission
+				}
+				return v, nil
+			},
+			May: func(file *tree.Attr, bit access.Bit) bool { return file.Mode&uint32(bit) != 0 },
 			Next: func() (part []*pb.WarmTarget, err error) {
 				if part, parts = parts[0], parts[1:]; part == nil {
 					return nil, io.EOF
@@ -162,5 +177,53 @@ func TestEveryWayIntoAnInnerViewMeansItsFiles(t *testing.T) {
 		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte(path), Inner: inner})
 		require.NoError(t, err, path)
 		assert.Equal(t, bytes, report.Bytes, path)
+	}
+}
+
+func TestAViewOnADirectoryOfTheJobsOwnIsWalked(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	inner := []*pb.InnerView{
+		{At: []byte("sets/own/made/too"), View: "inner", Root: []byte("data/deep")},
+		{At: []byte("other"), View: "inner", Root: []byte("data")}, // in place of a file
+	}
+	for path, bytes := range map[string]int64{
+		"sets": 10, "sets/own": 10, "sets/own/made": 10, "sets/own/*/*/b.*": 10, "sets/own/**/b.tar": 10, "sets/own/made/../../../data/c.txt": 100,
+		"oth*": 111, "data/out/c.txt": 100,
+	} {
+		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte(path), Inner: inner})
+		assert.NoError(t, err, path)
+		assert.Equal(t, bytes, report.Bytes, path)
+	}
+	_, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte("sets/own/made/absent"), Inner: inner})
+	assert.ErrorContains(t, err, "has no")
+}
+
+func TestALinkLeadsOutOfAnInnerView(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "links")
+	estimate := func(outer, path string) (warm.Report, error) {
+		around := &pb.OuterView{View: outer, Inner: []*pb.InnerView{{At: []byte("links"), View: "inner"}}, Point: []byte("/tank/links")}
+		return run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte(path), Outer: around})
+	}
+	for path, bytes := range map[string]int64{"relative": 1, "absolute": 1000, "*": 1001, "": 1001, "../links/../data/c.txt": 100} {
+		report, err := estimate(wholeTree, path)
+		assert.NoError(t, err, path)
+		assert.Equal(t, []int64{bytes, 0}, []int64{report.Bytes, report.UnfollowedLinks}, path)
+	}
+	for _, path := range []string{"rel*", "abs*"} {
+		_, err := estimate(ofAnotherPin, path)
+		assert.ErrorContains(t, err, "a link leads out", path)
+	}
+}
+
+func TestALinkThatStaysInAnInnerViewNeedsNoOuterOne(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "sets")
+	for _, point := range []string{"/tank/sets", "/mnt/sets"} {
+		outer := &pb.OuterView{View: ofAnotherPin, Point: []byte(point)}
+		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte("own/up/own/empty"), Outer: outer})
+		assert.NoError(t, err, point)
+		assert.EqualValues(t, 1, report.Files, point)
 	}
 }

@@ -118,40 +118,45 @@ func (w *walker) walkPath(ctx context.Context, s selection) error {
 
 func (w *walker) walkFrom(ctx context.Context, v *viewTree, top *tree.Attr, sum *contents) error {
 	if !top.IsDir() || glob.CheckList(w.may, top) != nil {
-		files, _ := w.readable(slices.Values([]*tree.Attr{top}), nil, sum)
+		files, _ := w.readable(slices.Values([]*tree.Attr{top}), &viewTree{}, sum)
 		return w.once(v.View, files)
+	}
+	if err := w.walkMounted(ctx, v.coversThroughOwn(top.Ino), sum); err != nil || isOwn(top.Ino) {
+		return err
 	}
 	return v.Sweep(ctx, top.Ino, view.Sweeper{
 		Enter: func(dir *tree.Attr) bool { return v.covers[dir.Ino] == nil && glob.CheckList(w.may, dir) == nil },
 		Visit: func(all iter.Seq[*tree.Attr]) error {
-			files, covers := w.readable(all, v.covers, sum)
-			for _, open := range covers {
-				if err := w.walkInner(ctx, open, sum); err != nil {
-					return err
-				}
+			files, covers := w.readable(all, v, sum)
+			if err := w.walkMounted(ctx, covers, sum); err != nil {
+				return err
 			}
 			return w.once(v.View, files)
 		},
 	})
 }
 
-func (w *walker) walkInner(ctx context.Context, open cover, sum *contents) error {
-	inner, top, err := open(ctx)
-	if errors.Is(err, glob.ErrDenied) {
-		w.denied(err)
-		return nil
-	} else if err != nil {
-		return err
+func (w *walker) walkMounted(ctx context.Context, covers []cover, sum *contents) error {
+	for _, open := range covers {
+		inner, top, err := open(ctx)
+		if err == nil {
+			err = w.walkFrom(ctx, inner, &top.Attr, sum)
+		}
+		if errors.Is(err, glob.ErrDenied) {
+			w.denied(err)
+		} else if err != nil {
+			return err
+		}
 	}
-	return w.walkFrom(ctx, inner, &top.Attr, sum)
+	return nil
 }
 
 // readable returns the regular files that the user may read and the covers that it meets, and counts what is denied.
-func (w *walker) readable(all iter.Seq[*tree.Attr], covers map[tree.Ino]cover, sum *contents) (files []file, met []cover) {
+func (w *walker) readable(all iter.Seq[*tree.Attr], v *viewTree, sum *contents) (files []file, met []cover) {
 	for e := range all {
 		switch {
-		case covers[e.Ino] != nil:
-			met = append(met, covers[e.Ino])
+		case v.covers[e.Ino] != nil:
+			met = append(met, v.covers[e.Ino])
 		case e.IsCovered():
 			w.denied(glob.ErrGap)
 		case e.IsRegular() && w.may(e, access.Read):
@@ -161,6 +166,8 @@ func (w *walker) readable(all iter.Seq[*tree.Attr], covers map[tree.Ino]cover, s
 		case e.IsDir():
 			if why := glob.CheckList(w.may, e); why != nil {
 				w.denied(why)
+			} else {
+				met = append(met, v.coversThroughOwn(e.Ino)...)
 			}
 		case e.IsSymlink():
 			sum.links.Add(1)

@@ -53,6 +53,8 @@ type Task struct {
 	views      map[string]*view.View // by the id that Open got
 	trees      sync.Map              // *viewTree by a view's id and those in it
 	treesBytes atomic.Int64          // of those keys
+	ownDirs    atomic.Int64          // how many viewTree.own has, in all of them
+	forRules   bool                  // a rule is a path in one tree, so it knows no layer and no outer view
 	confirming bool                  // the stores have said that they fetched everything
 }
 
