@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,12 +43,15 @@ func TestWaitingStoresAreEnrolledAtOnceAndRefusedAlone(t *testing.T) {
 		}
 		ctx, stop := context.WithCancel(n.c.ctx)
 		defer stop()
-		go queued.enrolStores(ctx)
+		var enrolling sync.WaitGroup
+		enrolling.Go(func() { queued.enrolStores(ctx) })
 		answers = []error{<-calls[0].done}
 		n.do(func(tx *quorum.Tx) { site = n.storedSite(tx) })
 		for _, call := range calls[1:] {
 			answers = append(answers, <-call.done)
 		}
+		stop()
+		enrolling.Wait() // Not deferred: an answer that nobody takes would hold it up.
 		return answers[0]
 	}))
 	for i, err := range answers {

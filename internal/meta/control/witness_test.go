@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -201,10 +202,10 @@ func TestMostStoresKnowAHeadBeforeItIsPublished(t *testing.T) {
 	}
 	stores[1].stalled.Store(true)
 	ctx, cancel := context.WithCancel(n.c.ctx)
+	var publishing sync.WaitGroup
+	defer publishing.Wait()
 	defer cancel()
-	go func(n *Node) {
-		_ = settle(func() error { return n.Publish(ctx, snapshot(19), snapshot(20)) })
-	}(n.Node)
+	publishing.Go(func() { _ = settle(func() error { return n.Publish(ctx, snapshot(19), snapshot(20)) }) })
 	n.awaitProblem("wait for witness-0, witness-1")
 	require.EqualValues(t, 19, n.state().Head.Number, "however long the stores are silent")
 }
@@ -262,7 +263,11 @@ func TestAnUnfinishedPublicationIsNoRestore(t *testing.T) {
 	stores[0].stop()
 	stores[2].stop()
 	ctx, cancel := context.WithCancel(c.ctx)
-	go func(n *Node) { _ = n.Publish(ctx, snapshot(1), snapshot(2)) }(n.Node)
+	var publishing sync.WaitGroup
+	defer publishing.Wait()
+	defer cancel()
+	running := n.Node
+	publishing.Go(func() { _ = running.Publish(ctx, snapshot(1), snapshot(2)) })
 	c.eventually(func(t *assert.CollectT) { assert.EqualValues(t, 2, stores[1].header().GetHead()) })
 	cancel()
 	n.stop()

@@ -162,8 +162,10 @@ func TestTheHighWaterMarkOutlivesTheManager(t *testing.T) {
 func TestAWorkersFailedDiskEndsNoNamedPin(t *testing.T) {
 	r := up(t, 0)
 	dir := filepath.Join(t.TempDir(), "pins")
+	require.NoError(t, r.Pause("catalog-0")) // The manager records the head as soon as it hears of it.
 	m := r.manager(dir)
 	require.NoError(t, os.RemoveAll(dir))
+	require.NoError(t, r.Resume("catalog-0"))
 	_, err := m.Acquire(t.Context(), named("job"))
 	require.ErrorContains(t, err, "record the newest snapshot shown")
 	assert.True(t, r.live(r.acquire(r.manager(""), "job")), "the job's other workers go on")
