@@ -8,3 +8,10 @@ The product was right: the source waits for it. `TestAMountThatNoAdoptionSawIsAG
 **Fix.** Both wait for the watcher in a clean-up that runs before the removal. No assertion changed.
 
 **Test.** The first test itself, which then passed 320 runs of 320.
+
+**Others of its kind.** Every `go` statement in the tests was read. Most packages' tests also ran once with a `TempDir` that listed the test's remaining goroutines before its removal, and watched 150 ms for writes. It saw no write.
+
+| Test | Finding |
+|---|---|
+| Three of `control` | Each left a call running on a node that it then closed. They now wait for it |
+| `lease.TestAWorkersFailedDiskEndsNoNamedPin` | The manager could record the head before the test had removed its directory. With a pause of 300 ms put in there, 5 of 5 runs failed. The catalog node is now stopped for that moment, and none did |
