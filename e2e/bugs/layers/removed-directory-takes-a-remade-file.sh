@@ -2,7 +2,6 @@
 # A job removes one of the snapshot's files. Two later jobs overlap: one writes a new file at that path, and the other, which never sees
 # anything there, moves the directory and ends later. The new file is nowhere, and all succeed. In the control the snapshot never had that path.
 # Promise (writable.md): "A job that removes a directory leaves the new files that others have put there meanwhile."
-# Cause: clear in layer/receive.go takes each file whose mark says that the snapshot has its path, even if the remover started without it.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 300M

@@ -216,12 +216,19 @@ func (r *referee) inherited(dir string) heritage {
 // missed reports whether a mark's author had started before a save.
 func (r *referee) missed(m mark, save uint64) bool { return r.Authors[m.Save].Start < save }
 
+// isSnapshots reports whether a packet changes what the snapshot has at its path. What a job puts where that was removed is new.
+func (r *referee) isSnapshots(p packet) bool {
+	last := r.get(string(p.Path), itself)
+	isNew := p.Stamp.Hides && !p.Mode.IsDir() || last.Save > 0 && !last.Covers && !r.isRivals(last)
+	return p.Stamp.Covers && (p.Stamp.Absent || !isNew)
+}
+
 // rivalsFor returns those whose changes a packet would undo, and whether any had started with a step's copy of it.
 func (r *referee) rivalsFor(p packet) (found rivals, seen bool) {
 	name := string(p.Path)
 	above := r.inherited(path.Dir(name))
 	marks := append([]mark{r.get(name, itself), r.get(r.self.Run+"/"+name, replaced)}, above.files...)
-	if p.Stamp.Covers {
+	if r.isSnapshots(p) {
 		marks = append(marks, above.cleared...)
 	}
 	if !p.Stamp.Absent && !p.Mode.IsDir() {

@@ -27,6 +27,12 @@ func TestOverlappingChanges(t *testing.T) {
 	for name, c := range map[string]struct{ events, check, want string }{
 		"a chmod of a step's file is no write": {
 			"a2 run | a1 step echo 1 >g | a2 step echo 2 >g | a1 step chmod 660 g | a1 end | a2 end", "cat g; stat -c %a g", "2 660"},
+		"a removed directory leaves a file that was made again": {
+			"z end rm d/f | a run mv d e | b end echo new >d/f | a end", "cat d/f", "new"},
+		"also if that is copied later": {
+			"z end rm d/f | a run rm -r d | b stop echo new >d/f | a end sleep 0.05 | b end", "cat d/f", "new"},
+		"or was changed since": {
+			"z end rm d/f | a run rm -r d | b end echo new >d/f | c end echo more >>d/f | a end", "cat d/f", "new more"},
 		"a file that was left open is no write": {
 			"a run echo 1 >g | a open g | a step | b end echo 2 >>g | a step | a end", "cat g", "1 2"},
 		"a write that has lost to another node's stays lost": {

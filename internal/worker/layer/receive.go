@@ -291,7 +291,7 @@ func (a *applier) apply(p packet) error {
 		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}.during(p.changed())
 		return a.removeOne(keptPath(name))
 	}
-	theirs := a.respectStyle(&p)
+	covers, theirs := a.isSnapshots(p), a.respectStyle(&p)
 	err := a.enter(path.Dir(name))
 	if p.Path = []byte(keptPath(name)); err == nil && p.Mode.IsDir() {
 		a.stripped[name], err = p.Stamp.Stripped, cmp.Or(a.w.mkdir(p.entry), a.noteOriginal(name, p.entry, p.Stamp.Restyled != nil))
@@ -299,7 +299,7 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: p.Stamp.Covers, Doubted: p.Stamp.Due < changed}.during(p.changed()))
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: covers, Doubted: p.Stamp.Due < changed}.during(p.changed()))
 	}
 	if err == nil && !p.Mode.IsDir() && p.Stat.Nlink > 1 {
 		a.Marks[keyOf(name, linked)] = mark{Save: a.Saves}
