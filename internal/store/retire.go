@@ -22,8 +22,10 @@ var errUnreadBlocks = errors.New("it can't read some blocks that no other store 
 
 // finishRetiring tells the site that this store can go, once all has been handed over.
 func (s *Store) finishRetiring(ctx context.Context, r *roster) {
-	listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil })
-	if !listed || s.leftOut(r) || s.uncopied.Load() > 0 || s.owesPass(r) {
+	if listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil }); !listed {
+		s.noteRetiring(ctx, nil) // It may have tried again, and failed, before it heard that it had left.
+		return
+	} else if s.leftOut(r) || s.uncopied.Load() > 0 || s.owesPass(r) {
 		return
 	}
 	s.noteRetiring(ctx, s.leaveSite(ctx, r))

@@ -64,6 +64,17 @@ func TestAFailedRepairIsNotReportedOnceTheHandOverHasReplacedIt(t *testing.T) {
 	n.awaitNoProblem()
 }
 
+func TestAStoreThatHasLeftForgetsALateTry(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	n := r.nodes[0]
+	n.beginRetiring()
+	r.eventually("it to leave", n.hasLeft)
+	r.settle()
+	n.noteRetiring(r.ctx, errHeirsFull)
+	n.awaitNoProblem()
+}
+
 func TestALongHandOverDoesNotReportWhatHeldItUpBefore(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1)
