@@ -45,7 +45,7 @@ type mark struct {
 	Ctime    int64  `json:"t,omitzero"` // The change came no earlier. It is 0 for a removal.
 	Renamed  int64  `json:"r,omitzero"` // Against other jobs, no earlier than this either.
 	By       int64  `json:"b,omitzero"` // The change may have come as late as that.
-	Was      style  `json:"w,omitzero"` // a directory's style before its first chmod
+	Was      style  `json:"w,omitzero"` // a directory's style before its first chmod, or that of the snapshot's which it has replaced
 }
 
 func (m mark) span() span { return span{m.Ctime, max(m.Ctime, m.By), m.Ctime == 0} }

@@ -163,6 +163,14 @@ func TestOverlappingChanges(t *testing.T) {
 			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a1 run mv g e; mv e g | a2 step mkdir g; echo final >g/f | a1 end touch g/log | a2 end", "cat g/f", "final"},
 		"and it counts only once": {
 			"z end mkdir g; echo draft >g/f | a step sleep 0.1; mv g e; mv e g | b end echo final >g/f | a step touch g/log | a end", "cat g/f", "final"},
+		"a copy without a view closes no directory that was made again": {
+			"a run touch d/sub/log | b end rm -r d; mkdir -m 775 d d/sub | a blind | a end", "ls d/sub; stat -c %a d d/sub", "log 775 775"},
+		"nor one that has had a chmod since": {
+			"a run touch d/log | b end rm -r d | c end mkdir -m 775 d | e end chmod 777 d | a blind | a end", "ls d; stat -c %a d", "log 777"},
+		"nor one that a step has made": {
+			"a run touch d/log | b step rm -r d; mkdir -m 775 d | b end touch d/more | a blind | a end", "ls d; stat -c %a d", "log more 775"},
+		"unless it has closed that itself": {
+			"a run chmod 700 d | b end rm -r d; mkdir -m 775 d | a blind | a refused", "stat -c %a d", "700"},
 		"a chmod shuts out none whom both ACLs let in": {
 			"z end setfacl -dm u:6:rwx d | a2 run | a1 step mkdir d/g | a1 run chmod o-rx d/g | a2 step mkdir d/g | a1 end | a2 end", "stat -c %a d/g", "770"},
 		"and lets in none whom one keeps out": {

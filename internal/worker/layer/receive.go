@@ -299,7 +299,7 @@ func (a *applier) apply(p packet) error {
 		err = a.w.replace(p.entry)
 	}
 	if err == nil && (p.Stamp.Due > incidental || !a.current) {
-		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: covers, Doubted: p.Stamp.Due < changed}.during(p.changed()))
+		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: covers, Doubted: p.Stamp.Due < changed, Was: p.Was}.during(p.changed()))
 	}
 	if err == nil && !p.Mode.IsDir() && p.Stat.Nlink > 1 {
 		a.Marks[keyOf(name, linked)] = mark{Save: a.Saves}

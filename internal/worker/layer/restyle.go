@@ -91,8 +91,9 @@ func (a *applier) lacksStyleOrder(p packet) bool {
 	case p.Stamp.Due == changed:
 		isDue = p.Mode.IsDir() && p.hasNewStyle()
 	case p.Stamp.Due == doubted && p.Mode.IsDir() && name != ".": // It may have had a chmod at any time, or none.
-		isUnchanged := a.stylersOf(p).any && a.get(name, styled).Was == p.Stamp.style
-		return (a.isRivals(a.get(name, itself)) || a.stylersOf(p).any) && !a.isChosenLater(p) && !isUnchanged
+		maker := a.get(name, itself)
+		isUnchanged := a.isRivals(maker) && maker.Was == p.Stamp.style || a.stylersOf(p).any && a.get(name, styled).Was == p.Stamp.style
+		return (a.isRivals(maker) || a.stylersOf(p).any) && !a.isChosenLater(p) && !isUnchanged
 	}
 	if !isDue {
 		return false

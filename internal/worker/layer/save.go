@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type packet struct {
 	Stamp stamp
 	// Unlisted marks a path below one that hides. The job has removed it by name, and the copy in must too.
 	Unlisted bool `json:",omitzero"`
+	// Was is the style of the snapshot's directory, for one that a job has made in its place.
+	Was style `json:",omitzero"`
 
 	repeated bool // The receiver takes it again, though a step has saved it.
 }
@@ -104,6 +107,7 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 	unix.CloseOnExec(firstFile + 3) // The receiver is the user's.
 	for round := 1; ; round++ {
 		s := sender{survey: survey{disk: disk, before: b.stamps, seen: b.seen, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
+		s.remade = map[string]bool{}
 		if err := s.run(); err != nil {
 			return out, err
 		}
@@ -144,6 +148,7 @@ type sender struct {
 	number   uint64 // of the copy
 	sent     []string
 	unlisted [][]byte
+	remade   map[string]bool // the directories that stand in the place of the snapshot's
 }
 
 func (s *sender) hasDue() bool {
@@ -260,7 +265,7 @@ func (s *sender) sendFound(disk *os.File, f found) error {
 }
 
 func (s *sender) send(e entry) error {
-	text, err := json.Marshal(packet{entry: e, Stamp: s.stamps[string(e.Path)]})
+	text, err := json.Marshal(packet{entry: e, Stamp: s.stamps[string(e.Path)], Was: s.replacedStyle(e)})
 	if err != nil {
 		return err
 	} else if len(text) > maxPacket {
@@ -272,6 +277,20 @@ func (s *sender) send(e entry) error {
 	s.sent = append(s.sent, string(e.Path))
 	_, err = s.conn.Write(text)
 	return err
+}
+
+// replacedStyle must see parents first. With its answer, another layer's copy needs no view to tell that its job ran no chmod.
+func (s *sender) replacedStyle(e entry) style {
+	name := string(e.Path)
+	if !e.Mode.IsDir() || !s.stamps[name].Hides && !s.remade[path.Dir(name)] {
+		return style{}
+	}
+	under, err := s.view.read(name, false)
+	if beat(); err != nil || !under.Mode.IsDir() {
+		return style{}
+	}
+	s.remade[name] = true
+	return lookOf(under).style
 }
 
 // settle notes that the kept directory has what was sent.
