@@ -1,10 +1,8 @@
-# A restart hides a restored directory
+# A restart hid a restored directory
 
-- **Found by** a second reading of the fix of [nodes-restored-directory-loses](nodes-restored-directory-loses.md), of which it is the rest.
-- **How it shows.** A script moves a saved directory away, another node writes a file at that path, and the script moves it back. The script's agent is restarted before its next copy, and `DIR` keeps the other's file.
-- **Cause.** Only the witness knows of the rename, and it is in memory.
-- **Test.** `e2e/bugs/layers/restart-hides-a-restored-directory.sh`.
-
-Open. On disk the rename leaves only new ctimes on the directory and its parent, and so does a script that adds a file to each. In that history the other node's write is the later.
-Failing both would fail plain jobs that have run through a restart and whose nodes write one path.
-A log of the witness on disk would still lack a rename during the restart. Both were judged by reading.
+- **Found by** a second reading of the fix of [nodes-restored-directory-loses](nodes-restored-directory-loses.md).
+- **How it showed.** A script moves a saved directory or file away, another node writes that path, and the script moves it back. The script's agent is restarted before its next copy, and `DIR` keeps the other's file.
+- **Cause.** Only the witness knew of the rename, and it was in memory.
+- **Fix.** The witness logs renames in the layer's directory, and the next one starts with them. Each counts from its time until the restart, or until the entry's ctime if that is earlier. Renames that [no agent hears](dead-agent-misses-a-restored-directory.md) are still missed.
+- **Test.** `TestOverlappingChanges` and `e2e/bugs/layers/restart-hides-a-restored-directory.sh`. `TestRandomRenamesLinksAndChmodsAreLikeAPlainDirectory`, with a restart added after half of the scripts, gave no wrong result in 120 seeds.
+- **Cost.** An optional file of 16 bytes for each renamed name since the last copy, and 6.4 MB at most. A job fails as unordered if its directory came back before another node's write there, and changed again between that write and the restart.

@@ -2,7 +2,7 @@
 # After a step, a job's script moves its directory of results aside, lets another node try again, and moves it back. Its agent is restarted
 # before the script ends. In the control the restart comes before the directory is moved back.
 # Promise (writable.md): "Of two nodes that write one file, the later write wins", or the job fails.
-# Cause: only the witness, which is in the agent's memory, knows of the rename. The files have no trace of it.
+# Cause: only the witness, which was in the agent's memory, knew of the rename. The files have no trace of it.
 . "$(dirname "$0")/slurm.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

@@ -40,6 +40,7 @@ const (
 	spareFile    = "spare.json" // a second copy of the record
 	unusedFile   = "unused"     // there while the layer has nothing to lose
 	baselineFile = "baseline.json"
+	renamesFile  = "renames"
 	imageFile    = "image"
 	diskDir      = "disk" // the image's mount
 	upperDir     = "disk/upper"

@@ -163,6 +163,18 @@ func TestOverlappingChanges(t *testing.T) {
 			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a1 run mv g e; mv e g | a2 step mkdir g; echo final >g/f | a1 end touch g/log | a2 end", "cat g/f", "final"},
 		"and it counts only once": {
 			"z end mkdir g; echo draft >g/f | a step sleep 0.1; mv g e; mv e g | b end echo final >g/f | a step touch g/log | a end", "cat g/f", "final"},
+		"a restart hides no directory that was moved back": {
+			"a2 run | a1 step mkdir g; echo good >g/f; sleep 0.1 | a1 run mv g e | a2 step mkdir g; echo bad >g/f | a1 run mv e g | a1 restart | a1 restart | a1 end | a2 end", "cat g/f", "good"},
+		"nor such a file": {
+			"a2 run | a1 step echo good >g | a1 run mv g e | a2 step echo bad >g | a1 run mv e g | a1 restart | a1 end | a2 end", "cat g", "good"},
+		"nor one whose return nobody heard": {
+			"a2 run | a1 step mkdir g; echo good >g/f; sleep 0.1 | a1 run mv g e | a2 step mkdir g; echo bad >g/f | a1 deaf mv e g | a1 restart | a1 refused", "cat g/f", "bad"},
+		"a restart puts no rename after a later write": {
+			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a1 run mv g e; mv e g | a2 step mkdir g; echo final >g/f | a1 restart | a1 end | a2 end", "cat g/f", "final"},
+		"nor does it repeat one that a step has saved": {
+			"z end mkdir g; echo draft >g/f | a step sleep 0.1; mv g e; mv e g | b end echo final >g/f | a restart touch g/log | a end", "cat g/f", "final"},
+		"nor take new files for one": {
+			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a2 step mkdir g; echo final >g/f | a1 run touch g/log e; mv e g | a1 restart | a1 end | a2 end", "cat g/f", "final"},
 		"a copy without a view closes no directory that was made again": {
 			"a run touch d/sub/log | b end rm -r d; mkdir -m 775 d d/sub | a blind | a end", "ls d/sub; stat -c %a d d/sub", "log 775 775"},
 		"nor one that has had a chmod since": {

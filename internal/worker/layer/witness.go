@@ -46,6 +46,8 @@ type witness struct {
 	since  int64
 	heard  map[uint64]event
 	styles map[uint64]style // of the directories that it has heard of
+
+	renames renameLog
 }
 
 // watchChanges gives a witness to a layer that needs one. That may have missed changes before a time.
@@ -61,6 +63,7 @@ func (s *Set) watchChanges(l *layer, since int64) {
 		return
 	}
 	s.listeners[l.UID] = w.listener
+	w.recall(openRenames(l.path(renamesFile)))
 	if l.witness.Store(w); since > 0 {
 		go w.learnAll()
 	}
@@ -91,6 +94,14 @@ func (l *listener) add(disk string, since int64) (_ *witness, err error) {
 	w.begin(since)
 	l.witnesses[w.id] = w
 	return w, nil
+}
+
+// recall adds earlier witnesses' events, for the names that this one hasn't heard of.
+func (w *witness) recall(renames renameLog, earlier map[uint64]event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.Copy(earlier, w.heard)
+	w.renames, w.heard = renames, earlier
 }
 
 func (w *witness) begin(since int64) {
@@ -184,6 +195,9 @@ func (w *witness) note(n notice, at span) error {
 			if now.Vacated.From = last.Vacated.From; n.changes&^unix.FAN_ONDIR == unix.FAN_CREATE { // The name was free.
 				now.Vacated.To = last.To
 			}
+		}
+		if n.changes&unix.FAN_MOVE != 0 {
+			w.renames.add(key, at.From)
 		}
 		if w.heard[key] = now; n.changes&unix.FAN_CREATE != 0 && n.changes&unix.FAN_ONDIR != 0 {
 			_ = w.at(n.dir, func(dir string) error { return w.learn(dir + n.name) }) // Its first event then passes for a new style.
@@ -300,13 +314,17 @@ func (w *witness) forget(before int64) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		maps.DeleteFunc(w.heard, func(_ uint64, e event) bool { return e.To < before })
+		w.renames.forget(before)
 	}
 }
 
 func (l *layer) stopWitness() {
 	if w := l.witness.Swap(nil); w != nil {
 		w.mu.Lock()
-		defer w.mu.Unlock()
+		renames := w.renames
+		w.renames = renameLog{}
 		delete(w.witnesses, w.id)
+		w.mu.Unlock()
+		renames.close()
 	}
 }
