@@ -2,7 +2,7 @@
 # A job has removed another's directory that it may write but not list. The next job's copy finds DIR full, and its user runs `layers save --to`,
 # as told. That succeeds, and every job is refused the new directory. In the control the removed directory may be listed.
 # Promise (LAYER3, LAYER9): the next job starts with the changes, and without what was removed.
-# Cause: addUnlisted in layer/save.go knows only this job's removals, and not those that it started with.
+# Cause: addUnlisted in layer/save.go knew only this job's removals, and not those that it started with.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 300M

@@ -18,7 +18,7 @@ type baseline struct {
 	origin
 	stamps map[string]stamp
 	seen   int64 // when the survey for those began
-	// unlisted has the paths that the job has removed from directories which its user can't list.
+	// unlisted has the paths that this job or an earlier one has removed from directories which its user can't list.
 	unlisted [][]byte
 }
 

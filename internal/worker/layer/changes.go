@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
 )
 
 // maxScans bounds the search for a moment at which a layer's names are at rest.
@@ -274,8 +276,10 @@ func (s *survey) joinLinks() {
 }
 
 type noteOrder struct {
-	Dir, Lower string
-	Origin     origin
+	Dir, Lower  string
+	Origin      origin
+	User        access.User
+	HasUnlisted bool
 }
 
 // noter writes a layer's first baseline, before its job starts.
@@ -288,5 +292,11 @@ var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err err
 	if err := s.run(); err != nil {
 		return none, err
 	}
-	return none, baseline{o.Origin, s.stamps, s.began, nil}.write()
+	var unlisted [][]byte // A copy to another directory needs them, and may have no view.
+	for name, now := range s.stamps {
+		if o.HasUnlisted && now.Hides && s.view.top != nil {
+			unlisted = append(unlisted, s.view.unlisted(name, o.User)...)
+		}
+	}
+	return none, baseline{o.Origin, s.stamps, s.began, unlisted}.write()
 })

@@ -32,6 +32,11 @@ type loadOrder struct {
 	Nodes            int
 }
 
+type loaded struct {
+	origin
+	HasUnlisted bool // It has removed names that its user can't list.
+}
+
 // load copies the kept directory into a new layer, and notes what that then holds.
 func (l *layer) load(ctx context.Context, r Request) error {
 	// A scheduler would take silence for an outage, and requeue the job for ever. If little time is left, there was one.
@@ -52,15 +57,15 @@ func (l *layer) load(ctx context.Context, r Request) error {
 	defer pipe.Close()
 	host, _ := os.Hostname()
 	order := loadOrder{Spec: l.Spec, Rebase: r.Rebase, HasProof: r.Proof != nil, Node: host + path.Dir(l.dir), Nodes: r.Nodes}
-	var from origin
+	var from loaded
 	if err := loader.run(ctx, order, &from, new(l.user()), top, r.Proof, pipe); err != nil {
 		return err
 	}
-	return noter.run(ctx, noteOrder{Dir: l.dir, Lower: l.Lower, Origin: from}, nil, nil)
+	return noter.run(ctx, noteOrder{Dir: l.dir, Lower: l.Lower, Origin: from.origin, User: l.user(), HasUnlisted: from.HasUnlisted}, nil, nil)
 }
 
 // loader runs as the user, and is given the overlay's top.
-var loader = defineTask("farsnap-load", func(o loadOrder) (from origin, err error) {
+var loader = defineTask("farsnap-load", func(o loadOrder) (from loaded, err error) {
 	pulse.pipe = os.NewFile(firstFile+2, "pulse")
 	k, err := openKept(string(o.Keep), inheritedProof(o.HasProof), o.Base, unix.LOCK_SH)
 	if err != nil {
@@ -98,7 +103,7 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from origin, err erro
 	if err == nil && o.Nodes > 1 {
 		err = k.noteStart(o.Run, o.Node, o.Nodes)
 	}
-	return origin{start.ID, start.Saves}, err
+	return loaded{origin{start.ID, start.Saves}, w.hasUnlisted}, err
 })
 
 // closeLikeTopOf finds out before the job runs if its results couldn't be kept from other users.
@@ -219,6 +224,7 @@ func (k kept) repeatRemoval(w *writer, name string) error {
 	if err := w.remove(name, removeAll); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
+	w.hasUnlisted = true
 	prefix := []byte(name + "/")
 	below := slices.DeleteFunc(slices.Clone(k.Removed), func(path []byte) bool { return !bytes.HasPrefix(path, prefix) })
 	slices.SortFunc(below, bytes.Compare)

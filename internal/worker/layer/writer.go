@@ -29,6 +29,8 @@ type writer struct {
 	isOut    bool // The tree is a kept directory.
 	syncs    bool // each file and directory
 	unsynced int64
+
+	hasUnlisted bool // It has met a removed directory that it may not list.
 }
 
 func newWriter(top *os.File) *writer {
