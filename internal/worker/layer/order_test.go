@@ -167,8 +167,8 @@ func TestOverlappingChanges(t *testing.T) {
 			"a2 run | a1 step mkdir g; echo good >g/f; sleep 0.1 | a1 run mv g e | a2 step mkdir g; echo bad >g/f | a1 run mv e g | a1 restart | a1 restart | a1 end | a2 end", "cat g/f", "good"},
 		"nor such a file": {
 			"a2 run | a1 step echo good >g | a1 run mv g e | a2 step echo bad >g | a1 run mv e g | a1 restart | a1 end | a2 end", "cat g", "good"},
-		"nor one whose return nobody heard": {
-			"a2 run | a1 step mkdir g; echo good >g/f; sleep 0.1 | a1 run mv g e | a2 step mkdir g; echo bad >g/f | a1 deaf mv e g | a1 restart | a1 refused", "cat g/f", "bad"},
+		"nor one whose return nobody heard": { // The other node empties the queue that both share.
+			"a2 run | a1 step mkdir g; echo good >g/f; sleep 0.1 | a1 run mv g e | a2 step mkdir g; echo bad >g/f | a1 deaf mv e g | a2 run | a1 restart | a1 refused", "cat g/f", "bad"},
 		"a restart puts no rename after a later write": {
 			"a2 run | a1 step mkdir g; echo draft >g/f; sleep 0.1 | a1 run mv g e; mv e g | a2 step mkdir g; echo final >g/f | a1 restart | a1 end | a2 end", "cat g/f", "final"},
 		"nor does it repeat one that a step has saved": {
