@@ -1,16 +1,11 @@
-# A rename hid a plain folder for one snapshot
+# A rename hides a plain folder for one snapshot
 
-Left by [an earlier fix](snapshot-just-after-a-rename-gives-errors.md). Script: `e2e/bugs/source/rename-hides-a-plain-folder-for-one-snapshot.sh`, which pauses the source to keep it from looking.
+Left by [an earlier fix](snapshot-just-after-a-rename-gives-errors.md). Script: `e2e/bugs/source/rename-hides-a-plain-folder-for-one-snapshot.sh`, which pauses the source to keep it from looking. It is open.
 
-A folder above a nested mount that no snapshot had had was renamed, a plain one was made under its name, and the site took a snapshot within a second. The plain one gave `EIO` in that snapshot.
+A folder above a nested mount that no snapshot has had is renamed, a plain one takes its name, and the site takes a snapshot within a second. The plain one gives `EIO` in that snapshot. No read is wrong.
 
 **Cause.** The kernel reports no such rename, so until the source's next look the mount may have been at the old path. An error is the safe answer, since the other is an empty directory in place of a mount.
 
-**Fix.** That doubt ends if both of these hold. A mount of the same last name came elsewhere between the same two looks, and is a gap now.
-And the snapshot's directory at the old path has changed since the mount was last seen there, which one under a mount doesn't.
-
-**Tests.** The script, and `TestANewDirectoryWhereANewMountWasRenamedAwayIsNoGap`.
-
-**Cost.** A directory under a mount that is changed by another way, such as over NFS, in the second in which that mount gives way to one of the same name, shows as the snapshot has it.
-
-**Left.** [A folder that was made beforehand](swap-hides-a-plain-folder-for-one-snapshot.md).
+**Tried and undone.** The doubt ended if a mount of the same last name had come elsewhere, and the snapshot's directory had changed since the mount was last seen there.
+The script held, but [a moved mount was empty in a copy](moved-mount-is-empty-in-a-copy.md), and on btrfs after a `chmod` between two mounts. That is worse than an error.
+The ids in the table of mounts can't tell either, since the next mount gets the one that was freed.

@@ -7,6 +7,6 @@ A folder above a nested mount was renamed, a plain one took its name, and the si
 **Cause.** The source notices such a rename at its next look, and until then the mount may have been at the old path.
 
 **Fix.** That doubt ends if the new snapshot has the directory which the last had under that mount, as a mount point elsewhere.
-For a mount that has gone by the adoption, nothing proves which came first, so that one snapshot still gives the error. One that no earlier snapshot had has [a fix of its own](rename-hides-a-plain-folder-for-one-snapshot.md).
+For a mount that no earlier snapshot had, or that has gone by the adoption, nothing proves which came first, so that one snapshot still gives the error.
 
 **Test.** `TestASnapshotJustAfterARenameHasNoGapAtTheOldPath`.

@@ -1,14 +1,11 @@
 #!/bin/bash
 # A job reads each plain file of its snapshot (B1). A folder above a nested mount that no snapshot has had is renamed, a plain one takes its name, and the site
 # takes a snapshot before the source's next look. The plain one gives EIO in that snapshot. In the control the source has looked first.
-#   OLDER=1   the plain folder was made beforehand, and is renamed into place
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 btrfs_source 300M
 mkdir -p "$DATA/.snapshots" "$DATA/run/out"
 take() { echo "$1" >"$DATA/version" && must btrfs -q subvolume snapshot -r "$DATA" "$DATA/.snapshots/$1"; }
-[ -z "${OLDER:-}" ] || must mkdir -p "$DATA/run.new/out"
-[ -z "${OLDER:-}" ] || echo result >"$DATA/run.new/out/file"
 take 1
 up --source "btrfs:$DATA" --follow "$DATA/.snapshots/*" --catalogs 1 --stores 2 --workers 1 --rtt 2ms
 must mount -t tmpfs tmpfs "$DATA/run/out"
@@ -17,11 +14,7 @@ must within 30 grep -qs '"stays"' "$LAB/data/source/mounts.json"
 control || each pause source # It looks once a second.
 must mv "$DATA/run" "$DATA/run.old"
 ! control || must within 30 grep -q '"missed": *"2' "$LAB/data/source/mounts.json"
-if [ -n "${OLDER:-}" ]; then
-	must mv "$DATA/run.new" "$DATA/run"
-else
-	mkdir -p "$DATA/run/out" && echo result >"$DATA/run/out/file"
-fi
+mkdir -p "$DATA/run/out" && echo result >"$DATA/run/out/file"
 ! control || sleep 1
 take 2
 control || each resume source

@@ -31,7 +31,7 @@ func (p *Publisher) withGaps(ctx context.Context, next Next, mode catalog.Mode, 
 		}
 		isGap := func(f *driver.File) bool {
 			path, found := gaps.Paths[f.Attr.Ino]
-			if was, ok := missed[f.Attr.Ino]; ok && was.is(&f.Attr) {
+			if was, ok := missed[f.Attr.Ino]; ok && (was.ctime == nil || *was.ctime == f.Attr.Ctime) {
 				path, found = was.path, true
 			}
 			if f.Attr.Ino >= tree.FirstMadeUp && gaps.MadeUp != nil {

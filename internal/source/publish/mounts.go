@@ -117,13 +117,6 @@ func (l *mountLog) lookLocked(at time.Time, changed bool) {
 type missedGap struct {
 	path  string
 	ctime *tree.Time // if it was a gap of the last snapshot
-	// seen is set if the mount seems to have been renamed away: when it was last at this path.
-	seen time.Time
-}
-
-// is reports whether the snapshot's file is the one that the mount covered, and so kept from changing.
-func (g missedGap) is(f *tree.Attr) bool {
-	return (g.ctime == nil || *g.ctime == f.Ctime) && (g.seen.IsZero() || !f.Ctime.Time().After(g.seen))
 }
 
 // missedGaps returns those whose mounts may have been there when the site took the next snapshot.
@@ -143,9 +136,7 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		latest = made.Add(closeWatch)
 	}
 	points := p.points.during(made, latest)
-	came := map[string][]stay{} // of the present gaps, by their last names
 	for _, path := range now.Paths {
-		came[filepath.Base(path)] = append(came[filepath.Base(path)], points[path])
 		delete(points, path)
 	}
 	for path, m := range points {
@@ -156,11 +147,7 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		if err != nil {
 			return nil, err
 		} else if ino != 0 && !slices.ContainsFunc(former, func(e tree.Entry) bool { return e.Ino == ino }) {
-			gap := missedGap{path: path}
-			if m.Seen.Before(made) && slices.ContainsFunc(came[filepath.Base(path)], m.endedAs) {
-				gap.seen = m.Seen
-			}
-			byGap[ino], missed[ino] = &gapMount{point: filepath.Join(now.Top, path), seen: m.Seen, missed: m.Missed}, gap
+			byGap[ino], missed[ino] = &gapMount{point: filepath.Join(now.Top, path), seen: m.Seen, missed: m.Missed}, missedGap{path: path}
 		}
 	}
 	l.mu.Lock()
@@ -172,7 +159,7 @@ func (p *Publisher) missedGaps(next Next, now driver.Gaps) (map[tree.Ino]missedG
 		m := cmp.Or(l.byGap[e.Ino], &gapMount{})
 		byGap[e.Ino], m.missed = m, cmp.Or(m.missed, time.Now())
 		if m.mayCover(made, bare[e.Ino]) {
-			missed[e.Ino] = missedGap{path: cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), ctime: &e.Ctime}
+			missed[e.Ino] = missedGap{cmp.Or(p.catalog.Paths(last, []tree.Link{e.Link})...), &e.Ctime}
 		}
 	}
 	l.byGap = byGap

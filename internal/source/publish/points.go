@@ -24,11 +24,6 @@ type stay struct {
 	Missed time.Time `json:"missed"` // or zero, while it lasts
 }
 
-// endedAs reports whether another began between the same two looks as this one ended. A zero stay is one that no look has seen yet.
-func (s stay) endedAs(other stay) bool {
-	return other.After.Equal(s.Seen) || other.Seen.IsZero() && s.Missed.IsZero()
-}
-
 // pointLog has the tree's mount points by their paths, even those that no adoption has seen.
 type pointLog struct {
 	mu      sync.Mutex
