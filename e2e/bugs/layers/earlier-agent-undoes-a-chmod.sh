@@ -2,7 +2,6 @@
 # Two workers share a DIR, and one still has the agent of cbeea918. A job there writes a log in a directory. Meanwhile one on the upgraded worker closes
 # that directory and puts a result in it. When the first ends, the directory is open again, and another user reads the result. In the control both are upgraded.
 # Promise (writable.md): "No copy is open to a user whom its original keeps out". CHANGELOG.md: "An earlier release refuses a `DIR` that this one has written".
-# Cause: keyOf in layer/history.go has changed, and the history's format hasn't. The earlier agent finds no mark of the chmod.
 #   FARSNAP_OLD=PATH   cbeea918, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

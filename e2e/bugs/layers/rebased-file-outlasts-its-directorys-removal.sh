@@ -2,7 +2,6 @@
 # A job makes a file and the next removes it. The source then gets a file at that path, and DIR is rebased. Of two jobs that overlap, one appends to the
 # snapshot's file, and the other removes its directory and ends later. The next job finds both again. In the control the first job's file has another name.
 # Promise (writable.md): of two jobs that change a file "the later to end wins", and the next job starts "without the ones that were removed".
-# Cause: isSnapshots in layer/history.go takes any earlier mark without Covers for a removal of the snapshot's file, even one from before the rebase.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 300M

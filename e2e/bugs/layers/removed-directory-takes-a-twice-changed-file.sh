@@ -2,7 +2,6 @@
 # A job removes one of the snapshot's files. A long job, which never sees anything at that path, then moves the directory. Meanwhile one job writes a
 # new file there, and two that overlap change it. The long job ends last, and the file is nowhere. In the control those two run one after the other.
 # Promise (writable.md): "A job that removes a directory leaves the new files that others have put there meanwhile."
-# Cause: isSnapshots in layer/history.go forgets that the file is new once its last mark is a rival's, so the second change gets a mark with Covers.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 300M

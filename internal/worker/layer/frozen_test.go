@@ -40,8 +40,8 @@ func TestFrozen(t *testing.T) {
 		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
 	}, 0, nil}
 	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4
-	second.history = history{map[uint64]author{4: {Layer: "id", Run: "run", At: spec.Since}}, map[uint64]mark{seededKeyOf("b", cleared): {Save: 4}}}
-	second.history.Marks[seededKeyOf("a/b", itself)], second.history.Marks[seededKeyOf("a", within)] = mark{Save: 4, IsFile: true, Covers: true}, mark{Save: 4}
+	second.history = history{map[uint64]author{4: {Layer: "id", Run: "run", At: spec.Since}}, map[uint64]mark{keyOf("b", cleared): {Save: 4}}}
+	second.history.Marks[keyOf("a/b", itself)], second.history.Marks[keyOf("a", within)] = mark{Save: 4, IsFile: true, Covers: true}, mark{Save: 4}
 	third := second
 	third.record.Run, third.record.Guarded = "styled", true
 	third.baseline.stamps = map[string]stamp{"c": {
@@ -50,7 +50,7 @@ func TestFrozen(t *testing.T) {
 	third.manifest.Stripped, third.manifest.TopACL, third.manifest.TopDefault = [][]byte{[]byte("c")}, []byte{1}, []byte{2}
 	third.history = history{
 		map[uint64]author{4: {Layer: "id", Run: "styled", Start: 3, At: spec.Since, Lingers: true}},
-		map[uint64]mark{seededKeyOf("c", itself): {Save: 4, Doubted: true, Ctime: 5, Renamed: 6}, seededKeyOf("c", styled): {Save: 4, Narrowed: true}, seededKeyOf("run/c", replaced): {Save: 4}},
+		map[uint64]mark{keyOf("c", itself): {Save: 4, Doubted: true, Ctime: 5, Renamed: 6}, keyOf("c", styled): {Save: 4, Narrowed: true}, keyOf("run/c", replaced): {Save: 4}},
 	}
 	fourth := third
 	fourth.record.Run, fourth.baseline.seen = "dated", 10
@@ -58,17 +58,20 @@ func TestFrozen(t *testing.T) {
 	fourth.manifest.TopGroup, fourth.manifest.Originals = new(uint32(50)), []original{{[]byte("c"), os.ModeDir | 0o750, 50, []byte{1}, []byte{2}, style{0o40700, 1001, 0}}}
 	fourth.history = history{
 		map[uint64]author{4: {Layer: "id", At: spec.Since}},
-		map[uint64]mark{seededKeyOf("d", linked): {Save: 4}, seededKeyOf("d", made): {Save: 4, AsMade: true, Ctime: 5, By: 6}},
+		map[uint64]mark{keyOf("d", linked): {Save: 4}, keyOf("d", made): {Save: 4, AsMade: true, Ctime: 5, By: 6}},
 	}
 	fifth := fourth
 	fifth.record.Run, fifth.history.Authors = "numbered", map[uint64]author{4: {Layer: "id", Job: "4.json", At: spec.Since}}
 	sixth := fifth
 	sixth.record.Run, sixth.baseline.unlisted = "unlisted", [][]byte{[]byte("e/\xff")}
-	sixth.history.Marks = map[uint64]mark{seededKeyOf("d", styled): {Save: 4, Was: style{0o40750, 50, 5}}}
+	sixth.history.Marks = map[uint64]mark{keyOf("d", styled): {Save: 4, Was: style{0o40750, 50, 5}}}
 	latest := sixth
-	latest.record.Run, latest.history = "padded", history{map[uint64]author{4: {Layer: "id", At: spec.Since, Padded: true}}, map[uint64]mark{}}
-	latest.history.notePut("a/b", mark{Save: 4, IsFile: true, Covers: true})
-	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": fifth, "unlisted": sixth, "padded": latest}
+	latest.record.Run, latest.history.Marks = "kinds", map[uint64]mark{}
+	latest.history.notePut("100/b", mark{Save: 4, IsFile: true, Covers: true})
+	for _, name := range []string{"101", "102", "103"} { // One has the key of 100's mark.
+		latest.history.notePut(name, mark{Save: 4})
+	}
+	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": fifth, "unlisted": sixth, "kinds": latest}
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{

@@ -37,6 +37,7 @@ const (
 // mark says which copy made a change.
 type mark struct {
 	Save     uint64 `json:"s"`
+	Kind     aspect `json:"k,omitzero"` // its aspect plus 1, or 0 if it doesn't say
 	IsFile   bool   `json:"f,omitzero"`
 	Covers   bool   `json:"c,omitzero"`
 	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
@@ -69,7 +70,6 @@ type author struct {
 	At    time.Time `json:"at"`             // when its job or step ended
 	// Lingers says that a scheduler gave that time. A cancelled job may still write, and each such change has its own time.
 	Lingers bool `json:"lingers,omitzero"`
-	Padded  bool `json:"padded,omitzero"` // Its marks are under keyOf. The others' are under seededKeyOf.
 }
 
 // sharesRun goes by the job's id for a layer of format 1, which doesn't name its run. That may be an earlier one than any but the first.
@@ -115,24 +115,29 @@ func (h history) saveHistory() error {
 	return durable.Save(historyFile, format, history{used, h.Marks})
 }
 
-func keyOf(name string, a aspect) uint64 {
-	return xxh3.HashString(name + strings.Repeat("\x00", int(a)))
+func keyOf(name string, a aspect) uint64 { return xxh3.HashStringSeed(name, uint64(a)) }
+
+// find returns the key that a mark has, or would get. So small a seed only flips bits of a short name, and keyOf can
+// give two paths one key for different aspects. The second to come takes a spare one.
+func (h history) find(name string, a aspect) uint64 {
+	key, spare := keyOf(name, a), xxh3.HashString(name+strings.Repeat("\x00", int(a)+1))
+	_, hasSpare := h.Marks[spare]
+	if kind := h.Marks[key].Kind; hasSpare || kind != 0 && kind != a+1 {
+		return spare
+	}
+	return key
 }
 
-// seededKeyOf is only read. A small seed just flips bits of a short name, so such a key can be another path's too.
-func seededKeyOf(name string, a aspect) uint64 { return xxh3.HashStringSeed(name, uint64(a)) }
+func (h history) get(name string, a aspect) mark { return h.Marks[h.find(name, a)] }
 
-func (h history) get(name string, a aspect) mark {
-	m := h.Marks[keyOf(name, a)]
-	if seeded := h.Marks[seededKeyOf(name, a)]; seeded.Save > m.Save && !h.Authors[seeded.Save].Padded {
-		return seeded
-	}
-	return m
+func (h history) set(name string, a aspect, m mark) {
+	m.Kind = a + 1
+	h.Marks[h.find(name, a)] = m
 }
 
 // notePut also marks the directories above a path.
 func (h history) notePut(name string, m mark) {
-	h.Marks[keyOf(name, itself)] = m
+	h.set(name, itself, m)
 	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
 		at := span{}.andThen(m.span())
 		if last := h.get(dir, within); last.Save == m.Save {
@@ -140,7 +145,7 @@ func (h history) notePut(name string, m mark) {
 				return
 			}
 		}
-		h.Marks[keyOf(dir, within)] = mark{Save: m.Save}.during(at)
+		h.set(dir, within, mark{Save: m.Save}.during(at))
 	}
 }
 
@@ -164,6 +169,7 @@ type referee struct {
 	start uint64 // the last save that the layer started with
 	late  bool
 	above map[string]heritage // by directory
+	gone  map[string]bool     // the snapshot's paths that earlier copies have removed
 }
 
 // heritage has the marks of a directory and those above it.
@@ -219,7 +225,7 @@ func (r *referee) missed(m mark, save uint64) bool { return r.Authors[m.Save].St
 // isSnapshots reports whether a packet changes what the snapshot has at its path. What a job puts where that was removed is new.
 func (r *referee) isSnapshots(p packet) bool {
 	last := r.get(string(p.Path), itself)
-	isNew := p.Stamp.Hides && !p.Mode.IsDir() || last.Save > 0 && !last.Covers && !r.isRivals(last)
+	isNew := p.Stamp.Hides && !p.Mode.IsDir() || r.gone[string(p.Path)] && last.Save > 0 && !last.Covers && (last.IsFile || !r.isRivals(last))
 	return p.Stamp.Covers && (p.Stamp.Absent || !isNew)
 }
 

@@ -22,20 +22,13 @@ func TestNoPathHasAnothersMark(t *testing.T) {
 			}
 		}
 	}
-	each(func(name string, a aspect, save uint64) {
-		h.Authors[save], h.Marks[keyOf(name, a)] = author{Padded: true}, mark{Save: save}
-	})
+	each(func(name string, a aspect, save uint64) { h.set(name, a, mark{Save: save}) })
 	each(func(name string, a aspect, save uint64) { require.Equal(t, save, h.get(name, a).Save, name) })
 }
 
-func TestASeededMarkCountsUntilALaterOne(t *testing.T) {
-	h := history{map[uint64]author{1: {}, 2: {Padded: true}, 3: {}}, map[uint64]mark{}}
-	for save := range uint64(3) {
-		key := seededKeyOf
-		if h.Authors[save+1].Padded {
-			key = keyOf
-		}
-		h.Marks[key("results", cleared)] = mark{Save: save + 1}
-		require.Equal(t, save+1, h.get("results", cleared).Save)
-	}
+func TestAMarkWithoutItsKindKeepsItsKey(t *testing.T) {
+	h := history{Marks: map[uint64]mark{keyOf("results", styled): {Save: 1}}}
+	require.EqualValues(t, 1, h.get("results", styled).Save)
+	h.set("results", styled, mark{Save: 2})
+	require.Equal(t, map[uint64]mark{keyOf("results", styled): {Save: 2, Kind: styled + 1}}, h.Marks)
 }

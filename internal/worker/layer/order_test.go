@@ -33,6 +33,8 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end rm d/f | a run rm -r d | b stop echo new >d/f | a end sleep 0.05 | b end", "cat d/f", "new"},
 		"or was changed since": {
 			"z end rm d/f | a run rm -r d | b end echo new >d/f | c end echo more >>d/f | a end", "cat d/f", "new more"},
+		"even by two jobs at once": {
+			"z end rm d/f | a run rm -r d | b end echo new >d/f | c run echo first >>d/f | d run echo more >>d/f | c end | d end | a end", "cat d/f", "new more"},
 		"a file that was left open is no write": {
 			"a run echo 1 >g | a open g | a step | b end echo 2 >>g | a step | a end", "cat g", "1 2"},
 		"a write that has lost to another node's stays lost": {

@@ -64,8 +64,11 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 		got.origin = origin{Kept: k.ID}
 	}
 	_, job := path.Split(o.Save.JobFile)
-	self := author{Layer: o.Save.ID, Run: o.Save.Run, Job: job, Start: got.Saves, At: o.Save.At, Lingers: o.Save.Last && !o.Save.Late && job != "", Padded: true}
-	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}}
+	self := author{Layer: o.Save.ID, Run: o.Save.Run, Job: job, Start: got.Saves, At: o.Save.At, Lingers: o.Save.Last && !o.Save.Late && job != ""}
+	a.referee = referee{self: self, start: got.Saves, late: o.Save.Late, above: map[string]heritage{}, gone: map[string]bool{}}
+	for _, name := range k.Removed {
+		a.gone[string(name)] = true
+	}
 	if a.history, err = loadHistory(); err == nil {
 		err = a.receive(conn)
 	}
@@ -280,7 +283,8 @@ func (a *applier) apply(p packet) error {
 	name := string(p.Path)
 	if name == "." {
 		if p.Stamp.Due > incidental || !a.current {
-			a.TopMode, a.Marks[keyOf(name, itself)] = new(p.Stat.Mode&0o3777), mark{Save: a.Saves}.during(p.changed())
+			a.set(name, itself, mark{Save: a.Saves}.during(p.changed()))
+			a.TopMode = new(p.Stat.Mode & 0o3777)
 			a.TopACL, a.TopDefault, a.TopGroup = p.ACL, p.Default, new(p.Stat.Gid)
 		}
 		a.w.times[name] = p.entry
@@ -288,7 +292,7 @@ func (a *applier) apply(p packet) error {
 	}
 	a.keepRunsMark(name)
 	if p.Stamp.Absent {
-		a.Marks[keyOf(name, itself)] = mark{Save: a.Saves}.during(p.changed())
+		a.set(name, itself, mark{Save: a.Saves}.during(p.changed()))
 		return a.removeOne(keptPath(name))
 	}
 	covers, theirs := a.isSnapshots(p), a.respectStyle(&p)
@@ -302,7 +306,7 @@ func (a *applier) apply(p packet) error {
 		a.notePut(name, mark{Save: a.Saves, IsFile: !p.Mode.IsDir(), Covers: covers, Doubted: p.Stamp.Due < changed, Was: p.Was}.during(p.changed()))
 	}
 	if err == nil && !p.Mode.IsDir() && p.Stat.Nlink > 1 {
-		a.Marks[keyOf(name, linked)] = mark{Save: a.Saves}
+		a.set(name, linked, mark{Save: a.Saves})
 	}
 	if err == nil && p.hasNewStyle() && a.self.Job != "" {
 		a.noteMade(name, p)
@@ -319,7 +323,7 @@ func (a *applier) apply(p packet) error {
 func (a *applier) keepRunsMark(name string) {
 	m := a.get(name, itself)
 	if run := a.Authors[m.Save].Run; run != a.self.Run && slices.Contains(a.running, hashedName(run)) {
-		a.Marks[keyOf(run+"/"+name, replaced)] = m
+		a.set(run+"/"+name, replaced, m)
 	}
 }
 
@@ -371,7 +375,8 @@ func (a *applier) hide(p packet) {
 		a.Removed = append(a.Removed, p.Path)
 	}
 	if name, at := string(p.Path), (span{p.Stamp.From, p.Stamp.By, true}); p.Stamp.Clears && a.current && !a.rivalsAt(a.get(name, cleared), at).later {
-		a.Marks[keyOf(name, cleared)], a.clears[name] = mark{Save: a.Saves}.during(at), at
+		a.set(name, cleared, mark{Save: a.Saves}.during(at))
+		a.clears[name] = at
 	}
 }
 

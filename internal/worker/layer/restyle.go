@@ -39,7 +39,7 @@ func (a *applier) noteMade(name string, p packet) {
 	if p.isAsMade() { // It may have had a chmod at once.
 		at = at.andThen(span{From: p.Stamp.From, To: p.Stamp.By})
 	}
-	a.Marks[keyOf(name, made)] = mark{Save: a.Saves, AsMade: p.isAsMade()}.during(at)
+	a.set(name, made, mark{Save: a.Saves, AsMade: p.isAsMade()}.during(at))
 }
 
 // isChosenLater reports whether another layer has given a path its style after this one, and not just by a mkdir.
@@ -143,7 +143,7 @@ func (a *applier) noteStyle(name string, p packet, narrowed bool) {
 	if p.Mode.IsDir() && p.Stamp.Restyled != nil {
 		was = cmp.Or(was, *p.Stamp.Restyled)
 	}
-	a.Marks[keyOf(name, styled)] = mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed, Was: was}.during(p.styled())
+	a.set(name, styled, mark{Save: a.Saves, Covers: p.Stamp.Covers, Narrowed: narrowed, Was: was}.during(p.styled()))
 }
 
 // winsStyle reports whether a packet whose contents aren't wanted still has the last word on who may use its path.
@@ -212,7 +212,7 @@ func (a *applier) respectStyle(p *packet) *entry {
 	case isMerged: // It has the other's files in it.
 		was := p.Mode
 		if p.hideLike(there); p.Mode != was && !a.isRivals(a.get(name, styled)) {
-			a.Marks[keyOf(name, styled)] = mark{Save: maker.Save, Narrowed: true, Ctime: 1}
+			a.set(name, styled, mark{Save: maker.Save, Narrowed: true, Ctime: 1})
 		}
 	}
 	return nil
