@@ -104,9 +104,10 @@ type Host interface {
 
 // Guest is a Tree that may be mounted in another.
 type Guest interface {
-	// Outside takes ".." from the root, or a link's absolute target. It returns the outermost
-	// tree and the path from its root, or nil if that doesn't lead there.
-	Outside(ctx context.Context, path string) (outer Tree, within string, err error)
+	// Above returns the tree to which ".." leads from a directory and the path from its root, or nil if it stays in this mount.
+	Above(ctx context.Context, dir tree.Ino) (outer Tree, within string, err error)
+	// Outside is Above for a link's absolute target. It also returns nil if it knows no tree there.
+	Outside(ctx context.Context, target string) (outer Tree, within string, err error)
 }
 
 // Matcher finds what one path or glob names, as far as the user may look. A name
@@ -361,15 +362,8 @@ func (m *Matcher) step(ctx context.Context, at *Chain, name string, links *int) 
 		return at, nil
 	case !m.May(&dir.Attr, access.Search):
 		return nil, ErrDenied
-	case name == ".." && at.above == nil:
-		if outer, dir, err := outside(ctx, at.In, name); err != nil {
-			return nil, err
-		} else if outer != nil {
-			return m.along(ctx, topOf(outer), dir, links)
-		}
-		return nil, &DeadEnd{errors.New("it leads above the top of the snapshot; check the path")}
 	case name == "..":
-		return at.above, nil
+		return m.up(ctx, at, links)
 	case dir.IsGap():
 		return nil, ErrGap
 	}
@@ -378,6 +372,20 @@ func (m *Matcher) step(ctx context.Context, at *Chain, name string, links *int) 
 		return nil, err
 	}
 	return m.follow(ctx, at, e, links)
+}
+
+func (m *Matcher) up(ctx context.Context, at *Chain, links *int) (*Chain, error) {
+	if guest, ok := at.In.(Guest); ok {
+		if outer, dir, err := guest.Above(ctx, at.Ino); err != nil {
+			return nil, err
+		} else if outer != nil {
+			return m.along(ctx, topOf(outer), dir, links)
+		}
+	}
+	if at.above == nil {
+		return nil, &DeadEnd{errors.New("it leads above the top of the snapshot; check the path")}
+	}
+	return at.above, nil
 }
 
 // follow returns where an entry of the directory leads.

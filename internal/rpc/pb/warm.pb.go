@@ -238,8 +238,11 @@ type OuterView struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          string                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	Inner         []*InnerView           `protobuf:"bytes,2,rep,name=inner,proto3" json:"inner,omitempty"`
-	Dir           []byte                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`     // the directory that has the mount point of the target's view, from the top of this one
-	Point         []byte                 `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"` // that mount point's absolute path
+	Dir           []byte                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`                           // the directory that has the mount point of the target's view, from the top of this one
+	Point         []byte                 `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`                       // that mount point's absolute path
+	Root          []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`                         // the directory of the target's view that shows there
+	OwnPoint      []byte                 `protobuf:"bytes,6,opt,name=own_point,json=ownPoint,proto3" json:"own_point,omitempty"` // as point and root, for this view
+	OwnRoot       []byte                 `protobuf:"bytes,7,opt,name=own_root,json=ownRoot,proto3" json:"own_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +301,27 @@ func (x *OuterView) GetDir() []byte {
 func (x *OuterView) GetPoint() []byte {
 	if x != nil {
 		return x.Point
+	}
+	return nil
+}
+
+func (x *OuterView) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *OuterView) GetOwnPoint() []byte {
+	if x != nil {
+		return x.OwnPoint
+	}
+	return nil
+}
+
+func (x *OuterView) GetOwnRoot() []byte {
+	if x != nil {
+		return x.OwnRoot
 	}
 	return nil
 }
@@ -435,12 +459,15 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\bverbatim\x18\x04 \x01(\fR\bverbatim\x12\x19\n" +
 	"\bfrom_top\x18\x05 \x01(\fR\afromTop\x12+\n" +
 	"\x05inner\x18\x06 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\x12+\n" +
-	"\x05outer\x18\a \x01(\v2\x15.farsnap.v3.OuterViewR\x05outer\"t\n" +
+	"\x05outer\x18\a \x01(\v2\x15.farsnap.v3.OuterViewR\x05outer\"\xc0\x01\n" +
 	"\tOuterView\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12+\n" +
 	"\x05inner\x18\x02 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\fR\x03dir\x12\x14\n" +
-	"\x05point\x18\x04 \x01(\fR\x05point\"p\n" +
+	"\x05point\x18\x04 \x01(\fR\x05point\x12\x12\n" +
+	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1b\n" +
+	"\town_point\x18\x06 \x01(\fR\bownPoint\x12\x19\n" +
+	"\bown_root\x18\a \x01(\fR\aownRoot\"p\n" +
 	"\tInnerView\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\tR\x04view\x12\x12\n" +

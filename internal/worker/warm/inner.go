@@ -35,37 +35,64 @@ func (v *viewTree) Over(ctx context.Context, dir tree.Ino) (glob.Tree, tree.Entr
 
 // outerView is the outermost around a target's view. Like a cover, it is opened only once a link leads there.
 type outerView struct {
-	open       func(context.Context) (*viewTree, error)
-	dir, point string // as in pb.OuterView
+	*pb.OuterView
+	task *Task
 }
 
-// Outside implements glob.Guest.
-func (v *viewTree) Outside(ctx context.Context, path string) (_ glob.Tree, within string, err error) {
+func (o *outerView) open(ctx context.Context) (glob.Tree, error) {
+	v, err := o.task.treeOf(ctx, o.View, o.Inner)
+	if err != nil {
+		return nil, fmt.Errorf("a link leads out to the view around this one: %w", err)
+	}
+	return v, nil
+}
+
+// inside returns the same tree as mounted in another, or in none.
+func (v *viewTree) inside(outer *outerView) *viewTree {
+	mounted := *v
+	mounted.outer = outer
+	return &mounted
+}
+
+// Above implements glob.Guest.
+func (v *viewTree) Above(ctx context.Context, dir tree.Ino) (_ glob.Tree, within string, err error) {
 	if v.outer == nil {
 		return nil, "", nil
 	}
-	if path != ".." {
-		_, stays := glob.Cut(path, v.outer.point)
-		if _, inTree, err := v.sourcePath.cut(path); stays || !inTree {
-			return nil, "", err
-		}
+	root, err := v.outer.task.findDir(ctx, v, string(v.outer.Root), false)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, glob.ErrDenied) { // No walk gets there.
+		return nil, "", nil
+	} else if err != nil || root.Ino != dir {
+		return nil, "", err
 	}
 	outer, err := v.outer.open(ctx)
-	if err != nil {
-		return nil, "", fmt.Errorf("a link leads out to the view around this one: %w", err)
-	} else if path == ".." {
-		return outer, v.outer.dir, nil
+	return outer, string(v.outer.Dir), err
+}
+
+// Outside implements glob.Guest.
+func (v *viewTree) Outside(ctx context.Context, target string) (_ glob.Tree, within string, err error) {
+	if v.outer == nil {
+		return nil, "", nil
 	}
-	within, found, err := outer.Absolute(path)
+	_, stays := glob.Cut(target, string(v.outer.Point))
+	if _, inTree, err := v.sourcePath.cut(target); stays || !inTree {
+		return nil, "", err
+	}
+	if within, found := glob.Cut(target, string(v.outer.OwnPoint)); found {
+		outer, err := v.outer.open(ctx)
+		return outer, string(v.outer.OwnRoot) + "/" + within, err
+	}
+	// It leads into neither mount, so it means what it does in a view that lies in no other.
+	within, found, err := v.Absolute(target)
 	if !found {
 		return nil, "", err
 	}
-	return outer, within, nil
+	return v.inside(nil), within, nil
 }
 
-// treeOf returns a view, with those that the user has mounted in it and around it.
-func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView, outer *pb.OuterView) (*viewTree, error) {
-	key, err := proto.Marshal(&pb.WarmTarget{View: id, Inner: inner, Outer: outer})
+// treeOf returns a view, with those that the user has mounted in it.
+func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView) (*viewTree, error) {
+	key, err := proto.Marshal(&pb.WarmTarget{View: id, Inner: inner})
 	if err != nil {
 		return nil, err
 	} else if known, found := t.trees.Load(string(key)); found {
@@ -77,10 +104,6 @@ func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView, out
 	if v.View, err = t.open(ctx, id); err != nil {
 		return nil, err
 	}
-	if outer != nil && !t.forRules {
-		open := func(ctx context.Context) (*viewTree, error) { return t.treeOf(ctx, outer.View, outer.Inner, nil) }
-		v.outer = &outerView{open, string(outer.Dir), string(outer.Point)}
-	}
 	for _, in := range inner {
 		switch dir, err := t.findDir(ctx, v, string(in.At), !t.forRules); {
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, glob.ErrDenied): // No walk gets there.
@@ -88,7 +111,7 @@ func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView, out
 			return nil, err
 		default:
 			v.covers[dir.Ino] = func(ctx context.Context) (*viewTree, tree.Entry, error) {
-				over, err := t.treeOf(ctx, in.View, in.Inner, nil)
+				over, err := t.treeOf(ctx, in.View, in.Inner)
 				if err != nil {
 					return nil, dir, fmt.Errorf("the view that is mounted on %.300q: %w", dir.Name, err)
 				}

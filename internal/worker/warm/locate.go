@@ -170,7 +170,10 @@ func (l *locator) viewAround(in mount) *pb.OuterView {
 		return nil
 	}
 	dir, _ := glob.Cut(filepath.Dir(in.point), outer.point)
-	return &pb.OuterView{View: outer.view, Inner: l.viewsIn(outer), Dir: []byte(outer.root + "/" + dir), Point: []byte(in.point)}
+	return &pb.OuterView{
+		View: outer.view, Inner: l.viewsIn(outer), Dir: []byte(outer.root + "/" + dir),
+		Point: []byte(in.point), Root: []byte(in.root), OwnPoint: []byte(outer.point), OwnRoot: []byte(outer.root),
+	}
 }
 
 // mayBeFromTop reports whether a path would count from the top of the tree, if it led into no view.

@@ -118,6 +118,7 @@ func TestAPathMeansTheInnermostViewOnItsWay(t *testing.T) {
 	outer := l.viewAround(views["/at/a/p/q"]())
 	assert.Equal(t, []string{"outer", "/a/p", "/at/a/p/q"}, []string{outer.View, string(outer.Dir), string(outer.Point)})
 	assert.Equal(t, inner, outer.Inner)
+	assert.Equal(t, "/at", string(outer.OwnPoint))
 	assert.Nil(t, l.viewAround(views["/at"]()))
 	assert.Nil(t, l.viewAround(mount{}))
 }

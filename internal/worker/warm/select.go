@@ -40,11 +40,14 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	trees := make([]*viewTree, len(targets))
 	for i, target := range targets {
 		var err error
-		if trees[i], err = t.treeOf(ctx, target.View, target.Inner, target.Outer); err != nil {
+		if trees[i], err = t.treeOf(ctx, target.View, target.Inner); err != nil {
 			return nil, err
-		} else if len(target.FromTop) == 0 {
+		} else if target.Outer != nil && !t.forRules {
+			trees[i] = trees[i].inside(&outerView{target.Outer, t})
+		}
+		if len(target.FromTop) == 0 {
 			continue
-		} else if whole, err = t.treeOf(ctx, "", nil, nil); err != nil {
+		} else if whole, err = t.treeOf(ctx, "", nil); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package warm_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -203,7 +204,7 @@ func TestALinkLeadsOutOfAnInnerView(t *testing.T) {
 	t.Parallel()
 	run := runner(t, "links")
 	estimate := func(outer, path string) (warm.Report, error) {
-		around := &pb.OuterView{View: outer, Inner: []*pb.InnerView{{At: []byte("links"), View: "inner"}}, Point: []byte("/tank/links")}
+		around := &pb.OuterView{View: outer, Inner: []*pb.InnerView{{At: []byte("links"), View: "inner"}}, Point: []byte("/tank/links"), OwnPoint: []byte("/tank")}
 		return run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte(path), Outer: around})
 	}
 	for path, bytes := range map[string]int64{"relative": 1, "absolute": 1000, "*": 1001, "": 1001, "../links/../data/c.txt": 100} {
@@ -221,9 +222,57 @@ func TestALinkThatStaysInAnInnerViewNeedsNoOuterOne(t *testing.T) {
 	t.Parallel()
 	run := runner(t, "sets")
 	for _, point := range []string{"/tank/sets", "/mnt/sets"} {
-		outer := &pb.OuterView{View: ofAnotherPin, Point: []byte(point)}
+		outer := &pb.OuterView{View: ofAnotherPin, Point: []byte(point), OwnPoint: []byte(filepath.Dir(point))}
 		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte("own/up/own/empty"), Outer: outer})
 		assert.NoError(t, err, point)
 		assert.EqualValues(t, 1, report.Files, point)
+	}
+}
+
+func TestALinkLeadsToTheOuterViewOnlyWhereThatIsMounted(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	// The link leads to "other", which the outer view has in two places with other sizes.
+	inner := []*pb.InnerView{{At: []byte("other"), View: "third", Root: []byte("data/deep")}, {At: []byte("sets/other"), View: "third", Root: []byte("data")}}
+	for point, bytes := range map[string]int64{"/mnt": 1000, "/tank": 111} {
+		outer := &pb.OuterView{View: wholeTree, Inner: inner, Point: []byte(point + "/next"), OwnPoint: []byte(point), OwnRoot: []byte("/sets")}
+		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte("links/absolute"), Outer: outer})
+		assert.NoError(t, err, point)
+		assert.Equal(t, bytes, report.Bytes, point)
+	}
+}
+
+func TestManyInnerViewsShareTheirOuterOne(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "links")
+	var inner []*pb.InnerView
+	var targets []*pb.WarmTarget
+	for i := range 300 {
+		inner = append(inner, &pb.InnerView{At: fmt.Appendf(nil, "run-%d", i), View: "inner"})
+	}
+	for _, in := range inner {
+		outer := &pb.OuterView{View: wholeTree, Inner: inner, Point: []byte("/tank/" + string(in.At)), OwnPoint: []byte("/tank")}
+		targets = append(targets, &pb.WarmTarget{View: "inner", Path: []byte("relative"), Outer: outer})
+	}
+	report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, targets...)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, report.Bytes)
+}
+
+func TestALinkLeadsOutOfABoundDirectory(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	// The view's "sets" is bound in the outer one's "data", where the directory "deep" covers "data/data".
+	outer := &pb.OuterView{
+		View: wholeTree, Inner: []*pb.InnerView{{At: []byte("data/data"), View: "third", Root: []byte("data/deep")}},
+		Dir: []byte("/data"), Point: []byte("/mnt/data/sets"), Root: []byte("/sets"), OwnPoint: []byte("/mnt"),
+	}
+	for path, bytes := range map[string]int64{
+		"sets/linked": 10, "sets/own/../linked": 10, "sets/own/../../c.txt": 100,
+		"sets/own/up/linked": 111, // An absolute link has left both mounts.
+	} {
+		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte(path), Outer: outer})
+		assert.NoError(t, err, path)
+		assert.Equal(t, bytes, report.Bytes, path)
 	}
 }
