@@ -177,6 +177,9 @@ func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top strin
 	t.Cleanup(func() {
 		for _, l := range s.matching(func(*layer) bool { return true }) {
 			l.stopWitness()
+			s.mu.Lock()
+			l.Stage = unsaved // Or its watcher would copy it out while the test's directories are being removed.
+			s.mu.Unlock()
 		}
 		assert.NoError(t, Stop(dir))
 	})
