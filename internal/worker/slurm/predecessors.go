@@ -21,7 +21,10 @@ import (
 // started the next job of a singleton chain or a throttled array. So a job waits for those that have its directory.
 const (
 	// keepsNote, in a job's AdminComment, comes before a hash of its directory, or 0 once no copy is due.
-	keepsNote           = "farsnap:keeps="
+	keepsNote = "farsnap:keeps="
+	// inodeNote follows it, and goes with it. It has the directory's inode number, which all paths to that share. The device differs between nodes.
+	// The path counts too, since some file systems make up their numbers on each node.
+	inodeNote           = "farsnap:inode="
 	predecessorInterval = 2 * time.Second
 	// epilogSlack is for a job that has outlived KillWait, until its copy has locked the directory.
 	epilogSlack = 15 * time.Second
@@ -35,6 +38,19 @@ type listed struct {
 	hasFailed  bool // Its exit code is other than 0, so its script or srun is known to have ended.
 	start, end int64
 	notes      []string
+}
+
+// owesCopy reports whether the job has any of a directory's notes, and may have writes left to copy there.
+func (j listed) owesCopy(notes []string) bool {
+	return !slices.Contains(j.notes, keepsNote+"0") && slices.ContainsFunc(notes, func(note string) bool { return slices.Contains(j.notes, note) })
+}
+
+func notesOf(dir string, inode uint64) []string {
+	notes := []string{fmt.Sprint(keepsNote, xxh3.HashString(filepath.Clean(dir)))}
+	if inode != 0 {
+		notes = append(notes, fmt.Sprint(inodeNote, inode))
+	}
+	return notes
 }
 
 func listJobs(ctx context.Context, filter ...string) (jobs []listed, _ error) {
@@ -60,8 +76,12 @@ func (s *step) awaitPredecessors(ctx context.Context, cfg *config.Config, timeou
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for note := fmt.Sprint(keepsNote, xxh3.HashString(filepath.Clean(dir))); ; {
-		earlier, failure := s.findPredecessor(ctx, note)
+	inode, err := inodeOf(ctx, dir, s.borrower)
+	if err != nil {
+		return err
+	}
+	for {
+		earlier, failure := s.findPredecessor(ctx, notesOf(dir, inode))
 		if failure == nil && earlier == "" {
 			return nil
 		} else if failure == nil {
@@ -75,21 +95,21 @@ func (s *step) awaitPredecessors(ctx context.Context, cfg *config.Config, timeou
 	}
 }
 
-// findPredecessor gives this job the note, and returns a job with that note which ended before this one began, and is completing.
-func (s *step) findPredecessor(ctx context.Context, note string) (id string, _ error) {
+// findPredecessor gives this job the notes, and returns a job with one of them which ended before this one began, and is completing.
+func (s *step) findPredecessor(ctx context.Context, notes []string) (id string, _ error) {
 	own, err := listJobs(ctx, "--jobs="+s.job)
 	i := slices.IndexFunc(own, func(job listed) bool { return job.id == s.job })
 	if i < 0 || own[i].state == "COMPLETING" {
 		return "", err
-	} else if !slices.Contains(own[i].notes, note) {
-		markJob(ctx, s.job, note)
+	} else if slices.ContainsFunc(notes, func(note string) bool { return !slices.Contains(own[i].notes, note) }) {
+		markJob(ctx, s.job, strings.Join(notes, ","))
 	}
 	others, err := listJobs(ctx, fmt.Sprint("--user=", s.borrower.Uid), "--states=COMPLETING")
 	for _, job := range others {
 		if job.end == 0 && s.batch { // A requeue has taken its end.
 			job.end = own[i].start
 		}
-		if job.end == 0 || job.end > own[i].start || !slices.Contains(job.notes, note) {
+		if job.end == 0 || job.end > own[i].start || !job.owesCopy(notes) {
 			continue
 		} else if job.hasFailed {
 			return job.id, nil

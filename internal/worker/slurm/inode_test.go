@@ -1,0 +1,113 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/rpc/pb"
+)
+
+var games = &pb.Borrower{Uid: 5, Gids: []uint32{60}}
+
+func homeOfGames(t *testing.T) string {
+	testenv.NeedRoot(t)
+	home := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(home), 0o755))
+	require.NoError(t, os.Chown(home, int(games.Uid), -1))
+	return home
+}
+
+// fakeController has job 1 complete once job 2 has begun. It keeps a job's AdminComment in a file named by its id.
+func fakeController(t *testing.T) (comments string) {
+	comments = t.TempDir()
+	for name, script := range map[string]string{
+		"scontrol": `printf %s "${3#AdminComment=}" >"${2#JobId=}"`,
+		"squeue": `id=${4#--jobs=}; case $* in
+			*--states=COMPLETING*) printf '1|COMPLETING|15|10|20|%s\036\n' "$(cat 1)" ;;
+			*exit_code*) id=${5#--jobs=}; printf '%s|RUNNING|0|%s0|0|%s\036\n' $id $id "$(cat $id)" ;;
+			*admin_comment*) printf '%s %s\036\n' $id "$(cat $id)" ;;
+			*) id=${5#--jobs=}; echo $id 5 kestrel $id N/A N/A 0 RUNNING ;;
+			esac`,
+	} {
+		require.NoError(t, os.WriteFile(comments+"/"+name, fmt.Appendf(nil, "#!/bin/sh\ncd '%s' || exit\n%s\n", comments, script), 0o700))
+	}
+	t.Setenv("PATH", comments+":"+os.Getenv("PATH"))
+	return comments
+}
+
+func TestAJobKnowsItsPredecessorByAnyPath(t *testing.T) {
+	home, comments := homeOfGames(t), fakeController(t)
+	require.NoError(t, os.Symlink(".", home+"/link"))
+	require.NoError(t, os.Symlink("new/kept", home+"/short"))
+	require.NoError(t, os.WriteFile(comments+"/1", []byte("grant 17"), 0o600))
+	cfg := &config.Config{Agent: &config.Agent{Dir: t.TempDir()}}
+	require.NoError(t, record{Writable: writable{Dir: []byte(home + "/link/new/kept")}}.save(cfg, "1"))
+	require.NoError(t, (&step{job: "1", borrower: games}).awaitPredecessors(t.Context(), cfg, afterlife))
+	predecessor := func(dir string) string {
+		inode, err := inodeOf(t.Context(), home+dir, games)
+		require.NoError(t, err)
+		id, err := (&step{job: "2", borrower: games}).findPredecessor(t.Context(), notesOf(home+dir, inode))
+		require.NoError(t, err)
+		return id
+	}
+	for _, dir := range []string{"/link/new/kept/", "/new/kept", "/short", "/short/../kept"} {
+		assert.Equal(t, "1", predecessor(dir), dir)
+	}
+	assert.Empty(t, predecessor("/new/other"))
+
+	noted, err := os.ReadFile(comments + "/1")
+	require.NoError(t, err)
+	markJob(t.Context(), "1", keepsNote+"0")
+	left, _ := os.ReadFile(comments + "/1")
+	assert.Equal(t, "grant 17,farsnap:keeps=0", string(left))
+
+	// These are an earlier release's.
+	notes := strings.Split(string(noted), ",")
+	require.NoError(t, os.WriteFile(comments+"/1", []byte(notes[1]), 0o600))
+	assert.Equal(t, "1", predecessor("/link/new/kept"))
+	require.NoError(t, os.WriteFile(comments+"/1", []byte(keepsNote+"0,"+notes[2]), 0o600))
+	assert.Empty(t, predecessor("/new/kept"))
+}
+
+func TestOnlyTheUserFollowsTheirPath(t *testing.T) {
+	home := homeOfGames(t)
+	require.NoError(t, os.MkdirAll(home+"/roots/secret", 0o700))
+	for _, dir := range []string{"/roots/secret", "/roots/new"} {
+		inode, err := inodeOf(t.Context(), home+dir, games)
+		require.NoError(t, err)
+		assert.Zero(t, inode, dir)
+	}
+	assert.NoDirExists(t, home+"/roots/new")
+
+	inherited, err := unix.Open("/", unix.O_PATH, 0)
+	require.NoError(t, err)
+	defer unix.Close(inherited)
+	inode, err := inodeOf(t.Context(), fmt.Sprint("/proc/self/fd/", inherited, home), games)
+	require.NoError(t, err)
+	assert.Zero(t, inode, "it has root's descriptor")
+}
+
+func TestAHungDirectoryFailsItsJob(t *testing.T) {
+	testenv.NeedFUSE(t)
+	home := homeOfGames(t)
+	silent, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(silent)
+	require.NoError(t, unix.Mount("silent", home, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=5,group_id=60", silent)))
+	defer func() { _ = unix.Unmount(home, unix.MNT_DETACH) }()
+	ctx, cancel := context.WithTimeout(t.Context(), retryInterval)
+	defer cancel()
+	_, err = inodeOf(ctx, home+"/kept", games)
+	require.ErrorContains(t, err, "didn't answer")
+	assert.NotErrorAs(t, err, &outageError{})
+}
