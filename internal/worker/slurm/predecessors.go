@@ -76,12 +76,11 @@ func (s *step) awaitPredecessors(ctx context.Context, cfg *config.Config, timeou
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	inode, err := inodeOf(ctx, dir, s.borrower)
-	if err != nil {
+	if s.place, err = findPlace(ctx, dir, s.borrower); err != nil {
 		return err
 	}
 	for {
-		earlier, failure := s.findPredecessor(ctx, notesOf(dir, inode))
+		earlier, failure := s.findPredecessor(ctx, notesOf(dir, s.place.Inode))
 		if failure == nil && earlier == "" {
 			return nil
 		} else if failure == nil {

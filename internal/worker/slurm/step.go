@@ -47,6 +47,7 @@ type step struct {
 	adviceFD   int // a pipe to the step's stderr, if not 0
 	watchFD    int // a socket to the plug-in, if not 0: see watch
 	env        map[string]string
+	place      place // of the job's directory, in its first step here
 }
 
 // readStep reads the plug-in's description of a step.

@@ -3,14 +3,17 @@ package slurm
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv"
@@ -35,6 +38,7 @@ func fakeController(t *testing.T) (comments string) {
 		"squeue": `id=${4#--jobs=}; case $* in
 			*--states=COMPLETING*) printf '1|COMPLETING|15|10|20|%s\036\n' "$(cat 1)" ;;
 			*exit_code*) id=${5#--jobs=}; printf '%s|RUNNING|0|%s0|0|%s\036\n' $id $id "$(cat $id)" ;;
+			*NumNodes*) echo 1 ;;
 			*admin_comment*) printf '%s %s\036\n' $id "$(cat $id)" ;;
 			*) id=${5#--jobs=}; echo $id 5 kestrel $id N/A N/A 0 RUNNING ;;
 			esac`,
@@ -54,9 +58,9 @@ func TestAJobKnowsItsPredecessorByAnyPath(t *testing.T) {
 	require.NoError(t, record{Writable: writable{Dir: []byte(home + "/link/new/kept")}}.save(cfg, "1"))
 	require.NoError(t, (&step{job: "1", borrower: games}).awaitPredecessors(t.Context(), cfg, afterlife))
 	predecessor := func(dir string) string {
-		inode, err := inodeOf(t.Context(), home+dir, games)
+		found, err := findPlace(t.Context(), home+dir, games)
 		require.NoError(t, err)
-		id, err := (&step{job: "2", borrower: games}).findPredecessor(t.Context(), notesOf(home+dir, inode))
+		id, err := (&step{job: "2", borrower: games}).findPredecessor(t.Context(), notesOf(home+dir, found.Inode))
 		require.NoError(t, err)
 		return id
 	}
@@ -79,22 +83,60 @@ func TestAJobKnowsItsPredecessorByAnyPath(t *testing.T) {
 	assert.Empty(t, predecessor("/new/kept"))
 }
 
+type fakeAgent struct {
+	pb.UnimplementedLayersServer
+	layers []*pb.Layer
+}
+
+func (a fakeAgent) List(context.Context, *pb.Empty) (*pb.LayerList, error) {
+	return &pb.LayerList{Layers: a.layers}, nil
+}
+
+func TestTheAgentGetsADirectoryWithoutLinks(t *testing.T) {
+	home, _ := homeOfGames(t), fakeController(t)
+	require.NoError(t, os.Symlink(".", home+"/link"))
+	cfg := &config.Config{Agent: &config.Agent{Dir: t.TempDir(), Socket: home + "/socket"}}
+	listener, err := net.Listen("unix", cfg.Agent.Socket)
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterLayersServer(server, fakeAgent{layers: []*pb.Layer{
+		{Uid: games.Uid, Keep: []byte(home + "/link/unsaved/"), Ended: true}, // an earlier release's
+		{Uid: games.Uid + 1, Keep: []byte(home + "/link/kept"), Ended: true},
+	}})
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) })
+	defer serving.Wait()
+	defer server.Stop()
+
+	for given, want := range map[string]string{"/link/kept": "/kept", "/plain": "/plain", "/link/unsaved": "/link/unsaved"} {
+		require.NoError(t, record{Pin: new(""), Writable: writable{Dir: []byte(home + given)}}.save(cfg, "1"))
+		for _, which := range []string{"first step", "later step"} {
+			s, request := &step{job: "1", alloc: true, borrower: games}, &pb.ViewRequest{Borrower: games}
+			require.NoError(t, s.awaitPredecessors(t.Context(), cfg, afterlife))
+			s.submitted, err = s.record(t.Context(), cfg)
+			require.NoError(t, err)
+			require.NoError(t, s.askForLayer(cfg, request))
+			assert.Equal(t, home+want, string(request.Writable.Keep), which)
+		}
+	}
+}
+
 func TestOnlyTheUserFollowsTheirPath(t *testing.T) {
 	home := homeOfGames(t)
 	require.NoError(t, os.MkdirAll(home+"/roots/secret", 0o700))
 	for _, dir := range []string{"/roots/secret", "/roots/new"} {
-		inode, err := inodeOf(t.Context(), home+dir, games)
+		found, err := findPlace(t.Context(), home+dir, games)
 		require.NoError(t, err)
-		assert.Zero(t, inode, dir)
+		assert.Zero(t, found, dir)
 	}
 	assert.NoDirExists(t, home+"/roots/new")
 
 	inherited, err := unix.Open("/", unix.O_PATH, 0)
 	require.NoError(t, err)
 	defer unix.Close(inherited)
-	inode, err := inodeOf(t.Context(), fmt.Sprint("/proc/self/fd/", inherited, home), games)
+	found, err := findPlace(t.Context(), fmt.Sprint("/proc/self/fd/", inherited, home), games)
 	require.NoError(t, err)
-	assert.Zero(t, inode, "it has root's descriptor")
+	assert.Zero(t, found, "it has root's descriptor")
 }
 
 func TestAHungDirectoryFailsItsJob(t *testing.T) {
@@ -107,7 +149,7 @@ func TestAHungDirectoryFailsItsJob(t *testing.T) {
 	defer func() { _ = unix.Unmount(home, unix.MNT_DETACH) }()
 	ctx, cancel := context.WithTimeout(t.Context(), retryInterval)
 	defer cancel()
-	_, err = inodeOf(ctx, home+"/kept", games)
+	_, err = findPlace(ctx, home+"/kept", games)
 	require.ErrorContains(t, err, "didn't answer")
 	assert.NotErrorAs(t, err, &outageError{})
 }

@@ -1,0 +1,96 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/agent"
+	"farsnap/internal/worker/helper"
+)
+
+// place is where the path of a job's directory leads on this node. It is zero if the user can't get there, and the copy in then says why.
+type place struct {
+	Inode uint64 `json:"inode"`
+	Path  []byte `json:"path"` // without links
+}
+
+// placeFinder runs as the job's user. It makes a missing directory, as the copy in would, since a chain's first job must note its inode too.
+// The path is in its environment, which other users can't read.
+var placeFinder = helper.Define("farsnap-place", func([]string) error {
+	unix.Umask(0o077)
+	dir := os.Getenv(writableVariable)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	path, err := filepath.EvalSymlinks(dir)
+	if err = cmp.Or(err, unix.Stat(dir, &stat)); err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(place{Inode: stat.Ino, Path: []byte(path)})
+})
+
+// findPlace follows none of the path as root, and waits for no file server beyond ctx.
+func findPlace(ctx context.Context, dir string, user *pb.Borrower) (found place, _ error) {
+	if len(user.Gids) == 0 {
+		return found, nil
+	} else if err := closeInheritedOnExec(); err != nil {
+		return found, outageError{err}
+	}
+	cmd := placeFinder.Command()
+	cmd.Dir, cmd.Env = "/", []string{writableVariable + "=" + dir}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Credential: &syscall.Credential{Uid: user.Uid, Gid: user.Gids[0], Groups: user.Gids}}
+	output, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return found, outageError{err}
+	}
+	defer context.AfterFunc(ctx, func() { output.Close() })()
+	err = json.NewDecoder(io.LimitReader(output, 2*unix.PathMax)).Decode(&found)
+	_ = cmd.Process.Kill()
+	go func() { _ = cmd.Wait() }() // It may be stuck in the kernel.
+
+	if err != nil && ctx.Err() != nil { // This is no outage, or the job would be requeued for ever.
+		return found, fmt.Errorf("--farsnap-writable=%q: its file system didn't answer in the time that a job has to start; submit the job again once it does", dir)
+	}
+	return found, nil
+}
+
+// agentsPath returns the path by which the agent should know a job's directory, if that isn't the given one. The agent
+// compares paths, and `run` gives it none with links. But an earlier release's job did, and may have left a layer.
+func (s *step) agentsPath(ctx context.Context, cfg *config.Config, given []byte) ([]byte, error) {
+	isGiven := func(path []byte) bool { return filepath.Clean(string(path)) == filepath.Clean(string(given)) }
+	if s.place.Path == nil || isGiven(s.place.Path) {
+		return nil, nil
+	}
+	list, err := agent.CallLayers(ctx, cfg, pb.LayersClient.List, &pb.Empty{})
+	if err != nil || slices.ContainsFunc(list.Layers, func(l *pb.Layer) bool { return l.Uid == s.borrower.Uid && l.Ended && isGiven(l.Keep) }) {
+		return nil, err
+	}
+	return s.place.Path, nil
+}
+
+// closeInheritedOnExec keeps slurmstepd's descriptors from a user's process.
+func closeInheritedOnExec() error {
+	open, err := os.ReadDir("/proc/self/fd")
+	for _, entry := range open {
+		if fd, _ := strconv.Atoi(entry.Name()); fd > unix.Stderr {
+			unix.CloseOnExec(fd)
+		}
+	}
+	return err
+}
