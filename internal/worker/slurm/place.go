@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -39,8 +40,23 @@ var placeFinder = helper.Define("farsnap-place", func([]string) error {
 	if err = cmp.Or(err, unix.Stat(dir, &stat)); err != nil {
 		return err
 	}
+	leaveMark(path)
 	return json.NewEncoder(os.Stdout).Encode(place{Inode: stat.Ino, Path: []byte(path)})
 })
+
+// leaveMark marks only a kept directory or an empty one, since the copy in must still refuse any other. If it can't write there, nor can the job.
+func leaveMark(dir string) {
+	own := filepath.Join(dir, ownDir)
+	if opened, err := os.Open(dir); err == nil {
+		if _, err := opened.Readdirnames(1); errors.Is(err, io.EOF) {
+			_ = os.Mkdir(own, 0o700)
+		}
+		opened.Close()
+	}
+	if mark, err := os.OpenFile(filepath.Join(own, slurmMark), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		mark.Close()
+	}
+}
 
 // findPlace follows none of the path as root, and waits for no file server beyond ctx.
 func findPlace(ctx context.Context, dir string, user *pb.Borrower) (found place, _ error) {

@@ -121,6 +121,40 @@ func TestTheAgentGetsADirectoryWithoutLinks(t *testing.T) {
 	}
 }
 
+// onWrite is a writer that acts on what it is told.
+type onWrite func(string)
+
+func (f onWrite) Write(p []byte) (int, error) {
+	f(string(p))
+	return len(p), nil
+}
+
+func TestARunWaitsForACompletingJob(t *testing.T) {
+	home, comments := homeOfGames(t), fakeController(t)
+	waits := func(dir string) (waited bool) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		require.NoError(t, os.WriteFile(comments+"/1", []byte(notesOf(dir, 0)[0]), 0o600))
+		err := AwaitCompleting(ctx, dir, onWrite(func(string) { waited = true; cancel() }))
+		assert.Equal(t, waited, err != nil, "a wait that is cut short refuses the job")
+		return waited
+	}
+	assert.False(t, waits(home), "no Slurm job has had it")
+	for _, dir := range []string{home + "/kept", home} {
+		_, err := findPlace(t.Context(), dir, games)
+		require.NoError(t, err)
+	}
+	assert.NoDirExists(t, home+"/"+ownDir, "it has other files")
+	assert.True(t, waits(home+"/kept"))
+
+	t.Setenv("SLURM_JOB_ID", "1")
+	t.Setenv("SLURMD_NODENAME", "worker-0")
+	assert.False(t, waits(home+"/kept"), "that is its own job")
+	t.Setenv("SLURM_JOB_ID", "")
+	t.Setenv("PATH", "")
+	assert.False(t, waits(home+"/kept"), "this machine has no Slurm")
+}
+
 func TestOnlyTheUserFollowsTheirPath(t *testing.T) {
 	home := homeOfGames(t)
 	require.NoError(t, os.MkdirAll(home+"/roots/secret", 0o700))

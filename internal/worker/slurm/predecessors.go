@@ -2,8 +2,11 @@ package slurm
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,9 +15,11 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 )
 
 // A killed job's writes are copied out by its epilog, while it is COMPLETING. By then its srun has returned, and Slurm has
@@ -28,6 +33,11 @@ const (
 	predecessorInterval = 2 * time.Second
 	// epilogSlack is for a job that has outlived KillWait, until its copy has locked the directory.
 	epilogSlack = 15 * time.Second
+	// runPatience is the longest --start-timeout that a site should give its jobs.
+	runPatience = 2 * time.Minute
+	clockSlack  = 5 // seconds, between this machine and the controller
+	// slurmMark is an empty file in a kept directory's ownDir, once a Slurm job has had that directory.
+	ownDir, slurmMark = ".farsnap-layer", "slurm"
 )
 
 var killWaitSetting = regexp.MustCompile(`(?m)^KillWait\s*= (\d+)`)
@@ -103,12 +113,17 @@ func (s *step) findPredecessor(ctx context.Context, notes []string) (id string, 
 	} else if slices.ContainsFunc(notes, func(note string) bool { return !slices.Contains(own[i].notes, note) }) {
 		markJob(ctx, s.job, strings.Join(notes, ","))
 	}
+	return s.findCompleting(ctx, notes, own[i].start)
+}
+
+// findCompleting returns another job of the user's with one of the notes, which had ended by start.
+func (s *step) findCompleting(ctx context.Context, notes []string, start int64) (id string, _ error) {
 	others, err := listJobs(ctx, fmt.Sprint("--user=", s.borrower.Uid), "--states=COMPLETING")
 	for _, job := range others {
 		if job.end == 0 && s.batch { // A requeue has taken its end.
-			job.end = own[i].start
+			job.end = start
 		}
-		if job.end == 0 || job.end > own[i].start || !job.owesCopy(notes) {
+		if job.id == s.job || job.end == 0 || job.end > start || !job.owesCopy(notes) {
 			continue
 		} else if job.hasFailed {
 			return job.id, nil
@@ -119,6 +134,38 @@ func (s *step) findPredecessor(ctx context.Context, notes []string) (id string, 
 		}
 	}
 	return "", err
+}
+
+// AwaitCompleting is awaitPredecessors for `farsnap run`. It asks only about a directory that a Slurm job has had,
+// and goes on if this machine can't reach a controller, since `run` must work without one.
+func AwaitCompleting(ctx context.Context, dir string, advice io.Writer) error {
+	var stat unix.Stat_t
+	if dir == "" || unix.Access(filepath.Join(dir, ownDir, slurmMark), unix.F_OK) != nil || unix.Stat(dir, &stat) != nil {
+		return nil //nolint:nilerr // The copy in says what is wrong.
+	}
+	s := &step{batch: true, borrower: &pb.Borrower{Uid: uint32(os.Getuid())}}
+	if os.Getenv("SLURMD_NODENAME") != "" { // A step mustn't wait for its own job. The shell of `salloc` is no step, and outlives its job.
+		s.job = os.Getenv("SLURM_JOB_ID")
+	}
+	ctx, cancel := context.WithTimeout(ctx, runPatience)
+	defer cancel()
+	for start, awaited := time.Now().Unix()+clockSlack, ""; ; {
+		asking, cancel := context.WithTimeout(ctx, requeueTimeout)
+		earlier, err := s.findCompleting(asking, notesOf(dir, stat.Ino), start)
+		cancel()
+		if earlier == "" && (err == nil || awaited == "") {
+			if err != nil && !errors.Is(err, exec.ErrNotFound) {
+				fmt.Fprintf(advice, "farsnap: %q may lack the writes of a Slurm job that is still completing: %v\n", dir, err)
+			}
+			return nil
+		} else if earlier != "" && earlier != awaited {
+			awaited = earlier
+			fmt.Fprintf(advice, "farsnap: waiting for Slurm's job %s, which is completing, to copy its writes to %q\n", earlier, dir)
+		}
+		if !monitor.Sleep(ctx, predecessorInterval) {
+			return fmt.Errorf("--writable=%q: Slurm's job %s is still completing, and it may lack that job's writes; try again once the job has left `squeue`", dir, awaited)
+		}
+	}
 }
 
 func readKillWait(ctx context.Context) (time.Duration, error) {
