@@ -60,7 +60,8 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | A reader of cbeea918 that starts late is emptied by a restored taker; a backup of `catalog_copy` from before the upgrade ends a pause | Left by their fixes, by reading. No time |
 | Releases wait for a stalled `source.dir`, and a refused `holds retire` stays if the source is killed in the stall | Left by their fixes, by reading. No time |
 | A job that has a shared loop device only through another, or in `io_uring`, isn't told of its failed read | By reading, no time |
-| `upgrade/full-stores-regroup.sh` says that 29 MB of hydrated files were lost | Once, on an overloaded machine. It held twice on a calm one. Its figure is from `estimate`, which also counts a silent store's blocks as cold. Not traced |
+| `upgrade/full-stores-regroup.sh` says that 29 MB of hydrated files were lost | Once, on an overloaded machine. Most likely no loss: `estimate` lists each store at another moment, and misses blocks that move in between. With one store's answer 2.5 s late it was 2 to 21 MB too high in three runs of four, and then exact again. A silent store adds about 180 MB |
+| A pin with one copy of all its files gives part of that up for a moment at a later try | Seen once, for a second. The source calls the head expiring only while a pin needs it. An outage at that time lost nothing in three runs |
 | `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` runs out of time | Again once, on an overloaded machine. It takes 8 s of its 45 on a calm one |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
