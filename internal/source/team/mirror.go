@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 
@@ -22,28 +21,21 @@ import (
 	"farsnap/internal/source/recovery"
 )
 
-// smallFiles matches what a reader copies of the taker's source.dir as it is. A copied ledger shows
-// that it is one, so the daemon trusts it no more than a backup.
-var smallFiles = []string{"*.json", "rescan", "driver/destinations.json"}
-
-func isSmallFile(name string) bool {
-	return name != rosterFile && slices.ContainsFunc(smallFiles, func(pattern string) bool {
-		matches, _ := path.Match(pattern, name)
-		return matches
-	})
+// smallFiles is what a reader copies of the taker's source.dir as it is. Any other file there may be the site's own.
+// A copied ledger shows that it is one, so the daemon trusts it no more than a backup.
+var smallFiles = []string{
+	"free.json", "homes.json", "ledger.json", "mounts.json", "paused.json", "published.json", "recheck.json", "rescan", "driver/destinations.json",
 }
+
+func isSmallFile(name string) bool { return slices.Contains(smallFiles, name) }
 
 func readSmallFiles(dir string) (map[string][]byte, error) {
 	files := map[string][]byte{}
-	for _, pattern := range smallFiles {
-		names, _ := fs.Glob(os.DirFS(dir), pattern)
-		for _, name := range names {
-			text, err := os.ReadFile(filepath.Join(dir, name))
-			if err == nil && isSmallFile(name) {
-				files[name] = text
-			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return nil, err
-			}
+	for _, name := range smallFiles {
+		if text, err := os.ReadFile(filepath.Join(dir, name)); err == nil {
+			files[name] = text
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
 	return files, nil
