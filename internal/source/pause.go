@@ -117,6 +117,9 @@ func (p *pauseState) inherit(ctx context.Context, r *reign.Reign, sourceDir stri
 	if err := p.load(filepath.Join(r.Folder(), pauseFolder)); err != nil {
 		return err
 	}
+	if !p.recorded && own.Decided == 0 { // A single source's pause takes its place in the order by its start.
+		own.Decided = time.Unix(own.SinceUnix, 0).UnixMicro()
+	}
 	switch left := p.record(); {
 	case p.recorded && left.Decided == 0: // An earlier release's gets its place in the order now.
 		own = pauseRecord{left.SinceUnix, max(time.Now().UnixMicro(), own.Decided+1)}
