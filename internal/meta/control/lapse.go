@@ -93,6 +93,7 @@ func renewed(tx *quorum.Tx, id string) time.Duration {
 
 // lostUntil returns the time up to which renewals may have been lost, since the stores' copies have
 // none. That is when a restore was last shown, or now if one may yet be. No pin was idle before it.
+// After pin_lifetime is lowered, it may be up to one renewal ahead.
 func (n *Node) lostUntil(tx *quorum.Tx) time.Duration {
 	if unvouched(tx) || replaced(tx) {
 		return uptime(tx)
@@ -146,9 +147,14 @@ func (n *Node) keepTime(ctx context.Context) {
 				putInt(tx, uptimeKey, int64(now))
 			}
 			takeOrigin(tx)
+			former := n.lifetime(tx)
 			n.editSite(tx, n.applySettings)
 			n.tendRestore(tx)
 			n.tendAmnesia(tx)
+			// Stamps may be a whole tick of the former lifetime behind, and agents sit out the interval that they chose by it.
+			if tick(former) > tick(lifetime) {
+				putInt(tx, lostUntilKey, max(getInt(tx, lostUntilKey), int64(now+min(former/4, maxRenewalGap/2))))
+			}
 			return nil
 		})
 		if err != nil {
