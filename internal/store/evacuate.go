@@ -370,7 +370,7 @@ func (k *placer) call(parent context.Context, store int, ids []block.ID, trustin
 	defer cancel()
 	silence := time.AfterFunc(keepTimeout, cancel)
 	defer silence.Stop()
-	if k.marking != "" || k.wanted == 1 { // Each batch has a placer of its own, and would wait for a silent store again.
+	if !k.repair { // A hold may be about to expire. Each batch has a placer of its own, and would wait for a silent store again.
 		var done func()
 		ctx, done = k.site.StorePeer(k.stores[store].Address).WhileUp(ctx)
 		defer done()

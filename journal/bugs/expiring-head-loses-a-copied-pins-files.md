@@ -14,4 +14,4 @@ No copy of only the changes replaces that one until there is a head that isn't e
 and while a store is down it then tries at intervals, where it used to wait for that store.
 
 **A paused store** put that copy off by a further 30 s (`DOWN=pause`), since giving room back and asking for capacities each waited for it. They no longer do (`TestAFirstCopyDoesNotWaitForASilentStore`).
-The second copy still waits 20 s for such a store before it gives up, so half of `kept_for` must be well over that.
+Nor does [the second copy](hung-store-outlasts-a-short-kept-for.md).
