@@ -240,8 +240,11 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		p.leave()
 	}
 	if abandon := e.abandoner(parent, s, err); abandon != nil {
-		failed := e.giveBack(parent, abandon, s.pins)
-		if s.stranded = copied && failed == nil; failed == nil && s.uncopied {
+		moving, failed := e.spareGappedCopy(parent, s)
+		if failed == nil {
+			failed = e.giveBack(parent, abandon, moving)
+		}
+		if s.stranded = copied && failed == nil; failed == nil && s.uncopied && !s.gapped.Load() {
 			_ = e.copyChanges(ctx, s) // The lack of room is the news either way.
 		}
 		return cmp.Or(failed, err)

@@ -79,10 +79,29 @@ func (s *slice) shipOnce(ctx context.Context) error {
 	return nil
 }
 
-// copyChanges follows a copyOnce that met unreadable blocks or lacked room, as it may for the new labels alone. It adds to
+// behind returns the pins whose first copies lack what has changed up to the next hold.
+func (s *slice) behind() []*pb.Pin {
+	return slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return pin.CopiedTo == 0 || pin.CopiedTo >= s.to })
+}
+
+// spareGappedCopy comes before a try is abandoned, and returns the pins to abandon. A first copy with a gap replaces no earlier
+// one, but may be all that is left of some files, so it is added to that. This ends the try, and another is begun to be abandoned.
+func (e *Evacuator) spareGappedCopy(ctx context.Context, s *slice) ([]*pb.Pin, error) {
+	behind := s.behind()
+	if !s.gapped.Load() || len(behind) == 0 {
+		return s.pins, nil
+	}
+	if err := e.Control.ExtendFirstCopies(ctx, behind); err != nil {
+		return nil, err
+	}
+	again, err := e.Control.BeginMove(ctx, behind)
+	return slices.Concat(again, slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return slices.Contains(behind, pin) })), err
+}
+
+// copyChanges follows a copyOnce that lacked room, as it may for the new labels alone. It adds to
 // the pins' earlier first copies, in a try of its own, only the files that have changed since.
 func (e *Evacuator) copyChanges(ctx context.Context, failed *slice) error {
-	behind := slices.DeleteFunc(slices.Clone(failed.pins), func(pin *pb.Pin) bool { return pin.CopiedTo == 0 || pin.CopiedTo >= failed.to })
+	behind := failed.behind()
 	if len(behind) == 0 {
 		return nil
 	}

@@ -1,0 +1,53 @@
+package evacuate
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/catalogtest"
+	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store"
+)
+
+func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		headExpires bool
+		copiedTo    int // 1 is the snapshot before the head
+		want        []string
+	}{
+		"the head expires":  {headExpires: true, copiedTo: 1, want: []string{"one copy", "extended", "abandoned", "abandoned the recent"}},
+		"no room for two":   {copiedTo: 1, want: []string{"one copy", "two copies", "extended", "abandoned"}},
+		"nothing new":       {copiedTo: 2, want: []string{"one copy", "two copies", "abandoned"}},
+		"it has copied all": {want: []string{"one copy", "two copies", "abandoned"}},
+	} {
+		e, w := newEvacuator(t)
+		model := catalogtest.New(1)
+		dir := model.Fill("data", 20)
+		old := model.Fold(t, e.Catalog, catalog.Full)
+		model.Overwrite(dir + 1)
+		middle := model.Fold(t, e.Catalog, catalog.Changes)
+		model.Overwrite(dir + 2)
+		pin := movingPin("job", 1, old, old, model.Fold(t, e.Catalog, catalog.Changes))
+		pin.FirstCopies, pin.CopiedTo = &pb.Moves{After: 1, Last: 2}, []uint64{0, middle.Snapshot.Number, pin.NextHold}[c.copiedTo]
+		word := &pb.SyncReply{Intact: []uint64{pin.Hold, pin.NextHold}, Expiring: []uint64{pin.Hold}}
+		if c.headExpires {
+			w.secondStoreUp, word.Expiring = make(chan struct{}), word.Intact
+		}
+		w.say(word, pin.NextHold)
+		w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+			if w.hasDone("two copies") {
+				return store.Shortfall{}, store.ErrNoRoom
+			}
+			return store.Shortfall{Unreadable: ids[:1]}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		e.Move(ctx, []*pb.Pin{pin})
+		cancel()
+		assert.Equal(t, c.want, w.steps, name)
+	}
+}
