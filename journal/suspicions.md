@@ -53,15 +53,23 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | A clone whose advertised name resolves to itself isn't noticed; a clone of the only catalog node unclaims its pins | The first by reading, the second seen before clones were looked for. No time |
 | A running node takes up a certificate without its role; `doctor` passes one of another name | Seen once, no time |
 | `status` doesn't say to restart a node whose `catalog` folder was deleted, and lists a job twice; `verify` says that deleted segments can't be replaced | Each seen once, no time |
-| After `agent --stop`, a job that wrote in a directory that another has made again stays unsaved, and narrows its mode | Seen once, and not at cbeea918. No time |
+| After `agent --stop`, a job that wrote in a directory that another has made again stays unsaved, and narrows its mode | [Fixed](bugs/stopped-job-closes-a-remade-directory.md). By reading, it stays if one `--stop` ends both jobs |
 | `DIR` doesn't keep the top's time after a lone `touch`, an append there, or if it is another user's | Seen once, no time |
 | With a `KillWait` of 45 s or more, the wait for a requeued job can outlast `--start-timeout` | By reading. It couldn't be shown |
-| The record's seed 546189 broke `recovers` | The harness ran `verify` at a reader, which refuses it, and now doesn't. That refusal wrongly blames the release; no time |
+| The record's seed 546189 broke `recovers` | The harness ran `verify` at a reader, which refuses it, and now doesn't. [That refusal blamed the release](bugs/verify-at-a-reader-blames-the-release.md), which is fixed |
 | A reader of cbeea918 that starts late is emptied by a restored taker; a backup of `catalog_copy` from before the upgrade ends a pause | Left by their fixes, by reading. No time |
 | Releases wait for a stalled `source.dir`, and a refused `holds retire` stays if the source is killed in the stall | Left by their fixes, by reading. No time |
 | A job that has a shared loop device only through another, or in `io_uring`, isn't told of its failed read | By reading, no time |
 | `upgrade/full-stores-regroup.sh` says that 29 MB of hydrated files were lost | Once, on an overloaded machine. Most likely no loss: `estimate` lists each store at another moment, and misses blocks that move in between. With one store's answer 2.5 s late it was 2 to 21 MB too high in three runs of four, and then exact again. A silent store adds about 180 MB |
 | A pin with one copy of all its files gives part of that up for a moment at a later try | Seen once, for a second. The source calls the head expiring only while a pin needs it. An outage at that time lost nothing in three runs |
 | `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` runs out of time | Again once, on an overloaded machine. It takes 8 s of its 45 on a calm one |
+| A bind mount of `DIR` gets past an unsaved layer; where nodes give `DIR` different inode numbers, only one spelling of it waits for a completing job | By reading, no time |
+| A late save of a layer of ca881442 brings back a file whose directory a newer job has removed; a remover that runs across the upgrade takes a remade file | Each seen once, no time |
+| A directory that replaces a saved hard-linked file keeps an old mtime | Seen three times, no time |
+| `warm` of an absolute link fetches an inner view's file, with `--pin`, or if the link reaches the outer view through a second mount | The first seen once, the second by reading. No time |
+| An outgrown rule leaves out a name whose 32-bit hash is that of an arrival | By reading, 4% at 3 million names. No time |
+| Going back to one machine within a second of `pause` loses the pause | Seen in four runs of five. No time |
+| `verify` calls a store sound just after its folder was deleted; a store starts with another node's certificate | Each seen once, no time |
+| `lab start` hangs on a paused source | Seen once, no time |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
