@@ -71,5 +71,7 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Going back to one machine within a second of `pause` loses the pause | Seen in four runs of five. No time |
 | `verify` calls a store sound just after its folder was deleted; a store starts with another node's certificate | Each seen once, no time |
 | `lab start` hangs on a paused source | Seen once, no time |
+| `TestOneChangeTakesAllRulesThatAUserMayHave` runs out of time | Twice, on overloaded cores with the race detector. Alone it takes 2 to 4 s. By reading, each try of its 2 MB change has 1.8 s |
+| `TestUnknownFormatIsRefusedUntouched` finds its port in use | Once, on overloaded cores. By reading, a child that another test is starting has the closed listener for a moment |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
