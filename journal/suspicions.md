@@ -47,9 +47,9 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | A job's `farsnap run` is killed, and the next job on another worker starts before that copy | [Open](bugs/next-run-misses-a-killed-runs-writes.md) |
 | A drop box in the user's own directory of mode 0 closes `DIR` | [Fixed](bugs/drop-box-in-a-closed-directory-closes-the-dir.md) |
 | A note `keeps=` overwrites another that is set at once; `squeue --user` lists nothing on a node without that user | By reading, no time |
-| A paused store delays a pin's whole copy under an expiring head by 40 s | Shown, and cut to 20 s. By reading, a `kept_for` under about a minute can still lose files |
+| A paused store delays a pin's whole copy under an expiring head by 40 s | [Fixed](bugs/hung-store-outlasts-a-short-kept-for.md). By reading, a hung disk on a store that answers pings is still waited for |
 | Under a leader with a new disk, an outgrown rule that shares files with another keeps nothing, or covers a removed rule's marks | The first is [open](bugs/new-catalog-disk-unkeeps-a-rule-that-shares.md). The second was seen once |
-| Lowering `pin_lifetime` from 24 h to 15 s lapses open views' pins | Seen once, no time |
+| Lowering `pin_lifetime` from 24 h to 15 s lapses open views' pins | [Fixed](bugs/shorter-lifetime-lapses-an-open-view.md) |
 | A clone whose advertised name resolves to itself isn't noticed; a clone of the only catalog node unclaims its pins | The first by reading, the second seen before clones were looked for. No time |
 | A running node takes up a certificate without its role; `doctor` passes one of another name | Seen once, no time |
 | `status` doesn't say to restart a node whose `catalog` folder was deleted, and lists a job twice; `verify` says that deleted segments can't be replaced | Each seen once, no time |
