@@ -40,6 +40,7 @@ type mark struct {
 	Kind     aspect `json:"k,omitzero"` // its aspect plus 1, or 0 if it doesn't say
 	IsFile   bool   `json:"f,omitzero"`
 	Covers   bool   `json:"c,omitzero"`
+	WasNew   bool   `json:"e,omitzero"` // What it removed had come after the removal of the snapshot's.
 	Doubted  bool   `json:"d,omitzero"` // Its job may not have changed the path.
 	Narrowed bool   `json:"n,omitzero"` // It left the style that the contents' writer chose, and only narrowed that.
 	AsMade   bool   `json:"m,omitzero"` // The directory is not known to have had a chmod.
@@ -224,9 +225,14 @@ func (r *referee) missed(m mark, save uint64) bool { return r.Authors[m.Save].St
 
 // isSnapshots reports whether a packet changes what the snapshot has at its path. What a job puts where that was removed is new.
 func (r *referee) isSnapshots(p packet) bool {
-	last := r.get(string(p.Path), itself)
-	isNew := p.Stamp.Hides && !p.Mode.IsDir() || r.gone[string(p.Path)] && last.Save > 0 && !last.Covers && (last.IsFile || !r.isRivals(last))
+	isNew := p.Stamp.Hides && !p.Mode.IsDir() || r.isRemade(string(p.Path))
 	return p.Stamp.Covers && (p.Stamp.Absent || !isNew)
+}
+
+// isRemade reports whether what this layer has at a path may have come after the removal of the snapshot's.
+func (r *referee) isRemade(name string) bool {
+	last := r.get(name, itself)
+	return r.gone[name] && last.Save > 0 && !last.Covers && (last.IsFile || last.WasNew || !r.isRivals(last))
 }
 
 // rivalsFor returns those whose changes a packet would undo, and whether any had started with a step's copy of it.

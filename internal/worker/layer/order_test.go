@@ -35,6 +35,10 @@ func TestOverlappingChanges(t *testing.T) {
 			"z end rm d/f | a run rm -r d | b end echo new >d/f | c end echo more >>d/f | a end", "cat d/f", "new more"},
 		"even by two jobs at once": {
 			"z end rm d/f | a run rm -r d | b end echo new >d/f | c run echo first >>d/f | d run echo more >>d/f | c end | d end | a end", "cat d/f", "new more"},
+		"or revived after another's removal": {
+			"z end rm d/f | a run rm -r d | b end echo new >d/f | c run rm d/f | e run rm d/f | d run echo more >>d/f | c end | e end | d end | a end", "cat d/f", "new more"},
+		"but it takes the snapshot's file that was revived so": {
+			"a run rm -r d | b run echo more >>d/f | c run rm d/f | e run rm d/f | c end | e end | b end | a end", "ls", ""},
 		"a file that was left open is no write": {
 			"a run echo 1 >g | a open g | a step | b end echo 2 >>g | a step | a end", "cat g", "1 2"},
 		"a write that has lost to another node's stays lost": {

@@ -292,7 +292,7 @@ func (a *applier) apply(p packet) error {
 	}
 	a.keepRunsMark(name)
 	if p.Stamp.Absent {
-		a.set(name, itself, mark{Save: a.Saves}.during(p.changed()))
+		a.set(name, itself, mark{Save: a.Saves, WasNew: a.isRemade(name)}.during(p.changed()))
 		return a.removeOne(keptPath(name))
 	}
 	covers, theirs := a.isSnapshots(p), a.respectStyle(&p)
