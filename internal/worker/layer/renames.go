@@ -2,74 +2,160 @@ package layer
 
 import (
 	"encoding/binary"
+	"errors"
+	"io/fs"
+	"maps"
 	"os"
+	"sync"
 	"time"
 )
 
 const (
-	renameSize = 16 // of a record in renamesFile: a nameKey, and when that name was renamed
-	maxQueued  = 4096
+	renameSize   = 16   // of a record in renamesFile: a nameKey, and when that name was renamed
+	spareRecords = 4096 // The file may have so many, besides two for each name.
+	logRetry     = 250 * time.Millisecond
 )
 
 // renameLog tells the next agent's witness of a layer's renames, since a path that is moved away and back may show no trace of them.
-// It drops what it can't write, and that witness then knows less, but nothing wrong. It needs no sync, since a power cut ends the job.
+// It needs no sync, since a power cut ends the job. A nil one logs nothing.
 type renameLog struct {
-	queue chan rename // A slow disk must not delay the listener, which dates events by their arrival.
-	done  chan struct{}
+	path             string
+	wake, stop, done chan struct{}
+
+	mu      sync.Mutex // It is never held for the disk, which must not delay the listener. That dates events by their arrival.
+	names   map[uint64]rename
+	last    int64  // the time of the latest rename
+	size    int    // of the file, without unsaved
+	unsaved []byte // records to append
+	stale   bool   // The file must be written afresh, from names.
 }
 
-// rename without a key says that a copy has dated all those before its time.
+// rename is the last of one name.
 type rename struct {
-	key uint64
-	at  int64
+	at   int64
+	left bool // as in an event
+}
+
+func (r rename) appendTo(records []byte, key uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(records, key), uint64(r.at))
 }
 
 // openRenames also returns what earlier witnesses have logged. Each of those names may have changed again until now.
-func openRenames(path string) (renameLog, map[uint64]event) {
+func openRenames(path string) (*renameLog, map[uint64]event) {
 	records, _ := os.ReadFile(path) // A new layer has none.
-	heard, now, size := map[uint64]event{}, time.Now().UnixNano(), len(records)-len(records)%renameSize
-	for i := 0; i < size; i += renameSize {
-		at := span{From: int64(binary.LittleEndian.Uint64(records[i+8:])), To: now}
-		heard[binary.LittleEndian.Uint64(records[i:])] = event{span: at.before(now), Vacated: span{To: now}, left: true}
+	heard, now := map[uint64]event{}, time.Now().UnixNano()
+	r := &renameLog{path: path, names: map[uint64]rename{}, last: now, size: len(records) - len(records)%renameSize}
+	for i := 0; i < r.size; i += renameSize {
+		key, at := binary.LittleEndian.Uint64(records[i:]), span{From: int64(binary.LittleEndian.Uint64(records[i+8:])), To: now}
+		heard[key], r.names[key] = event{span: at.before(now), Vacated: span{To: now}, left: true}, rename{at: at.From}
 	}
-	r := renameLog{make(chan rename, maxQueued), make(chan struct{})}
-	go r.write(path, int64(size), now)
+	r.wake, r.stop, r.done = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	go r.run()
 	return r, heard
 }
 
-func (r renameLog) add(key uint64, at int64) {
+func (r *renameLog) add(key uint64, next rename) {
+	r.change(func() {
+		if len(r.names) >= maxHeard { // It makes room as the witness does.
+			if maps.DeleteFunc(r.names, func(_ uint64, e rename) bool { return e.left }); len(r.names) >= maxHeard*3/4 {
+				clear(r.names)
+			}
+			r.stale = true
+		}
+		r.names[key], r.last = next, max(r.last, next.at)
+		if !r.stale {
+			r.unsaved = next.appendTo(r.unsaved, key)
+			r.stale = r.size+len(r.unsaved) > (2*len(r.names)+spareRecords)*renameSize
+		}
+	})
+}
+
+// forget empties the log if a copy has dated all of it.
+func (r *renameLog) forget(before int64) {
+	r.change(func() {
+		if r.last < before && len(r.names) > 0 {
+			r.names, r.stale = map[uint64]rename{}, true
+		}
+	})
+}
+
+func (r *renameLog) change(act func()) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	act()
 	select {
-	case r.queue <- rename{key, at}:
+	case r.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (r renameLog) forget(before int64) { r.add(0, before) }
-
-func (r renameLog) close() {
-	close(r.queue)
+func (r *renameLog) close() {
+	close(r.stop)
 	<-r.done
 }
 
-func (r renameLog) write(path string, size, last int64) {
+func (r *renameLog) run() {
 	defer close(r.done)
-	var records []byte
-	for next := range r.queue {
-		if next.key != 0 {
-			records, last = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(records, next.key), uint64(next.at)), next.at
-		} else if last < next.at && size > 0 && os.Remove(path) == nil {
-			records, size = nil, 0
+	for {
+		wake, retry := r.wake, (<-chan time.Time)(nil)
+		if r.save() != nil {
+			wake, retry = nil, time.After(logRetry)
 		}
-		if len(records) == 0 || len(r.queue) > 0 && len(records) < maxQueued*renameSize {
-			continue
+		select {
+		case <-wake:
+		case <-retry:
+		case <-r.stop:
+			_ = r.save() // It gets no other try.
+			return
 		}
-		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-			if size < maxHeard*renameSize {
-				written, _ := file.WriteAt(records, size)
-				size += int64(written - written%renameSize)
-			}
-			file.Close()
-		}
-		records = nil
 	}
+}
+
+func (r *renameLog) save() (err error) {
+	r.mu.Lock()
+	records, offset, afresh := r.unsaved, r.size, r.stale
+	if afresh {
+		records, offset = make([]byte, 0, len(r.names)*renameSize), 0
+		for key, e := range r.names {
+			records = e.appendTo(records, key)
+		}
+	}
+	r.unsaved, r.size, r.stale = nil, offset+len(records), false
+	r.mu.Unlock()
+	if afresh {
+		err = r.replace(records)
+	} else if len(records) > 0 {
+		err = r.writeAt(records, offset)
+	}
+	if err != nil {
+		r.change(func() { r.stale = true })
+	}
+	return err
+}
+
+func (r *renameLog) writeAt(records []byte, offset int) error {
+	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(records, int64(offset))
+	return errors.Join(err, file.Close())
+}
+
+func (r *renameLog) replace(records []byte) error {
+	if len(records) == 0 {
+		if err := os.Remove(r.path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	next := r.path + ".new"
+	defer os.Remove(next)
+	if err := os.WriteFile(next, records, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(next, r.path)
 }

@@ -47,7 +47,7 @@ type witness struct {
 	heard  map[uint64]event
 	styles map[uint64]style // of the directories that it has heard of
 
-	renames renameLog
+	renames *renameLog
 }
 
 // watchChanges gives a witness to a layer that needs one. That may have missed changes before a time.
@@ -97,7 +97,7 @@ func (l *listener) add(disk string, since int64) (_ *witness, err error) {
 }
 
 // recall adds earlier witnesses' events, for the names that this one hasn't heard of.
-func (w *witness) recall(renames renameLog, earlier map[uint64]event) {
+func (w *witness) recall(renames *renameLog, earlier map[uint64]event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	maps.Copy(earlier, w.heard)
@@ -197,7 +197,7 @@ func (w *witness) note(n notice, at span) error {
 			}
 		}
 		if n.changes&unix.FAN_MOVE != 0 {
-			w.renames.add(key, at.From)
+			w.renames.add(key, rename{at.From, now.left})
 		}
 		if w.heard[key] = now; n.changes&unix.FAN_CREATE != 0 && n.changes&unix.FAN_ONDIR != 0 {
 			_ = w.at(n.dir, func(dir string) error { return w.learn(dir + n.name) }) // Its first event then passes for a new style.
@@ -322,7 +322,7 @@ func (l *layer) stopWitness() {
 	if w := l.witness.Swap(nil); w != nil {
 		w.mu.Lock()
 		renames := w.renames
-		w.renames = renameLog{}
+		w.renames = nil
 		delete(w.witnesses, w.id)
 		w.mu.Unlock()
 		renames.close()

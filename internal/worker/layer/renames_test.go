@@ -1,0 +1,57 @@
+package layer
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// recalled returns the times that the next witness would find.
+func recalled(path string) map[uint64]int64 {
+	r, heard := openRenames(path)
+	r.close()
+	times := map[uint64]int64{}
+	for key, e := range heard {
+		times[key] = e.From
+	}
+	return times
+}
+
+func TestRenamesAreLoggedOnceTheDiskWorksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir() + "/layer"
+		r, _ := openRenames(dir + "/renames")
+		defer r.close()
+		r.add(1, rename{at: 10})
+		synctest.Wait()
+		require.NoError(t, os.Mkdir(dir, 0o700))
+		time.Sleep(time.Second)
+		r.add(2, rename{at: 20})
+		synctest.Wait()
+		require.Equal(t, map[uint64]int64{1: 10, 2: 20}, recalled(dir+"/renames"))
+		r.forget(time.Now().UnixNano())
+		synctest.Wait()
+		require.NoFileExists(t, dir+"/renames")
+	})
+}
+
+func TestManyRenamesPushNoOtherOutOfTheLog(t *testing.T) {
+	for _, names := range []uint64{1000, maxHeard + 1} {
+		path := t.TempDir() + "/renames"
+		r, _ := openRenames(path)
+		r.add(1, rename{at: 10})
+		for i := range uint64(maxHeard + 1) {
+			r.add(3+i%names, rename{at: 15, left: true})
+		}
+		r.add(2, rename{at: 20})
+		r.close()
+		times := recalled(path)
+		require.Equal(t, []int64{10, 20}, []int64{times[1], times[2]})
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.LessOrEqual(t, int(info.Size()), (2*len(times)+spareRecords)*renameSize)
+	}
+}
