@@ -1,0 +1,9 @@
+# A link to another pin ends a `warm`'s list
+
+**Found by** the tester of the fixes to `warm`. Script: `e2e/bugs/reads/link-to-another-pin-ends-a-warms-list.sh`. It came with [an earlier fix](warm-misses-a-link-out-of-an-inner-view.md).
+
+A line of a list is a link out of an inner view, to one of another agent or of another pin than `--pin`. `warm` fails, names no line, and leaves the good lines cold. It should leave out only that one.
+
+**Cause.** The error of `outerView.open` is no `glob.DeadEnd`, so `selectAll` doesn't take it for a bad line.
+
+Open.
