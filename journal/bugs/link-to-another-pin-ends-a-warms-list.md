@@ -6,4 +6,8 @@ A line of a list is a link out of an inner view, to one of another agent or of a
 
 **Cause.** The error of `outerView.open` is no `glob.DeadEnd`, so `selectAll` doesn't take it for a bad line.
 
-Open.
+**Fix.** That error makes a bad line, both when the line is checked and when its directory or glob is walked.
+
+**Test.** The script, and `TestALinkToARefusedViewSpoilsOnlyItsLine`.
+
+**Cost.** None. What the walk of that line found before the link is still fetched.

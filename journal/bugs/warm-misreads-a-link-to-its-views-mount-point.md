@@ -7,4 +7,8 @@ A view is at the source's path, and an inner one is mounted elsewhere than at it
 
 **Cause.** `viewTree.Outside` sees that the link stays in the mount, but leaves it to `Absolute`, which counts from the top of the tree and not from the mount point.
 
-Open.
+**Fix.** `Outside` counts such a link from the mount point.
+
+**Test.** The script, and `TestAnAbsoluteLinkLeadsWhereTheMountsSay`.
+
+**Cost.** None.

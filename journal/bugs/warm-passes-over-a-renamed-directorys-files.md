@@ -6,4 +6,8 @@ A job renames a directory in its writable view, and mounts another view below it
 
 **Cause.** `findDir` takes a name that the snapshot lacks for a directory that the job made, which holds only the way to the inner view. A renamed one has the snapshot's files too.
 
-Open.
+**Fix.** A path that ends in a made-up directory is refused, and so is a glob that begins in one or matches nothing else.
+
+**Test.** The script, and `TestADirectoryThatOnlyTheJobHasIsRefused`.
+
+**Cost.** A directory that the job did make is refused too. A glob that begins further up still passes through it to the inner view, and knows the renamed files only by their old names.

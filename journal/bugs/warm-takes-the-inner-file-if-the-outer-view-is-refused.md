@@ -6,4 +6,8 @@ An absolute link in an inner view leads to the outer one, which is of another pi
 
 **Cause.** If the outer view can't be opened, `Matcher.resolve` tries the inner one, though the mounts say that the link doesn't lead there.
 
-Open.
+**Fix.** It returns the error.
+
+**Test.** The script, and `TestAnAbsoluteLinkLeadsWhereTheMountsSay`.
+
+**Cost.** Such a link needs a `warm` without `--pin`.

@@ -106,7 +106,7 @@ type Host interface {
 type Guest interface {
 	// Above returns the tree to which ".." leads from a directory and the path from its root, or nil if it stays in this mount.
 	Above(ctx context.Context, dir tree.Ino) (outer Tree, within string, err error)
-	// Outside is Above for a link's absolute target. It also returns nil if it knows no tree there.
+	// Outside is Above for a link's absolute target. It may return this very tree, and returns nil if it knows none there.
 	Outside(ctx context.Context, target string) (outer Tree, within string, err error)
 }
 
@@ -409,8 +409,10 @@ func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *i
 		return m.along(ctx, at, e.Target, links)
 	}
 	// Like Linux, this starts afresh outside a tree that is mounted in another.
-	outer, within, unopened := outside(ctx, m.Tree, e.Target)
-	if outer != nil {
+	outer, within, err := outside(ctx, m.Tree, e.Target)
+	if err != nil {
+		return nil, err
+	} else if outer != nil {
 		return m.along(ctx, topOf(outer), within, links)
 	}
 	for _, in := range []Tree{m.Tree, at.In} {
@@ -419,9 +421,6 @@ func (m *Matcher) resolve(ctx context.Context, at *Chain, e tree.Entry, links *i
 		} else if inTree {
 			return m.along(ctx, topOf(in), within, links)
 		}
-	}
-	if unopened != nil {
-		return nil, unopened
 	}
 	return nil, &DeadEnd{fmt.Errorf("%q is a link to the absolute path %q, which isn't in this view; give that file's path within the tree", e.Name, e.Target)}
 }

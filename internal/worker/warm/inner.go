@@ -21,6 +21,12 @@ const maxTreesBytes, maxOwnDirs = 1 << 20, 1 << 14
 
 var errTooManyViews = errors.New("too many views are mounted in others; unmount some")
 
+// errLeadsOut is no glob.DeadEnd, which a glob would pass over.
+var errLeadsOut = errors.New("a link leads out to the view around this one")
+
+// errOwnDir refuses a directory that findDir has made up. It may be a renamed one, with files of the snapshot.
+var errOwnDir = &glob.DeadEnd{Why: errors.New("only your job has that directory; give the name that the snapshot has for it, or the path of a view below it")}
+
 // cover opens the view that is mounted on a directory, and returns its entry that shows there.
 // It is called only once a walk gets there, since that view may be of another pin or agent.
 type cover func(context.Context) (*viewTree, tree.Entry, error)
@@ -42,7 +48,7 @@ type outerView struct {
 func (o *outerView) open(ctx context.Context) (glob.Tree, error) {
 	v, err := o.task.treeOf(ctx, o.View, o.Inner)
 	if err != nil {
-		return nil, fmt.Errorf("a link leads out to the view around this one: %w", err)
+		return nil, fmt.Errorf("%w: %w", errLeadsOut, err)
 	}
 	return v, nil
 }
@@ -74,9 +80,11 @@ func (v *viewTree) Outside(ctx context.Context, target string) (_ glob.Tree, wit
 	if v.outer == nil {
 		return nil, "", nil
 	}
-	_, stays := glob.Cut(target, string(v.outer.Point))
-	if _, inTree, err := v.sourcePath.cut(target); stays || !inTree {
+	if _, inTree, err := v.sourcePath.cut(target); !inTree {
 		return nil, "", err
+	}
+	if within, stays := glob.Cut(target, string(v.outer.Point)); stays {
+		return v, string(v.outer.Root) + "/" + within, nil
 	}
 	if within, found := glob.Cut(target, string(v.outer.OwnPoint)); found {
 		outer, err := v.outer.open(ctx)

@@ -30,7 +30,7 @@ func (t *Task) Paths(ctx context.Context, each func(path, fixed string, listed b
 				return Report{}, fmt.Errorf("%.300q leads into a view that is mounted in another; give its path without links or \"..\"", path)
 			} else if !subtrees.Contain(strings.Trim(path, "/")) {
 				return Report{}, fmt.Errorf("%.300q is more than its view shows; name each of that view's subtrees", path)
-			} else if err := each(path, glob.Fix(path, len(glob.Split(subtrees.Top()))+s.plain), s.listed); err != nil {
+			} else if err := each(path, glob.Fix(path, len(glob.Split(subtrees.Top()))+s.plain), s.listed != nil); err != nil {
 				return Report{}, err
 			}
 		}

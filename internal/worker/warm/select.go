@@ -27,7 +27,7 @@ type selection struct {
 	plain  int       // how many of its first names are no patterns
 	endsIn *viewTree // which may be mounted in that view; nil for a glob
 	file   *file
-	listed bool // it is no argument
+	listed *pb.WarmTarget // its line of a list; nil for an argument
 }
 
 // selectAll checks every target, so that a mistake in an argument stops the task before
@@ -68,15 +68,21 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 	for i, err := range failures {
 		switch target := targets[i]; {
 		case err == nil:
-			part[i].listed = target.Line > 0
+			if target.Line > 0 {
+				part[i].listed = &pb.WarmTarget{Line: target.Line, Path: target.Path} // The rest may be large.
+			}
 			good = append(good, part[i])
-		case target.Line > 0 && errors.As(err, new(*glob.DeadEnd)):
-			totals.badLine(fmt.Sprintf("line %d of the list: %.300q: %v", target.Line, target.Path, err))
+		case target.Line > 0 && (errors.As(err, new(*glob.DeadEnd)) || errors.Is(err, errLeadsOut)):
+			totals.badLine(aboutLine(target, err))
 		default:
 			return nil, fmt.Errorf("%.300q: %w", target.Path, err)
 		}
 	}
 	return good, nil
+}
+
+func aboutLine(target *pb.WarmTarget, err error) string {
+	return fmt.Sprintf("line %d of the list: %.300q: %v", target.Line, target.Path, err)
 }
 
 // checkSameFromTop refuses a line that names one file in a mount, and another from the top of the tree, as a recorded list has it.
@@ -152,6 +158,11 @@ func (t *Task) selectInView(ctx context.Context, v *viewTree, path string) (sele
 	errFound := errors.New("found")
 	m := glob.Matcher{Tree: v, May: t.May, Denied: func(error) {}, Unfollowed: func(int64) {}}
 	m.Found = func(at *glob.Chain) error {
+		if isOwn(at.Ino) && m.Globbed {
+			return nil
+		} else if isOwn(at.Ino) {
+			return errOwnDir
+		}
 		if !m.Globbed {
 			s.endsIn = at.In.(*viewTree)
 		}
@@ -168,7 +179,9 @@ func (t *Task) selectInView(ctx context.Context, v *viewTree, path string) (sele
 	}
 	switch err := m.Run(ctx, s.path); {
 	case errors.Is(err, errFound):
-		s.plain = m.Plain
+		if s.plain = m.Plain; m.Globbed {
+			return s, t.checkStart(ctx, s)
+		}
 		return s, nil
 	case err == nil:
 		return s, &glob.DeadEnd{Why: fmt.Errorf("nothing that you may see in snapshot %d matches it; check the pattern", v.Pin().Snapshot.GetNumber())}
@@ -177,6 +190,18 @@ func (t *Task) selectInView(ctx context.Context, v *viewTree, path string) (sele
 	default:
 		return s, err
 	}
+}
+
+// checkStart refuses a glob that begins in a directory of the job's own.
+func (t *Task) checkStart(ctx context.Context, s selection) error {
+	m := glob.Matcher{Tree: s.view, May: t.May, Denied: func(error) {}, Unfollowed: func(int64) {}}
+	m.Found = func(at *glob.Chain) error {
+		if isOwn(at.Ino) {
+			return errOwnDir
+		}
+		return nil
+	}
+	return m.Run(ctx, strings.Join(glob.Split(s.path)[:s.plain], "/"))
 }
 
 // withinPin turns a path within the tree into one from the top of the pin's subtree.

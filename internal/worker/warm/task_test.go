@@ -189,7 +189,7 @@ func TestAViewOnADirectoryOfTheJobsOwnIsWalked(t *testing.T) {
 		{At: []byte("other"), View: "inner", Root: []byte("data")}, // in place of a file
 	}
 	for path, bytes := range map[string]int64{
-		"sets": 10, "sets/own": 10, "sets/own/made": 10, "sets/own/*/*/b.*": 10, "sets/own/**/b.tar": 10, "sets/own/made/../../../data/c.txt": 100,
+		"sets": 10, "sets/own": 10, "sets/own/*/*/b.*": 10, "sets/own/**/b.tar": 10, "sets/own/made/../../../data/c.txt": 100,
 		"oth*": 111, "data/out/c.txt": 100,
 	} {
 		report, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte(path), Inner: inner})
@@ -275,4 +275,49 @@ func TestALinkLeadsOutOfABoundDirectory(t *testing.T) {
 		assert.NoError(t, err, path)
 		assert.Equal(t, bytes, report.Bytes, path)
 	}
+}
+
+func TestADirectoryThatOnlyTheJobHasIsRefused(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	inner := []*pb.InnerView{{At: []byte("sets/own/made/too"), View: "inner", Root: []byte("data/deep")}}
+	for path, why := range map[string]string{
+		"sets/own/made": "only your job has", "sets/own/made/*": "only your job has", "sets/own/made/**": "only your job has",
+		"sets/own/ma*": "nothing that you may see",
+	} {
+		_, err := run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "outer", Path: []byte(path), Inner: inner})
+		assert.ErrorContains(t, err, why, path)
+	}
+}
+
+func TestALinkToARefusedViewSpoilsOnlyItsLine(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "links")
+	outer := &pb.OuterView{View: ofAnotherPin, Point: []byte("/tank/links"), OwnPoint: []byte("/tank")}
+	for _, verb := range []pb.WarmVerb{pb.WarmVerb_WARM_VERB_ESTIMATE, pb.WarmVerb_WARM_VERB_WARM} {
+		for _, path := range []string{"relative", "absolute", "."} { // Only the walk of "." meets a link.
+			report, err := run(verb,
+				&pb.WarmTarget{View: "inner", Path: []byte(path), Line: 1, Outer: outer},
+				&pb.WarmTarget{View: wholeTree, Path: []byte("data/c.txt"), Line: 2})
+			assert.NoError(t, err, path)
+			assert.EqualValues(t, 100, report.Bytes, path)
+			if assert.Len(t, report.FirstBadLines, 1, path) {
+				assert.Regexp(t, "^line 1 of the list: .* a link leads out", report.FirstBadLines[0])
+			}
+		}
+	}
+}
+
+func TestAnAbsoluteLinkLeadsWhereTheMountsSay(t *testing.T) {
+	t.Parallel()
+	run := runner(t, "")
+	estimate := func(path, point string) (warm.Report, error) {
+		outer := &pb.OuterView{View: ofAnotherPin, Point: []byte(point), OwnPoint: []byte("/tank")}
+		return run(pb.WarmVerb_WARM_VERB_ESTIMATE, &pb.WarmTarget{View: "inner", Path: []byte(path), Outer: outer})
+	}
+	report, err := estimate("sets/own/up/other", "/tank/sets")
+	assert.NoError(t, err, "the link leads to the inner view's mount point, and so to its top")
+	assert.EqualValues(t, 1000, report.Bytes)
+	_, err = estimate("links/absolute", "/tank/next")
+	assert.ErrorContains(t, err, "a link leads out")
 }

@@ -62,8 +62,9 @@ func (s seen) add(ino tree.Ino) (isNew bool) {
 
 // walker visits once each file that some selections name and the user may read.
 type walker struct {
-	may    func(*tree.Attr, access.Bit) bool
-	denied func(why error)
+	may     func(*tree.Attr, access.Bit) bool
+	denied  func(why error)
+	badLine func(why string)
 	// unfollowed counts the symbolic links that are left out. It is nil for an evict, which
 	// follows only those that the user has named.
 	unfollowed func(links int64)
@@ -79,6 +80,10 @@ func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 			err = w.once(s.endsIn.View, []file{*s.file})
 		} else {
 			err = w.walkPath(ctx, s)
+		}
+		if s.listed != nil && errors.Is(err, errLeadsOut) {
+			w.badLine(aboutLine(s.listed, err))
+			err = nil
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err

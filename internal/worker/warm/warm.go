@@ -107,7 +107,7 @@ func (t *Task) pass(ctx context.Context, verb pb.WarmVerb, totals *tally) error 
 // count checks the targets, hands them on, and for a warm adds up their files.
 func (t *Task) count(ctx context.Context, verb pb.WarmVerb, totals *tally, parts chan<- []selection) error {
 	defer close(parts)
-	counter := walker{may: t.May, seen: map[*view.View]seen{}, denied: totals.deny, unfollowed: totals.unfollowed}
+	counter := walker{may: t.May, seen: map[*view.View]seen{}, denied: totals.deny, badLine: totals.badLine, unfollowed: totals.unfollowed}
 	counter.visit = func(_ *view.View, files []file) error {
 		totals.found(files)
 		return nil
@@ -175,11 +175,12 @@ type callPool struct {
 func (t *Task) work(ctx context.Context, verb pb.WarmVerb, totals *tally, parts <-chan []selection) error {
 	c := &callPool{}
 	c.calls, c.ctx = errgroup.WithContext(ctx)
-	worker := walker{may: t.May, seen: map[*view.View]seen{}}
+	worker := walker{may: t.May, seen: map[*view.View]seen{}, badLine: totals.badLine}
 	var flush func()
 	if verb == pb.WarmVerb_WARM_VERB_WARM {
 		b := &batcher{callPool: c, totals: totals}
 		worker.visit, worker.denied, worker.unfollowed, flush = b.add, func(error) {}, func(int64) {}, b.flush
+		worker.badLine = func(string) {} // The count reports them.
 		c.calls.SetLimit(batchesOut)
 	} else {
 		a := &auditor{callPool: c, site: t.Site, totals: totals, evicting: verb == pb.WarmVerb_WARM_VERB_EVICT}
