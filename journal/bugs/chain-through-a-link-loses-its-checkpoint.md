@@ -7,3 +7,5 @@
   Resolving links at submission would miss bind mounts, and links that differ on the nodes or come later. On a file system that numbers its inodes on each node, only the path tells.
 - **Test.** `TestAJobKnowsItsPredecessorByAnyPath`, `TestOnlyTheUserFollowsTheirPath`, `TestAHungDirectoryFailsItsJob` and `e2e/bugs/layers/chain-through-a-link-loses-its-checkpoint.sh`.
 - **Cost.** One short process on each node of a job with a `DIR`, and no call to the controller. A job that is refused may leave an empty `DIR`. One waits needlessly for a completing job whose `DIR` has the same number on another file system.
+  That is likely where each `DIR` is a btrfs subvolume, since all of those have number 256. If the user's other job is stuck, a Slurm job is then requeued or fails after `--start-timeout`, and a `run` is refused after 2 minutes.
+  Ignoring that number would bring this bug back for such a `DIR`.

@@ -1,8 +1,8 @@
-# A moved link passes an unsaved layer
+# A moved link passed an unsaved layer
 
 - **Found by** the tester of the fixes for a Slurm job's `DIR`.
-- **How it shows.** A Slurm job's `DIR` has a link on its way, and its disk turns read-only, so the layer stays unsaved. `DIR` is copied to another disk, and the link is pointed there. The next job on that worker gives the same path. It isn't refused, lacks the unsaved writes, and succeeds.
-- **Cause.** Since [an earlier fix](link-to-dir-passes-an-unsaved-layer.md), the agent knows a Slurm job's `DIR` only by its path without links, and `awaitEarlier` in `layer/end.go` compares just those.
-- **Test.** `e2e/bugs/layers/moved-link-passes-an-unsaved-layer.sh`.
-
-Open.
+- **How it showed.** A Slurm job's `DIR` had a link on its way, and its disk turned read-only, so the layer stayed unsaved. `DIR` was copied to another disk, and the link was pointed there. The next job on that worker gave the same path. It wasn't refused, lacked the unsaved writes, and succeeded.
+- **Cause.** After [an earlier fix](link-to-dir-passes-an-unsaved-layer.md), the agent knew a Slurm job's `DIR` only by its path without links.
+- **Fix.** The agent gets both paths. Copies go by the given one, and so follow a link that moves. Two layers share a directory if they have either path in common.
+- **Test.** `TestAnUnsavedLayerIsKnownByEitherPath`, `TestTheAgentGetsADirectoryWithAndWithoutLinks` and `e2e/bugs/layers/moved-link-passes-an-unsaved-layer.sh`.
+- **Cost.** An optional field in the request and in the layer's record. A `run` gives only the path without links, so after such a move it doesn't find that layer.

@@ -2,7 +2,7 @@
 # A Slurm job's DIR is reached through a link, and its disk turns read-only, so the layer stays unsaved. DIR is copied to another disk, and the link
 # is pointed there. The next job on that worker gives the same path, is let in, and lacks those writes. In the control the first disk is mended.
 # Promise (writable.md): while a layer is unsaved, "jobs there are refused that DIR".
-# Cause: agentsPath in slurm/place.go gives the agent only the path without links, so awaitEarlier in layer/end.go can't compare the given ones.
+# Cause: the agent got only the path without links, so awaitEarlier in layer/end.go couldn't compare the given ones.
 . "$(dirname "$0")/slurm.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

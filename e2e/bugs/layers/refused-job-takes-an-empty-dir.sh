@@ -2,7 +2,7 @@
 # Two users may write an empty directory. One's Slurm job gives it as DIR, and is refused for a subtree that doesn't exist. The directory is no
 # longer empty, and the other user can't use it. In the control the refused job has another DIR.
 # Promise (LAYER5): a job takes a DIR that is new or empty. No job has kept anything in this one.
-# Cause: leaveMark in slurm/place.go makes .farsnap-layer, with mode 700, before the job has its view.
+# Cause: the plug-in made .farsnap-layer, with mode 700, before the job had its view.
 . "$(dirname "$0")/slurm.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

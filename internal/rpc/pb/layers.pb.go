@@ -31,8 +31,9 @@ type Writable struct {
 	Rebase bool   `protobuf:"varint,3,opt,name=rebase,proto3" json:"rebase,omitempty"` // the directory may have been kept over another snapshot
 	// From a scheduler: the job's steps share the layer, which lasts as long as this file.
 	JobFile       string `protobuf:"bytes,4,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"`
-	Run           string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`      // tells this run of the job from all others, and is the same on all of its nodes
-	Nodes         int32  `protobuf:"varint,6,opt,name=nodes,proto3" json:"nodes,omitempty"` // how many those are
+	Run           string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`           // tells this run of the job from all others, and is the same on all of its nodes
+	Nodes         int32  `protobuf:"varint,6,opt,name=nodes,proto3" json:"nodes,omitempty"`      // how many those are
+	Resolved      []byte `protobuf:"bytes,7,opt,name=resolved,proto3" json:"resolved,omitempty"` // keep without its links. It only tells which layers share a directory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +108,13 @@ func (x *Writable) GetNodes() int32 {
 		return x.Nodes
 	}
 	return 0
+}
+
+func (x *Writable) GetResolved() []byte {
+	if x != nil {
+		return x.Resolved
+	}
+	return nil
 }
 
 type LayerRequest struct {
@@ -351,14 +359,15 @@ var File_farsnap_v3_layers_proto protoreflect.FileDescriptor
 const file_farsnap_v3_layers_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v3/layers.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\x8d\x01\n" +
+	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xa9\x01\n" +
 	"\bWritable\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\fR\x04keep\x12\x16\n" +
 	"\x06rebase\x18\x03 \x01(\bR\x06rebase\x12\x19\n" +
 	"\bjob_file\x18\x04 \x01(\tR\ajobFile\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\tR\x03run\x12\x14\n" +
-	"\x05nodes\x18\x06 \x01(\x05R\x05nodes\"\x9e\x01\n" +
+	"\x05nodes\x18\x06 \x01(\x05R\x05nodes\x12\x1a\n" +
+	"\bresolved\x18\a \x01(\fR\bresolved\"\x9e\x01\n" +
 	"\fLayerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bjob_file\x18\x02 \x01(\tR\ajobFile\x12\x12\n" +

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -72,7 +71,7 @@ func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
 		return l.UID == spec.UID && l.JobFile == spec.JobFile && l.Run == spec.Run && l.whole && l.Stage == running
 	})) > 0
 	for _, l := range s.matching(func(l *layer) bool { return l.UID == spec.UID && l.whole }) {
-		sharesDir := !hasLayer && spec.isKept() && filepath.Clean(string(l.Keep)) == filepath.Clean(string(spec.Keep))
+		sharesDir := !hasLayer && (l.isKeptAt(spec.Keep) || l.isKeptAt(spec.Resolved))
 		// A `run` asks again if the agent died before its answer.
 		replaced := l.JobFile == spec.JobFile && (l.Run != spec.Run || spec.JobFile == "" && l.Process == spec.Process)
 		if replaced {

@@ -30,6 +30,9 @@ const (
 	savingPrefix = "saving-"
 )
 
+// SlurmMark is an empty file in a kept directory, once a Slurm job has had that.
+const SlurmMark = ownDir + "/slurm"
+
 // maxManifest has room for some ten million removed paths.
 const maxManifest = 1 << 30
 

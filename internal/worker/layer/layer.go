@@ -69,12 +69,21 @@ type Spec struct {
 	Guarded bool `json:"guarded,omitzero"`
 	// Keep is the directory that keeps the writes, if any.
 	Keep []byte `json:"keep,omitempty"`
-	Base Base   `json:"base"`
+	// Resolved is where the links in Keep led when the job began. No copy goes by it, since a link may move with its directory.
+	Resolved []byte `json:"resolved,omitempty"`
+	Base     Base   `json:"base"`
 }
 
 func (s Spec) user() access.User { return access.User{UID: s.UID, GIDs: s.GIDs} }
 
 func (s Spec) isKept() bool { return len(s.Keep) > 0 }
+
+// isKeptAt reports whether path is that of the layer's directory, with or without its links.
+func (s Spec) isKeptAt(path []byte) bool {
+	return len(path) > 0 && slices.ContainsFunc([][]byte{s.Keep, s.Resolved}, func(own []byte) bool {
+		return filepath.Clean(string(own)) == filepath.Clean(string(path))
+	})
+}
 
 // Request is what it takes to make a layer.
 type Request struct {

@@ -103,6 +103,11 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from loaded, err erro
 	if err == nil && o.Nodes > 1 {
 		err = k.noteStart(o.Run, o.Node, o.Nodes)
 	}
+	if err == nil && o.JobFile != "" { // If the user can't write there, nor can the job's copy.
+		if mark, err := k.root.OpenFile(SlurmMark, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			mark.Close()
+		}
+	}
 	return loaded{origin{start.ID, start.Saves}, w.hasUnlisted}, err
 })
 

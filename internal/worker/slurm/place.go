@@ -4,20 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/helper"
 )
 
@@ -40,23 +36,8 @@ var placeFinder = helper.Define("farsnap-place", func([]string) error {
 	if err = cmp.Or(err, unix.Stat(dir, &stat)); err != nil {
 		return err
 	}
-	leaveMark(path)
 	return json.NewEncoder(os.Stdout).Encode(place{Inode: stat.Ino, Path: []byte(path)})
 })
-
-// leaveMark marks only a kept directory or an empty one, since the copy in must still refuse any other. If it can't write there, nor can the job.
-func leaveMark(dir string) {
-	own := filepath.Join(dir, ownDir)
-	if opened, err := os.Open(dir); err == nil {
-		if _, err := opened.Readdirnames(1); errors.Is(err, io.EOF) {
-			_ = os.Mkdir(own, 0o700)
-		}
-		opened.Close()
-	}
-	if mark, err := os.OpenFile(filepath.Join(own, slurmMark), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		mark.Close()
-	}
-}
 
 // findPlace follows none of the path as root, and waits for no file server beyond ctx.
 func findPlace(ctx context.Context, dir string, user *pb.Borrower) (found place, _ error) {
@@ -75,6 +56,7 @@ func findPlace(ctx context.Context, dir string, user *pb.Borrower) (found place,
 	if err != nil {
 		return found, outageError{err}
 	}
+	leaveJobsCgroups(cmd.Process.Pid)
 	defer context.AfterFunc(ctx, func() { output.Close() })()
 	err = json.NewDecoder(io.LimitReader(output, 2*unix.PathMax)).Decode(&found)
 	_ = cmd.Process.Kill()
@@ -84,20 +66,6 @@ func findPlace(ctx context.Context, dir string, user *pb.Borrower) (found place,
 		return found, fmt.Errorf("--farsnap-writable=%q: its file system didn't answer in the time that a job has to start; submit the job again once it does", dir)
 	}
 	return found, nil
-}
-
-// agentsPath returns the path by which the agent should know a job's directory, if that isn't the given one. The agent
-// compares paths, and `run` gives it none with links. But an earlier release's job did, and may have left a layer.
-func (s *step) agentsPath(ctx context.Context, cfg *config.Config, given []byte) ([]byte, error) {
-	isGiven := func(path []byte) bool { return filepath.Clean(string(path)) == filepath.Clean(string(given)) }
-	if s.place.Path == nil || isGiven(s.place.Path) {
-		return nil, nil
-	}
-	list, err := agent.CallLayers(ctx, cfg, pb.LayersClient.List, &pb.Empty{})
-	if err != nil || slices.ContainsFunc(list.Layers, func(l *pb.Layer) bool { return l.Uid == s.borrower.Uid && l.Ended && isGiven(l.Keep) }) {
-		return nil, err
-	}
-	return s.place.Path, nil
 }
 
 // closeInheritedOnExec keeps slurmstepd's descriptors from a user's process.

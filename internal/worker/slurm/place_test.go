@@ -3,21 +3,20 @@ package slurm
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/layer"
 )
 
 var games = &pb.Borrower{Uid: 5, Gids: []uint32{60}}
@@ -83,40 +82,21 @@ func TestAJobKnowsItsPredecessorByAnyPath(t *testing.T) {
 	assert.Empty(t, predecessor("/new/kept"))
 }
 
-type fakeAgent struct {
-	pb.UnimplementedLayersServer
-	layers []*pb.Layer
-}
-
-func (a fakeAgent) List(context.Context, *pb.Empty) (*pb.LayerList, error) {
-	return &pb.LayerList{Layers: a.layers}, nil
-}
-
-func TestTheAgentGetsADirectoryWithoutLinks(t *testing.T) {
+func TestTheAgentGetsADirectoryWithAndWithoutLinks(t *testing.T) {
 	home, _ := homeOfGames(t), fakeController(t)
 	require.NoError(t, os.Symlink(".", home+"/link"))
-	cfg := &config.Config{Agent: &config.Agent{Dir: t.TempDir(), Socket: home + "/socket"}}
-	listener, err := net.Listen("unix", cfg.Agent.Socket)
-	require.NoError(t, err)
-	server := grpc.NewServer()
-	pb.RegisterLayersServer(server, fakeAgent{layers: []*pb.Layer{
-		{Uid: games.Uid, Keep: []byte(home + "/link/unsaved/"), Ended: true}, // an earlier release's
-		{Uid: games.Uid + 1, Keep: []byte(home + "/link/kept"), Ended: true},
-	}})
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(listener) })
-	defer serving.Wait()
-	defer server.Stop()
-
-	for given, want := range map[string]string{"/link/kept": "/kept", "/plain": "/plain", "/link/unsaved": "/link/unsaved"} {
+	cfg := &config.Config{Agent: &config.Agent{Dir: t.TempDir()}}
+	for given, resolved := range map[string]string{"/link/kept": "/kept", "/plain": "/plain"} {
 		require.NoError(t, record{Pin: new(""), Writable: writable{Dir: []byte(home + given)}}.save(cfg, "1"))
 		for _, which := range []string{"first step", "later step"} {
 			s, request := &step{job: "1", alloc: true, borrower: games}, &pb.ViewRequest{Borrower: games}
 			require.NoError(t, s.awaitPredecessors(t.Context(), cfg, afterlife))
+			var err error
 			s.submitted, err = s.record(t.Context(), cfg)
 			require.NoError(t, err)
 			require.NoError(t, s.askForLayer(cfg, request))
-			assert.Equal(t, home+want, string(request.Writable.Keep), which)
+			assert.Equal(t, home+given, string(request.Writable.Keep), which)
+			assert.Equal(t, home+resolved, string(request.Writable.Resolved), which)
 		}
 	}
 }
@@ -140,11 +120,11 @@ func TestARunWaitsForACompletingJob(t *testing.T) {
 		return waited
 	}
 	assert.False(t, waits(home), "no Slurm job has had it")
-	for _, dir := range []string{home + "/kept", home} {
-		_, err := findPlace(t.Context(), dir, games)
-		require.NoError(t, err)
-	}
-	assert.NoDirExists(t, home+"/"+ownDir, "it has other files")
+	_, err := findPlace(t.Context(), home+"/kept", games)
+	require.NoError(t, err)
+	mark := filepath.Join(home, "kept", layer.SlurmMark)
+	require.NoError(t, os.Mkdir(filepath.Dir(mark), 0o700), "a job that may yet be refused leaves nothing there")
+	require.NoError(t, os.WriteFile(mark, nil, 0o600))
 	assert.True(t, waits(home+"/kept"))
 
 	t.Setenv("SLURM_JOB_ID", "1")
@@ -153,6 +133,25 @@ func TestARunWaitsForACompletingJob(t *testing.T) {
 	t.Setenv("SLURM_JOB_ID", "")
 	t.Setenv("PATH", "")
 	assert.False(t, waits(home+"/kept"), "this machine has no Slurm")
+}
+
+func TestAWrappersChildHoldsNoCommand(t *testing.T) {
+	gate := t.TempDir() + "/gate"
+	require.NoError(t, unix.Mkfifo(gate, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := command(ctx, "sh", "-c", `cat "$0"; true`, gate)
+		ended <- err
+	}()
+	holder, err := os.OpenFile(gate, os.O_WRONLY, 0) // It returns once the child runs.
+	require.NoError(t, err)
+	defer holder.Close()
+	cancel()
+	rescue := time.AfterFunc(time.Minute, func() { holder.Close() })
+	require.Error(t, <-ended)
+	assert.True(t, rescue.Stop(), "it waited for the child")
 }
 
 func TestOnlyTheUserFollowsTheirPath(t *testing.T) {

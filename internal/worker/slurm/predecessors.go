@@ -20,6 +20,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/layer"
 )
 
 // A killed job's writes are copied out by its epilog, while it is COMPLETING. By then its srun has returned, and Slurm has
@@ -36,8 +37,6 @@ const (
 	// runPatience is the longest --start-timeout that a site should give its jobs.
 	runPatience = 2 * time.Minute
 	clockSlack  = 5 // seconds, between this machine and the controller
-	// slurmMark is an empty file in a kept directory's ownDir, once a Slurm job has had that directory.
-	ownDir, slurmMark = ".farsnap-layer", "slurm"
 )
 
 var killWaitSetting = regexp.MustCompile(`(?m)^KillWait\s*= (\d+)`)
@@ -140,7 +139,7 @@ func (s *step) findCompleting(ctx context.Context, notes []string, start int64) 
 // and goes on if this machine can't reach a controller, since `run` must work without one.
 func AwaitCompleting(ctx context.Context, dir string, advice io.Writer) error {
 	var stat unix.Stat_t
-	if dir == "" || unix.Access(filepath.Join(dir, ownDir, slurmMark), unix.F_OK) != nil || unix.Stat(dir, &stat) != nil {
+	if dir == "" || unix.Access(filepath.Join(dir, layer.SlurmMark), unix.F_OK) != nil || unix.Stat(dir, &stat) != nil {
 		return nil //nolint:nilerr // The copy in says what is wrong.
 	}
 	s := &step{batch: true, borrower: &pb.Borrower{Uid: uint32(os.Getuid())}}

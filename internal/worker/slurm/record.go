@@ -45,7 +45,7 @@ type record struct {
 	// That step also names this run of a writable job, and counts its nodes.
 	Run   string `json:"run,omitzero"`
 	Nodes int32  `json:"nodes,omitzero"`
-	// Keep is Writable.Dir without its links, if that step has found some.
+	// Keep is Writable.Dir without its links, as that step found it.
 	Keep []byte `json:"keep,omitempty"`
 }
 
@@ -134,9 +134,7 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 	if r.Own != "" {
 		return r, nil
 	}
-	if r.Keep, err = s.agentsPath(ctx, cfg, r.Writable.Dir); err != nil {
-		return r, outageError{err}
-	}
+	r.Keep = s.place.Path
 	if err = s.identify(ctx, cfg, &r); errors.Is(err, errDoubtfulTie) {
 		return r, err
 	} else if err != nil {

@@ -95,9 +95,7 @@ func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) (err error) {
 	if r.Writable, err = w.request(); r.Writable == nil {
 		return err
 	}
-	if s.submitted.Keep != nil {
-		r.Writable.Keep = s.submitted.Keep
-	}
+	r.Writable.Resolved = s.submitted.Keep
 	r.Writable.JobFile, r.Writable.Run, r.Writable.Nodes = recordPath(cfg, s.job, live), s.submitted.Run, s.submitted.Nodes
 	r.LookAhead = s.submitted.LookAhead // A step with options of its own would get another view than the layer lies over.
 	if gids := r.Borrower.Gids; len(gids) > 0 && gids[len(gids)-1] != gids[0] {
