@@ -5,4 +5,4 @@
 - **Cause.** `isRemade` in `layer/history.go` trusts the last mark's `WasNew`, even for a job that started before the snapshot's file was removed.
 - **Test.** `e2e/bugs/layers/stale-change-outlasts-its-directorys-removal.sh`.
 
-Open.
+Open. That fix stays, since the bug before it lost a file, and this one only keeps one. Recording the save that first removed the snapshot's file may mend it, and wasn't tried.

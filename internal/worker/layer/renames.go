@@ -63,18 +63,35 @@ func (r *renameLog) add(key uint64, next rename) {
 			r.stale = true
 		}
 		r.names[key], r.last = next, max(r.last, next.at)
-		if !r.stale {
-			r.unsaved = next.appendTo(r.unsaved, key)
-			r.stale = r.size+len(r.unsaved) > (2*len(r.names)+spareRecords)*renameSize
+		limit := (2*len(r.names) + spareRecords) * renameSize
+		if r.unsaved = next.appendTo(r.unsaved, key); len(r.unsaved) > limit {
+			r.unsaved = r.all()
+		}
+		r.stale = r.stale || r.size+len(r.unsaved) > limit
+	})
+}
+
+// recall is for a witness that begins again. Each name may have changed again until now. It leaves that witness room.
+func (r *renameLog) recall(now int64) map[uint64]event {
+	heard := map[uint64]event{}
+	r.change(func() {
+		for key, e := range r.names {
+			if !e.left || len(r.names) < maxHeard/2 {
+				heard[key] = event{span: span{From: e.at, To: now}.before(now), Vacated: span{To: now}, left: e.left}
+			}
 		}
 	})
+	if len(heard) > maxHeard/2 {
+		clear(heard)
+	}
+	return heard
 }
 
 // forget empties the log if a copy has dated all of it.
 func (r *renameLog) forget(before int64) {
 	r.change(func() {
 		if r.last < before && len(r.names) > 0 {
-			r.names, r.stale = map[uint64]rename{}, true
+			r.names, r.unsaved, r.stale = map[uint64]rename{}, nil, true
 		}
 	})
 }
@@ -114,25 +131,39 @@ func (r *renameLog) run() {
 	}
 }
 
+func (r *renameLog) all() []byte {
+	records := make([]byte, 0, len(r.names)*renameSize)
+	for key, e := range r.names {
+		records = e.appendTo(records, key)
+	}
+	return records
+}
+
+// save appends if it can't write the file afresh, which needs more room.
 func (r *renameLog) save() (err error) {
 	r.mu.Lock()
-	records, offset, afresh := r.unsaved, r.size, r.stale
+	records, size, afresh := r.unsaved, r.size, r.stale
+	var all []byte
 	if afresh {
-		records, offset = make([]byte, 0, len(r.names)*renameSize), 0
-		for key, e := range r.names {
-			records = e.appendTo(records, key)
-		}
+		all = r.all()
 	}
-	r.unsaved, r.size, r.stale = nil, offset+len(records), false
+	r.unsaved, r.stale = nil, false
 	r.mu.Unlock()
 	if afresh {
-		err = r.replace(records)
-	} else if len(records) > 0 {
-		err = r.writeAt(records, offset)
+		if err = r.replace(all); err == nil {
+			records, size = nil, len(all)
+		}
 	}
-	if err != nil {
-		r.change(func() { r.stale = true })
+	if len(records) > 0 {
+		if failure := r.writeAt(records, size); failure != nil {
+			err = failure
+		} else {
+			records, size = nil, size+len(records)
+		}
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsaved, r.size, r.stale = append(records, r.unsaved...), size, r.stale || afresh && err != nil
 	return err
 }
 

@@ -55,3 +55,29 @@ func TestManyRenamesPushNoOtherOutOfTheLog(t *testing.T) {
 		require.LessOrEqual(t, int(info.Size()), (2*len(times)+spareRecords)*renameSize)
 	}
 }
+
+func TestRenamesAreAppendedWhileTheLogHasNoRoomForACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := t.TempDir() + "/renames"
+		require.NoError(t, os.MkdirAll(path+".new/taken", 0o700))
+		require.NoError(t, os.Mkdir(path, 0o700))
+		r, _ := openRenames(path)
+		defer r.close()
+		r.add(1, rename{at: 10})
+		synctest.Wait()
+		require.NoError(t, os.Remove(path))
+		r.add(2, rename{at: 20})
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, map[uint64]int64{1: 10, 2: 20}, recalled(path))
+	})
+}
+
+func TestAWitnessThatBeginsAgainKeepsItsRenames(t *testing.T) {
+	r, _ := openRenames(t.TempDir() + "/renames")
+	defer r.close()
+	r.add(1, rename{at: 10})
+	w := witness{renames: r}
+	w.begin(20)
+	require.Equal(t, span{From: 10, To: 20}, w.heard[1].span)
+}

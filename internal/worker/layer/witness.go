@@ -105,7 +105,7 @@ func (w *witness) recall(renames *renameLog, earlier map[uint64]event) {
 }
 
 func (w *witness) begin(since int64) {
-	w.since, w.heard, w.styles = since, map[uint64]event{}, map[uint64]style{}
+	w.since, w.heard, w.styles = since, w.renames.recall(since), map[uint64]style{}
 }
 
 func (l *listener) run() {
