@@ -6,4 +6,5 @@ A job renames a directory to `inputs` in its writable view, and mounts another v
 
 **Cause.** `findDir` makes the directory up, with only the way to the inner view in it. `checkStart` refuses a glob that begins there, but not one that gets there by a pattern.
 
-Open.
+Open. The agent can't tell a renamed directory from one that the job made. Refusing all globs through either fails `TestAViewOnADirectoryOfTheJobsOwnIsWalked`, by reading. The command could list them for the agent, which wasn't built.
+The earlier fix stays, since without it any view on a job's own directory was left cold in silence.

@@ -6,4 +6,6 @@ A line of a list is a link or glob that leads into an inner view of another pin 
 
 **Cause.** A cover's error is neither a `glob.DeadEnd` nor `errLeadsOut`, so `selectAll` doesn't take it for a bad line.
 
-Open.
+**Fix.** Any view that a walk can't open spoils only its line. The script is the test.
+
+**Cost.** None known.

@@ -6,4 +6,6 @@ Tens of thousands of lines of a list lead out to a view that is refused. At the 
 
 **Cause.** `treeOf` adds to `treesBytes` before it opens the view, and remembers no failure. So each such line counts as one more view.
 
-Open.
+**Fix.** A view counts once it is open. The script is the test.
+
+**Cost.** None known.

@@ -21,8 +21,10 @@ const maxTreesBytes, maxOwnDirs = 1 << 20, 1 << 14
 
 var errTooManyViews = errors.New("too many views are mounted in others; unmount some")
 
-// errLeadsOut is no glob.DeadEnd, which a glob would pass over.
-var errLeadsOut = errors.New("a link leads out to the view around this one")
+// unopened is why a walk can't go on into another view. It is no glob.DeadEnd, which a glob would pass over.
+type unopened struct{ error }
+
+func (u unopened) Unwrap() error { return u.error }
 
 // errOwnDir refuses a directory that findDir has made up. It may be a renamed one, with files of the snapshot.
 var errOwnDir = &glob.DeadEnd{Why: errors.New("only your job has that directory; give the name that the snapshot has for it, or the path of a view below it")}
@@ -48,7 +50,7 @@ type outerView struct {
 func (o *outerView) open(ctx context.Context) (glob.Tree, error) {
 	v, err := o.task.treeOf(ctx, o.View, o.Inner)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errLeadsOut, err)
+		return nil, unopened{fmt.Errorf("a link leads out to the view around this one: %w", err)}
 	}
 	return v, nil
 }
@@ -105,12 +107,12 @@ func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView) (*v
 		return nil, err
 	} else if known, found := t.trees.Load(string(key)); found {
 		return known.(*viewTree), nil
-	} else if t.treesBytes.Add(int64(len(key))) > maxTreesBytes {
-		return nil, errTooManyViews
 	}
 	v := &viewTree{sourcePath: t.sourcePath, covers: map[tree.Ino]cover{}, own: map[tree.Ino][]tree.Entry{}}
 	if v.View, err = t.open(ctx, id); err != nil {
 		return nil, err
+	} else if t.treesBytes.Add(int64(len(key))) > maxTreesBytes {
+		return nil, errTooManyViews
 	}
 	for _, in := range inner {
 		switch dir, err := t.findDir(ctx, v, string(in.At), !t.forRules); {
@@ -121,7 +123,7 @@ func (t *Task) treeOf(ctx context.Context, id string, inner []*pb.InnerView) (*v
 			v.covers[dir.Ino] = func(ctx context.Context) (*viewTree, tree.Entry, error) {
 				over, err := t.treeOf(ctx, in.View, in.Inner)
 				if err != nil {
-					return nil, dir, fmt.Errorf("the view that is mounted on %.300q: %w", dir.Name, err)
+					return nil, dir, unopened{fmt.Errorf("the view that is mounted on %.300q: %w", dir.Name, err)}
 				}
 				top, err := t.findDir(ctx, over, string(in.Root), false)
 				if errors.Is(err, fs.ErrNotExist) { // It is the job's own.

@@ -72,7 +72,7 @@ func (t *Task) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals *
 				part[i].listed = &pb.WarmTarget{Line: target.Line, Path: target.Path} // The rest may be large.
 			}
 			good = append(good, part[i])
-		case target.Line > 0 && (errors.As(err, new(*glob.DeadEnd)) || errors.Is(err, errLeadsOut)):
+		case target.Line > 0 && (errors.As(err, new(*glob.DeadEnd)) || errors.As(err, &unopened{})):
 			totals.badLine(aboutLine(target, err))
 		default:
 			return nil, fmt.Errorf("%.300q: %w", target.Path, err)

@@ -81,7 +81,7 @@ func (w *walker) walk(ctx context.Context, part []selection) (err error) {
 		} else {
 			err = w.walkPath(ctx, s)
 		}
-		if s.listed != nil && errors.Is(err, errLeadsOut) {
+		if s.listed != nil && errors.As(err, &unopened{}) {
 			w.badLine(aboutLine(s.listed, err))
 			err = nil
 		}
