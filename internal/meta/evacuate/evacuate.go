@@ -240,11 +240,16 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 		p.leave()
 	}
 	if abandon := e.abandoner(parent, s, err); abandon != nil {
-		moving, failed := e.spareGappedCopy(parent, s)
+		// Sparing a try keeps a label for each of the pins' blocks, so it is only for when an expiring head would stop copyChanges.
+		spare := s.gapped.Load() && (errors.Is(err, errHeadExpires) || e.leadsToExpiringHead(s))
+		moving, failed := s.pins, error(nil)
+		if spare {
+			moving, failed = e.spareGappedCopy(parent, s)
+		}
 		if failed == nil {
 			failed = e.giveBack(parent, abandon, moving)
 		}
-		if s.stranded = copied && failed == nil; failed == nil && s.uncopied && !s.gapped.Load() {
+		if s.stranded = copied && failed == nil; failed == nil && s.uncopied && !spare {
 			_ = e.copyChanges(ctx, s) // The lack of room is the news either way.
 		}
 		return cmp.Or(failed, err)

@@ -88,7 +88,7 @@ func (s *slice) behind() []*pb.Pin {
 // one, but may be all that is left of some files, so it is added to that. This ends the try, and another is begun to be abandoned.
 func (e *Evacuator) spareGappedCopy(ctx context.Context, s *slice) ([]*pb.Pin, error) {
 	behind := s.behind()
-	if !s.gapped.Load() || len(behind) == 0 {
+	if len(behind) == 0 {
 		return s.pins, nil
 	}
 	if err := e.Control.ExtendFirstCopies(ctx, behind); err != nil {
@@ -98,7 +98,7 @@ func (e *Evacuator) spareGappedCopy(ctx context.Context, s *slice) ([]*pb.Pin, e
 	return slices.Concat(again, slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return slices.Contains(behind, pin) })), err
 }
 
-// copyChanges follows a copyOnce that lacked room, as it may for the new labels alone. It adds to
+// copyChanges follows a copyOnce that met unreadable blocks or lacked room, as it may for the new labels alone. It adds to
 // the pins' earlier first copies, in a try of its own, only the files that have changed since.
 func (e *Evacuator) copyChanges(ctx context.Context, failed *slice) error {
 	behind := failed.behind()

@@ -21,7 +21,7 @@ func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
 		want        []string
 	}{
 		"the head expires":  {headExpires: true, copiedTo: 1, want: []string{"one copy", "extended", "abandoned", "abandoned the recent"}},
-		"no room for two":   {copiedTo: 1, want: []string{"one copy", "two copies", "extended", "abandoned"}},
+		"no room for two":   {copiedTo: 1, want: []string{"one copy", "two copies", "abandoned", "one copy", "extended"}},
 		"nothing new":       {copiedTo: 2, want: []string{"one copy", "two copies", "abandoned"}},
 		"it has copied all": {want: []string{"one copy", "two copies", "abandoned"}},
 	} {
@@ -40,7 +40,7 @@ func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
 		}
 		w.say(word, pin.NextHold)
 		w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
-			if w.hasDone("two copies") {
+			if w.hasDone("two copies") && !w.hasDone("abandoned") {
 				return store.Shortfall{}, store.ErrNoRoom
 			}
 			return store.Shortfall{Unreadable: ids[:1]}, nil
