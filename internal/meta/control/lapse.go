@@ -103,13 +103,15 @@ func (n *Node) lostUntil(tx *quorum.Tx) time.Duration {
 }
 
 // idle is the least time that has passed since a renewal, whose stamp may have been a tick old.
-func (n *Node) idle(now, stamp time.Duration) time.Duration {
-	return max(0, now-stamp-tick(time.Duration(n.settings.PinLifetime)))
+// The lifetime is the leader's, by which the uptime ticks and agents renew. This node's setting may differ.
+func idle(now, stamp, lifetime time.Duration) time.Duration {
+	return max(0, now-stamp-tick(lifetime))
 }
 
 // unrenewedFor reports that a pin is out of use, and has been for that long.
 func (n *Node) unrenewedFor(tx *quorum.Tx, id string, limit time.Duration) bool {
-	return n.idle(uptime(tx), max(renewed(tx, id), n.lostUntil(tx))) >= max(limit, min(maxRenewalGap, time.Duration(n.settings.PinLifetime)/2))
+	lifetime := n.lifetime(tx)
+	return idle(uptime(tx), max(renewed(tx, id), n.lostUntil(tx)), lifetime) >= max(limit, min(maxRenewalGap, lifetime/2))
 }
 
 // renew writes at most once a tick for a pin, however many workers share it. The stores' copies
@@ -181,7 +183,7 @@ func (n *Node) lapse(ctx context.Context, lifetime time.Duration) error {
 		for _, pin := range live.List() {
 			if stamp := max(time.Duration(stamps[pin.Id].GetValue()), lost); tooOld(pin, stamp) && (!pin.Overdue || lapseIsSeen(tx, pin)) {
 				due = append(due, pin)
-			} else if pin.IsAbandoned(int64(n.idle(now, stamp) / time.Second)) {
+			} else if pin.IsAbandoned(int64(idle(now, stamp, lifetime) / time.Second)) {
 				abandoned = append(abandoned, pin.Id)
 			}
 		}

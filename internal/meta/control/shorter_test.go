@@ -51,3 +51,18 @@ func TestAShorterLifetimeWithTheSameTickKeepsIdleTimes(t *testing.T) {
 	idle, _ := idleAfterChange(t, time.Hour, 2*time.Hour)
 	require.GreaterOrEqual(t, idle, time.Hour-maxTick)
 }
+
+func TestAFollowerWithAShorterLifetimeGoesByTheLeaders(t *testing.T) {
+	t.Parallel()
+	leader := newCluster(t, 1, 24*time.Hour).nodes[0]
+	pin := leader.pin("job")
+	leader.do(func(tx *quorum.Tx) { leader.editSite(tx, leader.applySettings) })
+	follower := &Node{settings: &config.Destination{PinLifetime: config.Duration(10 * time.Second)}}
+	unrenewedAt := func(up time.Duration) (unrenewed bool) {
+		leader.setUptime(up)
+		leader.do(func(tx *quorum.Tx) { unrenewed = follower.unrenewedFor(tx, pin.Id, time.Second) })
+		return unrenewed
+	}
+	require.False(t, unrenewedAt(maxTick+maxRenewalGap/2))
+	require.True(t, unrenewedAt(maxTick+maxRenewalGap))
+}

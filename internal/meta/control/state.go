@@ -158,10 +158,10 @@ func (s service) Pins(ctx context.Context, request *pb.PinsRequest) (reply *pb.P
 				reply.Pins = append(reply.Pins, pin)
 			}
 		}
-		amnesia, now, lost := getAmnesia(tx), uptime(tx), s.n.lostUntil(tx)
+		amnesia, now, lost, lifetime := getAmnesia(tx), uptime(tx), s.n.lostUntil(tx), s.n.lifetime(tx)
 		for _, pin := range reply.Pins {
 			applyAmnesia(pin, amnesia)
-			pin.IdleSeconds, pin.Use = int64(s.n.idle(now, max(renewed(tx, pin.Id), lost))/time.Second), useOf(tx, pin.Id)
+			pin.IdleSeconds, pin.Use = int64(idle(now, max(renewed(tx, pin.Id), lost), lifetime)/time.Second), useOf(tx, pin.Id)
 			pin.LapsesInSeconds = max(int64(s.n.allowance(pin)/time.Second)-pin.IdleSeconds, 0)
 		}
 		return nil
