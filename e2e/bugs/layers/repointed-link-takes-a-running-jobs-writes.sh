@@ -1,0 +1,27 @@
+#!/bin/bash
+# A Slurm job's DIR is the link `latest`. While it runs, the user points the link at another directory, and a second job saves its model there.
+# The first job's model then replaces that one, and its own directory gets nothing. In the control the second job names its directory, and the link stays.
+# Promise (writable.md): DIR keeps a job's writes. Jobs that began in different directories must not replace each other's.
+# Cause: each copy opens the given path again, and doesn't check that it still leads to the directory that the layer was copied in from.
+. "$(dirname "$0")/slurm.bash"
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/common.bash"
+btrfs_source 300M
+install -d -o $ADA -g $ADA "$DATA/p"
+site
+slurm
+must ada mkdir one two
+must ada ln -s one latest
+flags=(-w worker-0 --farsnap-pin=trial --farsnap-writable-size=64MiB)
+first=$(submit "${flags[@]}" --farsnap-writable="$OUT/latest" "echo first >\$AT/p/model; $GATE")
+at_gate
+control || must ada ln -sfn two latest
+second=$(submit "${flags[@]}" --farsnap-writable="$OUT/$(control && echo two || echo latest)" 'echo second >$AT/p/model')
+must within 60 over "$second"
+must in_state "$second" COMPLETED
+must grep -qx second "$OUT/two/p/model"
+open_gate
+must within 60 over "$first"
+one=$(cat "$OUT/one/p/model" 2>/dev/null || echo no) two=$(cat "$OUT/two/p/model")
+[ "$two" = second ] || bug "the first job is $(state "$first"); its directory has $one model, and the second job's has the $two one"
+held "the first job is $(state "$first"); its directory has the $one model, and the second job's has the $two one"
