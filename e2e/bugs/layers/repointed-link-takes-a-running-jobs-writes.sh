@@ -2,7 +2,6 @@
 # A Slurm job's DIR is the link `latest`. While it runs, the user points the link at another directory, and a second job saves its model there.
 # The first job's model then replaces that one, and its own directory gets nothing. In the control the second job names its directory, and the link stays.
 # Promise (writable.md): DIR keeps a job's writes. Jobs that began in different directories must not replace each other's.
-# Cause: each copy opens the given path again, and doesn't check that it still leads to the directory that the layer was copied in from.
 . "$(dirname "$0")/slurm.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

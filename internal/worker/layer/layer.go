@@ -69,7 +69,7 @@ type Spec struct {
 	Guarded bool `json:"guarded,omitzero"`
 	// Keep is the directory that keeps the writes, if any.
 	Keep []byte `json:"keep,omitempty"`
-	// Resolved is where the links in Keep led when the job began. No copy goes by it, since a link may move with its directory.
+	// Resolved is where the links in Keep led when the job began. A copy goes by it only if they lead elsewhere, since a link may move with its directory.
 	Resolved []byte `json:"resolved,omitempty"`
 	Base     Base   `json:"base"`
 }

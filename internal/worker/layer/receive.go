@@ -29,6 +29,18 @@ type receiveOrder struct {
 	Origin origin
 }
 
+// dir follows the links in the job's path, unless they now lead away from the directory that it started with.
+func (o receiveOrder) dir() string {
+	isOrigin := func(dir []byte) bool {
+		var m manifest
+		return loadOwn(path.Join(string(dir), manifestFile), &m) == nil && m.ID == o.Origin.Kept
+	}
+	if s := o.Save; !s.Elsewhere && !s.HasProof && !bytes.Equal(s.Keep, s.Resolved) && len(s.Resolved) > 0 && !isOrigin(s.Keep) && isOrigin(s.Resolved) {
+		return string(s.Resolved)
+	}
+	return string(o.Save.Keep)
+}
+
 type receipt struct {
 	origin
 	outcome
@@ -43,7 +55,7 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	if err != nil {
 		return got, err
 	}
-	k, err := openKept(string(o.Save.Keep), inheritedProof(o.Save.HasProof), o.Save.Base, unix.LOCK_EX)
+	k, err := openKept(o.dir(), inheritedProof(o.Save.HasProof), o.Save.Base, unix.LOCK_EX)
 	if err != nil {
 		return got, err
 	}
