@@ -75,5 +75,7 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | `TestUnknownFormatIsRefusedUntouched` finds its port in use | Once, on overloaded cores. By reading, a child that another test is starting has the closed listener for a moment |
 | A restored directory loses after a restart and 410,000 temporary files, or if the agent dies while `agent.dir` is full | The first seen once, the second by reading. Both are kinds of [an open bug](bugs/dead-agent-misses-a-restored-directory.md) |
 | With `agent.dir` full, a job is told to run `layers save` for a layer that is then saved by itself | Seen once, no time |
+| A try with a gap that leads to an expiring head keeps all of its labels; a repair of first copies waits 20 s for a silent store | By reading, no time. The first is like [an open bug](bugs/overtaken-tries-fill-the-stores.md) |
+| A `run` waits for a completing job whose `DIR` is another btrfs subvolume, since both have inode 256; a line of a `warm`'s list that names another pin's mount ends the list | Each seen once, no time |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
