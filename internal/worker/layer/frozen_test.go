@@ -67,6 +67,8 @@ func TestFrozen(t *testing.T) {
 	sixth.history.Marks = map[uint64]mark{keyOf("d", styled): {Save: 4, Was: style{0o40750, 50, 5}}}
 	latest := sixth
 	latest.record.Run, latest.history.Marks = "kinds", map[uint64]mark{}
+	latest.record.Resolved = []byte("/disk/home/\xff")
+	latest.history.set("gone", itself, mark{Save: 4, WasNew: true})
 	latest.history.notePut("100/b", mark{Save: 4, IsFile: true, Covers: true})
 	for _, name := range []string{"101", "102", "103"} { // One has the key of 100's mark.
 		latest.history.notePut(name, mark{Save: 4})

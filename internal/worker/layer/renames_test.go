@@ -81,3 +81,9 @@ func TestAWitnessThatBeginsAgainKeepsItsRenames(t *testing.T) {
 	w.begin(20)
 	require.Equal(t, span{From: 10, To: 20}, w.heard[1].span)
 }
+
+func TestFrozenRenames(t *testing.T) {
+	path := t.TempDir() + "/renames"
+	require.NoError(t, os.WriteFile(path, []byte("\x01\x02\x00\x00\x00\x00\x00\x00\x03\x04\x00\x00\x00\x00\x00\x00torn"), 0o600))
+	require.Equal(t, map[uint64]int64{0x201: 0x403}, recalled(path))
+}
