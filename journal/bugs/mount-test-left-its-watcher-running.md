@@ -15,3 +15,5 @@ The product was right: the source waits for it. `TestAMountThatNoAdoptionSawIsAG
 |---|---|
 | Three of `control` | Each left a call running on a node that it then closed. They now wait for it |
 | `lease.TestAWorkersFailedDiskEndsNoNamedPin` | The manager could record the head before the test had removed its directory, or meanwhile: a run under load got "directory not empty". With a pause of 300 ms put in there, 5 of 5 runs failed. The catalog node is now stopped for that moment, and none did |
+
+**Cost.** None. Only tests changed.
