@@ -5,4 +5,4 @@
 - **Cause.** The loader in `layer/load.go` opens the given path, even if the run's start is noted at `Resolved`. [The fix for copies out](repointed-link-takes-a-running-jobs-writes.md) then keeps each node with the directory that it loaded.
 - **Test.** `e2e/bugs/layers/late-node-follows-a-repointed-link.sh`.
 
-Open.
+Open, and there was no time to build a fix. Each node resolves the path at its first step, so the late one would have to be told what the first found.

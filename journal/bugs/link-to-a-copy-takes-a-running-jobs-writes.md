@@ -5,4 +5,4 @@
 - **Cause.** The copy has the same ID, so `dir` in `layer/receive.go` takes it for a directory that has [moved with its link](moved-link-passes-an-unsaved-layer.md).
 - **Test.** `e2e/bugs/layers/link-to-a-copy-takes-a-running-jobs-writes.sh`.
 
-Open.
+Open. A move to another disk leaves the same two directories, and there the job must follow the link. Always going by the resolved path was tried, and broke that. Preferring it while it can be written wasn't tried.

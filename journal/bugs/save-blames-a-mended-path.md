@@ -5,5 +5,5 @@
 - **Cause.** The receiver goes to `Resolved`, but the message in `layer/end.go` names `Keep`, and doesn't mention `--to`.
 - **Since** [the fix for a repointed link](repointed-link-takes-a-running-jobs-writes.md). Before it the save went to the new disk.
 - **Test.** `e2e/bugs/layers/save-blames-a-mended-path.sh`.
-
-Open.
+- **Fix.** The message names the directory that was tried, and `--to`.
+- **Cost.** Such a save still takes `--to`, and a job that is running then fails, with its layer unsaved.

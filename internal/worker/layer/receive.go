@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -55,7 +56,13 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	if err != nil {
 		return got, err
 	}
-	k, err := openKept(o.dir(), inheritedProof(o.Save.HasProof), o.Save.Base, unix.LOCK_EX)
+	dir := o.dir()
+	defer func() {
+		if err != nil && dir != string(o.Save.Keep) {
+			err = fmt.Errorf("they go to %q, where that led at the job's start, unless --to gives another directory: %w", dir, err)
+		}
+	}()
+	k, err := openKept(dir, inheritedProof(o.Save.HasProof), o.Save.Base, unix.LOCK_EX)
 	if err != nil {
 		return got, err
 	}
