@@ -687,7 +687,7 @@ The first run's options weren't kept. With `-seed 250002 -driver directory -read
 
 ## After the last fixes
 
-The program was cca148e3's. [The manual](../docs/promises.md#the-latest-results) has the results.
+The program was cca148e3's. Seeds 270301 to 270304 and 546189 passed, with 72,960 checked calls.
 
 - 270201: `-for 3m -stores 6 -racks 3 -dirs 2 -extras -layers -overlap 1 -faults usual,of-racks`
 - 270202: `-for 2m30s -driver directory -readers 2 -sites 2 -extras -faults handover,of-sources,kill,link-cut,lose-node,pause`
@@ -703,3 +703,30 @@ The first four ran at once on 8 cores, beside all of `e2e/bugs`, while the host 
 a median of 10 to 17 s before the first fault. As a control, those three ran once more on a calm machine, and none stalled. 270201 then met [a known bug](bugs/hard-linked-file-cant-be-written.md). 270203 broke nothing, but was too thin.
 
 **A weakness of the judge.** The step that waits for refilled stores counts all voters as sick until it ends, which took 104 s in one run. That hides stalls. It isn't mended.
+
+## On 3cd5a7a6
+
+[The manual](../docs/promises.md#the-latest-results) has the results. Each seed ran once, two at a time on 10 shared cores, at load averages of 35 to 680. All but the first two had `-leaks=false`.
+
+- 935101: `-for 2m -stores 6 -racks 3 -dirs 2 -extras -layers -faults usual,of-racks`
+- 935102: `-for 2m -driver directory -readers 2 -sites 2 -extras -faults usual,of-sources,handover`
+- 935103: `-for 2m30s -sparse=false -stores 4 -faults restore-site,takeover,break,kill-agent,kill,pause,link-cut`
+- 935104: `-for 2m -crowd 12 -caches -workers 4 -dirs 2 -layers -faults of-workers,kill-agent,kill,power,pause`
+- 935105: `-for 2m -voters 1 -stores 4 -delay 30ms -library`
+- 935106: `-for 2m -sparse=false -driver directory -stores 4 -faults restore-site,kill-agent,link-cut,kill`
+- 935107: `-for 2m -sparse=false -extras -overlap 1 -faults takeover,kill,power`
+- 935108: `-for 2m -sparse=false -driver directory -readers 2 -stores 6 -racks 3 -extras -layers -faults of-racks,of-sources,kill-agent`
+- 935109: `-for 80s -sparse=false -extras -overlap 1 -longest 10s -faults takeover,takeover,takeover,kill`
+
+935103 and 935107 had no takeover, so 935109 was added. It had three. 935101 drew no fault of a rack.
+
+- **935101, 935108 and 935109** each had three opens for writing refused, by [a known bug](bugs/hard-linked-file-cant-be-written.md). The source's snapshots show two or three links to each file.
+- **935109** broke `never-silent` once more. After a takeover, a writable job's open of the lost `a/0.twin` gave `EIO`. `run` exited with 1, but named only `"0.twin"`.
+  By the code, `FS.name` falls back on the last part of a path when the thread doesn't have the file open, as during a copy-up. That wasn't repeated.
+- **935105** caught 9 of 30 forged stalls, and needs 10.
+- **935106.** A named pin was made 16 s after the backups, and the site was restored 15 s later. The pin came back unclaimed, the source couldn't hold its snapshot again, and `verify` named it.
+  An evacuation in those 15 s would explain that, but nothing logs one. `status` said meanwhile, for an earlier restore, that the source keeps every held snapshot. The pin's snapshot was taken after that restore.
+  The judge excuses such a pin only if its reads then give `EIO`. This one was never claimed, so its new views were refused and it had no reads. Neither the cause nor that gap in the judge is settled.
+
+Earlier that day, on a95bf916, seeds 881301 to 881304, 881306 and 881307 passed, with 121,333 checked calls and all 156 forgeries caught. 881305 (restores, takeovers, broken holds) broke nothing, but missed too many forged stalls.
+881308 (`-voters 1 -stores 2 -delay 30ms -library`) broke `recovers`, because the harness retires one of two stores without `accept_one_copy`. That line of `e2e/record/README.md` now has four stores, as 935105 had.
