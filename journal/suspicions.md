@@ -77,5 +77,8 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | With `agent.dir` full, a job is told to run `layers save` for a layer that is then saved by itself | Seen once, no time |
 | A try with a gap that leads to an expiring head keeps all of its labels; a repair of first copies waits 20 s for a silent store | By reading, no time. The first is like [an open bug](bugs/overtaken-tries-fill-the-stores.md) |
 | A `run` waits for a completing job whose `DIR` is another btrfs subvolume, since both have inode 256; a line of a `warm`'s list that names another pin's mount ends the list | Each seen once, no time |
+| The record's seed 935106 broke `verifies`: after a restore of the whole site, the source couldn't hold an unclaimed pin's snapshot again | [Not settled](promise-record.md). Probably a restore from before its evacuation, as the manual has it. No time |
+| A failed copy-up names only the last part of its file's path | Seen once, no time |
+| Moving a running Slurm job's directory aside and pointing its link at another sends its writes there | Seen once. It is a kind of [an open bug](bugs/link-to-a-copy-takes-a-running-jobs-writes.md) |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
