@@ -42,6 +42,8 @@ require github.com/zeebo/blake3 v0.3.0
 
 require github.com/tidwall/btree v1.8.2
 
+require github.com/pierrec/lz4/v4 v4.1.34
+
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/RaduBerinde/axisds v0.1.0 // indirect

@@ -1,6 +1,42 @@
 # The starting targets on one machine
 
-## Every run
+## 21e5c69f against c593eaaa and cc46aab
+
+Each pair ran in turn on its own quiet 32-core AMD EPYC virtual machine, the older first, with a new seed for each run. Each program's warm-up is in brackets.
+No answer was wrong, and no worker failed.
+
+21e5c69f's lab ran both it and c593eaaa:
+
+```sh
+MOUNTS=5 bench/variants.sh ./farsnap again --other-reads 20000 --program PROGRAM
+bench/variants.sh ./farsnap plain --program PROGRAM
+```
+
+| Seconds | c593eaaa | 21e5c69f | Ratio of medians | Target |
+|---|---|---|---|---|
+| 5 mounts, job p99 | (15.03) 8.14, 8.47, 8.33 | (4.63) 4.39, 4.63, 4.39 | 0.53 | 4: missed |
+| Their second burst | (7.19) 6.73, 6.73, 6.57 | (2.76) 2.86, 2.88, 2.76 | 0.42 | 1.5: missed |
+| CPU of an agent and its reader, as `again` reports it | (5.74) 5.13, 5.15, 5.13 | (7.15) 7.39, 7.58, 7.24 | **1.44** | |
+| The reader's part of that | (2.03) 1.83, 1.84, 1.84 | (0.77) 0.78, 0.83, 0.76 | 0.42 | |
+| 60 mounts, job p99 | (33.42) 16.25, 15.84, 15.77 | (15.47) 16.27, 15.46, 15.07 | 0.98 | 10: missed |
+| There, the median job | (32.32) 14.83, 15.13, 14.91 | (14.66) 15.53, 14.50, 14.05 | 0.97 | |
+| There, CPU of an agent and its reader | (13.60) 5.68, 5.64, 5.51 | (5.46) 5.71, 5.40, 5.35 | 0.96 | 3.5: missed |
+
+**Five mounts start in about half the time, but their agents use twice the CPU:** 6.6 s against 3.3. These runs don't show which change spends it.
+**Sixty mounts are level.** The medians differ by less than c593eaaa's own range, and the slowest timed run is 21e5c69f's.
+
+cc46aab can only be run by its own lab, so each side ran its own `lab burst --files 5M --workers 20 --mounts 20 --look-ahead --cache 1GiB --json`.
+
+| 20 mounts | cc46aab | 21e5c69f | Ratio of medians |
+|---|---|---|---|
+| Job p99, s | (32.63) 22.52, 22.14, 20.34 | (12.96) 9.91, 12.06, 13.16 | 0.54 |
+| The median job, s | (31.81) 22.51, 22.12, 20.34 | (12.54) 9.86, 8.71, 11.78 | 0.45 |
+| CPU of an agent and its reader, s | (29.16) 15.52, 15.08, 14.28 | (8.25) 7.97, 8.31, 7.72 | 0.53 |
+| MB read by each mount | (788) 705, 705, 699 | (873) 719, 927, 1,002 | |
+
+That is no clear gain on 6283457, whose ratio to cc46aab was 0.57 (below). On both machines the very first run was far slower than the rest, so the warm-ups don't compare.
+
+## 4637c53 against 0640bcf
 
 `bench/variants.sh` and `bench serial` on a quiet 32-core virtual machine, the two programs in turn, with a new seed for each run. No answer was wrong, and no worker failed.
 

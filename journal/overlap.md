@@ -71,3 +71,28 @@ One sitting, on hosts that withheld up to 47% of the source's cycles and 55% of 
 | By view, with fewer seats and packs | 50.1 | 30.7 | 19.5 | 1.4; 6.0 |
 
 Relays halved the median listing. Its p99 is now the catalog nodes' cores: each spends about 16 CPU-seconds on building cold pages, as much again on its tunnel over the run, and a fifth was stolen. Pages that are built ahead are still untried.
+
+## The result
+
+**The question for many machines:** what is the full storm's p99, beside c593eaaa in one sitting, when each program seeds its own tree? The sitting above can't say, because of its seeding.
+No smaller rig gives the main number. Three runs of each are made in turn, with the benchmark's own command.
+
+**A second question.** That command gave agents 512 MiB, where the product's default and c593eaaa's published storm have 1 GiB, and in one run the fronts crawled. Do they with a cache that holds the region? And are joints worth their CPU at this size?
+
+**The answer: at full size there is no clear gain on c593eaaa.** Each sitting had its own hosts, and the programs ran in turn. No answer was wrong, and no worker failed. The two cost 420 core-hours.
+
+| | p99 | Median job | The first worker has the files; 10% | CPU a mount | MB in |
+|---|---|---|---|---|---|
+| 512 MiB: c593eaaa | 35.3, 33.8, 33.3 | 27.2, 25.9, 26.0 | 15, 16, 17; 21, 19, 20 | 5.9, 5.1, 5.1 | 315 |
+| ca881442 | 31.7, **45.3**, **40.4** | 24.0, 37.1, 25.9 | 14, **23**, 7; 17, 23, 16 | 5.4, 5.6, 5.5 | 230 |
+| 1 GiB: c593eaaa | **45.3**, 33.2, 38.1 | 34.4, 25.4, 28.6 | 17, 10, 11; 25, 19, 21 | 6.2, 5.5, 5.5 | 310 |
+| ca881442 | 34.5, 37.9, 35.8 | 27.0, 27.1, 27.1 | 12, 14, 12; 19, 20, 20 | 6.0, 6.0, 6.2 | 230 |
+| That without joints | 36.9, 32.7, 38.0 | 27.0, 27.3, 28.5 | 11, 8, 8; 19, 18, 20 | 5.4, 5.2, 5.4 | 315 |
+| ca881442, Rack | 45.2 | 27.2 | 11; 19 | 6.1 | |
+
+- **The fronts can still crawl.** In the 45.3 s run with 512 MiB, 1,273 workers got their last file in one second, the 23rd, with a third of their cores idle. About 15 views had taken the region. The source's host then withheld 46 to 69% of its cycles for five seconds.
+  Our guess is that no front had room for the region. It didn't happen in seven runs with 1 GiB, which is too few to prove that.
+- In the 40.4 s run the source lost 27% of its cycles, and two worker machines over 40%. In that sitting's control runs it lost 2 to 5%.
+- **Joints are a tie.** Leaving them out saves 0.7 CPU-s a mount and costs 85 MB, and the p99 doesn't move. They stay, since that gives no reason to change. The guess above, that this would gain, was wrong.
+- **The roofline at this size.** Workers' cores were 90% busy or stolen from second 8 to 20, and the daemons had only a third of them: the readers and the tunnels take the rest. At 345 MB/s the first reads need 18 s of the link,
+  so 25 s would need it full from second 7, and a tenth of the workers are through only at 19. Turns lead by 3 s in the quarter storm, and by 0 to 4 s here.

@@ -31,7 +31,9 @@ makes 10.7 s of all 32 cores. Only a kernel that gives FUSE large folios, or wak
 
 ## A codec without branches
 
-LZ4's decoder chooses among several paths for each repeat, and source code makes those choices unpredictable. In `model/block/stride` nearly every step copies 16 and 32 bytes whatever it needs, and advances by less.
+It has since [given way to LZ4](pack-codecs.md#stride-against-lz4). Commit ca881442 has it, in `model/block/stride`.
+
+LZ4's decoder chooses among several paths for each repeat, and source code makes those choices unpredictable. In our codec, *stride*, nearly every step copies 16 and 32 bytes whatever it needs, and advances by less.
 No library that we know has such a format in Go. Figures are the ratio, then ns a byte to pack and to unpack, on one core of the shared machine. The real files are samples of a PyTorch environment.
 
 | | Synthetic text | `.py` and `.pyc` | Libraries |

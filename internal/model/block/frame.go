@@ -9,9 +9,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 	"github.com/zeebo/xxh3"
-
-	"farsnap/internal/model/block/stride"
 )
 
 // A frame is laid out as
@@ -39,12 +38,13 @@ const (
 
 	// encodingS2 is for the link alone, and is never stored.
 	encodingS2 = 0x80
+	// encodingLZ4 is for feeds alone, and is never stored.
+	encodingLZ4 = 0x81
 	// encodingJoined is for feeds alone, and is never stored. It has no payload.
 	encodingJoined = 0x82
 	// encodingPart is for one read, and is never stored.
 	encodingPart = 0x83
-	// encodingStride is for feeds alone too.
-	encodingStride = 0x84
+	// 0x84 is retired, and mustn't get a new meaning.
 )
 
 // Effort is how hard Seal tries to compress.
@@ -57,7 +57,7 @@ const (
 	// sealed anew before they are stored.
 	Light
 	Fast
-	// ForMany takes the longest, and its frames unpack in a fifth of the time, for a quarter
+	// ForMany takes the longest, and its frames unpack in a third of the time, for a fifth
 	// more bytes. They are never stored.
 	ForMany
 )
@@ -109,7 +109,11 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 		return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], data))], encodingS2
 	}
 	if effort == ForMany {
-		return stride.Append(dst, data), encodingStride
+		compressor := lz4Compressors.Get().(*lz4.CompressorHC)
+		defer lz4Compressors.Put(compressor)
+		dst = slices.Grow(dst, lz4.CompressBlockBound(len(data)))
+		n, _ := compressor.CompressBlock(data, dst[len(dst):cap(dst)]) // It can't fail with that room.
+		return dst[:len(dst)+n], encodingLZ4
 	}
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
@@ -170,11 +174,13 @@ func (f Frame) Contents(scratch []byte) ([]byte, error) {
 		if data, err = s2.Decode(scratch, f[HeaderSize:]); err != nil {
 			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
 		}
-	case encodingStride:
-		data = slices.Grow(scratch[:0], id.Len())[:id.Len()]
-		if err := stride.Decode(data, f[HeaderSize:]); err != nil {
+	case encodingLZ4:
+		scratch = slices.Grow(scratch[:0], id.Len())
+		n, err := lz4.UncompressBlock(f[HeaderSize:], scratch[:cap(scratch)])
+		if err != nil {
 			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, id, err)
 		}
+		data = scratch[:n]
 	case encodingZstd:
 		var err error
 		decoder := decoders.Get().(*zstd.Decoder)
@@ -195,6 +201,11 @@ var encoders = sync.Pool{New: func() any {
 	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithWindowSize(Size), zstd.WithEncoderConcurrency(1)))
 }}
+
+// lz4Depth is how many earlier matches are tried.
+const lz4Depth = 16
+
+var lz4Compressors = sync.Pool{New: func() any { return &lz4.CompressorHC{Level: lz4Depth} }}
 
 var decoders = sync.Pool{New: func() any {
 	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(Size)))

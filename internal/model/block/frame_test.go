@@ -60,6 +60,31 @@ func TestShortContentsAreAnError(t *testing.T) {
 	assert.ErrorIs(t, err, ErrDamaged)
 }
 
+func TestContentsOfAnotherLengthAreAnError(t *testing.T) {
+	for _, effort := range []Effort{Light, Fast, ForMany} {
+		for _, length := range []int{799, 801} {
+			for _, room := range []int{length, ScratchSize} {
+				_, err := Seal(nil, lastBlock(length), bytes.Repeat([]byte("abcd"), 200), effort).Contents(make([]byte, room))
+				require.ErrorIs(t, err, ErrDamaged)
+			}
+		}
+	}
+}
+
+func TestLZ4IsReadOnlyUnderItsOwnNumber(t *testing.T) {
+	const contents, payload = "abababababababab12345", "\x2aab\x02\x00\x5012345"
+	for encoding := range 256 {
+		frame := finish(append(begin(nil, lastBlock(len(contents))), payload...), encoding)
+		got, err := frame.Contents(make([]byte, Size))
+		if encoding == 129 {
+			require.NoError(t, err)
+			assert.Equal(t, contents, string(got))
+		} else if encoding != encodingHole {
+			require.ErrorIs(t, err, ErrDamaged, "encoding %d", encoding)
+		}
+	}
+}
+
 func TestIDsPastTheEndAreRefused(t *testing.T) {
 	id := lastBlock(1)
 	id.Index++
@@ -70,6 +95,7 @@ func TestIDsPastTheEndAreRefused(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(Seal(nil, lastBlock(800), bytes.Repeat([]byte("abcd"), 200), Fast)))
 	f.Add([]byte(Seal(nil, lastBlock(800), bytes.Repeat([]byte("abcd"), 200), Light)))
+	f.Add([]byte(Seal(nil, lastBlock(800), bytes.Repeat([]byte("abcd"), 200), ForMany)))
 	f.Add(PackIDs([]ID{lastBlock(1)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if ids, err := UnpackIDs(data); err == nil {
