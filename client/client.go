@@ -30,8 +30,8 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/pulse"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/site"
 )
 
 // Errors that a call can wrap, besides those of io/fs.

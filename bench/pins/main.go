@@ -21,8 +21,8 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/base/daemon"
+	"farsnap/internal/admin/daemon"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/mounts"
 )

@@ -20,7 +20,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/printable"
 	"farsnap/internal/base/release"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/agent"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/base/daemon"
+	"farsnap/internal/admin/daemon"
 	"farsnap/internal/node"
 )
 

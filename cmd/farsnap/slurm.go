@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"farsnap/internal/base/daemon"
+	"farsnap/internal/admin/daemon"
 	"farsnap/internal/worker/slurm"
 )
 

@@ -17,9 +17,9 @@ import (
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/meta/control"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 )
 
 func TestMirrorsServeListingsWithoutAVote(t *testing.T) {

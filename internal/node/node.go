@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/dirlock"
 	"farsnap/internal/base/timedfs"
 	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/audit"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/keep"
 	"farsnap/internal/meta/listing"
@@ -26,8 +26,8 @@ import (
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/meta/replica"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store"
 	"farsnap/internal/store/disk"
@@ -127,7 +127,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			return err
 		}
 		defer c.Close()
-		verify.Register(server, c, nil, pki.Catalog, pki.Store, pki.Worker)
+		audit.Register(server, c, nil, pki.Catalog, pki.Store, pki.Worker)
 
 		stores, err := site.Connect(id, cfg.Destination.Catalogs)
 		if err != nil {

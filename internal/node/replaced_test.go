@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 )
 
 // replaceCatalog gives the site an empty catalog node at another address. The old one keeps its disk and config.

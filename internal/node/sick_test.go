@@ -17,9 +17,9 @@ import (
 	"farsnap/internal/admin/verify"
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/meta/control"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

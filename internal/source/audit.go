@@ -11,7 +11,7 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// CompareListing implements verify.Source. It keeps the snapshot held meanwhile,
+// CompareListing implements audit.Source. It keeps the snapshot held meanwhile,
 // since a listing can outlast many intervals.
 func (s *daemon) CompareListing(ctx context.Context, progress func(done, total int64)) (string, error) {
 	var newest tree.Snapshot
@@ -27,7 +27,7 @@ func (s *daemon) CompareListing(ctx context.Context, progress func(done, total i
 	return s.publisher.Compare(ctx, newest, progress)
 }
 
-// Rescan implements verify.Source. A driver that missed a change of attributes may
+// Rescan implements audit.Source. A driver that missed a change of attributes may
 // have missed one of contents, so nothing of the old catalog is trusted.
 func (s *daemon) Rescan(ctx context.Context) bool {
 	s.mu.Update(func() { s.setMustScanLocked(true) })

@@ -20,11 +20,11 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
-	"farsnap/internal/admin/verify"
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/audit"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -214,7 +214,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	s.link.Register(server)
 	registerMachines(server)
 	transfer.NewSender(s.catalog, s.paceTree).Register(server, pki.Catalog, pki.Source)
-	verify.Register(server, s.catalog, s, pki.Source)
+	audit.Register(server, s.catalog, s, pki.Source)
 	server.Register(&pb.Comparer_ServiceDesc, serve.NewComparer(&s.files, s.link, s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{

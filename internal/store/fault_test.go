@@ -21,9 +21,9 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

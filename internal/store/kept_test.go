@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
 )

@@ -10,8 +10,8 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 func TestAStreamStaysOutOfTheHotCacheUntilAnotherJobReadsIt(t *testing.T) {

@@ -22,8 +22,8 @@ import (
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/driver"
 )
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
 )

@@ -10,8 +10,8 @@ import (
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // A block that an append or a patch left alone needn't cross the link again. The store reads

@@ -14,9 +14,9 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 )
 
 // earlierOwners is how many stores that may still hold blocks from before a

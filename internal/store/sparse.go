@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

@@ -16,9 +16,9 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/release"
 	"farsnap/internal/node"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

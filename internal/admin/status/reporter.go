@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/console"
 	"farsnap/internal/worker/agent"
 )

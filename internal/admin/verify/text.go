@@ -9,6 +9,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/printable"
+	"farsnap/internal/catalog/audit"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -55,7 +56,7 @@ func (p *Progress) String() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var parts []string
-	if a := p.audit; a.GetStep() == stepRepair {
+	if a := p.audit; a.GetStep() == audit.StepRepair {
 		parts = append(parts, p.name+": repairing")
 	} else if a != nil {
 		parts = append(parts, fmt.Sprintf("%s: %s %s", p.name, a.Step, share{a.Done, a.Total}))

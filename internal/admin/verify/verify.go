@@ -1,3 +1,4 @@
+// Package verify is `farsnap verify`: the client that has a whole site audited.
 package verify
 
 import (
@@ -17,9 +18,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/catalog/audit"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -193,17 +195,17 @@ func askAuditor(ctx context.Context, name string, conn grpc.ClientConnInterface,
 	return audit, err
 }
 
-func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, audit *pb.CatalogAudit, err error) Result {
-	r.Snapshots, r.Entries = audit.GetSnapshots(), audit.GetEntries()
+func judgeCatalog(ctx context.Context, r Result, request *pb.AuditRequest, found *pb.CatalogAudit, err error) Result {
+	r.Snapshots, r.Entries = found.GetSnapshots(), found.GetEntries()
 	switch {
-	case audit.GetDamage() != "" && !audit.Repaired && audit.Step == stepRepair && r.Role == "source" && audit.Snapshots > 0:
-		r.State, r.Detail = Damaged, audit.Damage+"; the next snapshot will be listed in full, so take one and verify again"
-	case audit.GetDamage() != "" && !audit.Repaired:
-		r.State, r.Detail = Damaged, audit.Damage+"; it is fetched again once another copy can be reached: see `farsnap status`"
+	case found.GetDamage() != "" && !found.Repaired && found.Step == audit.StepRepair && r.Role == "source" && found.Snapshots > 0:
+		r.State, r.Detail = Damaged, found.Damage+"; the next snapshot will be listed in full, so take one and verify again"
+	case found.GetDamage() != "" && !found.Repaired:
+		r.State, r.Detail = Damaged, found.Damage+"; it is fetched again once another copy can be reached: see `farsnap status`"
 	case err != nil:
 		r.State, r.Detail = Unchecked, site.WhyNot(ctx, err)
-	case audit.GetRepaired():
-		r.State, r.Detail = Repaired, audit.Damage
+	case found.GetRepaired():
+		r.State, r.Detail = Repaired, found.Damage
 	case r.Snapshots == 0:
 		r.State, r.Detail = Sound, "it has no snapshot yet"
 	default:

@@ -18,9 +18,9 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/loopdisk"
 	"farsnap/internal/lab/relay"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/console"
 )

@@ -20,7 +20,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/site"
 )
 
 // commandTime bounds one command, so that a hang fails its test by name.

@@ -7,8 +7,8 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/link"
 )
 

@@ -14,10 +14,10 @@ import (
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // These tests see each part of the prefetch policy, and each budget, from outside a view.

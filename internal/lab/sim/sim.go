@@ -31,7 +31,7 @@ import (
 	"farsnap/internal/meta/lists"
 	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
+	"farsnap/internal/rpc/feed"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
 )
 

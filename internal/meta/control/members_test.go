@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/durable"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

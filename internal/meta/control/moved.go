@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/meta/quorum"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // Nodes that come back with stores of their own are a whole site whose jobs seem to have died, and the

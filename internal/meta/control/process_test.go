@@ -21,9 +21,9 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 )
 
 // These tests run each node as a process, so that it can be killed and paused.

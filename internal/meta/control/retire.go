@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

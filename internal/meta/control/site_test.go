@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/durable"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

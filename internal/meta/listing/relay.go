@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

@@ -14,8 +14,8 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 )
 

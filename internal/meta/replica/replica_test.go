@@ -15,8 +15,8 @@ import (
 	"farsnap/internal/meta/pinset"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/model/tree/treetest"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // leader returns node a of voters a, b and c, which are all up and have those snapshots.

@@ -10,8 +10,8 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/catalog/transfer"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // The way to the source may pass small replies and stall large ones, as with a wrong MTU.

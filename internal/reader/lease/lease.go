@@ -22,8 +22,8 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/rpc/wire/wiretest"
 )

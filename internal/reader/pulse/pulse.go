@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // Task is a user's view, or their wait for one.

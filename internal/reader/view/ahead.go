@@ -8,8 +8,8 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (

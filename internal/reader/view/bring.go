@@ -9,7 +9,7 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/memory"
 	"farsnap/internal/reader/pool"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/site"
 )
 
 // This file is the whole way by which contents reach a view. It has two questions: what does this

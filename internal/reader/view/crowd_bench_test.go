@@ -18,8 +18,8 @@ import (
 
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/site"
 )
 
 var (

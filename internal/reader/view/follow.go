@@ -11,8 +11,8 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // listTimeout bounds a call about a list. It lets one reach the next catalog node when the first is silent.

@@ -15,7 +15,7 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/site"
 )
 
 // hydrated is a site whose stores have every block.

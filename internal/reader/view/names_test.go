@@ -20,8 +20,8 @@ import (
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/site"
 )
 
 func init() { labtest.DetectRaces = true }

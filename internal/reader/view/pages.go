@@ -12,8 +12,8 @@ import (
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // A call for one page also brings missing pages near it, up to a budget of entries.

@@ -27,11 +27,11 @@ import (
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 var listedFiles = flag.Int64("listed-files", 5_000_000, "files in the tree that the benchmarks list")

@@ -15,8 +15,8 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // listedAgain is a site with one file, and a lease of it. It refuses any other stub, or lets it wait.

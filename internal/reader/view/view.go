@@ -24,13 +24,13 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/disk"
-	"farsnap/internal/reader/feed"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/memory"
 	"farsnap/internal/reader/pool"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/reader/site"
+	"farsnap/internal/rpc/feed"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 var (

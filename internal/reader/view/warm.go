@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // Warm has the stores fetch blocks in the link's lowest class. It waits for as long as the pin lives.

@@ -9,9 +9,9 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // endsInAFetch is a site whose link is cut, and a lease that ends once something waits for it.

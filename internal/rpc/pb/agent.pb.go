@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/agent.proto
+// source: farsnap/v4/agent.proto
 
 package pb
 
@@ -33,7 +33,7 @@ type ViewRequest struct {
 	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                               // for Mount: a UUID by which a repeated call finds the mount that it has made
 	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
 	Record           bool                   `protobuf:"varint,16,opt,name=record,proto3" json:"record,omitempty"`                                       // for Borrow: note which files are read
-	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v3.Sharing" json:"sharing,omitempty"`             // for Pin
+	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v4.Sharing" json:"sharing,omitempty"`             // for Pin
 	LifetimeNanos    int64                  `protobuf:"varint,24,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"`    // for Pin, as in PinRequest
 	Like             string                 `protobuf:"bytes,25,opt,name=like,proto3" json:"like,omitempty"`                                            // likewise
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
@@ -46,7 +46,7 @@ type ViewRequest struct {
 
 func (x *ViewRequest) Reset() {
 	*x = ViewRequest{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[0]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -58,7 +58,7 @@ func (x *ViewRequest) String() string {
 func (*ViewRequest) ProtoMessage() {}
 
 func (x *ViewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[0]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -71,7 +71,7 @@ func (x *ViewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewRequest.ProtoReflect.Descriptor instead.
 func (*ViewRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ViewRequest) GetPin() string {
@@ -207,7 +207,7 @@ type Borrower struct {
 
 func (x *Borrower) Reset() {
 	*x = Borrower{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[1]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +219,7 @@ func (x *Borrower) String() string {
 func (*Borrower) ProtoMessage() {}
 
 func (x *Borrower) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[1]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +232,7 @@ func (x *Borrower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrower.ProtoReflect.Descriptor instead.
 func (*Borrower) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Borrower) GetUid() uint32 {
@@ -281,7 +281,7 @@ type ViewGrant struct {
 
 func (x *ViewGrant) Reset() {
 	*x = ViewGrant{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[2]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +293,7 @@ func (x *ViewGrant) String() string {
 func (*ViewGrant) ProtoMessage() {}
 
 func (x *ViewGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[2]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +306,7 @@ func (x *ViewGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewGrant.ProtoReflect.Descriptor instead.
 func (*ViewGrant) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ViewGrant) GetView() *AgentView {
@@ -381,7 +381,7 @@ type ReturnRequest struct {
 
 func (x *ReturnRequest) Reset() {
 	*x = ReturnRequest{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +393,7 @@ func (x *ReturnRequest) String() string {
 func (*ReturnRequest) ProtoMessage() {}
 
 func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +406,7 @@ func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnRequest.ProtoReflect.Descriptor instead.
 func (*ReturnRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReturnRequest) GetUse() string {
@@ -426,7 +426,7 @@ type ReadsReply struct {
 
 func (x *ReadsReply) Reset() {
 	*x = ReadsReply{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +438,7 @@ func (x *ReadsReply) String() string {
 func (*ReadsReply) ProtoMessage() {}
 
 func (x *ReadsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +451,7 @@ func (x *ReadsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadsReply.ProtoReflect.Descriptor instead.
 func (*ReadsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadsReply) GetPaths() [][]byte {
@@ -481,7 +481,7 @@ type FailedReadRequest struct {
 
 func (x *FailedReadRequest) Reset() {
 	*x = FailedReadRequest{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +493,7 @@ func (x *FailedReadRequest) String() string {
 func (*FailedReadRequest) ProtoMessage() {}
 
 func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +506,7 @@ func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadRequest.ProtoReflect.Descriptor instead.
 func (*FailedReadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FailedReadRequest) GetUse() string {
@@ -555,7 +555,7 @@ type FailedReadReply struct {
 
 func (x *FailedReadReply) Reset() {
 	*x = FailedReadReply{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +567,7 @@ func (x *FailedReadReply) String() string {
 func (*FailedReadReply) ProtoMessage() {}
 
 func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +580,7 @@ func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadReply.ProtoReflect.Descriptor instead.
 func (*FailedReadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FailedReadReply) GetWhat() string {
@@ -620,7 +620,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +632,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +645,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -717,7 +717,7 @@ type DiskCache struct {
 
 func (x *DiskCache) Reset() {
 	*x = DiskCache{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +729,7 @@ func (x *DiskCache) String() string {
 func (*DiskCache) ProtoMessage() {}
 
 func (x *DiskCache) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +742,7 @@ func (x *DiskCache) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCache.ProtoReflect.Descriptor instead.
 func (*DiskCache) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskCache) GetUsedBytes() int64 {
@@ -788,7 +788,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +800,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +813,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -871,7 +871,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_farsnap_v3_agent_proto_msgTypes[10]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +883,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_agent_proto_msgTypes[10]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +896,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_agent_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -927,12 +927,12 @@ func (x *ViewUse) GetSinceUnix() int64 {
 	return 0
 }
 
-var File_farsnap_v3_agent_proto protoreflect.FileDescriptor
+var File_farsnap_v4_agent_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_agent_proto_rawDesc = "" +
+const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x16farsnap/v3/agent.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x17farsnap/v3/layers.proto\"\xb1\x04\n" +
+	"\x16farsnap/v4/agent.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/layers.proto\"\xb1\x04\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -941,11 +941,11 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\x12read_timeout_nanos\x18\x04 \x01(\x03R\x10readTimeoutNanos\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x14\n" +
 	"\x05shell\x18\x06 \x01(\bR\x05shell\x120\n" +
-	"\bborrower\x18\a \x01(\v2\x14.farsnap.v3.BorrowerR\bborrower\x12\x10\n" +
+	"\bborrower\x18\a \x01(\v2\x14.farsnap.v4.BorrowerR\bborrower\x12\x10\n" +
 	"\x03use\x18\b \x01(\tR\x03use\x120\n" +
-	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v3.WritableR\bwritable\x12\x16\n" +
+	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v4.WritableR\bwritable\x12\x16\n" +
 	"\x06record\x18\x10 \x01(\bR\x06record\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v3.SharingR\asharing\x12%\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v4.SharingR\asharing\x12%\n" +
 	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
 	"\x04like\x18\x19 \x01(\tR\x04like\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
@@ -958,7 +958,7 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
 	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\x97\x02\n" +
 	"\tViewGrant\x12)\n" +
-	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v3.AgentViewR\x04view\x12\x10\n" +
+	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v4.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
 	"\x11idle_limit_millis\x18\x03 \x01(\x03R\x0fidleLimitMillis\x12\x1a\n" +
 	"\bentrance\x18\x04 \x01(\tR\bentrance\x12\x14\n" +
@@ -985,116 +985,116 @@ const file_farsnap_v3_agent_proto_rawDesc = "" +
 	"\x03gap\x18\x02 \x01(\tR\x03gap\x12\x12\n" +
 	"\x04idle\x18\x03 \x01(\bR\x04idle\"\xca\x02\n" +
 	"\vAgentStatus\x12+\n" +
-	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v3.AgentViewR\x05views\x12'\n" +
-	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v3.ProblemR\x04disk\x12\x1b\n" +
+	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v4.AgentViewR\x05views\x12'\n" +
+	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\x04disk\x12\x1b\n" +
 	"\tslow_disk\x18\x03 \x01(\bR\bslowDisk\x12\x1d\n" +
 	"\n" +
 	"dead_views\x18\x04 \x01(\x05R\tdeadViews\x12%\n" +
 	"\x0eunsaved_layers\x18\x0f \x01(\x05R\runsavedLayers\x12\x1d\n" +
 	"\n" +
 	"no_catalog\x182 \x01(\bR\tnoCatalog\x12-\n" +
-	"\awaiting\x18= \x01(\v2\x13.farsnap.v3.ProblemR\awaiting\x124\n" +
+	"\awaiting\x18= \x01(\v2\x13.farsnap.v4.ProblemR\awaiting\x124\n" +
 	"\n" +
-	"disk_cache\x18F \x01(\v2\x15.farsnap.v3.DiskCacheR\tdiskCache\"\x9a\x01\n" +
+	"disk_cache\x18F \x01(\v2\x15.farsnap.v4.DiskCacheR\tdiskCache\"\x9a\x01\n" +
 	"\tDiskCache\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\x03R\x06blocks\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\"\xfe\x01\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\"\xfe\x01\n" +
 	"\tAgentView\x12!\n" +
-	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v3.PinR\x03pin\x12,\n" +
+	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v4.PinR\x03pin\x12,\n" +
 	"\x12read_timeout_nanos\x18\x02 \x01(\x03R\x10readTimeoutNanos\x12\x14\n" +
 	"\x05stats\x18\x03 \x01(\fR\x05stats\x12'\n" +
-	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v3.ViewUseR\x04uses\x12)\n" +
-	"\x05stall\x182 \x01(\v2\x13.farsnap.v3.ProblemR\x05stall\x126\n" +
-	"\ffailed_reads\x183 \x01(\v2\x13.farsnap.v3.ProblemR\vfailedReads\"w\n" +
+	"\x04uses\x18\x04 \x03(\v2\x13.farsnap.v4.ViewUseR\x04uses\x12)\n" +
+	"\x05stall\x182 \x01(\v2\x13.farsnap.v4.ProblemR\x05stall\x126\n" +
+	"\ffailed_reads\x183 \x01(\v2\x13.farsnap.v4.ProblemR\vfailedReads\"w\n" +
 	"\aViewUse\x12'\n" +
-	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12\x12\n" +
+	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v4.OwnerR\x05owner\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
 	"since_unix\x18\x04 \x01(\x03R\tsinceUnix2\xc7\x04\n" +
 	"\x05Agent\x127\n" +
-	"\x05Mount\x12\x17.farsnap.v3.ViewRequest\x1a\x15.farsnap.v3.ViewGrant\x12/\n" +
-	"\aUnmount\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.Empty\x128\n" +
-	"\x06Borrow\x12\x17.farsnap.v3.ViewRequest\x1a\x15.farsnap.v3.ViewGrant\x12:\n" +
-	"\x06Return\x12\x19.farsnap.v3.ReturnRequest\x1a\x15.farsnap.v3.AgentView\x12;\n" +
-	"\aInspect\x12\x19.farsnap.v3.ReturnRequest\x1a\x15.farsnap.v3.AgentView\x12H\n" +
+	"\x05Mount\x12\x17.farsnap.v4.ViewRequest\x1a\x15.farsnap.v4.ViewGrant\x12/\n" +
+	"\aUnmount\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.Empty\x128\n" +
+	"\x06Borrow\x12\x17.farsnap.v4.ViewRequest\x1a\x15.farsnap.v4.ViewGrant\x12:\n" +
+	"\x06Return\x12\x19.farsnap.v4.ReturnRequest\x1a\x15.farsnap.v4.AgentView\x12;\n" +
+	"\aInspect\x12\x19.farsnap.v4.ReturnRequest\x1a\x15.farsnap.v4.AgentView\x12H\n" +
 	"\n" +
-	"FailedRead\x12\x1d.farsnap.v3.FailedReadRequest\x1a\x1b.farsnap.v3.FailedReadReply\x12<\n" +
-	"\x05Reads\x12\x19.farsnap.v3.ReturnRequest\x1a\x16.farsnap.v3.ReadsReply0\x01\x125\n" +
-	"\x03Pin\x12\x17.farsnap.v3.ViewRequest\x1a\x15.farsnap.v3.ViewGrant\x124\n" +
-	"\x06Status\x12\x11.farsnap.v3.Empty\x1a\x17.farsnap.v3.AgentStatus\x12,\n" +
-	"\x04Stop\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"FailedRead\x12\x1d.farsnap.v4.FailedReadRequest\x1a\x1b.farsnap.v4.FailedReadReply\x12<\n" +
+	"\x05Reads\x12\x19.farsnap.v4.ReturnRequest\x1a\x16.farsnap.v4.ReadsReply0\x01\x125\n" +
+	"\x03Pin\x12\x17.farsnap.v4.ViewRequest\x1a\x15.farsnap.v4.ViewGrant\x124\n" +
+	"\x06Status\x12\x11.farsnap.v4.Empty\x1a\x17.farsnap.v4.AgentStatus\x12,\n" +
+	"\x04Stop\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_agent_proto_rawDescOnce sync.Once
-	file_farsnap_v3_agent_proto_rawDescData []byte
+	file_farsnap_v4_agent_proto_rawDescOnce sync.Once
+	file_farsnap_v4_agent_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_agent_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_agent_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_agent_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_agent_proto_rawDesc), len(file_farsnap_v3_agent_proto_rawDesc)))
+func file_farsnap_v4_agent_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_agent_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_agent_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_agent_proto_rawDesc), len(file_farsnap_v4_agent_proto_rawDesc)))
 	})
-	return file_farsnap_v3_agent_proto_rawDescData
+	return file_farsnap_v4_agent_proto_rawDescData
 }
 
-var file_farsnap_v3_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
-var file_farsnap_v3_agent_proto_goTypes = []any{
-	(*ViewRequest)(nil),       // 0: farsnap.v3.ViewRequest
-	(*Borrower)(nil),          // 1: farsnap.v3.Borrower
-	(*ViewGrant)(nil),         // 2: farsnap.v3.ViewGrant
-	(*ReturnRequest)(nil),     // 3: farsnap.v3.ReturnRequest
-	(*ReadsReply)(nil),        // 4: farsnap.v3.ReadsReply
-	(*FailedReadRequest)(nil), // 5: farsnap.v3.FailedReadRequest
-	(*FailedReadReply)(nil),   // 6: farsnap.v3.FailedReadReply
-	(*AgentStatus)(nil),       // 7: farsnap.v3.AgentStatus
-	(*DiskCache)(nil),         // 8: farsnap.v3.DiskCache
-	(*AgentView)(nil),         // 9: farsnap.v3.AgentView
-	(*ViewUse)(nil),           // 10: farsnap.v3.ViewUse
-	(*Writable)(nil),          // 11: farsnap.v3.Writable
-	(Sharing)(0),              // 12: farsnap.v3.Sharing
-	(*Problem)(nil),           // 13: farsnap.v3.Problem
-	(*Pin)(nil),               // 14: farsnap.v3.Pin
-	(*Owner)(nil),             // 15: farsnap.v3.Owner
-	(*Empty)(nil),             // 16: farsnap.v3.Empty
+var file_farsnap_v4_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v4_agent_proto_goTypes = []any{
+	(*ViewRequest)(nil),       // 0: farsnap.v4.ViewRequest
+	(*Borrower)(nil),          // 1: farsnap.v4.Borrower
+	(*ViewGrant)(nil),         // 2: farsnap.v4.ViewGrant
+	(*ReturnRequest)(nil),     // 3: farsnap.v4.ReturnRequest
+	(*ReadsReply)(nil),        // 4: farsnap.v4.ReadsReply
+	(*FailedReadRequest)(nil), // 5: farsnap.v4.FailedReadRequest
+	(*FailedReadReply)(nil),   // 6: farsnap.v4.FailedReadReply
+	(*AgentStatus)(nil),       // 7: farsnap.v4.AgentStatus
+	(*DiskCache)(nil),         // 8: farsnap.v4.DiskCache
+	(*AgentView)(nil),         // 9: farsnap.v4.AgentView
+	(*ViewUse)(nil),           // 10: farsnap.v4.ViewUse
+	(*Writable)(nil),          // 11: farsnap.v4.Writable
+	(Sharing)(0),              // 12: farsnap.v4.Sharing
+	(*Problem)(nil),           // 13: farsnap.v4.Problem
+	(*Pin)(nil),               // 14: farsnap.v4.Pin
+	(*Owner)(nil),             // 15: farsnap.v4.Owner
+	(*Empty)(nil),             // 16: farsnap.v4.Empty
 }
-var file_farsnap_v3_agent_proto_depIdxs = []int32{
-	1,  // 0: farsnap.v3.ViewRequest.borrower:type_name -> farsnap.v3.Borrower
-	11, // 1: farsnap.v3.ViewRequest.writable:type_name -> farsnap.v3.Writable
-	12, // 2: farsnap.v3.ViewRequest.sharing:type_name -> farsnap.v3.Sharing
-	9,  // 3: farsnap.v3.ViewGrant.view:type_name -> farsnap.v3.AgentView
-	9,  // 4: farsnap.v3.AgentStatus.views:type_name -> farsnap.v3.AgentView
-	13, // 5: farsnap.v3.AgentStatus.disk:type_name -> farsnap.v3.Problem
-	13, // 6: farsnap.v3.AgentStatus.waiting:type_name -> farsnap.v3.Problem
-	8,  // 7: farsnap.v3.AgentStatus.disk_cache:type_name -> farsnap.v3.DiskCache
-	13, // 8: farsnap.v3.DiskCache.problems:type_name -> farsnap.v3.Problem
-	14, // 9: farsnap.v3.AgentView.pin:type_name -> farsnap.v3.Pin
-	10, // 10: farsnap.v3.AgentView.uses:type_name -> farsnap.v3.ViewUse
-	13, // 11: farsnap.v3.AgentView.stall:type_name -> farsnap.v3.Problem
-	13, // 12: farsnap.v3.AgentView.failed_reads:type_name -> farsnap.v3.Problem
-	15, // 13: farsnap.v3.ViewUse.owner:type_name -> farsnap.v3.Owner
-	0,  // 14: farsnap.v3.Agent.Mount:input_type -> farsnap.v3.ViewRequest
-	16, // 15: farsnap.v3.Agent.Unmount:input_type -> farsnap.v3.Empty
-	0,  // 16: farsnap.v3.Agent.Borrow:input_type -> farsnap.v3.ViewRequest
-	3,  // 17: farsnap.v3.Agent.Return:input_type -> farsnap.v3.ReturnRequest
-	3,  // 18: farsnap.v3.Agent.Inspect:input_type -> farsnap.v3.ReturnRequest
-	5,  // 19: farsnap.v3.Agent.FailedRead:input_type -> farsnap.v3.FailedReadRequest
-	3,  // 20: farsnap.v3.Agent.Reads:input_type -> farsnap.v3.ReturnRequest
-	0,  // 21: farsnap.v3.Agent.Pin:input_type -> farsnap.v3.ViewRequest
-	16, // 22: farsnap.v3.Agent.Status:input_type -> farsnap.v3.Empty
-	16, // 23: farsnap.v3.Agent.Stop:input_type -> farsnap.v3.Empty
-	2,  // 24: farsnap.v3.Agent.Mount:output_type -> farsnap.v3.ViewGrant
-	16, // 25: farsnap.v3.Agent.Unmount:output_type -> farsnap.v3.Empty
-	2,  // 26: farsnap.v3.Agent.Borrow:output_type -> farsnap.v3.ViewGrant
-	9,  // 27: farsnap.v3.Agent.Return:output_type -> farsnap.v3.AgentView
-	9,  // 28: farsnap.v3.Agent.Inspect:output_type -> farsnap.v3.AgentView
-	6,  // 29: farsnap.v3.Agent.FailedRead:output_type -> farsnap.v3.FailedReadReply
-	4,  // 30: farsnap.v3.Agent.Reads:output_type -> farsnap.v3.ReadsReply
-	2,  // 31: farsnap.v3.Agent.Pin:output_type -> farsnap.v3.ViewGrant
-	7,  // 32: farsnap.v3.Agent.Status:output_type -> farsnap.v3.AgentStatus
-	16, // 33: farsnap.v3.Agent.Stop:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_agent_proto_depIdxs = []int32{
+	1,  // 0: farsnap.v4.ViewRequest.borrower:type_name -> farsnap.v4.Borrower
+	11, // 1: farsnap.v4.ViewRequest.writable:type_name -> farsnap.v4.Writable
+	12, // 2: farsnap.v4.ViewRequest.sharing:type_name -> farsnap.v4.Sharing
+	9,  // 3: farsnap.v4.ViewGrant.view:type_name -> farsnap.v4.AgentView
+	9,  // 4: farsnap.v4.AgentStatus.views:type_name -> farsnap.v4.AgentView
+	13, // 5: farsnap.v4.AgentStatus.disk:type_name -> farsnap.v4.Problem
+	13, // 6: farsnap.v4.AgentStatus.waiting:type_name -> farsnap.v4.Problem
+	8,  // 7: farsnap.v4.AgentStatus.disk_cache:type_name -> farsnap.v4.DiskCache
+	13, // 8: farsnap.v4.DiskCache.problems:type_name -> farsnap.v4.Problem
+	14, // 9: farsnap.v4.AgentView.pin:type_name -> farsnap.v4.Pin
+	10, // 10: farsnap.v4.AgentView.uses:type_name -> farsnap.v4.ViewUse
+	13, // 11: farsnap.v4.AgentView.stall:type_name -> farsnap.v4.Problem
+	13, // 12: farsnap.v4.AgentView.failed_reads:type_name -> farsnap.v4.Problem
+	15, // 13: farsnap.v4.ViewUse.owner:type_name -> farsnap.v4.Owner
+	0,  // 14: farsnap.v4.Agent.Mount:input_type -> farsnap.v4.ViewRequest
+	16, // 15: farsnap.v4.Agent.Unmount:input_type -> farsnap.v4.Empty
+	0,  // 16: farsnap.v4.Agent.Borrow:input_type -> farsnap.v4.ViewRequest
+	3,  // 17: farsnap.v4.Agent.Return:input_type -> farsnap.v4.ReturnRequest
+	3,  // 18: farsnap.v4.Agent.Inspect:input_type -> farsnap.v4.ReturnRequest
+	5,  // 19: farsnap.v4.Agent.FailedRead:input_type -> farsnap.v4.FailedReadRequest
+	3,  // 20: farsnap.v4.Agent.Reads:input_type -> farsnap.v4.ReturnRequest
+	0,  // 21: farsnap.v4.Agent.Pin:input_type -> farsnap.v4.ViewRequest
+	16, // 22: farsnap.v4.Agent.Status:input_type -> farsnap.v4.Empty
+	16, // 23: farsnap.v4.Agent.Stop:input_type -> farsnap.v4.Empty
+	2,  // 24: farsnap.v4.Agent.Mount:output_type -> farsnap.v4.ViewGrant
+	16, // 25: farsnap.v4.Agent.Unmount:output_type -> farsnap.v4.Empty
+	2,  // 26: farsnap.v4.Agent.Borrow:output_type -> farsnap.v4.ViewGrant
+	9,  // 27: farsnap.v4.Agent.Return:output_type -> farsnap.v4.AgentView
+	9,  // 28: farsnap.v4.Agent.Inspect:output_type -> farsnap.v4.AgentView
+	6,  // 29: farsnap.v4.Agent.FailedRead:output_type -> farsnap.v4.FailedReadReply
+	4,  // 30: farsnap.v4.Agent.Reads:output_type -> farsnap.v4.ReadsReply
+	2,  // 31: farsnap.v4.Agent.Pin:output_type -> farsnap.v4.ViewGrant
+	7,  // 32: farsnap.v4.Agent.Status:output_type -> farsnap.v4.AgentStatus
+	16, // 33: farsnap.v4.Agent.Stop:output_type -> farsnap.v4.Empty
 	24, // [24:34] is the sub-list for method output_type
 	14, // [14:24] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1102,29 +1102,29 @@ var file_farsnap_v3_agent_proto_depIdxs = []int32{
 	0,  // [0:14] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_agent_proto_init() }
-func file_farsnap_v3_agent_proto_init() {
-	if File_farsnap_v3_agent_proto != nil {
+func init() { file_farsnap_v4_agent_proto_init() }
+func file_farsnap_v4_agent_proto_init() {
+	if File_farsnap_v4_agent_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_control_proto_init()
-	file_farsnap_v3_layers_proto_init()
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_layers_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_agent_proto_rawDesc), len(file_farsnap_v3_agent_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_agent_proto_rawDesc), len(file_farsnap_v4_agent_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_agent_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_agent_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_agent_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_agent_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_agent_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_agent_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_agent_proto = out.File
-	file_farsnap_v3_agent_proto_goTypes = nil
-	file_farsnap_v3_agent_proto_depIdxs = nil
+	File_farsnap_v4_agent_proto = out.File
+	file_farsnap_v4_agent_proto_goTypes = nil
+	file_farsnap_v4_agent_proto_depIdxs = nil
 }

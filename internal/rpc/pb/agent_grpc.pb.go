@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/agent.proto
+// source: farsnap/v4/agent.proto
 
 package pb
 
@@ -19,16 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Agent_Mount_FullMethodName      = "/farsnap.v3.Agent/Mount"
-	Agent_Unmount_FullMethodName    = "/farsnap.v3.Agent/Unmount"
-	Agent_Borrow_FullMethodName     = "/farsnap.v3.Agent/Borrow"
-	Agent_Return_FullMethodName     = "/farsnap.v3.Agent/Return"
-	Agent_Inspect_FullMethodName    = "/farsnap.v3.Agent/Inspect"
-	Agent_FailedRead_FullMethodName = "/farsnap.v3.Agent/FailedRead"
-	Agent_Reads_FullMethodName      = "/farsnap.v3.Agent/Reads"
-	Agent_Pin_FullMethodName        = "/farsnap.v3.Agent/Pin"
-	Agent_Status_FullMethodName     = "/farsnap.v3.Agent/Status"
-	Agent_Stop_FullMethodName       = "/farsnap.v3.Agent/Stop"
+	Agent_Mount_FullMethodName      = "/farsnap.v4.Agent/Mount"
+	Agent_Unmount_FullMethodName    = "/farsnap.v4.Agent/Unmount"
+	Agent_Borrow_FullMethodName     = "/farsnap.v4.Agent/Borrow"
+	Agent_Return_FullMethodName     = "/farsnap.v4.Agent/Return"
+	Agent_Inspect_FullMethodName    = "/farsnap.v4.Agent/Inspect"
+	Agent_FailedRead_FullMethodName = "/farsnap.v4.Agent/FailedRead"
+	Agent_Reads_FullMethodName      = "/farsnap.v4.Agent/Reads"
+	Agent_Pin_FullMethodName        = "/farsnap.v4.Agent/Pin"
+	Agent_Status_FullMethodName     = "/farsnap.v4.Agent/Status"
+	Agent_Stop_FullMethodName       = "/farsnap.v4.Agent/Stop"
 )
 
 // AgentClient is the client API for Agent service.
@@ -446,7 +446,7 @@ func _Agent_Stop_Handler(srv interface{}, ctx context.Context, dec func(interfac
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Agent_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Agent",
+	ServiceName: "farsnap.v4.Agent",
 	HandlerType: (*AgentServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -493,5 +493,5 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/agent.proto",
+	Metadata: "farsnap/v4/agent.proto",
 }

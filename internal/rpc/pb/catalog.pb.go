@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/catalog.proto
+// source: farsnap/v4/catalog.proto
 
 package pb
 
@@ -40,7 +40,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[0]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +52,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[0]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +65,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ListRequest) GetSnapshot() *Version {
@@ -115,7 +115,7 @@ type PageStart struct {
 
 func (x *PageStart) Reset() {
 	*x = PageStart{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[1]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +127,7 @@ func (x *PageStart) String() string {
 func (*PageStart) ProtoMessage() {}
 
 func (x *PageStart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[1]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,7 +140,7 @@ func (x *PageStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageStart.ProtoReflect.Descriptor instead.
 func (*PageStart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PageStart) GetDir() uint64 {
@@ -170,7 +170,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[2]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +182,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[2]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +195,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListReply) GetPacks() [][]byte {
@@ -224,7 +224,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[3]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +236,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[3]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +249,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LookupRequest) GetSnapshot() *Version {
@@ -285,7 +285,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[4]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +297,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[4]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +310,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatRequest) GetSnapshot() *Version {
@@ -346,7 +346,7 @@ type EntryReply struct {
 
 func (x *EntryReply) Reset() {
 	*x = EntryReply{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[5]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +358,7 @@ func (x *EntryReply) String() string {
 func (*EntryReply) ProtoMessage() {}
 
 func (x *EntryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[5]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +371,7 @@ func (x *EntryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
 func (*EntryReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryReply) GetFound() bool {
@@ -414,7 +414,7 @@ type MeasureRequest struct {
 
 func (x *MeasureRequest) Reset() {
 	*x = MeasureRequest{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[6]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +426,7 @@ func (x *MeasureRequest) String() string {
 func (*MeasureRequest) ProtoMessage() {}
 
 func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[6]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +439,7 @@ func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeasureRequest) GetSnapshot() *Version {
@@ -469,7 +469,7 @@ type MeasureReply struct {
 
 func (x *MeasureReply) Reset() {
 	*x = MeasureReply{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[7]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +481,7 @@ func (x *MeasureReply) String() string {
 func (*MeasureReply) ProtoMessage() {}
 
 func (x *MeasureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[7]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +494,7 @@ func (x *MeasureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureReply.ProtoReflect.Descriptor instead.
 func (*MeasureReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeasureReply) GetTooLarge() bool {
@@ -537,7 +537,7 @@ type DeadRequest struct {
 
 func (x *DeadRequest) Reset() {
 	*x = DeadRequest{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[8]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +549,7 @@ func (x *DeadRequest) String() string {
 func (*DeadRequest) ProtoMessage() {}
 
 func (x *DeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[8]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +562,7 @@ func (x *DeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadRequest.ProtoReflect.Descriptor instead.
 func (*DeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadRequest) GetStubs() []byte {
@@ -590,7 +590,7 @@ type DeathMark struct {
 
 func (x *DeathMark) Reset() {
 	*x = DeathMark{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +602,7 @@ func (x *DeathMark) String() string {
 func (*DeathMark) ProtoMessage() {}
 
 func (x *DeathMark) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +615,7 @@ func (x *DeathMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeathMark.ProtoReflect.Descriptor instead.
 func (*DeathMark) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeathMark) GetList() uint64 {
@@ -649,7 +649,7 @@ type DeadReply struct {
 
 func (x *DeadReply) Reset() {
 	*x = DeadReply{}
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[10]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +661,7 @@ func (x *DeadReply) String() string {
 func (*DeadReply) ProtoMessage() {}
 
 func (x *DeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_catalog_proto_msgTypes[10]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +674,7 @@ func (x *DeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadReply.ProtoReflect.Descriptor instead.
 func (*DeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_catalog_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeadReply) GetStubs() []byte {
@@ -719,15 +719,15 @@ func (x *DeadReply) GetReaches() bool {
 	return false
 }
 
-var File_farsnap_v3_catalog_proto protoreflect.FileDescriptor
+var File_farsnap_v4_catalog_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_catalog_proto_rawDesc = "" +
+const file_farsnap_v4_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x18farsnap/v3/catalog.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xb8\x01\n" +
+	"\x18farsnap/v4/catalog.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\xb8\x01\n" +
 	"\vListRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v3.VersionR\bsnapshot\x12-\n" +
-	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v3.PageStartR\x06starts\x12\x16\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12-\n" +
+	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v4.PageStartR\x06starts\x12\x16\n" +
 	"\x06budget\x18\x03 \x01(\x05R\x06budget\x12\x1d\n" +
 	"\n" +
 	"names_only\x18\x04 \x01(\bR\tnamesOnly\x12\x12\n" +
@@ -739,11 +739,11 @@ const file_farsnap_v3_catalog_proto_rawDesc = "" +
 	"\x05packs\x18\x01 \x03(\fR\x05packs\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05groupJ\x04\b\x02\x10\x03\"f\n" +
 	"\rLookupRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v3.VersionR\bsnapshot\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\"h\n" +
 	"\vStatRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v3.VersionR\bsnapshot\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\x04R\x06within\"b\n" +
 	"\n" +
@@ -753,7 +753,7 @@ const file_farsnap_v3_catalog_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x12\n" +
 	"\x04attr\x18\x04 \x01(\fR\x04attr\"S\n" +
 	"\x0eMeasureRequest\x12/\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v3.VersionR\bsnapshot\x12\x10\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\"q\n" +
 	"\fMeasureReply\x12\x1b\n" +
 	"\ttoo_large\x18\x01 \x01(\bR\btooLarge\x12\x18\n" +
@@ -762,78 +762,78 @@ const file_farsnap_v3_catalog_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x03(\x03R\x05bytes\"P\n" +
 	"\vDeadRequest\x12\x14\n" +
 	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12+\n" +
-	"\x05since\x18\x02 \x01(\v2\x15.farsnap.v3.DeathMarkR\x05since\"/\n" +
+	"\x05since\x18\x02 \x01(\v2\x15.farsnap.v4.DeathMarkR\x05since\"/\n" +
 	"\tDeathMark\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\"\xd5\x01\n" +
 	"\tDeadReply\x12\x14\n" +
 	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12,\n" +
-	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x06newest\x12\x1e\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\x06newest\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x03 \x01(\fR\n" +
 	"successors\x12\x1f\n" +
 	"\vinode_steps\x18\x04 \x03(\x04R\n" +
 	"inodeSteps\x12)\n" +
-	"\x04next\x18\x05 \x01(\v2\x15.farsnap.v3.DeathMarkR\x04next\x12\x18\n" +
+	"\x04next\x18\x05 \x01(\v2\x15.farsnap.v4.DeathMarkR\x04next\x12\x18\n" +
 	"\areaches\x18\x06 \x01(\bR\areaches2\xb0\x02\n" +
 	"\aCatalog\x126\n" +
-	"\x04List\x12\x17.farsnap.v3.ListRequest\x1a\x15.farsnap.v3.ListReply\x12;\n" +
-	"\x06Lookup\x12\x19.farsnap.v3.LookupRequest\x1a\x16.farsnap.v3.EntryReply\x127\n" +
-	"\x04Stat\x12\x17.farsnap.v3.StatRequest\x1a\x16.farsnap.v3.EntryReply\x12?\n" +
-	"\aMeasure\x12\x1a.farsnap.v3.MeasureRequest\x1a\x18.farsnap.v3.MeasureReply\x126\n" +
-	"\x04Dead\x12\x17.farsnap.v3.DeadRequest\x1a\x15.farsnap.v3.DeadReply2?\n" +
+	"\x04List\x12\x17.farsnap.v4.ListRequest\x1a\x15.farsnap.v4.ListReply\x12;\n" +
+	"\x06Lookup\x12\x19.farsnap.v4.LookupRequest\x1a\x16.farsnap.v4.EntryReply\x127\n" +
+	"\x04Stat\x12\x17.farsnap.v4.StatRequest\x1a\x16.farsnap.v4.EntryReply\x12?\n" +
+	"\aMeasure\x12\x1a.farsnap.v4.MeasureRequest\x1a\x18.farsnap.v4.MeasureReply\x126\n" +
+	"\x04Dead\x12\x17.farsnap.v4.DeadRequest\x1a\x15.farsnap.v4.DeadReply2?\n" +
 	"\x05Relay\x126\n" +
-	"\x04List\x12\x17.farsnap.v3.ListRequest\x1a\x15.farsnap.v3.ListReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04List\x12\x17.farsnap.v4.ListRequest\x1a\x15.farsnap.v4.ListReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_catalog_proto_rawDescOnce sync.Once
-	file_farsnap_v3_catalog_proto_rawDescData []byte
+	file_farsnap_v4_catalog_proto_rawDescOnce sync.Once
+	file_farsnap_v4_catalog_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_catalog_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_catalog_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_catalog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_catalog_proto_rawDesc), len(file_farsnap_v3_catalog_proto_rawDesc)))
+func file_farsnap_v4_catalog_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_catalog_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_catalog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_catalog_proto_rawDesc), len(file_farsnap_v4_catalog_proto_rawDesc)))
 	})
-	return file_farsnap_v3_catalog_proto_rawDescData
+	return file_farsnap_v4_catalog_proto_rawDescData
 }
 
-var file_farsnap_v3_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
-var file_farsnap_v3_catalog_proto_goTypes = []any{
-	(*ListRequest)(nil),    // 0: farsnap.v3.ListRequest
-	(*PageStart)(nil),      // 1: farsnap.v3.PageStart
-	(*ListReply)(nil),      // 2: farsnap.v3.ListReply
-	(*LookupRequest)(nil),  // 3: farsnap.v3.LookupRequest
-	(*StatRequest)(nil),    // 4: farsnap.v3.StatRequest
-	(*EntryReply)(nil),     // 5: farsnap.v3.EntryReply
-	(*MeasureRequest)(nil), // 6: farsnap.v3.MeasureRequest
-	(*MeasureReply)(nil),   // 7: farsnap.v3.MeasureReply
-	(*DeadRequest)(nil),    // 8: farsnap.v3.DeadRequest
-	(*DeathMark)(nil),      // 9: farsnap.v3.DeathMark
-	(*DeadReply)(nil),      // 10: farsnap.v3.DeadReply
-	(*Version)(nil),        // 11: farsnap.v3.Version
-	(*Snapshot)(nil),       // 12: farsnap.v3.Snapshot
+var file_farsnap_v4_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v4_catalog_proto_goTypes = []any{
+	(*ListRequest)(nil),    // 0: farsnap.v4.ListRequest
+	(*PageStart)(nil),      // 1: farsnap.v4.PageStart
+	(*ListReply)(nil),      // 2: farsnap.v4.ListReply
+	(*LookupRequest)(nil),  // 3: farsnap.v4.LookupRequest
+	(*StatRequest)(nil),    // 4: farsnap.v4.StatRequest
+	(*EntryReply)(nil),     // 5: farsnap.v4.EntryReply
+	(*MeasureRequest)(nil), // 6: farsnap.v4.MeasureRequest
+	(*MeasureReply)(nil),   // 7: farsnap.v4.MeasureReply
+	(*DeadRequest)(nil),    // 8: farsnap.v4.DeadRequest
+	(*DeathMark)(nil),      // 9: farsnap.v4.DeathMark
+	(*DeadReply)(nil),      // 10: farsnap.v4.DeadReply
+	(*Version)(nil),        // 11: farsnap.v4.Version
+	(*Snapshot)(nil),       // 12: farsnap.v4.Snapshot
 }
-var file_farsnap_v3_catalog_proto_depIdxs = []int32{
-	11, // 0: farsnap.v3.ListRequest.snapshot:type_name -> farsnap.v3.Version
-	1,  // 1: farsnap.v3.ListRequest.starts:type_name -> farsnap.v3.PageStart
-	11, // 2: farsnap.v3.LookupRequest.snapshot:type_name -> farsnap.v3.Version
-	11, // 3: farsnap.v3.StatRequest.snapshot:type_name -> farsnap.v3.Version
-	11, // 4: farsnap.v3.MeasureRequest.snapshot:type_name -> farsnap.v3.Version
-	9,  // 5: farsnap.v3.DeadRequest.since:type_name -> farsnap.v3.DeathMark
-	12, // 6: farsnap.v3.DeadReply.newest:type_name -> farsnap.v3.Snapshot
-	9,  // 7: farsnap.v3.DeadReply.next:type_name -> farsnap.v3.DeathMark
-	0,  // 8: farsnap.v3.Catalog.List:input_type -> farsnap.v3.ListRequest
-	3,  // 9: farsnap.v3.Catalog.Lookup:input_type -> farsnap.v3.LookupRequest
-	4,  // 10: farsnap.v3.Catalog.Stat:input_type -> farsnap.v3.StatRequest
-	6,  // 11: farsnap.v3.Catalog.Measure:input_type -> farsnap.v3.MeasureRequest
-	8,  // 12: farsnap.v3.Catalog.Dead:input_type -> farsnap.v3.DeadRequest
-	0,  // 13: farsnap.v3.Relay.List:input_type -> farsnap.v3.ListRequest
-	2,  // 14: farsnap.v3.Catalog.List:output_type -> farsnap.v3.ListReply
-	5,  // 15: farsnap.v3.Catalog.Lookup:output_type -> farsnap.v3.EntryReply
-	5,  // 16: farsnap.v3.Catalog.Stat:output_type -> farsnap.v3.EntryReply
-	7,  // 17: farsnap.v3.Catalog.Measure:output_type -> farsnap.v3.MeasureReply
-	10, // 18: farsnap.v3.Catalog.Dead:output_type -> farsnap.v3.DeadReply
-	2,  // 19: farsnap.v3.Relay.List:output_type -> farsnap.v3.ListReply
+var file_farsnap_v4_catalog_proto_depIdxs = []int32{
+	11, // 0: farsnap.v4.ListRequest.snapshot:type_name -> farsnap.v4.Version
+	1,  // 1: farsnap.v4.ListRequest.starts:type_name -> farsnap.v4.PageStart
+	11, // 2: farsnap.v4.LookupRequest.snapshot:type_name -> farsnap.v4.Version
+	11, // 3: farsnap.v4.StatRequest.snapshot:type_name -> farsnap.v4.Version
+	11, // 4: farsnap.v4.MeasureRequest.snapshot:type_name -> farsnap.v4.Version
+	9,  // 5: farsnap.v4.DeadRequest.since:type_name -> farsnap.v4.DeathMark
+	12, // 6: farsnap.v4.DeadReply.newest:type_name -> farsnap.v4.Snapshot
+	9,  // 7: farsnap.v4.DeadReply.next:type_name -> farsnap.v4.DeathMark
+	0,  // 8: farsnap.v4.Catalog.List:input_type -> farsnap.v4.ListRequest
+	3,  // 9: farsnap.v4.Catalog.Lookup:input_type -> farsnap.v4.LookupRequest
+	4,  // 10: farsnap.v4.Catalog.Stat:input_type -> farsnap.v4.StatRequest
+	6,  // 11: farsnap.v4.Catalog.Measure:input_type -> farsnap.v4.MeasureRequest
+	8,  // 12: farsnap.v4.Catalog.Dead:input_type -> farsnap.v4.DeadRequest
+	0,  // 13: farsnap.v4.Relay.List:input_type -> farsnap.v4.ListRequest
+	2,  // 14: farsnap.v4.Catalog.List:output_type -> farsnap.v4.ListReply
+	5,  // 15: farsnap.v4.Catalog.Lookup:output_type -> farsnap.v4.EntryReply
+	5,  // 16: farsnap.v4.Catalog.Stat:output_type -> farsnap.v4.EntryReply
+	7,  // 17: farsnap.v4.Catalog.Measure:output_type -> farsnap.v4.MeasureReply
+	10, // 18: farsnap.v4.Catalog.Dead:output_type -> farsnap.v4.DeadReply
+	2,  // 19: farsnap.v4.Relay.List:output_type -> farsnap.v4.ListReply
 	14, // [14:20] is the sub-list for method output_type
 	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -841,27 +841,27 @@ var file_farsnap_v3_catalog_proto_depIdxs = []int32{
 	0,  // [0:8] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_catalog_proto_init() }
-func file_farsnap_v3_catalog_proto_init() {
-	if File_farsnap_v3_catalog_proto != nil {
+func init() { file_farsnap_v4_catalog_proto_init() }
+func file_farsnap_v4_catalog_proto_init() {
+	if File_farsnap_v4_catalog_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_catalog_proto_rawDesc), len(file_farsnap_v3_catalog_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_catalog_proto_rawDesc), len(file_farsnap_v4_catalog_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
-		GoTypes:           file_farsnap_v3_catalog_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_catalog_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_catalog_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_catalog_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_catalog_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_catalog_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_catalog_proto = out.File
-	file_farsnap_v3_catalog_proto_goTypes = nil
-	file_farsnap_v3_catalog_proto_depIdxs = nil
+	File_farsnap_v4_catalog_proto = out.File
+	file_farsnap_v4_catalog_proto_goTypes = nil
+	file_farsnap_v4_catalog_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/catalog.proto
+// source: farsnap/v4/catalog.proto
 
 package pb
 
@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_List_FullMethodName    = "/farsnap.v3.Catalog/List"
-	Catalog_Lookup_FullMethodName  = "/farsnap.v3.Catalog/Lookup"
-	Catalog_Stat_FullMethodName    = "/farsnap.v3.Catalog/Stat"
-	Catalog_Measure_FullMethodName = "/farsnap.v3.Catalog/Measure"
-	Catalog_Dead_FullMethodName    = "/farsnap.v3.Catalog/Dead"
+	Catalog_List_FullMethodName    = "/farsnap.v4.Catalog/List"
+	Catalog_Lookup_FullMethodName  = "/farsnap.v4.Catalog/Lookup"
+	Catalog_Stat_FullMethodName    = "/farsnap.v4.Catalog/Stat"
+	Catalog_Measure_FullMethodName = "/farsnap.v4.Catalog/Measure"
+	Catalog_Dead_FullMethodName    = "/farsnap.v4.Catalog/Dead"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -256,7 +256,7 @@ func _Catalog_Dead_Handler(srv interface{}, ctx context.Context, dec func(interf
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Catalog_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Catalog",
+	ServiceName: "farsnap.v4.Catalog",
 	HandlerType: (*CatalogServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -281,11 +281,11 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/catalog.proto",
+	Metadata: "farsnap/v4/catalog.proto",
 }
 
 const (
-	Relay_List_FullMethodName = "/farsnap.v3.Relay/List"
+	Relay_List_FullMethodName = "/farsnap.v4.Relay/List"
 )
 
 // RelayClient is the client API for Relay service.
@@ -380,7 +380,7 @@ func _Relay_List_Handler(srv interface{}, ctx context.Context, dec func(interfac
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Relay_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Relay",
+	ServiceName: "farsnap.v4.Relay",
 	HandlerType: (*RelayServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -389,5 +389,5 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/catalog.proto",
+	Metadata: "farsnap/v4/catalog.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/common.proto
+// source: farsnap/v4/common.proto
 
 package pb
 
@@ -61,11 +61,11 @@ func (x Class) String() string {
 }
 
 func (Class) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_common_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v4_common_proto_enumTypes[0].Descriptor()
 }
 
 func (Class) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_common_proto_enumTypes[0]
+	return &file_farsnap_v4_common_proto_enumTypes[0]
 }
 
 func (x Class) Number() protoreflect.EnumNumber {
@@ -74,7 +74,7 @@ func (x Class) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Class.Descriptor instead.
 func (Class) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_common_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_common_proto_rawDescGZIP(), []int{0}
 }
 
 type Empty struct {
@@ -85,7 +85,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_farsnap_v3_common_proto_msgTypes[0]
+	mi := &file_farsnap_v4_common_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +97,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_common_proto_msgTypes[0]
+	mi := &file_farsnap_v4_common_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +110,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_common_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_common_proto_rawDescGZIP(), []int{0}
 }
 
 // Snapshot is a tree.Snapshot. An absent one is the empty tree.
@@ -128,7 +128,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_farsnap_v3_common_proto_msgTypes[1]
+	mi := &file_farsnap_v4_common_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +140,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_common_proto_msgTypes[1]
+	mi := &file_farsnap_v4_common_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +153,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_common_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_common_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Snapshot) GetNumber() uint64 {
@@ -209,7 +209,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_farsnap_v3_common_proto_msgTypes[2]
+	mi := &file_farsnap_v4_common_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +221,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_common_proto_msgTypes[2]
+	mi := &file_farsnap_v4_common_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +234,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_common_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_common_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -264,7 +264,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_farsnap_v3_common_proto_msgTypes[3]
+	mi := &file_farsnap_v4_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +276,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_common_proto_msgTypes[3]
+	mi := &file_farsnap_v4_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +289,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_common_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Problem) GetWhat() string {
@@ -313,12 +313,12 @@ func (x *Problem) GetPublic() string {
 	return ""
 }
 
-var File_farsnap_v3_common_proto protoreflect.FileDescriptor
+var File_farsnap_v4_common_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_common_proto_rawDesc = "" +
+const file_farsnap_v4_common_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v3/common.proto\x12\n" +
-	"farsnap.v3\"\a\n" +
+	"\x17farsnap/v4/common.proto\x12\n" +
+	"farsnap.v4\"\a\n" +
 	"\x05Empty\"\xb4\x01\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
@@ -343,27 +343,27 @@ const file_farsnap_v3_common_proto_rawDesc = "" +
 	"CLASS_TREE\x10\x04B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_common_proto_rawDescOnce sync.Once
-	file_farsnap_v3_common_proto_rawDescData []byte
+	file_farsnap_v4_common_proto_rawDescOnce sync.Once
+	file_farsnap_v4_common_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_common_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_common_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_common_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_common_proto_rawDesc), len(file_farsnap_v3_common_proto_rawDesc)))
+func file_farsnap_v4_common_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_common_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_common_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_common_proto_rawDesc), len(file_farsnap_v4_common_proto_rawDesc)))
 	})
-	return file_farsnap_v3_common_proto_rawDescData
+	return file_farsnap_v4_common_proto_rawDescData
 }
 
-var file_farsnap_v3_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_farsnap_v3_common_proto_goTypes = []any{
-	(Class)(0),       // 0: farsnap.v3.Class
-	(*Empty)(nil),    // 1: farsnap.v3.Empty
-	(*Snapshot)(nil), // 2: farsnap.v3.Snapshot
-	(*Version)(nil),  // 3: farsnap.v3.Version
-	(*Problem)(nil),  // 4: farsnap.v3.Problem
+var file_farsnap_v4_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v4_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_farsnap_v4_common_proto_goTypes = []any{
+	(Class)(0),       // 0: farsnap.v4.Class
+	(*Empty)(nil),    // 1: farsnap.v4.Empty
+	(*Snapshot)(nil), // 2: farsnap.v4.Snapshot
+	(*Version)(nil),  // 3: farsnap.v4.Version
+	(*Problem)(nil),  // 4: farsnap.v4.Problem
 }
-var file_farsnap_v3_common_proto_depIdxs = []int32{
+var file_farsnap_v4_common_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
 	0, // [0:0] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -371,27 +371,27 @@ var file_farsnap_v3_common_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_common_proto_init() }
-func file_farsnap_v3_common_proto_init() {
-	if File_farsnap_v3_common_proto != nil {
+func init() { file_farsnap_v4_common_proto_init() }
+func file_farsnap_v4_common_proto_init() {
+	if File_farsnap_v4_common_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_common_proto_rawDesc), len(file_farsnap_v3_common_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_common_proto_rawDesc), len(file_farsnap_v4_common_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_farsnap_v3_common_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_common_proto_depIdxs,
-		EnumInfos:         file_farsnap_v3_common_proto_enumTypes,
-		MessageInfos:      file_farsnap_v3_common_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_common_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_common_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_common_proto_enumTypes,
+		MessageInfos:      file_farsnap_v4_common_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_common_proto = out.File
-	file_farsnap_v3_common_proto_goTypes = nil
-	file_farsnap_v3_common_proto_depIdxs = nil
+	File_farsnap_v4_common_proto = out.File
+	file_farsnap_v4_common_proto_goTypes = nil
+	file_farsnap_v4_common_proto_depIdxs = nil
 }

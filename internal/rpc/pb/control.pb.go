@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/control.proto
+// source: farsnap/v4/control.proto
 
 package pb
 
@@ -56,11 +56,11 @@ func (x Sharing) String() string {
 }
 
 func (Sharing) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_control_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v4_control_proto_enumTypes[0].Descriptor()
 }
 
 func (Sharing) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_control_proto_enumTypes[0]
+	return &file_farsnap_v4_control_proto_enumTypes[0]
 }
 
 func (x Sharing) Number() protoreflect.EnumNumber {
@@ -69,7 +69,7 @@ func (x Sharing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sharing.Descriptor instead.
 func (Sharing) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{0}
 }
 
 type Pin struct {
@@ -112,7 +112,7 @@ type Pin struct {
 	LifetimeNanos   int64    `protobuf:"varint,17,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"`         // how long it lasts without a renewal, if its owner has said; `changed` covers this too
 	LapsesInSeconds int64    `protobuf:"varint,18,opt,name=lapses_in_seconds,json=lapsesInSeconds,proto3" json:"lapses_in_seconds,omitempty"` // only in a list of pins
 	Inherits        []string `protobuf:"bytes,19,rep,name=inherits,proto3" json:"inherits,omitempty"`                                         // the pins that it was made like, if it relies on what the stores keep for them
-	Sharing         Sharing  `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v3.Sharing" json:"sharing,omitempty"`
+	Sharing         Sharing  `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v4.Sharing" json:"sharing,omitempty"`
 	Store           string   `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`                                       // the store whose certificate made it, if one did
 	SubtreeHidden   bool     `protobuf:"varint,22,opt,name=subtree_hidden,json=subtreeHidden,proto3" json:"subtree_hidden,omitempty"` // in a report for another user, which leaves the subtree out
 	// When an agent or its owner last vouched for it, on the scale of `revision`. That is noted once in an epoch.
@@ -130,7 +130,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[0]
+	mi := &file_farsnap_v4_control_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +142,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[0]
+	mi := &file_farsnap_v4_control_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +155,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Pin) GetId() string {
@@ -428,7 +428,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[1]
+	mi := &file_farsnap_v4_control_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +440,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[1]
+	mi := &file_farsnap_v4_control_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +453,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Moves) GetAfter() int64 {
@@ -482,7 +482,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[2]
+	mi := &file_farsnap_v4_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +494,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[2]
+	mi := &file_farsnap_v4_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +507,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Owner) GetUid() uint32 {
@@ -544,7 +544,7 @@ type PinRequest struct {
 	// A scheduler's job, in the form of a pin's name. Its first call ties it to the pin,
 	// and later ones get that pin or an error, whatever has become of the name.
 	Job           string  `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
-	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v3.Sharing" json:"sharing,omitempty"`          // only the pin's owner or root may set it
+	Sharing       Sharing `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v4.Sharing" json:"sharing,omitempty"`          // only the pin's owner or root may set it
 	JoinOnly      bool    `protobuf:"varint,21,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`                // make no pin
 	Shell         bool    `protobuf:"varint,22,opt,name=shell,proto3" json:"shell,omitempty"`                                      // see Pin
 	LifetimeNanos int64   `protobuf:"varint,24,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"` // see Pin; zero leaves it as it is
@@ -564,7 +564,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[3]
+	mi := &file_farsnap_v4_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +576,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[3]
+	mi := &file_farsnap_v4_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +589,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PinRequest) GetId() string {
@@ -728,7 +728,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[4]
+	mi := &file_farsnap_v4_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +740,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[4]
+	mi := &file_farsnap_v4_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +753,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindRequest) GetName() string {
@@ -782,7 +782,7 @@ type NameState struct {
 
 func (x *NameState) Reset() {
 	*x = NameState{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[5]
+	mi := &file_farsnap_v4_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +794,7 @@ func (x *NameState) String() string {
 func (*NameState) ProtoMessage() {}
 
 func (x *NameState) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[5]
+	mi := &file_farsnap_v4_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +807,7 @@ func (x *NameState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameState.ProtoReflect.Descriptor instead.
 func (*NameState) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameState) GetId() string {
@@ -843,7 +843,7 @@ type PinReply struct {
 
 func (x *PinReply) Reset() {
 	*x = PinReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[6]
+	mi := &file_farsnap_v4_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +855,7 @@ func (x *PinReply) String() string {
 func (*PinReply) ProtoMessage() {}
 
 func (x *PinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[6]
+	mi := &file_farsnap_v4_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +868,7 @@ func (x *PinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinReply.ProtoReflect.Descriptor instead.
 func (*PinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PinReply) GetPin() *Pin {
@@ -912,7 +912,7 @@ type SourceNews struct {
 
 func (x *SourceNews) Reset() {
 	*x = SourceNews{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[7]
+	mi := &file_farsnap_v4_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +924,7 @@ func (x *SourceNews) String() string {
 func (*SourceNews) ProtoMessage() {}
 
 func (x *SourceNews) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[7]
+	mi := &file_farsnap_v4_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +937,7 @@ func (x *SourceNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceNews.ProtoReflect.Descriptor instead.
 func (*SourceNews) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SourceNews) GetNewest() *Snapshot {
@@ -977,7 +977,7 @@ type WorkersReply struct {
 
 func (x *WorkersReply) Reset() {
 	*x = WorkersReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[8]
+	mi := &file_farsnap_v4_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +989,7 @@ func (x *WorkersReply) String() string {
 func (*WorkersReply) ProtoMessage() {}
 
 func (x *WorkersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[8]
+	mi := &file_farsnap_v4_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1002,7 @@ func (x *WorkersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkersReply.ProtoReflect.Descriptor instead.
 func (*WorkersReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkersReply) GetWorkers() []*Worker {
@@ -1028,7 +1028,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[9]
+	mi := &file_farsnap_v4_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1040,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[9]
+	mi := &file_farsnap_v4_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1053,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Worker) GetHost() string {
@@ -1120,7 +1120,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[10]
+	mi := &file_farsnap_v4_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1132,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[10]
+	mi := &file_farsnap_v4_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1145,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewRequest) GetPins() []*Pin {
@@ -1186,7 +1186,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[11]
+	mi := &file_farsnap_v4_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1198,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[11]
+	mi := &file_farsnap_v4_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1211,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewReply) GetEnded() []string {
@@ -1249,7 +1249,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[12]
+	mi := &file_farsnap_v4_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1261,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[12]
+	mi := &file_farsnap_v4_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1274,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnpinRequest) GetId() string {
@@ -1349,7 +1349,7 @@ type UnpinReply struct {
 
 func (x *UnpinReply) Reset() {
 	*x = UnpinReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[13]
+	mi := &file_farsnap_v4_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1361,7 @@ func (x *UnpinReply) String() string {
 func (*UnpinReply) ProtoMessage() {}
 
 func (x *UnpinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[13]
+	mi := &file_farsnap_v4_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1374,7 @@ func (x *UnpinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinReply.ProtoReflect.Descriptor instead.
 func (*UnpinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnpinReply) GetSpared() []string {
@@ -1396,7 +1396,7 @@ type PinsRequest struct {
 
 func (x *PinsRequest) Reset() {
 	*x = PinsRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[14]
+	mi := &file_farsnap_v4_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1408,7 @@ func (x *PinsRequest) String() string {
 func (*PinsRequest) ProtoMessage() {}
 
 func (x *PinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[14]
+	mi := &file_farsnap_v4_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1421,7 @@ func (x *PinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsRequest.ProtoReflect.Descriptor instead.
 func (*PinsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinsRequest) GetAfter() string {
@@ -1469,7 +1469,7 @@ type PinsReply struct {
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[15]
+	mi := &file_farsnap_v4_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1481,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[15]
+	mi := &file_farsnap_v4_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1494,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -1555,7 +1555,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[16]
+	mi := &file_farsnap_v4_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1567,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[16]
+	mi := &file_farsnap_v4_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1580,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -1599,7 +1599,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[17]
+	mi := &file_farsnap_v4_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1611,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[17]
+	mi := &file_farsnap_v4_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1624,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1643,7 +1643,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[18]
+	mi := &file_farsnap_v4_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1655,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[18]
+	mi := &file_farsnap_v4_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1668,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1687,7 +1687,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[19]
+	mi := &file_farsnap_v4_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1699,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[19]
+	mi := &file_farsnap_v4_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1712,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1733,7 +1733,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[20]
+	mi := &file_farsnap_v4_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1745,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[20]
+	mi := &file_farsnap_v4_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1758,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *News) GetHead() uint64 {
@@ -1799,7 +1799,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[21]
+	mi := &file_farsnap_v4_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1811,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[21]
+	mi := &file_farsnap_v4_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1824,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1936,7 +1936,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[22]
+	mi := &file_farsnap_v4_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1948,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[22]
+	mi := &file_farsnap_v4_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +1961,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetSite() []byte {
@@ -1993,7 +1993,7 @@ type CatalogSet struct {
 
 func (x *CatalogSet) Reset() {
 	*x = CatalogSet{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[23]
+	mi := &file_farsnap_v4_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2005,7 @@ func (x *CatalogSet) String() string {
 func (*CatalogSet) ProtoMessage() {}
 
 func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[23]
+	mi := &file_farsnap_v4_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2018,7 @@ func (x *CatalogSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
 func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogSet) GetAddresses() []string {
@@ -2074,7 +2074,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[24]
+	mi := &file_farsnap_v4_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2086,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[24]
+	mi := &file_farsnap_v4_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2099,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetName() string {
@@ -2177,7 +2177,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[25]
+	mi := &file_farsnap_v4_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2189,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[25]
+	mi := &file_farsnap_v4_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2202,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -2231,7 +2231,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[26]
+	mi := &file_farsnap_v4_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2243,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[26]
+	mi := &file_farsnap_v4_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2256,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -2303,7 +2303,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[27]
+	mi := &file_farsnap_v4_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2315,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[27]
+	mi := &file_farsnap_v4_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2328,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -2391,7 +2391,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[28]
+	mi := &file_farsnap_v4_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2403,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[28]
+	mi := &file_farsnap_v4_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2416,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -2452,7 +2452,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[29]
+	mi := &file_farsnap_v4_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2464,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[29]
+	mi := &file_farsnap_v4_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2477,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{29}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamedPin) GetId() string {
@@ -2512,7 +2512,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[30]
+	mi := &file_farsnap_v4_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2524,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[30]
+	mi := &file_farsnap_v4_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2537,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{30}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2568,7 +2568,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[31]
+	mi := &file_farsnap_v4_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2580,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[31]
+	mi := &file_farsnap_v4_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2593,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{31}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2645,7 +2645,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[32]
+	mi := &file_farsnap_v4_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2657,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[32]
+	mi := &file_farsnap_v4_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2670,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{32}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2723,7 +2723,7 @@ type Amnesia struct {
 
 func (x *Amnesia) Reset() {
 	*x = Amnesia{}
-	mi := &file_farsnap_v3_control_proto_msgTypes[33]
+	mi := &file_farsnap_v4_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2735,7 @@ func (x *Amnesia) String() string {
 func (*Amnesia) ProtoMessage() {}
 
 func (x *Amnesia) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_control_proto_msgTypes[33]
+	mi := &file_farsnap_v4_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2748,7 @@ func (x *Amnesia) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amnesia.ProtoReflect.Descriptor instead.
 func (*Amnesia) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_control_proto_rawDescGZIP(), []int{33}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Amnesia) GetEpoch() int64 {
@@ -2786,18 +2786,18 @@ func (x *Amnesia) GetNamesUnknown() bool {
 	return false
 }
 
-var File_farsnap_v3_control_proto protoreflect.FileDescriptor
+var File_farsnap_v4_control_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_control_proto_rawDesc = "" +
+const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18farsnap/v3/control.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xe7\b\n" +
+	"\x18farsnap/v4/control.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\xe7\b\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
-	"\bsnapshot\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\bsnapshot\x12\x18\n" +
+	"\bsnapshot\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\bsnapshot\x12\x18\n" +
 	"\asubtree\x18\x04 \x01(\fR\asubtree\x12'\n" +
-	"\x05owner\x18\x05 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12!\n" +
+	"\x05owner\x18\x05 \x01(\v2\x11.farsnap.v4.OwnerR\x05owner\x12!\n" +
 	"\fcreated_unix\x18\x06 \x01(\x03R\vcreatedUnix\x12!\n" +
 	"\fidle_seconds\x18\a \x01(\x03R\vidleSeconds\x12\x12\n" +
 	"\x04hold\x18\b \x01(\x04R\x04hold\x12\x1a\n" +
@@ -2811,9 +2811,9 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\n" +
 	"kept_whole\x18= \x01(\bR\tkeptWhole\x12!\n" +
 	"\ffirst_copied\x18> \x01(\bR\vfirstCopied\x124\n" +
-	"\ffirst_copies\x18? \x01(\v2\x11.farsnap.v3.MovesR\vfirstCopies\x12\x1b\n" +
+	"\ffirst_copies\x18? \x01(\v2\x11.farsnap.v4.MovesR\vfirstCopies\x12\x1b\n" +
 	"\tcopied_to\x18@ \x01(\x04R\bcopiedTo\x12/\n" +
-	"\tabandoned\x18! \x01(\v2\x11.farsnap.v3.MovesR\tabandoned\x12\x18\n" +
+	"\tabandoned\x18! \x01(\v2\x11.farsnap.v4.MovesR\tabandoned\x12\x18\n" +
 	"\aresumed\x18\" \x01(\x03R\aresumed\x12\x1d\n" +
 	"\n" +
 	"lost_files\x18\x1e \x01(\bR\tlostFiles\x12\x1a\n" +
@@ -2826,7 +2826,7 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x0elifetime_nanos\x18\x11 \x01(\x03R\rlifetimeNanos\x12*\n" +
 	"\x11lapses_in_seconds\x18\x12 \x01(\x03R\x0flapsesInSeconds\x12\x1a\n" +
 	"\binherits\x18\x13 \x03(\tR\binherits\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v3.SharingR\asharing\x12\x14\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v4.SharingR\asharing\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12%\n" +
 	"\x0esubtree_hidden\x18\x16 \x01(\bR\rsubtreeHidden\x12\x18\n" +
 	"\aclaimed\x18( \x01(\x03R\aclaimed\x12\x1c\n" +
@@ -2847,18 +2847,18 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\asubtree\x18\x03 \x01(\fR\asubtree\x12'\n" +
-	"\x05owner\x18\x04 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12\x19\n" +
+	"\x05owner\x18\x04 \x01(\v2\x11.farsnap.v4.OwnerR\x05owner\x12\x19\n" +
 	"\bat_least\x18\x05 \x01(\x04R\aatLeast\x12\x16\n" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x10\n" +
 	"\x03job\x18\a \x01(\tR\x03job\x12-\n" +
-	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v3.SharingR\asharing\x12\x1b\n" +
+	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v4.SharingR\asharing\x12\x1b\n" +
 	"\tjoin_only\x18\x15 \x01(\bR\bjoinOnly\x12\x14\n" +
 	"\x05shell\x18\x16 \x01(\bR\x05shell\x12%\n" +
 	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
 	"\x04like\x18\x19 \x01(\tR\x04like\x12)\n" +
-	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v3.NameStateR\x04seen\x12\"\n" +
+	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v4.NameStateR\x04seen\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12%\n" +
-	"\x05shown\x18< \x03(\v2\x0f.farsnap.v3.PinR\x05shown\x12\x14\n" +
+	"\x05shown\x18< \x03(\v2\x0f.farsnap.v4.PinR\x05shown\x12\x14\n" +
 	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
 	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"3\n" +
@@ -2870,20 +2870,20 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x03R\achanged\"\x96\x01\n" +
 	"\bPinReply\x12!\n" +
-	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v3.PinR\x03pin\x12\x18\n" +
+	"\x03pin\x18\x01 \x01(\v2\x0f.farsnap.v4.PinR\x03pin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
 	"\n" +
 	"heads_ways\x18\x03 \x01(\fR\theadsWays\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v3.SourceNewsR\x06source\"\x97\x01\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v4.SourceNewsR\x06source\"\x97\x01\n" +
 	"\n" +
 	"SourceNews\x12,\n" +
-	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x06newest\x12 \n" +
+	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x06newest\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\bR\vunreachable\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12!\n" +
 	"\fserves_reads\x18\n" +
 	" \x01(\bR\vservesReads\"<\n" +
 	"\fWorkersReply\x12,\n" +
-	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v3.WorkerR\aworkers\"\xc7\x01\n" +
+	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v4.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x18\n" +
@@ -2894,25 +2894,25 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\x12\x1a\n" +
 	"\bfollower\x18\a \x01(\tR\bfollower\"\x91\x01\n" +
 	"\fRenewRequest\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v3.PinR\x04pins\x12\x1d\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v4.PinR\x04pins\x12\x1d\n" +
 	"\n" +
 	"high_water\x18\x02 \x01(\x04R\thighWater\x12\x16\n" +
 	"\x06listed\x18\x03 \x01(\bR\x06listed\x12%\n" +
-	"\x05shown\x18< \x03(\v2\x0f.farsnap.v3.PinR\x05shown\"R\n" +
+	"\x05shown\x18< \x03(\v2\x0f.farsnap.v4.PinR\x05shown\"R\n" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\tR\x05ended\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v3.SourceNewsR\x06source\"\xf5\x02\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v4.SourceNewsR\x06source\"\xf5\x02\n" +
 	"\fUnpinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
-	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v3.OwnerR\x06caller\x12\x1a\n" +
+	"\x06caller\x18\x03 \x01(\v2\x11.farsnap.v4.OwnerR\x06caller\x12\x1a\n" +
 	"\bwithdraw\x18\x04 \x01(\bR\bwithdraw\x12\x10\n" +
 	"\x03ids\x18\x14 \x03(\tR\x03ids\x12)\n" +
-	"\x04seen\x18\x05 \x01(\v2\x15.farsnap.v3.NameStateR\x04seen\x12#\n" +
+	"\x04seen\x18\x05 \x01(\v2\x15.farsnap.v4.NameStateR\x04seen\x12#\n" +
 	"\runless_joined\x18\x06 \x01(\bR\funlessJoined\x12'\n" +
 	"\x0funrenewed_nanos\x18\a \x01(\x03R\x0eunrenewedNanos\x126\n" +
-	"\x04uses\x18\b \x03(\v2\".farsnap.v3.UnpinRequest.UsesEntryR\x04uses\x1a7\n" +
+	"\x04uses\x18\b \x03(\v2\".farsnap.v4.UnpinRequest.UsesEntryR\x04uses\x1a7\n" +
 	"\tUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"$\n" +
@@ -2925,16 +2925,16 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\bonly_ids\x18\x03 \x01(\bR\aonlyIds\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\tR\x03ids\"\xed\x01\n" +
 	"\tPinsReply\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v3.PinR\x04pins\x12\x1a\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v4.PinR\x04pins\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
-	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\x12\x1a\n" +
+	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x1c\n" +
 	"\tunvouched\x18\x05 \x01(\bR\tunvouched\x12\x1d\n" +
 	"\n" +
 	"all_stores\x18\x06 \x01(\bR\tallStores\x12\x1c\n" +
 	"\tinherited\x18\a \x03(\tR\tinherited\"\x82\x01\n" +
 	"\tJobsReply\x12:\n" +
-	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v3.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
+	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v4.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
 	"\vPinIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\"\n" +
@@ -2943,15 +2943,15 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\"I\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\"I\n" +
 	"\x04News\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
-	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v3.ProblemR\awaiting\"\xf7\x03\n" +
+	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\awaiting\"\xf7\x03\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
-	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v3.MemberR\bcatalogs\x12,\n" +
-	"\amirrors\x18( \x03(\v2\x12.farsnap.v3.MemberR\amirrors\x12*\n" +
-	"\x06stores\x18\x03 \x03(\v2\x12.farsnap.v3.MemberR\x06stores\x12\x16\n" +
+	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v4.MemberR\bcatalogs\x12,\n" +
+	"\amirrors\x18( \x03(\v2\x12.farsnap.v4.MemberR\amirrors\x12*\n" +
+	"\x06stores\x18\x03 \x03(\v2\x12.farsnap.v4.MemberR\x06stores\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x05R\x06copies\x12\x1d\n" +
 	"\n" +
 	"look_ahead\x18\x05 \x01(\bR\tlookAhead\x12.\n" +
@@ -2960,19 +2960,19 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\x12 \n" +
 	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\aretired\x18* \x03(\tR\aretired\x12$\n" +
-	"\x04move\x18+ \x01(\v2\x10.farsnap.v3.MoveR\x04move\x12&\n" +
+	"\x04move\x18+ \x01(\v2\x10.farsnap.v4.MoveR\x04move\x12&\n" +
 	"\x0faccept_one_copy\x182 \x01(\bR\racceptOneCopy\x12\x16\n" +
 	"\x06mended\x18P \x01(\x06R\x06mended\"B\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\fR\x04site\x12&\n" +
-	"\x02to\x18\x02 \x01(\v2\x16.farsnap.v3.CatalogSetR\x02to\"\xa4\x01\n" +
+	"\x02to\x18\x02 \x01(\v2\x16.farsnap.v4.CatalogSetR\x02to\"\xa4\x01\n" +
 	"\n" +
 	"CatalogSet\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
 	"\x04left\x18\x03 \x03(\tR\x04left\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\tR\aretired\x124\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v3.CatalogSetR\tsuccessor\"\xd8\x01\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x16.farsnap.v4.CatalogSetR\tsuccessor\"\xd8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
@@ -2993,11 +2993,11 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x06stores\x18\x04 \x01(\bR\x06stores\"\x89\x02\n" +
 	"\rControlReport\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x125\n" +
-	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v3.CatalogHealthR\bcatalogs\x12\x1c\n" +
+	"\bcatalogs\x18\x02 \x03(\v2\x19.farsnap.v4.CatalogHealthR\bcatalogs\x12\x1c\n" +
 	"\tavailable\x18\x03 \x01(\bR\tavailable\x12(\n" +
-	"\x04head\x18\x04 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\x12\x12\n" +
+	"\x04head\x18\x04 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\x12\x12\n" +
 	"\x04pins\x18\x05 \x01(\x03R\x04pins\x12/\n" +
-	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12\x1c\n" +
+	"\bproblems\x18\x06 \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x12\x1c\n" +
 	"\twitnesses\x18\a \x03(\tR\twitnesses\"S\n" +
 	"\rCatalogHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3006,7 +3006,7 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\bNamedPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12#\n" +
-	"\x04lost\x18\x03 \x01(\v2\x0f.farsnap.v3.PinR\x04lost\"8\n" +
+	"\x04lost\x18\x03 \x01(\v2\x0f.farsnap.v4.PinR\x04lost\"8\n" +
 	"\n" +
 	"SpentNames\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x12\n" +
@@ -3034,149 +3034,149 @@ const file_farsnap_v3_control_proto_rawDesc = "" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
 	"\x0eSHARING_SHARED\x10\x022\x9a\a\n" +
 	"\aControl\x123\n" +
-	"\x03Pin\x12\x16.farsnap.v3.PinRequest\x1a\x14.farsnap.v3.PinReply\x129\n" +
-	"\x05Renew\x12\x18.farsnap.v3.RenewRequest\x1a\x16.farsnap.v3.RenewReply\x129\n" +
-	"\x05Unpin\x12\x18.farsnap.v3.UnpinRequest\x1a\x16.farsnap.v3.UnpinReply\x126\n" +
-	"\x04Find\x12\x17.farsnap.v3.FindRequest\x1a\x15.farsnap.v3.NameState\x126\n" +
-	"\x04Pins\x12\x17.farsnap.v3.PinsRequest\x1a\x15.farsnap.v3.PinsReply\x120\n" +
-	"\x04Jobs\x12\x11.farsnap.v3.Empty\x1a\x15.farsnap.v3.JobsReply\x124\n" +
-	"\x05Untie\x12\x18.farsnap.v3.UntieRequest\x1a\x11.farsnap.v3.Empty\x126\n" +
-	"\x04Head\x12\x17.farsnap.v3.HeadRequest\x1a\x15.farsnap.v3.HeadReply\x122\n" +
-	"\tWatchSite\x12\x11.farsnap.v3.Empty\x1a\x10.farsnap.v3.Site0\x01\x122\n" +
-	"\tWatchNews\x12\x11.farsnap.v3.Empty\x1a\x10.farsnap.v3.News0\x01\x12/\n" +
-	"\bReadSite\x12\x11.farsnap.v3.Empty\x1a\x10.farsnap.v3.Site\x12-\n" +
-	"\x05Enrol\x12\x12.farsnap.v3.Member\x1a\x10.farsnap.v3.Site\x124\n" +
-	"\vEnrolMirror\x12\x12.farsnap.v3.Member\x1a\x11.farsnap.v3.Empty\x126\n" +
-	"\x06Retire\x12\x19.farsnap.v3.RetireRequest\x1a\x11.farsnap.v3.Empty\x128\n" +
-	"\aDismiss\x12\x1a.farsnap.v3.DismissRequest\x1a\x11.farsnap.v3.Empty\x12,\n" +
-	"\x05Moved\x12\x10.farsnap.v3.Move\x1a\x11.farsnap.v3.Empty\x126\n" +
-	"\aWorkers\x12\x11.farsnap.v3.Empty\x1a\x18.farsnap.v3.WorkersReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Pin\x12\x16.farsnap.v4.PinRequest\x1a\x14.farsnap.v4.PinReply\x129\n" +
+	"\x05Renew\x12\x18.farsnap.v4.RenewRequest\x1a\x16.farsnap.v4.RenewReply\x129\n" +
+	"\x05Unpin\x12\x18.farsnap.v4.UnpinRequest\x1a\x16.farsnap.v4.UnpinReply\x126\n" +
+	"\x04Find\x12\x17.farsnap.v4.FindRequest\x1a\x15.farsnap.v4.NameState\x126\n" +
+	"\x04Pins\x12\x17.farsnap.v4.PinsRequest\x1a\x15.farsnap.v4.PinsReply\x120\n" +
+	"\x04Jobs\x12\x11.farsnap.v4.Empty\x1a\x15.farsnap.v4.JobsReply\x124\n" +
+	"\x05Untie\x12\x18.farsnap.v4.UntieRequest\x1a\x11.farsnap.v4.Empty\x126\n" +
+	"\x04Head\x12\x17.farsnap.v4.HeadRequest\x1a\x15.farsnap.v4.HeadReply\x122\n" +
+	"\tWatchSite\x12\x11.farsnap.v4.Empty\x1a\x10.farsnap.v4.Site0\x01\x122\n" +
+	"\tWatchNews\x12\x11.farsnap.v4.Empty\x1a\x10.farsnap.v4.News0\x01\x12/\n" +
+	"\bReadSite\x12\x11.farsnap.v4.Empty\x1a\x10.farsnap.v4.Site\x12-\n" +
+	"\x05Enrol\x12\x12.farsnap.v4.Member\x1a\x10.farsnap.v4.Site\x124\n" +
+	"\vEnrolMirror\x12\x12.farsnap.v4.Member\x1a\x11.farsnap.v4.Empty\x126\n" +
+	"\x06Retire\x12\x19.farsnap.v4.RetireRequest\x1a\x11.farsnap.v4.Empty\x128\n" +
+	"\aDismiss\x12\x1a.farsnap.v4.DismissRequest\x1a\x11.farsnap.v4.Empty\x12,\n" +
+	"\x05Moved\x12\x10.farsnap.v4.Move\x1a\x11.farsnap.v4.Empty\x126\n" +
+	"\aWorkers\x12\x11.farsnap.v4.Empty\x1a\x18.farsnap.v4.WorkersReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_control_proto_rawDescOnce sync.Once
-	file_farsnap_v3_control_proto_rawDescData []byte
+	file_farsnap_v4_control_proto_rawDescOnce sync.Once
+	file_farsnap_v4_control_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_control_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_control_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_control_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_control_proto_rawDesc), len(file_farsnap_v3_control_proto_rawDesc)))
+func file_farsnap_v4_control_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_control_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_control_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_control_proto_rawDesc), len(file_farsnap_v4_control_proto_rawDesc)))
 	})
-	return file_farsnap_v3_control_proto_rawDescData
+	return file_farsnap_v4_control_proto_rawDescData
 }
 
-var file_farsnap_v3_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
-var file_farsnap_v3_control_proto_goTypes = []any{
-	(Sharing)(0),           // 0: farsnap.v3.Sharing
-	(*Pin)(nil),            // 1: farsnap.v3.Pin
-	(*Moves)(nil),          // 2: farsnap.v3.Moves
-	(*Owner)(nil),          // 3: farsnap.v3.Owner
-	(*PinRequest)(nil),     // 4: farsnap.v3.PinRequest
-	(*FindRequest)(nil),    // 5: farsnap.v3.FindRequest
-	(*NameState)(nil),      // 6: farsnap.v3.NameState
-	(*PinReply)(nil),       // 7: farsnap.v3.PinReply
-	(*SourceNews)(nil),     // 8: farsnap.v3.SourceNews
-	(*WorkersReply)(nil),   // 9: farsnap.v3.WorkersReply
-	(*Worker)(nil),         // 10: farsnap.v3.Worker
-	(*RenewRequest)(nil),   // 11: farsnap.v3.RenewRequest
-	(*RenewReply)(nil),     // 12: farsnap.v3.RenewReply
-	(*UnpinRequest)(nil),   // 13: farsnap.v3.UnpinRequest
-	(*UnpinReply)(nil),     // 14: farsnap.v3.UnpinReply
-	(*PinsRequest)(nil),    // 15: farsnap.v3.PinsRequest
-	(*PinsReply)(nil),      // 16: farsnap.v3.PinsReply
-	(*JobsReply)(nil),      // 17: farsnap.v3.JobsReply
-	(*UntieRequest)(nil),   // 18: farsnap.v3.UntieRequest
-	(*HeadRequest)(nil),    // 19: farsnap.v3.HeadRequest
-	(*HeadReply)(nil),      // 20: farsnap.v3.HeadReply
-	(*News)(nil),           // 21: farsnap.v3.News
-	(*Site)(nil),           // 22: farsnap.v3.Site
-	(*Move)(nil),           // 23: farsnap.v3.Move
-	(*CatalogSet)(nil),     // 24: farsnap.v3.CatalogSet
-	(*Member)(nil),         // 25: farsnap.v3.Member
-	(*RetireRequest)(nil),  // 26: farsnap.v3.RetireRequest
-	(*DismissRequest)(nil), // 27: farsnap.v3.DismissRequest
-	(*ControlReport)(nil),  // 28: farsnap.v3.ControlReport
-	(*CatalogHealth)(nil),  // 29: farsnap.v3.CatalogHealth
-	(*NamedPin)(nil),       // 30: farsnap.v3.NamedPin
-	(*SpentNames)(nil),     // 31: farsnap.v3.SpentNames
-	(*EndedPin)(nil),       // 32: farsnap.v3.EndedPin
-	(*Restore)(nil),        // 33: farsnap.v3.Restore
-	(*Amnesia)(nil),        // 34: farsnap.v3.Amnesia
-	nil,                    // 35: farsnap.v3.UnpinRequest.UsesEntry
-	nil,                    // 36: farsnap.v3.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 37: farsnap.v3.Snapshot
-	(*Problem)(nil),        // 38: farsnap.v3.Problem
-	(*Empty)(nil),          // 39: farsnap.v3.Empty
+var file_farsnap_v4_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v4_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_farsnap_v4_control_proto_goTypes = []any{
+	(Sharing)(0),           // 0: farsnap.v4.Sharing
+	(*Pin)(nil),            // 1: farsnap.v4.Pin
+	(*Moves)(nil),          // 2: farsnap.v4.Moves
+	(*Owner)(nil),          // 3: farsnap.v4.Owner
+	(*PinRequest)(nil),     // 4: farsnap.v4.PinRequest
+	(*FindRequest)(nil),    // 5: farsnap.v4.FindRequest
+	(*NameState)(nil),      // 6: farsnap.v4.NameState
+	(*PinReply)(nil),       // 7: farsnap.v4.PinReply
+	(*SourceNews)(nil),     // 8: farsnap.v4.SourceNews
+	(*WorkersReply)(nil),   // 9: farsnap.v4.WorkersReply
+	(*Worker)(nil),         // 10: farsnap.v4.Worker
+	(*RenewRequest)(nil),   // 11: farsnap.v4.RenewRequest
+	(*RenewReply)(nil),     // 12: farsnap.v4.RenewReply
+	(*UnpinRequest)(nil),   // 13: farsnap.v4.UnpinRequest
+	(*UnpinReply)(nil),     // 14: farsnap.v4.UnpinReply
+	(*PinsRequest)(nil),    // 15: farsnap.v4.PinsRequest
+	(*PinsReply)(nil),      // 16: farsnap.v4.PinsReply
+	(*JobsReply)(nil),      // 17: farsnap.v4.JobsReply
+	(*UntieRequest)(nil),   // 18: farsnap.v4.UntieRequest
+	(*HeadRequest)(nil),    // 19: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),      // 20: farsnap.v4.HeadReply
+	(*News)(nil),           // 21: farsnap.v4.News
+	(*Site)(nil),           // 22: farsnap.v4.Site
+	(*Move)(nil),           // 23: farsnap.v4.Move
+	(*CatalogSet)(nil),     // 24: farsnap.v4.CatalogSet
+	(*Member)(nil),         // 25: farsnap.v4.Member
+	(*RetireRequest)(nil),  // 26: farsnap.v4.RetireRequest
+	(*DismissRequest)(nil), // 27: farsnap.v4.DismissRequest
+	(*ControlReport)(nil),  // 28: farsnap.v4.ControlReport
+	(*CatalogHealth)(nil),  // 29: farsnap.v4.CatalogHealth
+	(*NamedPin)(nil),       // 30: farsnap.v4.NamedPin
+	(*SpentNames)(nil),     // 31: farsnap.v4.SpentNames
+	(*EndedPin)(nil),       // 32: farsnap.v4.EndedPin
+	(*Restore)(nil),        // 33: farsnap.v4.Restore
+	(*Amnesia)(nil),        // 34: farsnap.v4.Amnesia
+	nil,                    // 35: farsnap.v4.UnpinRequest.UsesEntry
+	nil,                    // 36: farsnap.v4.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 37: farsnap.v4.Snapshot
+	(*Problem)(nil),        // 38: farsnap.v4.Problem
+	(*Empty)(nil),          // 39: farsnap.v4.Empty
 }
-var file_farsnap_v3_control_proto_depIdxs = []int32{
-	37, // 0: farsnap.v3.Pin.snapshot:type_name -> farsnap.v3.Snapshot
-	3,  // 1: farsnap.v3.Pin.owner:type_name -> farsnap.v3.Owner
-	2,  // 2: farsnap.v3.Pin.first_copies:type_name -> farsnap.v3.Moves
-	2,  // 3: farsnap.v3.Pin.abandoned:type_name -> farsnap.v3.Moves
-	0,  // 4: farsnap.v3.Pin.sharing:type_name -> farsnap.v3.Sharing
-	3,  // 5: farsnap.v3.PinRequest.owner:type_name -> farsnap.v3.Owner
-	0,  // 6: farsnap.v3.PinRequest.sharing:type_name -> farsnap.v3.Sharing
-	6,  // 7: farsnap.v3.PinRequest.seen:type_name -> farsnap.v3.NameState
-	1,  // 8: farsnap.v3.PinRequest.shown:type_name -> farsnap.v3.Pin
-	1,  // 9: farsnap.v3.PinReply.pin:type_name -> farsnap.v3.Pin
-	8,  // 10: farsnap.v3.PinReply.source:type_name -> farsnap.v3.SourceNews
-	37, // 11: farsnap.v3.SourceNews.newest:type_name -> farsnap.v3.Snapshot
-	10, // 12: farsnap.v3.WorkersReply.workers:type_name -> farsnap.v3.Worker
-	1,  // 13: farsnap.v3.RenewRequest.pins:type_name -> farsnap.v3.Pin
-	1,  // 14: farsnap.v3.RenewRequest.shown:type_name -> farsnap.v3.Pin
-	8,  // 15: farsnap.v3.RenewReply.source:type_name -> farsnap.v3.SourceNews
-	3,  // 16: farsnap.v3.UnpinRequest.caller:type_name -> farsnap.v3.Owner
-	6,  // 17: farsnap.v3.UnpinRequest.seen:type_name -> farsnap.v3.NameState
-	35, // 18: farsnap.v3.UnpinRequest.uses:type_name -> farsnap.v3.UnpinRequest.UsesEntry
-	1,  // 19: farsnap.v3.PinsReply.pins:type_name -> farsnap.v3.Pin
-	37, // 20: farsnap.v3.PinsReply.head:type_name -> farsnap.v3.Snapshot
-	36, // 21: farsnap.v3.JobsReply.pin_ids:type_name -> farsnap.v3.JobsReply.PinIdsEntry
-	37, // 22: farsnap.v3.HeadReply.head:type_name -> farsnap.v3.Snapshot
-	38, // 23: farsnap.v3.News.waiting:type_name -> farsnap.v3.Problem
-	25, // 24: farsnap.v3.Site.catalogs:type_name -> farsnap.v3.Member
-	25, // 25: farsnap.v3.Site.mirrors:type_name -> farsnap.v3.Member
-	25, // 26: farsnap.v3.Site.stores:type_name -> farsnap.v3.Member
-	23, // 27: farsnap.v3.Site.move:type_name -> farsnap.v3.Move
-	24, // 28: farsnap.v3.Move.to:type_name -> farsnap.v3.CatalogSet
-	24, // 29: farsnap.v3.CatalogSet.successor:type_name -> farsnap.v3.CatalogSet
-	29, // 30: farsnap.v3.ControlReport.catalogs:type_name -> farsnap.v3.CatalogHealth
-	37, // 31: farsnap.v3.ControlReport.head:type_name -> farsnap.v3.Snapshot
-	38, // 32: farsnap.v3.ControlReport.problems:type_name -> farsnap.v3.Problem
-	1,  // 33: farsnap.v3.NamedPin.lost:type_name -> farsnap.v3.Pin
-	4,  // 34: farsnap.v3.Control.Pin:input_type -> farsnap.v3.PinRequest
-	11, // 35: farsnap.v3.Control.Renew:input_type -> farsnap.v3.RenewRequest
-	13, // 36: farsnap.v3.Control.Unpin:input_type -> farsnap.v3.UnpinRequest
-	5,  // 37: farsnap.v3.Control.Find:input_type -> farsnap.v3.FindRequest
-	15, // 38: farsnap.v3.Control.Pins:input_type -> farsnap.v3.PinsRequest
-	39, // 39: farsnap.v3.Control.Jobs:input_type -> farsnap.v3.Empty
-	18, // 40: farsnap.v3.Control.Untie:input_type -> farsnap.v3.UntieRequest
-	19, // 41: farsnap.v3.Control.Head:input_type -> farsnap.v3.HeadRequest
-	39, // 42: farsnap.v3.Control.WatchSite:input_type -> farsnap.v3.Empty
-	39, // 43: farsnap.v3.Control.WatchNews:input_type -> farsnap.v3.Empty
-	39, // 44: farsnap.v3.Control.ReadSite:input_type -> farsnap.v3.Empty
-	25, // 45: farsnap.v3.Control.Enrol:input_type -> farsnap.v3.Member
-	25, // 46: farsnap.v3.Control.EnrolMirror:input_type -> farsnap.v3.Member
-	26, // 47: farsnap.v3.Control.Retire:input_type -> farsnap.v3.RetireRequest
-	27, // 48: farsnap.v3.Control.Dismiss:input_type -> farsnap.v3.DismissRequest
-	23, // 49: farsnap.v3.Control.Moved:input_type -> farsnap.v3.Move
-	39, // 50: farsnap.v3.Control.Workers:input_type -> farsnap.v3.Empty
-	7,  // 51: farsnap.v3.Control.Pin:output_type -> farsnap.v3.PinReply
-	12, // 52: farsnap.v3.Control.Renew:output_type -> farsnap.v3.RenewReply
-	14, // 53: farsnap.v3.Control.Unpin:output_type -> farsnap.v3.UnpinReply
-	6,  // 54: farsnap.v3.Control.Find:output_type -> farsnap.v3.NameState
-	16, // 55: farsnap.v3.Control.Pins:output_type -> farsnap.v3.PinsReply
-	17, // 56: farsnap.v3.Control.Jobs:output_type -> farsnap.v3.JobsReply
-	39, // 57: farsnap.v3.Control.Untie:output_type -> farsnap.v3.Empty
-	20, // 58: farsnap.v3.Control.Head:output_type -> farsnap.v3.HeadReply
-	22, // 59: farsnap.v3.Control.WatchSite:output_type -> farsnap.v3.Site
-	21, // 60: farsnap.v3.Control.WatchNews:output_type -> farsnap.v3.News
-	22, // 61: farsnap.v3.Control.ReadSite:output_type -> farsnap.v3.Site
-	22, // 62: farsnap.v3.Control.Enrol:output_type -> farsnap.v3.Site
-	39, // 63: farsnap.v3.Control.EnrolMirror:output_type -> farsnap.v3.Empty
-	39, // 64: farsnap.v3.Control.Retire:output_type -> farsnap.v3.Empty
-	39, // 65: farsnap.v3.Control.Dismiss:output_type -> farsnap.v3.Empty
-	39, // 66: farsnap.v3.Control.Moved:output_type -> farsnap.v3.Empty
-	9,  // 67: farsnap.v3.Control.Workers:output_type -> farsnap.v3.WorkersReply
+var file_farsnap_v4_control_proto_depIdxs = []int32{
+	37, // 0: farsnap.v4.Pin.snapshot:type_name -> farsnap.v4.Snapshot
+	3,  // 1: farsnap.v4.Pin.owner:type_name -> farsnap.v4.Owner
+	2,  // 2: farsnap.v4.Pin.first_copies:type_name -> farsnap.v4.Moves
+	2,  // 3: farsnap.v4.Pin.abandoned:type_name -> farsnap.v4.Moves
+	0,  // 4: farsnap.v4.Pin.sharing:type_name -> farsnap.v4.Sharing
+	3,  // 5: farsnap.v4.PinRequest.owner:type_name -> farsnap.v4.Owner
+	0,  // 6: farsnap.v4.PinRequest.sharing:type_name -> farsnap.v4.Sharing
+	6,  // 7: farsnap.v4.PinRequest.seen:type_name -> farsnap.v4.NameState
+	1,  // 8: farsnap.v4.PinRequest.shown:type_name -> farsnap.v4.Pin
+	1,  // 9: farsnap.v4.PinReply.pin:type_name -> farsnap.v4.Pin
+	8,  // 10: farsnap.v4.PinReply.source:type_name -> farsnap.v4.SourceNews
+	37, // 11: farsnap.v4.SourceNews.newest:type_name -> farsnap.v4.Snapshot
+	10, // 12: farsnap.v4.WorkersReply.workers:type_name -> farsnap.v4.Worker
+	1,  // 13: farsnap.v4.RenewRequest.pins:type_name -> farsnap.v4.Pin
+	1,  // 14: farsnap.v4.RenewRequest.shown:type_name -> farsnap.v4.Pin
+	8,  // 15: farsnap.v4.RenewReply.source:type_name -> farsnap.v4.SourceNews
+	3,  // 16: farsnap.v4.UnpinRequest.caller:type_name -> farsnap.v4.Owner
+	6,  // 17: farsnap.v4.UnpinRequest.seen:type_name -> farsnap.v4.NameState
+	35, // 18: farsnap.v4.UnpinRequest.uses:type_name -> farsnap.v4.UnpinRequest.UsesEntry
+	1,  // 19: farsnap.v4.PinsReply.pins:type_name -> farsnap.v4.Pin
+	37, // 20: farsnap.v4.PinsReply.head:type_name -> farsnap.v4.Snapshot
+	36, // 21: farsnap.v4.JobsReply.pin_ids:type_name -> farsnap.v4.JobsReply.PinIdsEntry
+	37, // 22: farsnap.v4.HeadReply.head:type_name -> farsnap.v4.Snapshot
+	38, // 23: farsnap.v4.News.waiting:type_name -> farsnap.v4.Problem
+	25, // 24: farsnap.v4.Site.catalogs:type_name -> farsnap.v4.Member
+	25, // 25: farsnap.v4.Site.mirrors:type_name -> farsnap.v4.Member
+	25, // 26: farsnap.v4.Site.stores:type_name -> farsnap.v4.Member
+	23, // 27: farsnap.v4.Site.move:type_name -> farsnap.v4.Move
+	24, // 28: farsnap.v4.Move.to:type_name -> farsnap.v4.CatalogSet
+	24, // 29: farsnap.v4.CatalogSet.successor:type_name -> farsnap.v4.CatalogSet
+	29, // 30: farsnap.v4.ControlReport.catalogs:type_name -> farsnap.v4.CatalogHealth
+	37, // 31: farsnap.v4.ControlReport.head:type_name -> farsnap.v4.Snapshot
+	38, // 32: farsnap.v4.ControlReport.problems:type_name -> farsnap.v4.Problem
+	1,  // 33: farsnap.v4.NamedPin.lost:type_name -> farsnap.v4.Pin
+	4,  // 34: farsnap.v4.Control.Pin:input_type -> farsnap.v4.PinRequest
+	11, // 35: farsnap.v4.Control.Renew:input_type -> farsnap.v4.RenewRequest
+	13, // 36: farsnap.v4.Control.Unpin:input_type -> farsnap.v4.UnpinRequest
+	5,  // 37: farsnap.v4.Control.Find:input_type -> farsnap.v4.FindRequest
+	15, // 38: farsnap.v4.Control.Pins:input_type -> farsnap.v4.PinsRequest
+	39, // 39: farsnap.v4.Control.Jobs:input_type -> farsnap.v4.Empty
+	18, // 40: farsnap.v4.Control.Untie:input_type -> farsnap.v4.UntieRequest
+	19, // 41: farsnap.v4.Control.Head:input_type -> farsnap.v4.HeadRequest
+	39, // 42: farsnap.v4.Control.WatchSite:input_type -> farsnap.v4.Empty
+	39, // 43: farsnap.v4.Control.WatchNews:input_type -> farsnap.v4.Empty
+	39, // 44: farsnap.v4.Control.ReadSite:input_type -> farsnap.v4.Empty
+	25, // 45: farsnap.v4.Control.Enrol:input_type -> farsnap.v4.Member
+	25, // 46: farsnap.v4.Control.EnrolMirror:input_type -> farsnap.v4.Member
+	26, // 47: farsnap.v4.Control.Retire:input_type -> farsnap.v4.RetireRequest
+	27, // 48: farsnap.v4.Control.Dismiss:input_type -> farsnap.v4.DismissRequest
+	23, // 49: farsnap.v4.Control.Moved:input_type -> farsnap.v4.Move
+	39, // 50: farsnap.v4.Control.Workers:input_type -> farsnap.v4.Empty
+	7,  // 51: farsnap.v4.Control.Pin:output_type -> farsnap.v4.PinReply
+	12, // 52: farsnap.v4.Control.Renew:output_type -> farsnap.v4.RenewReply
+	14, // 53: farsnap.v4.Control.Unpin:output_type -> farsnap.v4.UnpinReply
+	6,  // 54: farsnap.v4.Control.Find:output_type -> farsnap.v4.NameState
+	16, // 55: farsnap.v4.Control.Pins:output_type -> farsnap.v4.PinsReply
+	17, // 56: farsnap.v4.Control.Jobs:output_type -> farsnap.v4.JobsReply
+	39, // 57: farsnap.v4.Control.Untie:output_type -> farsnap.v4.Empty
+	20, // 58: farsnap.v4.Control.Head:output_type -> farsnap.v4.HeadReply
+	22, // 59: farsnap.v4.Control.WatchSite:output_type -> farsnap.v4.Site
+	21, // 60: farsnap.v4.Control.WatchNews:output_type -> farsnap.v4.News
+	22, // 61: farsnap.v4.Control.ReadSite:output_type -> farsnap.v4.Site
+	22, // 62: farsnap.v4.Control.Enrol:output_type -> farsnap.v4.Site
+	39, // 63: farsnap.v4.Control.EnrolMirror:output_type -> farsnap.v4.Empty
+	39, // 64: farsnap.v4.Control.Retire:output_type -> farsnap.v4.Empty
+	39, // 65: farsnap.v4.Control.Dismiss:output_type -> farsnap.v4.Empty
+	39, // 66: farsnap.v4.Control.Moved:output_type -> farsnap.v4.Empty
+	9,  // 67: farsnap.v4.Control.Workers:output_type -> farsnap.v4.WorkersReply
 	51, // [51:68] is the sub-list for method output_type
 	34, // [34:51] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
@@ -3184,28 +3184,28 @@ var file_farsnap_v3_control_proto_depIdxs = []int32{
 	0,  // [0:34] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_control_proto_init() }
-func file_farsnap_v3_control_proto_init() {
-	if File_farsnap_v3_control_proto != nil {
+func init() { file_farsnap_v4_control_proto_init() }
+func file_farsnap_v4_control_proto_init() {
+	if File_farsnap_v4_control_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_control_proto_rawDesc), len(file_farsnap_v3_control_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_control_proto_rawDesc), len(file_farsnap_v4_control_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_control_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_control_proto_depIdxs,
-		EnumInfos:         file_farsnap_v3_control_proto_enumTypes,
-		MessageInfos:      file_farsnap_v3_control_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_control_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_control_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_control_proto_enumTypes,
+		MessageInfos:      file_farsnap_v4_control_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_control_proto = out.File
-	file_farsnap_v3_control_proto_goTypes = nil
-	file_farsnap_v3_control_proto_depIdxs = nil
+	File_farsnap_v4_control_proto = out.File
+	file_farsnap_v4_control_proto_goTypes = nil
+	file_farsnap_v4_control_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/control.proto
+// source: farsnap/v4/control.proto
 
 package pb
 
@@ -19,23 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Pin_FullMethodName         = "/farsnap.v3.Control/Pin"
-	Control_Renew_FullMethodName       = "/farsnap.v3.Control/Renew"
-	Control_Unpin_FullMethodName       = "/farsnap.v3.Control/Unpin"
-	Control_Find_FullMethodName        = "/farsnap.v3.Control/Find"
-	Control_Pins_FullMethodName        = "/farsnap.v3.Control/Pins"
-	Control_Jobs_FullMethodName        = "/farsnap.v3.Control/Jobs"
-	Control_Untie_FullMethodName       = "/farsnap.v3.Control/Untie"
-	Control_Head_FullMethodName        = "/farsnap.v3.Control/Head"
-	Control_WatchSite_FullMethodName   = "/farsnap.v3.Control/WatchSite"
-	Control_WatchNews_FullMethodName   = "/farsnap.v3.Control/WatchNews"
-	Control_ReadSite_FullMethodName    = "/farsnap.v3.Control/ReadSite"
-	Control_Enrol_FullMethodName       = "/farsnap.v3.Control/Enrol"
-	Control_EnrolMirror_FullMethodName = "/farsnap.v3.Control/EnrolMirror"
-	Control_Retire_FullMethodName      = "/farsnap.v3.Control/Retire"
-	Control_Dismiss_FullMethodName     = "/farsnap.v3.Control/Dismiss"
-	Control_Moved_FullMethodName       = "/farsnap.v3.Control/Moved"
-	Control_Workers_FullMethodName     = "/farsnap.v3.Control/Workers"
+	Control_Pin_FullMethodName         = "/farsnap.v4.Control/Pin"
+	Control_Renew_FullMethodName       = "/farsnap.v4.Control/Renew"
+	Control_Unpin_FullMethodName       = "/farsnap.v4.Control/Unpin"
+	Control_Find_FullMethodName        = "/farsnap.v4.Control/Find"
+	Control_Pins_FullMethodName        = "/farsnap.v4.Control/Pins"
+	Control_Jobs_FullMethodName        = "/farsnap.v4.Control/Jobs"
+	Control_Untie_FullMethodName       = "/farsnap.v4.Control/Untie"
+	Control_Head_FullMethodName        = "/farsnap.v4.Control/Head"
+	Control_WatchSite_FullMethodName   = "/farsnap.v4.Control/WatchSite"
+	Control_WatchNews_FullMethodName   = "/farsnap.v4.Control/WatchNews"
+	Control_ReadSite_FullMethodName    = "/farsnap.v4.Control/ReadSite"
+	Control_Enrol_FullMethodName       = "/farsnap.v4.Control/Enrol"
+	Control_EnrolMirror_FullMethodName = "/farsnap.v4.Control/EnrolMirror"
+	Control_Retire_FullMethodName      = "/farsnap.v4.Control/Retire"
+	Control_Dismiss_FullMethodName     = "/farsnap.v4.Control/Dismiss"
+	Control_Moved_FullMethodName       = "/farsnap.v4.Control/Moved"
+	Control_Workers_FullMethodName     = "/farsnap.v4.Control/Workers"
 )
 
 // ControlClient is the client API for Control service.
@@ -700,7 +700,7 @@ func _Control_Workers_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Control_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Control",
+	ServiceName: "farsnap.v4.Control",
 	HandlerType: (*ControlServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -776,5 +776,5 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/control.proto",
+	Metadata: "farsnap/v4/control.proto",
 }

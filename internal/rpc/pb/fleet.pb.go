@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/fleet.proto
+// source: farsnap/v4/fleet.proto
 
 package pb
 
@@ -73,11 +73,11 @@ func (x Activity) String() string {
 }
 
 func (Activity) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_fleet_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v4_fleet_proto_enumTypes[0].Descriptor()
 }
 
 func (Activity) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_fleet_proto_enumTypes[0]
+	return &file_farsnap_v4_fleet_proto_enumTypes[0]
 }
 
 func (x Activity) Number() protoreflect.EnumNumber {
@@ -86,7 +86,7 @@ func (x Activity) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Activity.Descriptor instead.
 func (Activity) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_fleet_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_fleet_proto_rawDescGZIP(), []int{0}
 }
 
 type Pulse struct {
@@ -101,7 +101,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[0]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +113,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[0]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +126,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_fleet_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_fleet_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Pulse) GetFollower() string {
@@ -166,7 +166,7 @@ type PulseReply struct {
 
 func (x *PulseReply) Reset() {
 	*x = PulseReply{}
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[1]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +178,7 @@ func (x *PulseReply) String() string {
 func (*PulseReply) ProtoMessage() {}
 
 func (x *PulseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[1]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +191,7 @@ func (x *PulseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseReply.ProtoReflect.Descriptor instead.
 func (*PulseReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_fleet_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_fleet_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PulseReply) GetIntervalMillis() int64 {
@@ -208,7 +208,7 @@ type JobActivity struct {
 	Uid      uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	User     string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	Snapshot uint64                 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Activity Activity               `protobuf:"varint,5,opt,name=activity,proto3,enum=farsnap.v3.Activity" json:"activity,omitempty"`
+	Activity Activity               `protobuf:"varint,5,opt,name=activity,proto3,enum=farsnap.v4.Activity" json:"activity,omitempty"`
 	// The rest is only in a report.
 	Workers       int64  `protobuf:"varint,6,opt,name=workers,proto3" json:"workers,omitempty"`
 	Waiting       int64  `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"` // of those
@@ -220,7 +220,7 @@ type JobActivity struct {
 
 func (x *JobActivity) Reset() {
 	*x = JobActivity{}
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[2]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +232,7 @@ func (x *JobActivity) String() string {
 func (*JobActivity) ProtoMessage() {}
 
 func (x *JobActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[2]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +245,7 @@ func (x *JobActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobActivity.ProtoReflect.Descriptor instead.
 func (*JobActivity) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_fleet_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JobActivity) GetName() string {
@@ -324,7 +324,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[3]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +336,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[3]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +349,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_fleet_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Supply) GetSite() int64 {
@@ -394,7 +394,7 @@ type FleetReport struct {
 
 func (x *FleetReport) Reset() {
 	*x = FleetReport{}
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[4]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +406,7 @@ func (x *FleetReport) String() string {
 func (*FleetReport) ProtoMessage() {}
 
 func (x *FleetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_fleet_proto_msgTypes[4]
+	mi := &file_farsnap_v4_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +419,7 @@ func (x *FleetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetReport.ProtoReflect.Descriptor instead.
 func (*FleetReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_fleet_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FleetReport) GetWorkers() []int64 {
@@ -464,16 +464,16 @@ func (x *FleetReport) GetNodes() int32 {
 	return 0
 }
 
-var File_farsnap_v3_fleet_proto protoreflect.FileDescriptor
+var File_farsnap_v4_fleet_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_fleet_proto_rawDesc = "" +
+const file_farsnap_v4_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x16farsnap/v3/fleet.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\x98\x01\n" +
+	"\x16farsnap/v4/fleet.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\x98\x01\n" +
 	"\x05Pulse\x12\x1a\n" +
 	"\bfollower\x18\x01 \x01(\tR\bfollower\x12+\n" +
-	"\x04jobs\x18\x02 \x03(\v2\x17.farsnap.v3.JobActivityR\x04jobs\x12.\n" +
-	"\bsupplied\x18\x03 \x01(\v2\x12.farsnap.v3.SupplyR\bsupplied\x12\x16\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x17.farsnap.v4.JobActivityR\x04jobs\x12.\n" +
+	"\bsupplied\x18\x03 \x01(\v2\x12.farsnap.v4.SupplyR\bsupplied\x12\x16\n" +
 	"\x06millis\x18\x04 \x01(\x03R\x06millis\"5\n" +
 	"\n" +
 	"PulseReply\x12'\n" +
@@ -483,7 +483,7 @@ const file_farsnap_v3_fleet_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x1a\n" +
 	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x120\n" +
-	"\bactivity\x18\x05 \x01(\x0e2\x14.farsnap.v3.ActivityR\bactivity\x12\x18\n" +
+	"\bactivity\x18\x05 \x01(\x0e2\x14.farsnap.v4.ActivityR\bactivity\x12\x18\n" +
 	"\aworkers\x18\x06 \x01(\x03R\aworkers\x12\x18\n" +
 	"\awaiting\x18\a \x01(\x03R\awaiting\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x18\n" +
@@ -496,10 +496,10 @@ const file_farsnap_v3_fleet_proto_rawDesc = "" +
 	"\vFleetReport\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\x03R\aworkers\x12\x14\n" +
 	"\x05tasks\x18\x02 \x03(\x03R\x05tasks\x12+\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x17.farsnap.v3.JobActivityR\x04jobs\x12.\n" +
-	"\bsupplied\x18\x04 \x01(\v2\x12.farsnap.v3.SupplyR\bsupplied\x121\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x17.farsnap.v4.JobActivityR\x04jobs\x12.\n" +
+	"\bsupplied\x18\x04 \x01(\v2\x12.farsnap.v4.SupplyR\bsupplied\x121\n" +
 	"\n" +
-	"per_second\x18\x05 \x01(\v2\x12.farsnap.v3.SupplyR\tperSecond\x12\x14\n" +
+	"per_second\x18\x05 \x01(\v2\x12.farsnap.v4.SupplyR\tperSecond\x12\x14\n" +
 	"\x05nodes\x18\x06 \x01(\x05R\x05nodes*\xcb\x01\n" +
 	"\bActivity\x12\x11\n" +
 	"\rACTIVITY_IDLE\x10\x00\x12\x14\n" +
@@ -512,43 +512,43 @@ const file_farsnap_v3_fleet_proto_rawDesc = "" +
 	"\rACTIVITY_LINK\x10\a\x12\x13\n" +
 	"\x0fACTIVITY_OUTAGE\x10\b2m\n" +
 	"\x05Fleet\x121\n" +
-	"\x04Beat\x12\x11.farsnap.v3.Pulse\x1a\x16.farsnap.v3.PulseReply\x121\n" +
-	"\x03Sum\x12\x11.farsnap.v3.Empty\x1a\x17.farsnap.v3.FleetReportB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Beat\x12\x11.farsnap.v4.Pulse\x1a\x16.farsnap.v4.PulseReply\x121\n" +
+	"\x03Sum\x12\x11.farsnap.v4.Empty\x1a\x17.farsnap.v4.FleetReportB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_fleet_proto_rawDescOnce sync.Once
-	file_farsnap_v3_fleet_proto_rawDescData []byte
+	file_farsnap_v4_fleet_proto_rawDescOnce sync.Once
+	file_farsnap_v4_fleet_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_fleet_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_fleet_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_fleet_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_fleet_proto_rawDesc), len(file_farsnap_v3_fleet_proto_rawDesc)))
+func file_farsnap_v4_fleet_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_fleet_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_fleet_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_fleet_proto_rawDesc), len(file_farsnap_v4_fleet_proto_rawDesc)))
 	})
-	return file_farsnap_v3_fleet_proto_rawDescData
+	return file_farsnap_v4_fleet_proto_rawDescData
 }
 
-var file_farsnap_v3_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_farsnap_v3_fleet_proto_goTypes = []any{
-	(Activity)(0),       // 0: farsnap.v3.Activity
-	(*Pulse)(nil),       // 1: farsnap.v3.Pulse
-	(*PulseReply)(nil),  // 2: farsnap.v3.PulseReply
-	(*JobActivity)(nil), // 3: farsnap.v3.JobActivity
-	(*Supply)(nil),      // 4: farsnap.v3.Supply
-	(*FleetReport)(nil), // 5: farsnap.v3.FleetReport
-	(*Empty)(nil),       // 6: farsnap.v3.Empty
+var file_farsnap_v4_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v4_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_farsnap_v4_fleet_proto_goTypes = []any{
+	(Activity)(0),       // 0: farsnap.v4.Activity
+	(*Pulse)(nil),       // 1: farsnap.v4.Pulse
+	(*PulseReply)(nil),  // 2: farsnap.v4.PulseReply
+	(*JobActivity)(nil), // 3: farsnap.v4.JobActivity
+	(*Supply)(nil),      // 4: farsnap.v4.Supply
+	(*FleetReport)(nil), // 5: farsnap.v4.FleetReport
+	(*Empty)(nil),       // 6: farsnap.v4.Empty
 }
-var file_farsnap_v3_fleet_proto_depIdxs = []int32{
-	3, // 0: farsnap.v3.Pulse.jobs:type_name -> farsnap.v3.JobActivity
-	4, // 1: farsnap.v3.Pulse.supplied:type_name -> farsnap.v3.Supply
-	0, // 2: farsnap.v3.JobActivity.activity:type_name -> farsnap.v3.Activity
-	3, // 3: farsnap.v3.FleetReport.jobs:type_name -> farsnap.v3.JobActivity
-	4, // 4: farsnap.v3.FleetReport.supplied:type_name -> farsnap.v3.Supply
-	4, // 5: farsnap.v3.FleetReport.per_second:type_name -> farsnap.v3.Supply
-	1, // 6: farsnap.v3.Fleet.Beat:input_type -> farsnap.v3.Pulse
-	6, // 7: farsnap.v3.Fleet.Sum:input_type -> farsnap.v3.Empty
-	2, // 8: farsnap.v3.Fleet.Beat:output_type -> farsnap.v3.PulseReply
-	5, // 9: farsnap.v3.Fleet.Sum:output_type -> farsnap.v3.FleetReport
+var file_farsnap_v4_fleet_proto_depIdxs = []int32{
+	3, // 0: farsnap.v4.Pulse.jobs:type_name -> farsnap.v4.JobActivity
+	4, // 1: farsnap.v4.Pulse.supplied:type_name -> farsnap.v4.Supply
+	0, // 2: farsnap.v4.JobActivity.activity:type_name -> farsnap.v4.Activity
+	3, // 3: farsnap.v4.FleetReport.jobs:type_name -> farsnap.v4.JobActivity
+	4, // 4: farsnap.v4.FleetReport.supplied:type_name -> farsnap.v4.Supply
+	4, // 5: farsnap.v4.FleetReport.per_second:type_name -> farsnap.v4.Supply
+	1, // 6: farsnap.v4.Fleet.Beat:input_type -> farsnap.v4.Pulse
+	6, // 7: farsnap.v4.Fleet.Sum:input_type -> farsnap.v4.Empty
+	2, // 8: farsnap.v4.Fleet.Beat:output_type -> farsnap.v4.PulseReply
+	5, // 9: farsnap.v4.Fleet.Sum:output_type -> farsnap.v4.FleetReport
 	8, // [8:10] is the sub-list for method output_type
 	6, // [6:8] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -556,28 +556,28 @@ var file_farsnap_v3_fleet_proto_depIdxs = []int32{
 	0, // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_fleet_proto_init() }
-func file_farsnap_v3_fleet_proto_init() {
-	if File_farsnap_v3_fleet_proto != nil {
+func init() { file_farsnap_v4_fleet_proto_init() }
+func file_farsnap_v4_fleet_proto_init() {
+	if File_farsnap_v4_fleet_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_fleet_proto_rawDesc), len(file_farsnap_v3_fleet_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_fleet_proto_rawDesc), len(file_farsnap_v4_fleet_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_fleet_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_fleet_proto_depIdxs,
-		EnumInfos:         file_farsnap_v3_fleet_proto_enumTypes,
-		MessageInfos:      file_farsnap_v3_fleet_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_fleet_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_fleet_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_fleet_proto_enumTypes,
+		MessageInfos:      file_farsnap_v4_fleet_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_fleet_proto = out.File
-	file_farsnap_v3_fleet_proto_goTypes = nil
-	file_farsnap_v3_fleet_proto_depIdxs = nil
+	File_farsnap_v4_fleet_proto = out.File
+	file_farsnap_v4_fleet_proto_goTypes = nil
+	file_farsnap_v4_fleet_proto_depIdxs = nil
 }

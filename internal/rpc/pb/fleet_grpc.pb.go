@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/fleet.proto
+// source: farsnap/v4/fleet.proto
 
 package pb
 
@@ -19,8 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Fleet_Beat_FullMethodName = "/farsnap.v3.Fleet/Beat"
-	Fleet_Sum_FullMethodName  = "/farsnap.v3.Fleet/Sum"
+	Fleet_Beat_FullMethodName = "/farsnap.v4.Fleet/Beat"
+	Fleet_Sum_FullMethodName  = "/farsnap.v4.Fleet/Sum"
 )
 
 // FleetClient is the client API for Fleet service.
@@ -150,7 +150,7 @@ func _Fleet_Sum_Handler(srv interface{}, ctx context.Context, dec func(interface
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Fleet_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Fleet",
+	ServiceName: "farsnap.v4.Fleet",
 	HandlerType: (*FleetServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -163,5 +163,5 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/fleet.proto",
+	Metadata: "farsnap/v4/fleet.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/keep.proto
+// source: farsnap/v4/keep.proto
 
 package pb
 
@@ -60,11 +60,11 @@ func (x RuleState) String() string {
 }
 
 func (RuleState) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_keep_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v4_keep_proto_enumTypes[0].Descriptor()
 }
 
 func (RuleState) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_keep_proto_enumTypes[0]
+	return &file_farsnap_v4_keep_proto_enumTypes[0]
 }
 
 func (x RuleState) Number() protoreflect.EnumNumber {
@@ -73,7 +73,7 @@ func (x RuleState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RuleState.Descriptor instead.
 func (RuleState) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{0}
 }
 
 type KeepOrder_Verb int32
@@ -109,11 +109,11 @@ func (x KeepOrder_Verb) String() string {
 }
 
 func (KeepOrder_Verb) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_keep_proto_enumTypes[1].Descriptor()
+	return file_farsnap_v4_keep_proto_enumTypes[1].Descriptor()
 }
 
 func (KeepOrder_Verb) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_keep_proto_enumTypes[1]
+	return &file_farsnap_v4_keep_proto_enumTypes[1]
 }
 
 func (x KeepOrder_Verb) Number() protoreflect.EnumNumber {
@@ -122,7 +122,7 @@ func (x KeepOrder_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use KeepOrder_Verb.Descriptor instead.
 func (KeepOrder_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{7, 0}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Rule is what one user keeps under one name.
@@ -146,7 +146,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[0]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +158,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[0]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +171,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Rule) GetOwner() *Owner {
@@ -269,7 +269,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[1]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +281,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[1]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +294,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RuleChange) GetSeen() int64 {
@@ -327,7 +327,7 @@ type RulesRequest struct {
 
 func (x *RulesRequest) Reset() {
 	*x = RulesRequest{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[2]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +339,7 @@ func (x *RulesRequest) String() string {
 func (*RulesRequest) ProtoMessage() {}
 
 func (x *RulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[2]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +352,7 @@ func (x *RulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesRequest.ProtoReflect.Descriptor instead.
 func (*RulesRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RulesRequest) GetUid() uint32 {
@@ -378,7 +378,7 @@ type RulesReply struct {
 
 func (x *RulesReply) Reset() {
 	*x = RulesReply{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[3]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +390,7 @@ func (x *RulesReply) String() string {
 func (*RulesReply) ProtoMessage() {}
 
 func (x *RulesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[3]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +403,7 @@ func (x *RulesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesReply.ProtoReflect.Descriptor instead.
 func (*RulesReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RulesReply) GetRevision() int64 {
@@ -458,7 +458,7 @@ func (x *RulesReply) GetTriedBytes() int64 {
 type RuleReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rule          *Rule                  `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
-	State         RuleState              `protobuf:"varint,2,opt,name=state,proto3,enum=farsnap.v3.RuleState" json:"state,omitempty"`
+	State         RuleState              `protobuf:"varint,2,opt,name=state,proto3,enum=farsnap.v4.RuleState" json:"state,omitempty"`
 	Files         int64                  `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Problem       *Problem               `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`                                // why it is unfit or failing
@@ -469,7 +469,7 @@ type RuleReport struct {
 
 func (x *RuleReport) Reset() {
 	*x = RuleReport{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[4]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +481,7 @@ func (x *RuleReport) String() string {
 func (*RuleReport) ProtoMessage() {}
 
 func (x *RuleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[4]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +494,7 @@ func (x *RuleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleReport.ProtoReflect.Descriptor instead.
 func (*RuleReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RuleReport) GetRule() *Rule {
@@ -548,7 +548,7 @@ type RuledFiles struct {
 
 func (x *RuledFiles) Reset() {
 	*x = RuledFiles{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[5]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +560,7 @@ func (x *RuledFiles) String() string {
 func (*RuledFiles) ProtoMessage() {}
 
 func (x *RuledFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[5]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +573,7 @@ func (x *RuledFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuledFiles.ProtoReflect.Descriptor instead.
 func (*RuledFiles) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RuledFiles) GetIds() []byte {
@@ -597,7 +597,7 @@ type MarkState struct {
 
 func (x *MarkState) Reset() {
 	*x = MarkState{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[6]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +609,7 @@ func (x *MarkState) String() string {
 func (*MarkState) ProtoMessage() {}
 
 func (x *MarkState) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[6]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +622,7 @@ func (x *MarkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkState.ProtoReflect.Descriptor instead.
 func (*MarkState) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MarkState) GetRun() uint64 {
@@ -670,7 +670,7 @@ func (x *MarkState) GetShortBytes() int64 {
 // KeepOrder is one part of a call. The first has all but the targets.
 type KeepOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verb          KeepOrder_Verb         `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v3.KeepOrder_Verb" json:"verb,omitempty"`
+	Verb          KeepOrder_Verb         `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v4.KeepOrder_Verb" json:"verb,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                         // of one rule for all targets; without it, each argument is a rule, and the list another
 	ListName      []byte                 `protobuf:"bytes,3,opt,name=list_name,json=listName,proto3" json:"list_name,omitempty"` // the list's file, if it has one
 	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
@@ -683,7 +683,7 @@ type KeepOrder struct {
 
 func (x *KeepOrder) Reset() {
 	*x = KeepOrder{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[7]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +695,7 @@ func (x *KeepOrder) String() string {
 func (*KeepOrder) ProtoMessage() {}
 
 func (x *KeepOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[7]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +708,7 @@ func (x *KeepOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepOrder.ProtoReflect.Descriptor instead.
 func (*KeepOrder) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepOrder) GetVerb() KeepOrder_Verb {
@@ -769,7 +769,7 @@ type KeepProgress struct {
 
 func (x *KeepProgress) Reset() {
 	*x = KeepProgress{}
-	mi := &file_farsnap_v3_keep_proto_msgTypes[8]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +781,7 @@ func (x *KeepProgress) String() string {
 func (*KeepProgress) ProtoMessage() {}
 
 func (x *KeepProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_keep_proto_msgTypes[8]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +794,7 @@ func (x *KeepProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepProgress.ProtoReflect.Descriptor instead.
 func (*KeepProgress) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_keep_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeepProgress) GetReport() []byte {
@@ -804,14 +804,14 @@ func (x *KeepProgress) GetReport() []byte {
 	return nil
 }
 
-var File_farsnap_v3_keep_proto protoreflect.FileDescriptor
+var File_farsnap_v4_keep_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_keep_proto_rawDesc = "" +
+const file_farsnap_v4_keep_proto_rawDesc = "" +
 	"\n" +
-	"\x15farsnap/v3/keep.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/store.proto\x1a\x15farsnap/v3/warm.proto\"\xd1\x02\n" +
+	"\x15farsnap/v4/keep.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x16farsnap/v4/store.proto\x1a\x15farsnap/v4/warm.proto\"\xd1\x02\n" +
 	"\x04Rule\x12'\n" +
-	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v3.OwnerR\x05owner\x12\x12\n" +
+	"\x05owner\x18\x01 \x01(\v2\x11.farsnap.v4.OwnerR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
@@ -829,14 +829,14 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x03R\x04seen\x12\"\n" +
-	"\x03put\x18\x02 \x03(\v2\x10.farsnap.v3.RuleR\x03put\x12(\n" +
-	"\x06remove\x18\x03 \x03(\v2\x10.farsnap.v3.RuleR\x06remove\" \n" +
+	"\x03put\x18\x02 \x03(\v2\x10.farsnap.v4.RuleR\x03put\x12(\n" +
+	"\x06remove\x18\x03 \x03(\v2\x10.farsnap.v4.RuleR\x06remove\" \n" +
 	"\fRulesRequest\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\xf4\x01\n" +
 	"\n" +
 	"RulesReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
-	"\x05rules\x18\x02 \x03(\v2\x16.farsnap.v3.RuleReportR\x05rules\x12\x1a\n" +
+	"\x05rules\x18\x02 \x03(\v2\x16.farsnap.v4.RuleReportR\x05rules\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x04 \x01(\x03R\troomBytes\x12\x1f\n" +
@@ -848,11 +848,11 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"triedBytes\"\xdf\x01\n" +
 	"\n" +
 	"RuleReport\x12$\n" +
-	"\x04rule\x18\x01 \x01(\v2\x10.farsnap.v3.RuleR\x04rule\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.farsnap.v3.RuleStateR\x05state\x12\x14\n" +
+	"\x04rule\x18\x01 \x01(\v2\x10.farsnap.v4.RuleR\x04rule\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.farsnap.v4.RuleStateR\x05state\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x03R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12-\n" +
-	"\aproblem\x18\x05 \x01(\v2\x13.farsnap.v3.ProblemR\aproblem\x12#\n" +
+	"\aproblem\x18\x05 \x01(\v2\x13.farsnap.v4.ProblemR\aproblem\x12#\n" +
 	"\rfetched_bytes\x18\x06 \x01(\x03R\ffetchedBytes\"\x1e\n" +
 	"\n" +
 	"RuledFiles\x12\x10\n" +
@@ -870,14 +870,14 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\vshort_bytes\x18Q \x01(\x03R\n" +
 	"shortBytes\"\x99\x02\n" +
 	"\tKeepOrder\x12.\n" +
-	"\x04verb\x18\x01 \x01(\x0e2\x1a.farsnap.v3.KeepOrder.VerbR\x04verb\x12\x12\n" +
+	"\x04verb\x18\x01 \x01(\x0e2\x1a.farsnap.v4.KeepOrder.VerbR\x04verb\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +
 	"\tlist_name\x18\x03 \x01(\fR\blistName\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
 	"sourcePath\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x15\n" +
 	"\x03uid\x18\x06 \x01(\rH\x00R\x03uid\x88\x01\x01\x120\n" +
-	"\atargets\x18\a \x03(\v2\x16.farsnap.v3.WarmTargetR\atargets\"%\n" +
+	"\atargets\x18\a \x03(\v2\x16.farsnap.v4.WarmTargetR\atargets\"%\n" +
 	"\x04Verb\x12\a\n" +
 	"\x03ADD\x10\x00\x12\n" +
 	"\n" +
@@ -893,70 +893,70 @@ const file_farsnap_v3_keep_proto_rawDesc = "" +
 	"\x10RULE_STATE_UNFIT\x10\x03\x12\x16\n" +
 	"\x12RULE_STATE_FAILING\x10\x042\xaf\x01\n" +
 	"\x05Rules\x128\n" +
-	"\x04List\x12\x18.farsnap.v3.RulesRequest\x1a\x16.farsnap.v3.RulesReply\x123\n" +
-	"\x06Change\x12\x16.farsnap.v3.RuleChange\x1a\x11.farsnap.v3.Empty\x127\n" +
-	"\x05Cover\x12\x16.farsnap.v3.RuledFiles\x1a\x16.farsnap.v3.RuledFiles2v\n" +
+	"\x04List\x12\x18.farsnap.v4.RulesRequest\x1a\x16.farsnap.v4.RulesReply\x123\n" +
+	"\x06Change\x12\x16.farsnap.v4.RuleChange\x1a\x11.farsnap.v4.Empty\x127\n" +
+	"\x05Cover\x12\x16.farsnap.v4.RuledFiles\x1a\x16.farsnap.v4.RuledFiles2v\n" +
 	"\x05Marks\x12:\n" +
-	"\x04Mark\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x121\n" +
-	"\x05State\x12\x11.farsnap.v3.Empty\x1a\x15.farsnap.v3.MarkState2F\n" +
+	"\x04Mark\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x121\n" +
+	"\x05State\x12\x11.farsnap.v4.Empty\x1a\x15.farsnap.v4.MarkState2F\n" +
 	"\aKeeping\x12;\n" +
-	"\x04Keep\x12\x15.farsnap.v3.KeepOrder\x1a\x18.farsnap.v3.KeepProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Keep\x12\x15.farsnap.v4.KeepOrder\x1a\x18.farsnap.v4.KeepProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_keep_proto_rawDescOnce sync.Once
-	file_farsnap_v3_keep_proto_rawDescData []byte
+	file_farsnap_v4_keep_proto_rawDescOnce sync.Once
+	file_farsnap_v4_keep_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_keep_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_keep_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_keep_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_keep_proto_rawDesc), len(file_farsnap_v3_keep_proto_rawDesc)))
+func file_farsnap_v4_keep_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_keep_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_keep_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_keep_proto_rawDesc), len(file_farsnap_v4_keep_proto_rawDesc)))
 	})
-	return file_farsnap_v3_keep_proto_rawDescData
+	return file_farsnap_v4_keep_proto_rawDescData
 }
 
-var file_farsnap_v3_keep_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_farsnap_v3_keep_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
-var file_farsnap_v3_keep_proto_goTypes = []any{
-	(RuleState)(0),       // 0: farsnap.v3.RuleState
-	(KeepOrder_Verb)(0),  // 1: farsnap.v3.KeepOrder.Verb
-	(*Rule)(nil),         // 2: farsnap.v3.Rule
-	(*RuleChange)(nil),   // 3: farsnap.v3.RuleChange
-	(*RulesRequest)(nil), // 4: farsnap.v3.RulesRequest
-	(*RulesReply)(nil),   // 5: farsnap.v3.RulesReply
-	(*RuleReport)(nil),   // 6: farsnap.v3.RuleReport
-	(*RuledFiles)(nil),   // 7: farsnap.v3.RuledFiles
-	(*MarkState)(nil),    // 8: farsnap.v3.MarkState
-	(*KeepOrder)(nil),    // 9: farsnap.v3.KeepOrder
-	(*KeepProgress)(nil), // 10: farsnap.v3.KeepProgress
-	(*Owner)(nil),        // 11: farsnap.v3.Owner
-	(*Problem)(nil),      // 12: farsnap.v3.Problem
-	(*WarmTarget)(nil),   // 13: farsnap.v3.WarmTarget
-	(*BlockRequest)(nil), // 14: farsnap.v3.BlockRequest
-	(*Empty)(nil),        // 15: farsnap.v3.Empty
-	(*BlockReply)(nil),   // 16: farsnap.v3.BlockReply
+var file_farsnap_v4_keep_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_farsnap_v4_keep_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_farsnap_v4_keep_proto_goTypes = []any{
+	(RuleState)(0),       // 0: farsnap.v4.RuleState
+	(KeepOrder_Verb)(0),  // 1: farsnap.v4.KeepOrder.Verb
+	(*Rule)(nil),         // 2: farsnap.v4.Rule
+	(*RuleChange)(nil),   // 3: farsnap.v4.RuleChange
+	(*RulesRequest)(nil), // 4: farsnap.v4.RulesRequest
+	(*RulesReply)(nil),   // 5: farsnap.v4.RulesReply
+	(*RuleReport)(nil),   // 6: farsnap.v4.RuleReport
+	(*RuledFiles)(nil),   // 7: farsnap.v4.RuledFiles
+	(*MarkState)(nil),    // 8: farsnap.v4.MarkState
+	(*KeepOrder)(nil),    // 9: farsnap.v4.KeepOrder
+	(*KeepProgress)(nil), // 10: farsnap.v4.KeepProgress
+	(*Owner)(nil),        // 11: farsnap.v4.Owner
+	(*Problem)(nil),      // 12: farsnap.v4.Problem
+	(*WarmTarget)(nil),   // 13: farsnap.v4.WarmTarget
+	(*BlockRequest)(nil), // 14: farsnap.v4.BlockRequest
+	(*Empty)(nil),        // 15: farsnap.v4.Empty
+	(*BlockReply)(nil),   // 16: farsnap.v4.BlockReply
 }
-var file_farsnap_v3_keep_proto_depIdxs = []int32{
-	11, // 0: farsnap.v3.Rule.owner:type_name -> farsnap.v3.Owner
-	2,  // 1: farsnap.v3.RuleChange.put:type_name -> farsnap.v3.Rule
-	2,  // 2: farsnap.v3.RuleChange.remove:type_name -> farsnap.v3.Rule
-	6,  // 3: farsnap.v3.RulesReply.rules:type_name -> farsnap.v3.RuleReport
-	2,  // 4: farsnap.v3.RuleReport.rule:type_name -> farsnap.v3.Rule
-	0,  // 5: farsnap.v3.RuleReport.state:type_name -> farsnap.v3.RuleState
-	12, // 6: farsnap.v3.RuleReport.problem:type_name -> farsnap.v3.Problem
-	1,  // 7: farsnap.v3.KeepOrder.verb:type_name -> farsnap.v3.KeepOrder.Verb
-	13, // 8: farsnap.v3.KeepOrder.targets:type_name -> farsnap.v3.WarmTarget
-	4,  // 9: farsnap.v3.Rules.List:input_type -> farsnap.v3.RulesRequest
-	3,  // 10: farsnap.v3.Rules.Change:input_type -> farsnap.v3.RuleChange
-	7,  // 11: farsnap.v3.Rules.Cover:input_type -> farsnap.v3.RuledFiles
-	14, // 12: farsnap.v3.Marks.Mark:input_type -> farsnap.v3.BlockRequest
-	15, // 13: farsnap.v3.Marks.State:input_type -> farsnap.v3.Empty
-	9,  // 14: farsnap.v3.Keeping.Keep:input_type -> farsnap.v3.KeepOrder
-	5,  // 15: farsnap.v3.Rules.List:output_type -> farsnap.v3.RulesReply
-	15, // 16: farsnap.v3.Rules.Change:output_type -> farsnap.v3.Empty
-	7,  // 17: farsnap.v3.Rules.Cover:output_type -> farsnap.v3.RuledFiles
-	16, // 18: farsnap.v3.Marks.Mark:output_type -> farsnap.v3.BlockReply
-	8,  // 19: farsnap.v3.Marks.State:output_type -> farsnap.v3.MarkState
-	10, // 20: farsnap.v3.Keeping.Keep:output_type -> farsnap.v3.KeepProgress
+var file_farsnap_v4_keep_proto_depIdxs = []int32{
+	11, // 0: farsnap.v4.Rule.owner:type_name -> farsnap.v4.Owner
+	2,  // 1: farsnap.v4.RuleChange.put:type_name -> farsnap.v4.Rule
+	2,  // 2: farsnap.v4.RuleChange.remove:type_name -> farsnap.v4.Rule
+	6,  // 3: farsnap.v4.RulesReply.rules:type_name -> farsnap.v4.RuleReport
+	2,  // 4: farsnap.v4.RuleReport.rule:type_name -> farsnap.v4.Rule
+	0,  // 5: farsnap.v4.RuleReport.state:type_name -> farsnap.v4.RuleState
+	12, // 6: farsnap.v4.RuleReport.problem:type_name -> farsnap.v4.Problem
+	1,  // 7: farsnap.v4.KeepOrder.verb:type_name -> farsnap.v4.KeepOrder.Verb
+	13, // 8: farsnap.v4.KeepOrder.targets:type_name -> farsnap.v4.WarmTarget
+	4,  // 9: farsnap.v4.Rules.List:input_type -> farsnap.v4.RulesRequest
+	3,  // 10: farsnap.v4.Rules.Change:input_type -> farsnap.v4.RuleChange
+	7,  // 11: farsnap.v4.Rules.Cover:input_type -> farsnap.v4.RuledFiles
+	14, // 12: farsnap.v4.Marks.Mark:input_type -> farsnap.v4.BlockRequest
+	15, // 13: farsnap.v4.Marks.State:input_type -> farsnap.v4.Empty
+	9,  // 14: farsnap.v4.Keeping.Keep:input_type -> farsnap.v4.KeepOrder
+	5,  // 15: farsnap.v4.Rules.List:output_type -> farsnap.v4.RulesReply
+	15, // 16: farsnap.v4.Rules.Change:output_type -> farsnap.v4.Empty
+	7,  // 17: farsnap.v4.Rules.Cover:output_type -> farsnap.v4.RuledFiles
+	16, // 18: farsnap.v4.Marks.Mark:output_type -> farsnap.v4.BlockReply
+	8,  // 19: farsnap.v4.Marks.State:output_type -> farsnap.v4.MarkState
+	10, // 20: farsnap.v4.Keeping.Keep:output_type -> farsnap.v4.KeepProgress
 	15, // [15:21] is the sub-list for method output_type
 	9,  // [9:15] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -964,32 +964,32 @@ var file_farsnap_v3_keep_proto_depIdxs = []int32{
 	0,  // [0:9] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_keep_proto_init() }
-func file_farsnap_v3_keep_proto_init() {
-	if File_farsnap_v3_keep_proto != nil {
+func init() { file_farsnap_v4_keep_proto_init() }
+func file_farsnap_v4_keep_proto_init() {
+	if File_farsnap_v4_keep_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_control_proto_init()
-	file_farsnap_v3_store_proto_init()
-	file_farsnap_v3_warm_proto_init()
-	file_farsnap_v3_keep_proto_msgTypes[7].OneofWrappers = []any{}
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_store_proto_init()
+	file_farsnap_v4_warm_proto_init()
+	file_farsnap_v4_keep_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_keep_proto_rawDesc), len(file_farsnap_v3_keep_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_keep_proto_rawDesc), len(file_farsnap_v4_keep_proto_rawDesc)),
 			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
-		GoTypes:           file_farsnap_v3_keep_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_keep_proto_depIdxs,
-		EnumInfos:         file_farsnap_v3_keep_proto_enumTypes,
-		MessageInfos:      file_farsnap_v3_keep_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_keep_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_keep_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_keep_proto_enumTypes,
+		MessageInfos:      file_farsnap_v4_keep_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_keep_proto = out.File
-	file_farsnap_v3_keep_proto_goTypes = nil
-	file_farsnap_v3_keep_proto_depIdxs = nil
+	File_farsnap_v4_keep_proto = out.File
+	file_farsnap_v4_keep_proto_goTypes = nil
+	file_farsnap_v4_keep_proto_depIdxs = nil
 }

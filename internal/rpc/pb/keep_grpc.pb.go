@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/keep.proto
+// source: farsnap/v4/keep.proto
 
 package pb
 
@@ -19,9 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Rules_List_FullMethodName   = "/farsnap.v3.Rules/List"
-	Rules_Change_FullMethodName = "/farsnap.v3.Rules/Change"
-	Rules_Cover_FullMethodName  = "/farsnap.v3.Rules/Cover"
+	Rules_List_FullMethodName   = "/farsnap.v4.Rules/List"
+	Rules_Change_FullMethodName = "/farsnap.v4.Rules/Change"
+	Rules_Cover_FullMethodName  = "/farsnap.v4.Rules/Cover"
 )
 
 // RulesClient is the client API for Rules service.
@@ -188,7 +188,7 @@ func _Rules_Cover_Handler(srv interface{}, ctx context.Context, dec func(interfa
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Rules_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Rules",
+	ServiceName: "farsnap.v4.Rules",
 	HandlerType: (*RulesServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -205,12 +205,12 @@ var Rules_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/keep.proto",
+	Metadata: "farsnap/v4/keep.proto",
 }
 
 const (
-	Marks_Mark_FullMethodName  = "/farsnap.v3.Marks/Mark"
-	Marks_State_FullMethodName = "/farsnap.v3.Marks/State"
+	Marks_Mark_FullMethodName  = "/farsnap.v4.Marks/Mark"
+	Marks_State_FullMethodName = "/farsnap.v4.Marks/State"
 )
 
 // MarksClient is the client API for Marks service.
@@ -340,7 +340,7 @@ func _Marks_State_Handler(srv interface{}, ctx context.Context, dec func(interfa
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Marks_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Marks",
+	ServiceName: "farsnap.v4.Marks",
 	HandlerType: (*MarksServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -355,11 +355,11 @@ var Marks_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/keep.proto",
+	Metadata: "farsnap/v4/keep.proto",
 }
 
 const (
-	Keeping_Keep_FullMethodName = "/farsnap.v3.Keeping/Keep"
+	Keeping_Keep_FullMethodName = "/farsnap.v4.Keeping/Keep"
 )
 
 // KeepingClient is the client API for Keeping service.
@@ -446,7 +446,7 @@ type Keeping_KeepServer = grpc.BidiStreamingServer[KeepOrder, KeepProgress]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Keeping_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Keeping",
+	ServiceName: "farsnap.v4.Keeping",
 	HandlerType: (*KeepingServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -457,5 +457,5 @@ var Keeping_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/keep.proto",
+	Metadata: "farsnap/v4/keep.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/layers.proto
+// source: farsnap/v4/layers.proto
 
 package pb
 
@@ -40,7 +40,7 @@ type Writable struct {
 
 func (x *Writable) Reset() {
 	*x = Writable{}
-	mi := &file_farsnap_v3_layers_proto_msgTypes[0]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +52,7 @@ func (x *Writable) String() string {
 func (*Writable) ProtoMessage() {}
 
 func (x *Writable) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_layers_proto_msgTypes[0]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +65,7 @@ func (x *Writable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writable.ProtoReflect.Descriptor instead.
 func (*Writable) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_layers_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Writable) GetSize() int64 {
@@ -131,7 +131,7 @@ type LayerRequest struct {
 
 func (x *LayerRequest) Reset() {
 	*x = LayerRequest{}
-	mi := &file_farsnap_v3_layers_proto_msgTypes[1]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +143,7 @@ func (x *LayerRequest) String() string {
 func (*LayerRequest) ProtoMessage() {}
 
 func (x *LayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_layers_proto_msgTypes[1]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +156,7 @@ func (x *LayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRequest.ProtoReflect.Descriptor instead.
 func (*LayerRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_layers_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LayerRequest) GetId() string {
@@ -212,7 +212,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_farsnap_v3_layers_proto_msgTypes[2]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +224,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_layers_proto_msgTypes[2]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +237,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_layers_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Layer) GetId() string {
@@ -319,7 +319,7 @@ type LayerList struct {
 
 func (x *LayerList) Reset() {
 	*x = LayerList{}
-	mi := &file_farsnap_v3_layers_proto_msgTypes[3]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +331,7 @@ func (x *LayerList) String() string {
 func (*LayerList) ProtoMessage() {}
 
 func (x *LayerList) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_layers_proto_msgTypes[3]
+	mi := &file_farsnap_v4_layers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +344,7 @@ func (x *LayerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerList.ProtoReflect.Descriptor instead.
 func (*LayerList) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_layers_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_layers_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LayerList) GetLayers() []*Layer {
@@ -354,12 +354,12 @@ func (x *LayerList) GetLayers() []*Layer {
 	return nil
 }
 
-var File_farsnap_v3_layers_proto protoreflect.FileDescriptor
+var File_farsnap_v4_layers_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_layers_proto_rawDesc = "" +
+const file_farsnap_v4_layers_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v3/layers.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\xa9\x01\n" +
+	"\x17farsnap/v4/layers.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\xa9\x01\n" +
 	"\bWritable\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\fR\x04keep\x12\x16\n" +
@@ -390,46 +390,46 @@ const file_farsnap_v3_layers_proto_rawDesc = "" +
 	"\bstarting\x18\n" +
 	" \x01(\bR\bstarting\"6\n" +
 	"\tLayerList\x12)\n" +
-	"\x06layers\x18\x01 \x03(\v2\x11.farsnap.v3.LayerR\x06layers2\x92\x02\n" +
+	"\x06layers\x18\x01 \x03(\v2\x11.farsnap.v4.LayerR\x06layers2\x92\x02\n" +
 	"\x06Layers\x120\n" +
-	"\x04List\x12\x11.farsnap.v3.Empty\x1a\x15.farsnap.v3.LayerList\x123\n" +
-	"\x04Save\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.Layer\x122\n" +
-	"\x03End\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.Layer\x125\n" +
-	"\x06Rescue\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.Layer\x126\n" +
-	"\aDiscard\x12\x18.farsnap.v3.LayerRequest\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04List\x12\x11.farsnap.v4.Empty\x1a\x15.farsnap.v4.LayerList\x123\n" +
+	"\x04Save\x12\x18.farsnap.v4.LayerRequest\x1a\x11.farsnap.v4.Layer\x122\n" +
+	"\x03End\x12\x18.farsnap.v4.LayerRequest\x1a\x11.farsnap.v4.Layer\x125\n" +
+	"\x06Rescue\x12\x18.farsnap.v4.LayerRequest\x1a\x11.farsnap.v4.Layer\x126\n" +
+	"\aDiscard\x12\x18.farsnap.v4.LayerRequest\x1a\x11.farsnap.v4.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_layers_proto_rawDescOnce sync.Once
-	file_farsnap_v3_layers_proto_rawDescData []byte
+	file_farsnap_v4_layers_proto_rawDescOnce sync.Once
+	file_farsnap_v4_layers_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_layers_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_layers_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_layers_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_layers_proto_rawDesc), len(file_farsnap_v3_layers_proto_rawDesc)))
+func file_farsnap_v4_layers_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_layers_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_layers_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_layers_proto_rawDesc), len(file_farsnap_v4_layers_proto_rawDesc)))
 	})
-	return file_farsnap_v3_layers_proto_rawDescData
+	return file_farsnap_v4_layers_proto_rawDescData
 }
 
-var file_farsnap_v3_layers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_farsnap_v3_layers_proto_goTypes = []any{
-	(*Writable)(nil),     // 0: farsnap.v3.Writable
-	(*LayerRequest)(nil), // 1: farsnap.v3.LayerRequest
-	(*Layer)(nil),        // 2: farsnap.v3.Layer
-	(*LayerList)(nil),    // 3: farsnap.v3.LayerList
-	(*Empty)(nil),        // 4: farsnap.v3.Empty
+var file_farsnap_v4_layers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_farsnap_v4_layers_proto_goTypes = []any{
+	(*Writable)(nil),     // 0: farsnap.v4.Writable
+	(*LayerRequest)(nil), // 1: farsnap.v4.LayerRequest
+	(*Layer)(nil),        // 2: farsnap.v4.Layer
+	(*LayerList)(nil),    // 3: farsnap.v4.LayerList
+	(*Empty)(nil),        // 4: farsnap.v4.Empty
 }
-var file_farsnap_v3_layers_proto_depIdxs = []int32{
-	2, // 0: farsnap.v3.LayerList.layers:type_name -> farsnap.v3.Layer
-	4, // 1: farsnap.v3.Layers.List:input_type -> farsnap.v3.Empty
-	1, // 2: farsnap.v3.Layers.Save:input_type -> farsnap.v3.LayerRequest
-	1, // 3: farsnap.v3.Layers.End:input_type -> farsnap.v3.LayerRequest
-	1, // 4: farsnap.v3.Layers.Rescue:input_type -> farsnap.v3.LayerRequest
-	1, // 5: farsnap.v3.Layers.Discard:input_type -> farsnap.v3.LayerRequest
-	3, // 6: farsnap.v3.Layers.List:output_type -> farsnap.v3.LayerList
-	2, // 7: farsnap.v3.Layers.Save:output_type -> farsnap.v3.Layer
-	2, // 8: farsnap.v3.Layers.End:output_type -> farsnap.v3.Layer
-	2, // 9: farsnap.v3.Layers.Rescue:output_type -> farsnap.v3.Layer
-	4, // 10: farsnap.v3.Layers.Discard:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_layers_proto_depIdxs = []int32{
+	2, // 0: farsnap.v4.LayerList.layers:type_name -> farsnap.v4.Layer
+	4, // 1: farsnap.v4.Layers.List:input_type -> farsnap.v4.Empty
+	1, // 2: farsnap.v4.Layers.Save:input_type -> farsnap.v4.LayerRequest
+	1, // 3: farsnap.v4.Layers.End:input_type -> farsnap.v4.LayerRequest
+	1, // 4: farsnap.v4.Layers.Rescue:input_type -> farsnap.v4.LayerRequest
+	1, // 5: farsnap.v4.Layers.Discard:input_type -> farsnap.v4.LayerRequest
+	3, // 6: farsnap.v4.Layers.List:output_type -> farsnap.v4.LayerList
+	2, // 7: farsnap.v4.Layers.Save:output_type -> farsnap.v4.Layer
+	2, // 8: farsnap.v4.Layers.End:output_type -> farsnap.v4.Layer
+	2, // 9: farsnap.v4.Layers.Rescue:output_type -> farsnap.v4.Layer
+	4, // 10: farsnap.v4.Layers.Discard:output_type -> farsnap.v4.Empty
 	6, // [6:11] is the sub-list for method output_type
 	1, // [1:6] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -437,27 +437,27 @@ var file_farsnap_v3_layers_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_layers_proto_init() }
-func file_farsnap_v3_layers_proto_init() {
-	if File_farsnap_v3_layers_proto != nil {
+func init() { file_farsnap_v4_layers_proto_init() }
+func file_farsnap_v4_layers_proto_init() {
+	if File_farsnap_v4_layers_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_layers_proto_rawDesc), len(file_farsnap_v3_layers_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_layers_proto_rawDesc), len(file_farsnap_v4_layers_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_layers_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_layers_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_layers_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_layers_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_layers_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_layers_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_layers_proto = out.File
-	file_farsnap_v3_layers_proto_goTypes = nil
-	file_farsnap_v3_layers_proto_depIdxs = nil
+	File_farsnap_v4_layers_proto = out.File
+	file_farsnap_v4_layers_proto_goTypes = nil
+	file_farsnap_v4_layers_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/layers.proto
+// source: farsnap/v4/layers.proto
 
 package pb
 
@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Layers_List_FullMethodName    = "/farsnap.v3.Layers/List"
-	Layers_Save_FullMethodName    = "/farsnap.v3.Layers/Save"
-	Layers_End_FullMethodName     = "/farsnap.v3.Layers/End"
-	Layers_Rescue_FullMethodName  = "/farsnap.v3.Layers/Rescue"
-	Layers_Discard_FullMethodName = "/farsnap.v3.Layers/Discard"
+	Layers_List_FullMethodName    = "/farsnap.v4.Layers/List"
+	Layers_Save_FullMethodName    = "/farsnap.v4.Layers/Save"
+	Layers_End_FullMethodName     = "/farsnap.v4.Layers/End"
+	Layers_Rescue_FullMethodName  = "/farsnap.v4.Layers/Rescue"
+	Layers_Discard_FullMethodName = "/farsnap.v4.Layers/Discard"
 )
 
 // LayersClient is the client API for Layers service.
@@ -258,7 +258,7 @@ func _Layers_Discard_Handler(srv interface{}, ctx context.Context, dec func(inte
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Layers_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Layers",
+	ServiceName: "farsnap.v4.Layers",
 	HandlerType: (*LayersServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -283,5 +283,5 @@ var Layers_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/layers.proto",
+	Metadata: "farsnap/v4/layers.proto",
 }

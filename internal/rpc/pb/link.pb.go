@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/link.proto
+// source: farsnap/v4/link.proto
 
 package pb
 
@@ -31,7 +31,7 @@ type LinkSounding struct {
 
 func (x *LinkSounding) Reset() {
 	*x = LinkSounding{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[0]
+	mi := &file_farsnap_v4_link_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +43,7 @@ func (x *LinkSounding) String() string {
 func (*LinkSounding) ProtoMessage() {}
 
 func (x *LinkSounding) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[0]
+	mi := &file_farsnap_v4_link_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +56,7 @@ func (x *LinkSounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSounding.ProtoReflect.Descriptor instead.
 func (*LinkSounding) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LinkSounding) GetPadding() []byte {
@@ -77,7 +77,7 @@ type LinkNews struct {
 
 func (x *LinkNews) Reset() {
 	*x = LinkNews{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[1]
+	mi := &file_farsnap_v4_link_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +89,7 @@ func (x *LinkNews) String() string {
 func (*LinkNews) ProtoMessage() {}
 
 func (x *LinkNews) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[1]
+	mi := &file_farsnap_v4_link_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +102,7 @@ func (x *LinkNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkNews.ProtoReflect.Descriptor instead.
 func (*LinkNews) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LinkNews) GetNotes() []byte {
@@ -136,7 +136,7 @@ type LinkAsks struct {
 
 func (x *LinkAsks) Reset() {
 	*x = LinkAsks{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[2]
+	mi := &file_farsnap_v4_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +148,7 @@ func (x *LinkAsks) String() string {
 func (*LinkAsks) ProtoMessage() {}
 
 func (x *LinkAsks) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[2]
+	mi := &file_farsnap_v4_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +161,7 @@ func (x *LinkAsks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsks.ProtoReflect.Descriptor instead.
 func (*LinkAsks) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkAsks) GetSession() uint64 {
@@ -223,7 +223,7 @@ type LinkStalls struct {
 
 func (x *LinkStalls) Reset() {
 	*x = LinkStalls{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[3]
+	mi := &file_farsnap_v4_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +235,7 @@ func (x *LinkStalls) String() string {
 func (*LinkStalls) ProtoMessage() {}
 
 func (x *LinkStalls) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[3]
+	mi := &file_farsnap_v4_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +248,7 @@ func (x *LinkStalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStalls.ProtoReflect.Descriptor instead.
 func (*LinkStalls) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkStalls) GetTickets() []uint64 {
@@ -262,7 +262,7 @@ func (x *LinkStalls) GetTickets() []uint64 {
 // to its class and account.
 type LinkAsk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v3.Class" json:"class,omitempty"`
+	Class         Class                  `protobuf:"varint,1,opt,name=class,proto3,enum=farsnap.v4.Class" json:"class,omitempty"`
 	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"` // Pin.Account
 	Tickets       []uint64               `protobuf:"varint,3,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`               // block.PackIDs, one for each ticket
@@ -276,7 +276,7 @@ type LinkAsk struct {
 
 func (x *LinkAsk) Reset() {
 	*x = LinkAsk{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[4]
+	mi := &file_farsnap_v4_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +288,7 @@ func (x *LinkAsk) String() string {
 func (*LinkAsk) ProtoMessage() {}
 
 func (x *LinkAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[4]
+	mi := &file_farsnap_v4_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +301,7 @@ func (x *LinkAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkAsk.ProtoReflect.Descriptor instead.
 func (*LinkAsk) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkAsk) GetClass() Class {
@@ -372,7 +372,7 @@ type LinkReceipt struct {
 
 func (x *LinkReceipt) Reset() {
 	*x = LinkReceipt{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[5]
+	mi := &file_farsnap_v4_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +384,7 @@ func (x *LinkReceipt) String() string {
 func (*LinkReceipt) ProtoMessage() {}
 
 func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[5]
+	mi := &file_farsnap_v4_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +397,7 @@ func (x *LinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReceipt.ProtoReflect.Descriptor instead.
 func (*LinkReceipt) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkReceipt) GetSession() uint64 {
@@ -432,7 +432,7 @@ type LinkReplies struct {
 
 func (x *LinkReplies) Reset() {
 	*x = LinkReplies{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[6]
+	mi := &file_farsnap_v4_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +444,7 @@ func (x *LinkReplies) String() string {
 func (*LinkReplies) ProtoMessage() {}
 
 func (x *LinkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[6]
+	mi := &file_farsnap_v4_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +457,7 @@ func (x *LinkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReplies.ProtoReflect.Descriptor instead.
 func (*LinkReplies) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkReplies) GetTickets() []uint64 {
@@ -535,7 +535,7 @@ type LinkLimits struct {
 
 func (x *LinkLimits) Reset() {
 	*x = LinkLimits{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[7]
+	mi := &file_farsnap_v4_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +547,7 @@ func (x *LinkLimits) String() string {
 func (*LinkLimits) ProtoMessage() {}
 
 func (x *LinkLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[7]
+	mi := &file_farsnap_v4_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +560,7 @@ func (x *LinkLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLimits.ProtoReflect.Descriptor instead.
 func (*LinkLimits) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkLimits) GetLinkBytesPerSecond() int64 {
@@ -604,7 +604,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[8]
+	mi := &file_farsnap_v4_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +616,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[8]
+	mi := &file_farsnap_v4_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +629,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkReport) GetLimits() *LinkLimits {
@@ -726,7 +726,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_farsnap_v3_link_proto_msgTypes[9]
+	mi := &file_farsnap_v4_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +738,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_link_proto_msgTypes[9]
+	mi := &file_farsnap_v4_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +751,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_link_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkUse) GetName() string {
@@ -810,12 +810,12 @@ func (x *LinkUse) GetUid() string {
 	return ""
 }
 
-var File_farsnap_v3_link_proto protoreflect.FileDescriptor
+var File_farsnap_v4_link_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_link_proto_rawDesc = "" +
+const file_farsnap_v4_link_proto_rawDesc = "" +
 	"\n" +
-	"\x15farsnap/v3/link.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"(\n" +
+	"\x15farsnap/v4/link.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"(\n" +
 	"\fLinkSounding\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"4\n" +
 	"\bLinkNews\x12\x14\n" +
@@ -824,7 +824,7 @@ const file_farsnap_v3_link_proto_rawDesc = "" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
-	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v3.LinkAskR\x04asks\x12\x18\n" +
+	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v4.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12 \n" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x18\n" +
@@ -833,7 +833,7 @@ const file_farsnap_v3_link_proto_rawDesc = "" +
 	"LinkStalls\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x04R\atickets\"\xdc\x01\n" +
 	"\aLinkAsk\x12'\n" +
-	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v3.ClassR\x05class\x12\x18\n" +
+	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v4.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\atickets\x18\x03 \x03(\x04R\atickets\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x12\n" +
@@ -858,7 +858,7 @@ const file_farsnap_v3_link_proto_rawDesc = "" +
 	"LinkLimits\x126\n" +
 	"\x15link_bytes_per_second\x18\x01 \x01(\x03H\x00R\x12linkBytesPerSecond\x88\x01\x01\x126\n" +
 	"\x15read_bytes_per_second\x18\x02 \x01(\x03H\x01R\x12readBytesPerSecond\x88\x01\x01\x12=\n" +
-	"\aweights\x18\x03 \x03(\v2#.farsnap.v3.LinkLimits.WeightsEntryR\aweights\x1a:\n" +
+	"\aweights\x18\x03 \x03(\v2#.farsnap.v4.LinkLimits.WeightsEntryR\aweights\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x18\n" +
@@ -866,9 +866,9 @@ const file_farsnap_v3_link_proto_rawDesc = "" +
 	"\x16_read_bytes_per_second\"\xd8\x03\n" +
 	"\n" +
 	"LinkReport\x12.\n" +
-	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06limits\x12-\n" +
-	"\aclasses\x18\x02 \x03(\v2\x13.farsnap.v3.LinkUseR\aclasses\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.farsnap.v3.LinkUseR\x04jobs\x12\x16\n" +
+	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v4.LinkLimitsR\x06limits\x12-\n" +
+	"\aclasses\x18\x02 \x03(\v2\x13.farsnap.v4.LinkUseR\aclasses\x12'\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.farsnap.v4.LinkUseR\x04jobs\x12\x16\n" +
 	"\x06stores\x18\x04 \x01(\x05R\x06stores\x12 \n" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12(\n" +
 	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\x12*\n" +
@@ -889,56 +889,56 @@ const file_farsnap_v3_link_proto_rawDesc = "" +
 	"\x0ereferred_bytes\x18\x1e \x01(\x03R\rreferredBytes\x12\x10\n" +
 	"\x03uid\x18\x14 \x01(\tR\x03uid2\xa8\x02\n" +
 	"\x04Link\x127\n" +
-	"\x03Ask\x12\x14.farsnap.v3.LinkAsks\x1a\x16.farsnap.v3.LinkStalls(\x010\x01\x12=\n" +
-	"\x05Carry\x12\x17.farsnap.v3.LinkReceipt\x1a\x17.farsnap.v3.LinkReplies(\x010\x01\x12;\n" +
-	"\x05Sound\x12\x18.farsnap.v3.LinkSounding\x1a\x18.farsnap.v3.LinkSounding\x127\n" +
-	"\x05Limit\x12\x16.farsnap.v3.LinkLimits\x1a\x16.farsnap.v3.LinkLimits\x122\n" +
-	"\x04Sent\x12\x14.farsnap.v3.LinkNews\x1a\x14.farsnap.v3.LinkNewsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Ask\x12\x14.farsnap.v4.LinkAsks\x1a\x16.farsnap.v4.LinkStalls(\x010\x01\x12=\n" +
+	"\x05Carry\x12\x17.farsnap.v4.LinkReceipt\x1a\x17.farsnap.v4.LinkReplies(\x010\x01\x12;\n" +
+	"\x05Sound\x12\x18.farsnap.v4.LinkSounding\x1a\x18.farsnap.v4.LinkSounding\x127\n" +
+	"\x05Limit\x12\x16.farsnap.v4.LinkLimits\x1a\x16.farsnap.v4.LinkLimits\x122\n" +
+	"\x04Sent\x12\x14.farsnap.v4.LinkNews\x1a\x14.farsnap.v4.LinkNewsB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_link_proto_rawDescOnce sync.Once
-	file_farsnap_v3_link_proto_rawDescData []byte
+	file_farsnap_v4_link_proto_rawDescOnce sync.Once
+	file_farsnap_v4_link_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_link_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_link_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_link_proto_rawDesc), len(file_farsnap_v3_link_proto_rawDesc)))
+func file_farsnap_v4_link_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_link_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_link_proto_rawDesc), len(file_farsnap_v4_link_proto_rawDesc)))
 	})
-	return file_farsnap_v3_link_proto_rawDescData
+	return file_farsnap_v4_link_proto_rawDescData
 }
 
-var file_farsnap_v3_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
-var file_farsnap_v3_link_proto_goTypes = []any{
-	(*LinkSounding)(nil), // 0: farsnap.v3.LinkSounding
-	(*LinkNews)(nil),     // 1: farsnap.v3.LinkNews
-	(*LinkAsks)(nil),     // 2: farsnap.v3.LinkAsks
-	(*LinkStalls)(nil),   // 3: farsnap.v3.LinkStalls
-	(*LinkAsk)(nil),      // 4: farsnap.v3.LinkAsk
-	(*LinkReceipt)(nil),  // 5: farsnap.v3.LinkReceipt
-	(*LinkReplies)(nil),  // 6: farsnap.v3.LinkReplies
-	(*LinkLimits)(nil),   // 7: farsnap.v3.LinkLimits
-	(*LinkReport)(nil),   // 8: farsnap.v3.LinkReport
-	(*LinkUse)(nil),      // 9: farsnap.v3.LinkUse
-	nil,                  // 10: farsnap.v3.LinkLimits.WeightsEntry
-	(Class)(0),           // 11: farsnap.v3.Class
+var file_farsnap_v4_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v4_link_proto_goTypes = []any{
+	(*LinkSounding)(nil), // 0: farsnap.v4.LinkSounding
+	(*LinkNews)(nil),     // 1: farsnap.v4.LinkNews
+	(*LinkAsks)(nil),     // 2: farsnap.v4.LinkAsks
+	(*LinkStalls)(nil),   // 3: farsnap.v4.LinkStalls
+	(*LinkAsk)(nil),      // 4: farsnap.v4.LinkAsk
+	(*LinkReceipt)(nil),  // 5: farsnap.v4.LinkReceipt
+	(*LinkReplies)(nil),  // 6: farsnap.v4.LinkReplies
+	(*LinkLimits)(nil),   // 7: farsnap.v4.LinkLimits
+	(*LinkReport)(nil),   // 8: farsnap.v4.LinkReport
+	(*LinkUse)(nil),      // 9: farsnap.v4.LinkUse
+	nil,                  // 10: farsnap.v4.LinkLimits.WeightsEntry
+	(Class)(0),           // 11: farsnap.v4.Class
 }
-var file_farsnap_v3_link_proto_depIdxs = []int32{
-	4,  // 0: farsnap.v3.LinkAsks.asks:type_name -> farsnap.v3.LinkAsk
-	11, // 1: farsnap.v3.LinkAsk.class:type_name -> farsnap.v3.Class
-	10, // 2: farsnap.v3.LinkLimits.weights:type_name -> farsnap.v3.LinkLimits.WeightsEntry
-	7,  // 3: farsnap.v3.LinkReport.limits:type_name -> farsnap.v3.LinkLimits
-	9,  // 4: farsnap.v3.LinkReport.classes:type_name -> farsnap.v3.LinkUse
-	9,  // 5: farsnap.v3.LinkReport.jobs:type_name -> farsnap.v3.LinkUse
-	2,  // 6: farsnap.v3.Link.Ask:input_type -> farsnap.v3.LinkAsks
-	5,  // 7: farsnap.v3.Link.Carry:input_type -> farsnap.v3.LinkReceipt
-	0,  // 8: farsnap.v3.Link.Sound:input_type -> farsnap.v3.LinkSounding
-	7,  // 9: farsnap.v3.Link.Limit:input_type -> farsnap.v3.LinkLimits
-	1,  // 10: farsnap.v3.Link.Sent:input_type -> farsnap.v3.LinkNews
-	3,  // 11: farsnap.v3.Link.Ask:output_type -> farsnap.v3.LinkStalls
-	6,  // 12: farsnap.v3.Link.Carry:output_type -> farsnap.v3.LinkReplies
-	0,  // 13: farsnap.v3.Link.Sound:output_type -> farsnap.v3.LinkSounding
-	7,  // 14: farsnap.v3.Link.Limit:output_type -> farsnap.v3.LinkLimits
-	1,  // 15: farsnap.v3.Link.Sent:output_type -> farsnap.v3.LinkNews
+var file_farsnap_v4_link_proto_depIdxs = []int32{
+	4,  // 0: farsnap.v4.LinkAsks.asks:type_name -> farsnap.v4.LinkAsk
+	11, // 1: farsnap.v4.LinkAsk.class:type_name -> farsnap.v4.Class
+	10, // 2: farsnap.v4.LinkLimits.weights:type_name -> farsnap.v4.LinkLimits.WeightsEntry
+	7,  // 3: farsnap.v4.LinkReport.limits:type_name -> farsnap.v4.LinkLimits
+	9,  // 4: farsnap.v4.LinkReport.classes:type_name -> farsnap.v4.LinkUse
+	9,  // 5: farsnap.v4.LinkReport.jobs:type_name -> farsnap.v4.LinkUse
+	2,  // 6: farsnap.v4.Link.Ask:input_type -> farsnap.v4.LinkAsks
+	5,  // 7: farsnap.v4.Link.Carry:input_type -> farsnap.v4.LinkReceipt
+	0,  // 8: farsnap.v4.Link.Sound:input_type -> farsnap.v4.LinkSounding
+	7,  // 9: farsnap.v4.Link.Limit:input_type -> farsnap.v4.LinkLimits
+	1,  // 10: farsnap.v4.Link.Sent:input_type -> farsnap.v4.LinkNews
+	3,  // 11: farsnap.v4.Link.Ask:output_type -> farsnap.v4.LinkStalls
+	6,  // 12: farsnap.v4.Link.Carry:output_type -> farsnap.v4.LinkReplies
+	0,  // 13: farsnap.v4.Link.Sound:output_type -> farsnap.v4.LinkSounding
+	7,  // 14: farsnap.v4.Link.Limit:output_type -> farsnap.v4.LinkLimits
+	1,  // 15: farsnap.v4.Link.Sent:output_type -> farsnap.v4.LinkNews
 	11, // [11:16] is the sub-list for method output_type
 	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -946,28 +946,28 @@ var file_farsnap_v3_link_proto_depIdxs = []int32{
 	0,  // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_link_proto_init() }
-func file_farsnap_v3_link_proto_init() {
-	if File_farsnap_v3_link_proto != nil {
+func init() { file_farsnap_v4_link_proto_init() }
+func file_farsnap_v4_link_proto_init() {
+	if File_farsnap_v4_link_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_link_proto_msgTypes[7].OneofWrappers = []any{}
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_link_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_link_proto_rawDesc), len(file_farsnap_v3_link_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_link_proto_rawDesc), len(file_farsnap_v4_link_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_link_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_link_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_link_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_link_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_link_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_link_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_link_proto = out.File
-	file_farsnap_v3_link_proto_goTypes = nil
-	file_farsnap_v3_link_proto_depIdxs = nil
+	File_farsnap_v4_link_proto = out.File
+	file_farsnap_v4_link_proto_goTypes = nil
+	file_farsnap_v4_link_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/link.proto
+// source: farsnap/v4/link.proto
 
 package pb
 
@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Link_Ask_FullMethodName   = "/farsnap.v3.Link/Ask"
-	Link_Carry_FullMethodName = "/farsnap.v3.Link/Carry"
-	Link_Sound_FullMethodName = "/farsnap.v3.Link/Sound"
-	Link_Limit_FullMethodName = "/farsnap.v3.Link/Limit"
-	Link_Sent_FullMethodName  = "/farsnap.v3.Link/Sent"
+	Link_Ask_FullMethodName   = "/farsnap.v4.Link/Ask"
+	Link_Carry_FullMethodName = "/farsnap.v4.Link/Carry"
+	Link_Sound_FullMethodName = "/farsnap.v4.Link/Sound"
+	Link_Limit_FullMethodName = "/farsnap.v4.Link/Limit"
+	Link_Sent_FullMethodName  = "/farsnap.v4.Link/Sent"
 )
 
 // LinkClient is the client API for Link service.
@@ -242,7 +242,7 @@ func _Link_Sent_Handler(srv interface{}, ctx context.Context, dec func(interface
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Link_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Link",
+	ServiceName: "farsnap.v4.Link",
 	HandlerType: (*LinkServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -272,5 +272,5 @@ var Link_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/link.proto",
+	Metadata: "farsnap/v4/link.proto",
 }

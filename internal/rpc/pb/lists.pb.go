@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/lists.proto
+// source: farsnap/v4/lists.proto
 
 package pb
 
@@ -34,7 +34,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[0]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +46,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[0]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +59,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Segment) GetList() uint64 {
@@ -117,7 +117,7 @@ type PathReport struct {
 
 func (x *PathReport) Reset() {
 	*x = PathReport{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[1]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +129,7 @@ func (x *PathReport) String() string {
 func (*PathReport) ProtoMessage() {}
 
 func (x *PathReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[1]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +142,7 @@ func (x *PathReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReport.ProtoReflect.Descriptor instead.
 func (*PathReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PathReport) GetView() uint64 {
@@ -271,7 +271,7 @@ type ListPlace struct {
 
 func (x *ListPlace) Reset() {
 	*x = ListPlace{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[2]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +283,7 @@ func (x *ListPlace) String() string {
 func (*ListPlace) ProtoMessage() {}
 
 func (x *ListPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[2]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +296,7 @@ func (x *ListPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlace.ProtoReflect.Descriptor instead.
 func (*ListPlace) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListPlace) GetList() uint64 {
@@ -356,7 +356,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[3]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +368,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[3]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +381,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FollowRequest) GetList() uint64 {
@@ -456,7 +456,7 @@ type FollowReply struct {
 
 func (x *FollowReply) Reset() {
 	*x = FollowReply{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[4]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +468,7 @@ func (x *FollowReply) String() string {
 func (*FollowReply) ProtoMessage() {}
 
 func (x *FollowReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[4]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +481,7 @@ func (x *FollowReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowReply.ProtoReflect.Descriptor instead.
 func (*FollowReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FollowReply) GetFrom() int64 {
@@ -600,7 +600,7 @@ type SegmentBlocks struct {
 
 func (x *SegmentBlocks) Reset() {
 	*x = SegmentBlocks{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[5]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +612,7 @@ func (x *SegmentBlocks) String() string {
 func (*SegmentBlocks) ProtoMessage() {}
 
 func (x *SegmentBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[5]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +625,7 @@ func (x *SegmentBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBlocks.ProtoReflect.Descriptor instead.
 func (*SegmentBlocks) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentBlocks) GetBlocks() []byte {
@@ -663,7 +663,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[6]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +675,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[6]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +688,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRequest) GetFeed() *Segment {
@@ -734,7 +734,7 @@ type JoinReply struct {
 
 func (x *JoinReply) Reset() {
 	*x = JoinReply{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[7]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +746,7 @@ func (x *JoinReply) String() string {
 func (*JoinReply) ProtoMessage() {}
 
 func (x *JoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[7]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +759,7 @@ func (x *JoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinReply.ProtoReflect.Descriptor instead.
 func (*JoinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinReply) GetDirect() bool {
@@ -808,7 +808,7 @@ type JoinPoolRequest struct {
 
 func (x *JoinPoolRequest) Reset() {
 	*x = JoinPoolRequest{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[8]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +820,7 @@ func (x *JoinPoolRequest) String() string {
 func (*JoinPoolRequest) ProtoMessage() {}
 
 func (x *JoinPoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[8]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +833,7 @@ func (x *JoinPoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinPoolRequest.ProtoReflect.Descriptor instead.
 func (*JoinPoolRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinPoolRequest) GetPin() string {
@@ -868,7 +868,7 @@ type PoolMembers struct {
 
 func (x *PoolMembers) Reset() {
 	*x = PoolMembers{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[9]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +880,7 @@ func (x *PoolMembers) String() string {
 func (*PoolMembers) ProtoMessage() {}
 
 func (x *PoolMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[9]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +893,7 @@ func (x *PoolMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolMembers.ProtoReflect.Descriptor instead.
 func (*PoolMembers) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PoolMembers) GetAddresses() []string {
@@ -928,7 +928,7 @@ type PackRequest struct {
 
 func (x *PackRequest) Reset() {
 	*x = PackRequest{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[10]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +940,7 @@ func (x *PackRequest) String() string {
 func (*PackRequest) ProtoMessage() {}
 
 func (x *PackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[10]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +953,7 @@ func (x *PackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRequest.ProtoReflect.Descriptor instead.
 func (*PackRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PackRequest) GetSegment() *Segment {
@@ -987,7 +987,7 @@ type PackPiece struct {
 
 func (x *PackPiece) Reset() {
 	*x = PackPiece{}
-	mi := &file_farsnap_v3_lists_proto_msgTypes[11]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +999,7 @@ func (x *PackPiece) String() string {
 func (*PackPiece) ProtoMessage() {}
 
 func (x *PackPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_lists_proto_msgTypes[11]
+	mi := &file_farsnap_v4_lists_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1012,7 @@ func (x *PackPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackPiece.ProtoReflect.Descriptor instead.
 func (*PackPiece) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_lists_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_lists_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PackPiece) GetBytes() []byte {
@@ -1029,12 +1029,12 @@ func (x *PackPiece) GetLength() int32 {
 	return 0
 }
 
-var File_farsnap_v3_lists_proto protoreflect.FileDescriptor
+var File_farsnap_v4_lists_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_lists_proto_rawDesc = "" +
+const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\n" +
-	"\x16farsnap/v3/lists.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"U\n" +
+	"\x16farsnap/v4/lists.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"U\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
@@ -1058,7 +1058,7 @@ const file_farsnap_v3_lists_proto_rawDesc = "" +
 	"\askipped\x18\f \x01(\rR\askipped\x12\x1a\n" +
 	"\bparallel\x18\r \x01(\bR\bparallel\x12\x14\n" +
 	"\x05names\x18\x0e \x01(\fR\x05names\x12/\n" +
-	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v3.VersionR\bsnapshot\x12%\n" +
+	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12%\n" +
 	"\x0efurther_leases\x18\x10 \x01(\rR\rfurtherLeases\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
@@ -1097,7 +1097,7 @@ const file_farsnap_v3_lists_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"|\n" +
 	"\vJoinRequest\x12'\n" +
-	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v3.SegmentR\x04feed\x12\x18\n" +
+	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v4.SegmentR\x04feed\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06stores\x18\x03 \x01(\x05R\x06stores\x12\x12\n" +
 	"\x04wave\x18\x04 \x01(\x05R\x04wave\"}\n" +
@@ -1116,65 +1116,65 @@ const file_farsnap_v3_lists_proto_rawDesc = "" +
 	"\x03own\x18\x02 \x01(\tR\x03own\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\"b\n" +
 	"\vPackRequest\x12-\n" +
-	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v3.SegmentR\asegment\x12\x12\n" +
+	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v4.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\"9\n" +
 	"\tPackPiece\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x05R\x06length2\xb2\x02\n" +
 	"\x05Lists\x127\n" +
-	"\x06Report\x12\x16.farsnap.v3.PathReport\x1a\x15.farsnap.v3.ListPlace\x12<\n" +
-	"\x06Follow\x12\x19.farsnap.v3.FollowRequest\x1a\x17.farsnap.v3.FollowReply\x128\n" +
-	"\x06Blocks\x12\x13.farsnap.v3.Segment\x1a\x19.farsnap.v3.SegmentBlocks\x126\n" +
-	"\x04Join\x12\x17.farsnap.v3.JoinRequest\x1a\x15.farsnap.v3.JoinReply\x12@\n" +
-	"\bJoinPool\x12\x1b.farsnap.v3.JoinPoolRequest\x1a\x17.farsnap.v3.PoolMembers2?\n" +
+	"\x06Report\x12\x16.farsnap.v4.PathReport\x1a\x15.farsnap.v4.ListPlace\x12<\n" +
+	"\x06Follow\x12\x19.farsnap.v4.FollowRequest\x1a\x17.farsnap.v4.FollowReply\x128\n" +
+	"\x06Blocks\x12\x13.farsnap.v4.Segment\x1a\x19.farsnap.v4.SegmentBlocks\x126\n" +
+	"\x04Join\x12\x17.farsnap.v4.JoinRequest\x1a\x15.farsnap.v4.JoinReply\x12@\n" +
+	"\bJoinPool\x12\x1b.farsnap.v4.JoinPoolRequest\x1a\x17.farsnap.v4.PoolMembers2?\n" +
 	"\x04Feed\x127\n" +
-	"\x03Get\x12\x17.farsnap.v3.PackRequest\x1a\x15.farsnap.v3.PackPiece0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Get\x12\x17.farsnap.v4.PackRequest\x1a\x15.farsnap.v4.PackPiece0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_lists_proto_rawDescOnce sync.Once
-	file_farsnap_v3_lists_proto_rawDescData []byte
+	file_farsnap_v4_lists_proto_rawDescOnce sync.Once
+	file_farsnap_v4_lists_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_lists_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_lists_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_lists_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_lists_proto_rawDesc), len(file_farsnap_v3_lists_proto_rawDesc)))
+func file_farsnap_v4_lists_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_lists_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_lists_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_lists_proto_rawDesc), len(file_farsnap_v4_lists_proto_rawDesc)))
 	})
-	return file_farsnap_v3_lists_proto_rawDescData
+	return file_farsnap_v4_lists_proto_rawDescData
 }
 
-var file_farsnap_v3_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_farsnap_v3_lists_proto_goTypes = []any{
-	(*Segment)(nil),         // 0: farsnap.v3.Segment
-	(*PathReport)(nil),      // 1: farsnap.v3.PathReport
-	(*ListPlace)(nil),       // 2: farsnap.v3.ListPlace
-	(*FollowRequest)(nil),   // 3: farsnap.v3.FollowRequest
-	(*FollowReply)(nil),     // 4: farsnap.v3.FollowReply
-	(*SegmentBlocks)(nil),   // 5: farsnap.v3.SegmentBlocks
-	(*JoinRequest)(nil),     // 6: farsnap.v3.JoinRequest
-	(*JoinReply)(nil),       // 7: farsnap.v3.JoinReply
-	(*JoinPoolRequest)(nil), // 8: farsnap.v3.JoinPoolRequest
-	(*PoolMembers)(nil),     // 9: farsnap.v3.PoolMembers
-	(*PackRequest)(nil),     // 10: farsnap.v3.PackRequest
-	(*PackPiece)(nil),       // 11: farsnap.v3.PackPiece
-	(*Version)(nil),         // 12: farsnap.v3.Version
+var file_farsnap_v4_lists_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_farsnap_v4_lists_proto_goTypes = []any{
+	(*Segment)(nil),         // 0: farsnap.v4.Segment
+	(*PathReport)(nil),      // 1: farsnap.v4.PathReport
+	(*ListPlace)(nil),       // 2: farsnap.v4.ListPlace
+	(*FollowRequest)(nil),   // 3: farsnap.v4.FollowRequest
+	(*FollowReply)(nil),     // 4: farsnap.v4.FollowReply
+	(*SegmentBlocks)(nil),   // 5: farsnap.v4.SegmentBlocks
+	(*JoinRequest)(nil),     // 6: farsnap.v4.JoinRequest
+	(*JoinReply)(nil),       // 7: farsnap.v4.JoinReply
+	(*JoinPoolRequest)(nil), // 8: farsnap.v4.JoinPoolRequest
+	(*PoolMembers)(nil),     // 9: farsnap.v4.PoolMembers
+	(*PackRequest)(nil),     // 10: farsnap.v4.PackRequest
+	(*PackPiece)(nil),       // 11: farsnap.v4.PackPiece
+	(*Version)(nil),         // 12: farsnap.v4.Version
 }
-var file_farsnap_v3_lists_proto_depIdxs = []int32{
-	12, // 0: farsnap.v3.PathReport.snapshot:type_name -> farsnap.v3.Version
-	0,  // 1: farsnap.v3.JoinRequest.feed:type_name -> farsnap.v3.Segment
-	0,  // 2: farsnap.v3.PackRequest.segment:type_name -> farsnap.v3.Segment
-	1,  // 3: farsnap.v3.Lists.Report:input_type -> farsnap.v3.PathReport
-	3,  // 4: farsnap.v3.Lists.Follow:input_type -> farsnap.v3.FollowRequest
-	0,  // 5: farsnap.v3.Lists.Blocks:input_type -> farsnap.v3.Segment
-	6,  // 6: farsnap.v3.Lists.Join:input_type -> farsnap.v3.JoinRequest
-	8,  // 7: farsnap.v3.Lists.JoinPool:input_type -> farsnap.v3.JoinPoolRequest
-	10, // 8: farsnap.v3.Feed.Get:input_type -> farsnap.v3.PackRequest
-	2,  // 9: farsnap.v3.Lists.Report:output_type -> farsnap.v3.ListPlace
-	4,  // 10: farsnap.v3.Lists.Follow:output_type -> farsnap.v3.FollowReply
-	5,  // 11: farsnap.v3.Lists.Blocks:output_type -> farsnap.v3.SegmentBlocks
-	7,  // 12: farsnap.v3.Lists.Join:output_type -> farsnap.v3.JoinReply
-	9,  // 13: farsnap.v3.Lists.JoinPool:output_type -> farsnap.v3.PoolMembers
-	11, // 14: farsnap.v3.Feed.Get:output_type -> farsnap.v3.PackPiece
+var file_farsnap_v4_lists_proto_depIdxs = []int32{
+	12, // 0: farsnap.v4.PathReport.snapshot:type_name -> farsnap.v4.Version
+	0,  // 1: farsnap.v4.JoinRequest.feed:type_name -> farsnap.v4.Segment
+	0,  // 2: farsnap.v4.PackRequest.segment:type_name -> farsnap.v4.Segment
+	1,  // 3: farsnap.v4.Lists.Report:input_type -> farsnap.v4.PathReport
+	3,  // 4: farsnap.v4.Lists.Follow:input_type -> farsnap.v4.FollowRequest
+	0,  // 5: farsnap.v4.Lists.Blocks:input_type -> farsnap.v4.Segment
+	6,  // 6: farsnap.v4.Lists.Join:input_type -> farsnap.v4.JoinRequest
+	8,  // 7: farsnap.v4.Lists.JoinPool:input_type -> farsnap.v4.JoinPoolRequest
+	10, // 8: farsnap.v4.Feed.Get:input_type -> farsnap.v4.PackRequest
+	2,  // 9: farsnap.v4.Lists.Report:output_type -> farsnap.v4.ListPlace
+	4,  // 10: farsnap.v4.Lists.Follow:output_type -> farsnap.v4.FollowReply
+	5,  // 11: farsnap.v4.Lists.Blocks:output_type -> farsnap.v4.SegmentBlocks
+	7,  // 12: farsnap.v4.Lists.Join:output_type -> farsnap.v4.JoinReply
+	9,  // 13: farsnap.v4.Lists.JoinPool:output_type -> farsnap.v4.PoolMembers
+	11, // 14: farsnap.v4.Feed.Get:output_type -> farsnap.v4.PackPiece
 	9,  // [9:15] is the sub-list for method output_type
 	3,  // [3:9] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -1182,27 +1182,27 @@ var file_farsnap_v3_lists_proto_depIdxs = []int32{
 	0,  // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_lists_proto_init() }
-func file_farsnap_v3_lists_proto_init() {
-	if File_farsnap_v3_lists_proto != nil {
+func init() { file_farsnap_v4_lists_proto_init() }
+func file_farsnap_v4_lists_proto_init() {
+	if File_farsnap_v4_lists_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_lists_proto_rawDesc), len(file_farsnap_v3_lists_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_lists_proto_rawDesc), len(file_farsnap_v4_lists_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
-		GoTypes:           file_farsnap_v3_lists_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_lists_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_lists_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_lists_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_lists_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_lists_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_lists_proto = out.File
-	file_farsnap_v3_lists_proto_goTypes = nil
-	file_farsnap_v3_lists_proto_depIdxs = nil
+	File_farsnap_v4_lists_proto = out.File
+	file_farsnap_v4_lists_proto_goTypes = nil
+	file_farsnap_v4_lists_proto_depIdxs = nil
 }

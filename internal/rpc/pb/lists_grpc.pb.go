@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/lists.proto
+// source: farsnap/v4/lists.proto
 
 package pb
 
@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Lists_Report_FullMethodName   = "/farsnap.v3.Lists/Report"
-	Lists_Follow_FullMethodName   = "/farsnap.v3.Lists/Follow"
-	Lists_Blocks_FullMethodName   = "/farsnap.v3.Lists/Blocks"
-	Lists_Join_FullMethodName     = "/farsnap.v3.Lists/Join"
-	Lists_JoinPool_FullMethodName = "/farsnap.v3.Lists/JoinPool"
+	Lists_Report_FullMethodName   = "/farsnap.v4.Lists/Report"
+	Lists_Follow_FullMethodName   = "/farsnap.v4.Lists/Follow"
+	Lists_Blocks_FullMethodName   = "/farsnap.v4.Lists/Blocks"
+	Lists_Join_FullMethodName     = "/farsnap.v4.Lists/Join"
+	Lists_JoinPool_FullMethodName = "/farsnap.v4.Lists/JoinPool"
 )
 
 // ListsClient is the client API for Lists service.
@@ -266,7 +266,7 @@ func _Lists_JoinPool_Handler(srv interface{}, ctx context.Context, dec func(inte
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Lists_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Lists",
+	ServiceName: "farsnap.v4.Lists",
 	HandlerType: (*ListsServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -291,11 +291,11 @@ var Lists_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/lists.proto",
+	Metadata: "farsnap/v4/lists.proto",
 }
 
 const (
-	Feed_Get_FullMethodName = "/farsnap.v3.Feed/Get"
+	Feed_Get_FullMethodName = "/farsnap.v4.Feed/Get"
 )
 
 // FeedClient is the client API for Feed service.
@@ -394,7 +394,7 @@ type Feed_GetServer = grpc.ServerStreamingServer[PackPiece]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Feed_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Feed",
+	ServiceName: "farsnap.v4.Feed",
 	HandlerType: (*FeedServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -404,5 +404,5 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/lists.proto",
+	Metadata: "farsnap/v4/lists.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/machines.proto
+// source: farsnap/v4/machines.proto
 
 package pb
 
@@ -31,7 +31,7 @@ type SourceMachine struct {
 
 func (x *SourceMachine) Reset() {
 	*x = SourceMachine{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[0]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +43,7 @@ func (x *SourceMachine) String() string {
 func (*SourceMachine) ProtoMessage() {}
 
 func (x *SourceMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[0]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +56,7 @@ func (x *SourceMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceMachine.ProtoReflect.Descriptor instead.
 func (*SourceMachine) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SourceMachine) GetAddress() string {
@@ -87,7 +87,7 @@ type SourceMachines struct {
 
 func (x *SourceMachines) Reset() {
 	*x = SourceMachines{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[1]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +99,7 @@ func (x *SourceMachines) String() string {
 func (*SourceMachines) ProtoMessage() {}
 
 func (x *SourceMachines) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[1]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +112,7 @@ func (x *SourceMachines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceMachines.ProtoReflect.Descriptor instead.
 func (*SourceMachines) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SourceMachines) GetTakes() bool {
@@ -164,7 +164,7 @@ type MachineLoad struct {
 
 func (x *MachineLoad) Reset() {
 	*x = MachineLoad{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[2]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +176,7 @@ func (x *MachineLoad) String() string {
 func (*MachineLoad) ProtoMessage() {}
 
 func (x *MachineLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[2]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +189,7 @@ func (x *MachineLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineLoad.ProtoReflect.Descriptor instead.
 func (*MachineLoad) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MachineLoad) GetLimits() *LinkLimits {
@@ -248,7 +248,7 @@ type MachineReport struct {
 
 func (x *MachineReport) Reset() {
 	*x = MachineReport{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[3]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +260,7 @@ func (x *MachineReport) String() string {
 func (*MachineReport) ProtoMessage() {}
 
 func (x *MachineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[3]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +273,7 @@ func (x *MachineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineReport.ProtoReflect.Descriptor instead.
 func (*MachineReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MachineReport) GetAddress() string {
@@ -365,7 +365,7 @@ type TakerStateRequest struct {
 
 func (x *TakerStateRequest) Reset() {
 	*x = TakerStateRequest{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[4]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +377,7 @@ func (x *TakerStateRequest) String() string {
 func (*TakerStateRequest) ProtoMessage() {}
 
 func (x *TakerStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[4]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +390,7 @@ func (x *TakerStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakerStateRequest.ProtoReflect.Descriptor instead.
 func (*TakerStateRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TakerStateRequest) GetMachine() *SourceMachine {
@@ -436,7 +436,7 @@ type TakerState struct {
 
 func (x *TakerState) Reset() {
 	*x = TakerState{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[5]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +448,7 @@ func (x *TakerState) String() string {
 func (*TakerState) ProtoMessage() {}
 
 func (x *TakerState) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[5]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +461,7 @@ func (x *TakerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakerState.ProtoReflect.Descriptor instead.
 func (*TakerState) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TakerState) GetVersion() uint64 {
@@ -522,7 +522,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[6]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +534,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[6]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +547,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportRequest) GetUuid() []byte {
@@ -566,7 +566,7 @@ type ExportPart struct {
 
 func (x *ExportPart) Reset() {
 	*x = ExportPart{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[7]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +578,7 @@ func (x *ExportPart) String() string {
 func (*ExportPart) ProtoMessage() {}
 
 func (x *ExportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[7]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +591,7 @@ func (x *ExportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPart.ProtoReflect.Descriptor instead.
 func (*ExportPart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportPart) GetData() []byte {
@@ -611,7 +611,7 @@ type HandoverRequest struct {
 
 func (x *HandoverRequest) Reset() {
 	*x = HandoverRequest{}
-	mi := &file_farsnap_v3_machines_proto_msgTypes[8]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +623,7 @@ func (x *HandoverRequest) String() string {
 func (*HandoverRequest) ProtoMessage() {}
 
 func (x *HandoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_machines_proto_msgTypes[8]
+	mi := &file_farsnap_v4_machines_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +636,7 @@ func (x *HandoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverRequest.ProtoReflect.Descriptor instead.
 func (*HandoverRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_machines_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_machines_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HandoverRequest) GetFirst() bool {
@@ -653,12 +653,12 @@ func (x *HandoverRequest) GetYields() bool {
 	return false
 }
 
-var File_farsnap_v3_machines_proto protoreflect.FileDescriptor
+var File_farsnap_v4_machines_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_machines_proto_rawDesc = "" +
+const file_farsnap_v4_machines_proto_rawDesc = "" +
 	"\n" +
-	"\x19farsnap/v3/machines.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x15farsnap/v3/link.proto\"L\n" +
+	"\x19farsnap/v4/machines.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x15farsnap/v4/link.proto\"L\n" +
 	"\rSourceMachine\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x9f\x01\n" +
@@ -666,15 +666,15 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x05takes\x18\x01 \x01(\bR\x05takes\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x14\n" +
 	"\x05taker\x18\x03 \x01(\tR\x05taker\x125\n" +
-	"\bmachines\x18\x04 \x03(\v2\x19.farsnap.v3.SourceMachineR\bmachines\x12\x14\n" +
+	"\bmachines\x18\x04 \x03(\v2\x19.farsnap.v4.SourceMachineR\bmachines\x12\x14\n" +
 	"\x05place\x18\x05 \x01(\tR\x05place\"\xc1\x01\n" +
 	"\vMachineLoad\x12.\n" +
-	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06limits\x12\x16\n" +
+	"\x06limits\x18\x01 \x01(\v2\x16.farsnap.v4.LinkLimitsR\x06limits\x12\x16\n" +
 	"\x06hungry\x18\x02 \x01(\bR\x06hungry\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12\x1b\n" +
 	"\traw_bytes\x18\x04 \x01(\x03R\brawBytes\x12.\n" +
-	"\x06chosen\x18\x05 \x01(\v2\x16.farsnap.v3.LinkLimitsR\x06chosen\"\xe2\x02\n" +
+	"\x06chosen\x18\x05 \x01(\v2\x16.farsnap.v4.LinkLimitsR\x06chosen\"\xe2\x02\n" +
 	"\rMachineReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05takes\x18\x02 \x01(\bR\x05takes\x12\x0e\n" +
@@ -682,28 +682,28 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x06newest\x18\x04 \x01(\x04R\x06newest\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x03R\x0ebytesPerSecond\x12\x16\n" +
 	"\x06stores\x18\x06 \x01(\x05R\x06stores\x12*\n" +
-	"\x04link\x18\a \x01(\v2\x16.farsnap.v3.LinkReportR\x04link\x12/\n" +
-	"\bproblems\x18\b \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12\x14\n" +
+	"\x04link\x18\a \x01(\v2\x16.farsnap.v4.LinkReportR\x04link\x12/\n" +
+	"\bproblems\x18\b \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x12\x14\n" +
 	"\x05reign\x18\t \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bfollowed\x18\n" +
 	" \x01(\x04R\bfollowed\x12(\n" +
-	"\x04last\x18\v \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\"\xac\x01\n" +
+	"\x04last\x18\v \x01(\v2\x14.farsnap.v4.SnapshotR\x04last\"\xac\x01\n" +
 	"\x11TakerStateRequest\x123\n" +
-	"\amachine\x18\x01 \x01(\v2\x19.farsnap.v3.SourceMachineR\amachine\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\v2\x19.farsnap.v4.SourceMachineR\amachine\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12(\n" +
-	"\x04last\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x04last\x12\x1e\n" +
+	"\x04last\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\x04last\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\x04 \x01(\fR\n" +
 	"unfinished\"\xf1\x02\n" +
 	"\n" +
 	"TakerState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x126\n" +
-	"\bmachines\x18\x02 \x01(\v2\x1a.farsnap.v3.SourceMachinesR\bmachines\x12.\n" +
-	"\ahistory\x18\x03 \x03(\v2\x14.farsnap.v3.SnapshotR\ahistory\x12,\n" +
-	"\x06needed\x18\x04 \x03(\v2\x14.farsnap.v3.SnapshotR\x06needed\x12(\n" +
-	"\x04held\x18\x05 \x03(\v2\x14.farsnap.v3.SnapshotR\x04held\x12\x16\n" +
+	"\bmachines\x18\x02 \x01(\v2\x1a.farsnap.v4.SourceMachinesR\bmachines\x12.\n" +
+	"\ahistory\x18\x03 \x03(\v2\x14.farsnap.v4.SnapshotR\ahistory\x12,\n" +
+	"\x06needed\x18\x04 \x03(\v2\x14.farsnap.v4.SnapshotR\x06needed\x12(\n" +
+	"\x04held\x18\x05 \x03(\v2\x14.farsnap.v4.SnapshotR\x04held\x12\x16\n" +
 	"\x06driver\x18\x06 \x01(\fR\x06driver\x127\n" +
-	"\x05files\x18\a \x03(\v2!.farsnap.v3.TakerState.FilesEntryR\x05files\x1a8\n" +
+	"\x05files\x18\a \x03(\v2!.farsnap.v4.TakerState.FilesEntryR\x05files\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -717,72 +717,72 @@ const file_farsnap_v3_machines_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x16\n" +
 	"\x06yields\x18\x02 \x01(\bR\x06yields2\xa3\x03\n" +
 	"\bMachines\x125\n" +
-	"\x04List\x12\x11.farsnap.v3.Empty\x1a\x1a.farsnap.v3.SourceMachines\x122\n" +
-	"\x04Load\x12\x11.farsnap.v3.Empty\x1a\x17.farsnap.v3.MachineLoad\x128\n" +
-	"\bDescribe\x12\x11.farsnap.v3.Empty\x1a\x19.farsnap.v3.MachineReport\x12?\n" +
-	"\x06Follow\x12\x1d.farsnap.v3.TakerStateRequest\x1a\x16.farsnap.v3.TakerState\x12=\n" +
-	"\x06Export\x12\x19.farsnap.v3.ExportRequest\x1a\x16.farsnap.v3.ExportPart0\x01\x12:\n" +
-	"\bHandover\x12\x1b.farsnap.v3.HandoverRequest\x1a\x11.farsnap.v3.Empty\x126\n" +
-	"\x06Remove\x12\x19.farsnap.v3.SourceMachine\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04List\x12\x11.farsnap.v4.Empty\x1a\x1a.farsnap.v4.SourceMachines\x122\n" +
+	"\x04Load\x12\x11.farsnap.v4.Empty\x1a\x17.farsnap.v4.MachineLoad\x128\n" +
+	"\bDescribe\x12\x11.farsnap.v4.Empty\x1a\x19.farsnap.v4.MachineReport\x12?\n" +
+	"\x06Follow\x12\x1d.farsnap.v4.TakerStateRequest\x1a\x16.farsnap.v4.TakerState\x12=\n" +
+	"\x06Export\x12\x19.farsnap.v4.ExportRequest\x1a\x16.farsnap.v4.ExportPart0\x01\x12:\n" +
+	"\bHandover\x12\x1b.farsnap.v4.HandoverRequest\x1a\x11.farsnap.v4.Empty\x126\n" +
+	"\x06Remove\x12\x19.farsnap.v4.SourceMachine\x1a\x11.farsnap.v4.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_machines_proto_rawDescOnce sync.Once
-	file_farsnap_v3_machines_proto_rawDescData []byte
+	file_farsnap_v4_machines_proto_rawDescOnce sync.Once
+	file_farsnap_v4_machines_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_machines_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_machines_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_machines_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_machines_proto_rawDesc), len(file_farsnap_v3_machines_proto_rawDesc)))
+func file_farsnap_v4_machines_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_machines_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_machines_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_machines_proto_rawDesc), len(file_farsnap_v4_machines_proto_rawDesc)))
 	})
-	return file_farsnap_v3_machines_proto_rawDescData
+	return file_farsnap_v4_machines_proto_rawDescData
 }
 
-var file_farsnap_v3_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
-var file_farsnap_v3_machines_proto_goTypes = []any{
-	(*SourceMachine)(nil),     // 0: farsnap.v3.SourceMachine
-	(*SourceMachines)(nil),    // 1: farsnap.v3.SourceMachines
-	(*MachineLoad)(nil),       // 2: farsnap.v3.MachineLoad
-	(*MachineReport)(nil),     // 3: farsnap.v3.MachineReport
-	(*TakerStateRequest)(nil), // 4: farsnap.v3.TakerStateRequest
-	(*TakerState)(nil),        // 5: farsnap.v3.TakerState
-	(*ExportRequest)(nil),     // 6: farsnap.v3.ExportRequest
-	(*ExportPart)(nil),        // 7: farsnap.v3.ExportPart
-	(*HandoverRequest)(nil),   // 8: farsnap.v3.HandoverRequest
-	nil,                       // 9: farsnap.v3.TakerState.FilesEntry
-	(*LinkLimits)(nil),        // 10: farsnap.v3.LinkLimits
-	(*LinkReport)(nil),        // 11: farsnap.v3.LinkReport
-	(*Problem)(nil),           // 12: farsnap.v3.Problem
-	(*Snapshot)(nil),          // 13: farsnap.v3.Snapshot
-	(*Empty)(nil),             // 14: farsnap.v3.Empty
+var file_farsnap_v4_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_farsnap_v4_machines_proto_goTypes = []any{
+	(*SourceMachine)(nil),     // 0: farsnap.v4.SourceMachine
+	(*SourceMachines)(nil),    // 1: farsnap.v4.SourceMachines
+	(*MachineLoad)(nil),       // 2: farsnap.v4.MachineLoad
+	(*MachineReport)(nil),     // 3: farsnap.v4.MachineReport
+	(*TakerStateRequest)(nil), // 4: farsnap.v4.TakerStateRequest
+	(*TakerState)(nil),        // 5: farsnap.v4.TakerState
+	(*ExportRequest)(nil),     // 6: farsnap.v4.ExportRequest
+	(*ExportPart)(nil),        // 7: farsnap.v4.ExportPart
+	(*HandoverRequest)(nil),   // 8: farsnap.v4.HandoverRequest
+	nil,                       // 9: farsnap.v4.TakerState.FilesEntry
+	(*LinkLimits)(nil),        // 10: farsnap.v4.LinkLimits
+	(*LinkReport)(nil),        // 11: farsnap.v4.LinkReport
+	(*Problem)(nil),           // 12: farsnap.v4.Problem
+	(*Snapshot)(nil),          // 13: farsnap.v4.Snapshot
+	(*Empty)(nil),             // 14: farsnap.v4.Empty
 }
-var file_farsnap_v3_machines_proto_depIdxs = []int32{
-	0,  // 0: farsnap.v3.SourceMachines.machines:type_name -> farsnap.v3.SourceMachine
-	10, // 1: farsnap.v3.MachineLoad.limits:type_name -> farsnap.v3.LinkLimits
-	10, // 2: farsnap.v3.MachineLoad.chosen:type_name -> farsnap.v3.LinkLimits
-	11, // 3: farsnap.v3.MachineReport.link:type_name -> farsnap.v3.LinkReport
-	12, // 4: farsnap.v3.MachineReport.problems:type_name -> farsnap.v3.Problem
-	13, // 5: farsnap.v3.MachineReport.last:type_name -> farsnap.v3.Snapshot
-	0,  // 6: farsnap.v3.TakerStateRequest.machine:type_name -> farsnap.v3.SourceMachine
-	13, // 7: farsnap.v3.TakerStateRequest.last:type_name -> farsnap.v3.Snapshot
-	1,  // 8: farsnap.v3.TakerState.machines:type_name -> farsnap.v3.SourceMachines
-	13, // 9: farsnap.v3.TakerState.history:type_name -> farsnap.v3.Snapshot
-	13, // 10: farsnap.v3.TakerState.needed:type_name -> farsnap.v3.Snapshot
-	13, // 11: farsnap.v3.TakerState.held:type_name -> farsnap.v3.Snapshot
-	9,  // 12: farsnap.v3.TakerState.files:type_name -> farsnap.v3.TakerState.FilesEntry
-	14, // 13: farsnap.v3.Machines.List:input_type -> farsnap.v3.Empty
-	14, // 14: farsnap.v3.Machines.Load:input_type -> farsnap.v3.Empty
-	14, // 15: farsnap.v3.Machines.Describe:input_type -> farsnap.v3.Empty
-	4,  // 16: farsnap.v3.Machines.Follow:input_type -> farsnap.v3.TakerStateRequest
-	6,  // 17: farsnap.v3.Machines.Export:input_type -> farsnap.v3.ExportRequest
-	8,  // 18: farsnap.v3.Machines.Handover:input_type -> farsnap.v3.HandoverRequest
-	0,  // 19: farsnap.v3.Machines.Remove:input_type -> farsnap.v3.SourceMachine
-	1,  // 20: farsnap.v3.Machines.List:output_type -> farsnap.v3.SourceMachines
-	2,  // 21: farsnap.v3.Machines.Load:output_type -> farsnap.v3.MachineLoad
-	3,  // 22: farsnap.v3.Machines.Describe:output_type -> farsnap.v3.MachineReport
-	5,  // 23: farsnap.v3.Machines.Follow:output_type -> farsnap.v3.TakerState
-	7,  // 24: farsnap.v3.Machines.Export:output_type -> farsnap.v3.ExportPart
-	14, // 25: farsnap.v3.Machines.Handover:output_type -> farsnap.v3.Empty
-	14, // 26: farsnap.v3.Machines.Remove:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_machines_proto_depIdxs = []int32{
+	0,  // 0: farsnap.v4.SourceMachines.machines:type_name -> farsnap.v4.SourceMachine
+	10, // 1: farsnap.v4.MachineLoad.limits:type_name -> farsnap.v4.LinkLimits
+	10, // 2: farsnap.v4.MachineLoad.chosen:type_name -> farsnap.v4.LinkLimits
+	11, // 3: farsnap.v4.MachineReport.link:type_name -> farsnap.v4.LinkReport
+	12, // 4: farsnap.v4.MachineReport.problems:type_name -> farsnap.v4.Problem
+	13, // 5: farsnap.v4.MachineReport.last:type_name -> farsnap.v4.Snapshot
+	0,  // 6: farsnap.v4.TakerStateRequest.machine:type_name -> farsnap.v4.SourceMachine
+	13, // 7: farsnap.v4.TakerStateRequest.last:type_name -> farsnap.v4.Snapshot
+	1,  // 8: farsnap.v4.TakerState.machines:type_name -> farsnap.v4.SourceMachines
+	13, // 9: farsnap.v4.TakerState.history:type_name -> farsnap.v4.Snapshot
+	13, // 10: farsnap.v4.TakerState.needed:type_name -> farsnap.v4.Snapshot
+	13, // 11: farsnap.v4.TakerState.held:type_name -> farsnap.v4.Snapshot
+	9,  // 12: farsnap.v4.TakerState.files:type_name -> farsnap.v4.TakerState.FilesEntry
+	14, // 13: farsnap.v4.Machines.List:input_type -> farsnap.v4.Empty
+	14, // 14: farsnap.v4.Machines.Load:input_type -> farsnap.v4.Empty
+	14, // 15: farsnap.v4.Machines.Describe:input_type -> farsnap.v4.Empty
+	4,  // 16: farsnap.v4.Machines.Follow:input_type -> farsnap.v4.TakerStateRequest
+	6,  // 17: farsnap.v4.Machines.Export:input_type -> farsnap.v4.ExportRequest
+	8,  // 18: farsnap.v4.Machines.Handover:input_type -> farsnap.v4.HandoverRequest
+	0,  // 19: farsnap.v4.Machines.Remove:input_type -> farsnap.v4.SourceMachine
+	1,  // 20: farsnap.v4.Machines.List:output_type -> farsnap.v4.SourceMachines
+	2,  // 21: farsnap.v4.Machines.Load:output_type -> farsnap.v4.MachineLoad
+	3,  // 22: farsnap.v4.Machines.Describe:output_type -> farsnap.v4.MachineReport
+	5,  // 23: farsnap.v4.Machines.Follow:output_type -> farsnap.v4.TakerState
+	7,  // 24: farsnap.v4.Machines.Export:output_type -> farsnap.v4.ExportPart
+	14, // 25: farsnap.v4.Machines.Handover:output_type -> farsnap.v4.Empty
+	14, // 26: farsnap.v4.Machines.Remove:output_type -> farsnap.v4.Empty
 	20, // [20:27] is the sub-list for method output_type
 	13, // [13:20] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -790,28 +790,28 @@ var file_farsnap_v3_machines_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_machines_proto_init() }
-func file_farsnap_v3_machines_proto_init() {
-	if File_farsnap_v3_machines_proto != nil {
+func init() { file_farsnap_v4_machines_proto_init() }
+func file_farsnap_v4_machines_proto_init() {
+	if File_farsnap_v4_machines_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_link_proto_init()
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_link_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_machines_proto_rawDesc), len(file_farsnap_v3_machines_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_machines_proto_rawDesc), len(file_farsnap_v4_machines_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_machines_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_machines_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_machines_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_machines_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_machines_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_machines_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_machines_proto = out.File
-	file_farsnap_v3_machines_proto_goTypes = nil
-	file_farsnap_v3_machines_proto_depIdxs = nil
+	File_farsnap_v4_machines_proto = out.File
+	file_farsnap_v4_machines_proto_goTypes = nil
+	file_farsnap_v4_machines_proto_depIdxs = nil
 }

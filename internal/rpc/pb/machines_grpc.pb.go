@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/machines.proto
+// source: farsnap/v4/machines.proto
 
 package pb
 
@@ -19,13 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Machines_List_FullMethodName     = "/farsnap.v3.Machines/List"
-	Machines_Load_FullMethodName     = "/farsnap.v3.Machines/Load"
-	Machines_Describe_FullMethodName = "/farsnap.v3.Machines/Describe"
-	Machines_Follow_FullMethodName   = "/farsnap.v3.Machines/Follow"
-	Machines_Export_FullMethodName   = "/farsnap.v3.Machines/Export"
-	Machines_Handover_FullMethodName = "/farsnap.v3.Machines/Handover"
-	Machines_Remove_FullMethodName   = "/farsnap.v3.Machines/Remove"
+	Machines_List_FullMethodName     = "/farsnap.v4.Machines/List"
+	Machines_Load_FullMethodName     = "/farsnap.v4.Machines/Load"
+	Machines_Describe_FullMethodName = "/farsnap.v4.Machines/Describe"
+	Machines_Follow_FullMethodName   = "/farsnap.v4.Machines/Follow"
+	Machines_Export_FullMethodName   = "/farsnap.v4.Machines/Export"
+	Machines_Handover_FullMethodName = "/farsnap.v4.Machines/Handover"
+	Machines_Remove_FullMethodName   = "/farsnap.v4.Machines/Remove"
 )
 
 // MachinesClient is the client API for Machines service.
@@ -330,7 +330,7 @@ func _Machines_Remove_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Machines_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Machines",
+	ServiceName: "farsnap.v4.Machines",
 	HandlerType: (*MachinesServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -365,5 +365,5 @@ var Machines_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/machines.proto",
+	Metadata: "farsnap/v4/machines.proto",
 }

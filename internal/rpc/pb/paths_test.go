@@ -11,9 +11,9 @@ import (
 
 func TestFilesLeaveBareNamesToOtherPrograms(t *testing.T) {
 	files := 0
-	protoregistry.GlobalFiles.RangeFilesByPackage("farsnap.v3", func(file protoreflect.FileDescriptor) bool {
+	protoregistry.GlobalFiles.RangeFilesByPackage("farsnap.v4", func(file protoreflect.FileDescriptor) bool {
 		files++
-		assert.True(t, strings.HasPrefix(file.Path(), "farsnap/v3/"), file.Path())
+		assert.True(t, strings.HasPrefix(file.Path(), "farsnap/v4/"), file.Path())
 		return true
 	})
 	assert.NotZero(t, files)

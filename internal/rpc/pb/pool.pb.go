@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/pool.proto
+// source: farsnap/v4/pool.proto
 
 package pb
 
@@ -31,7 +31,7 @@ type PoolRequest struct {
 
 func (x *PoolRequest) Reset() {
 	*x = PoolRequest{}
-	mi := &file_farsnap_v3_pool_proto_msgTypes[0]
+	mi := &file_farsnap_v4_pool_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +43,7 @@ func (x *PoolRequest) String() string {
 func (*PoolRequest) ProtoMessage() {}
 
 func (x *PoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_pool_proto_msgTypes[0]
+	mi := &file_farsnap_v4_pool_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +56,7 @@ func (x *PoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolRequest.ProtoReflect.Descriptor instead.
 func (*PoolRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_pool_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_pool_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *PoolRequest) GetPin() string {
@@ -84,7 +84,7 @@ type PoolBlocks struct {
 
 func (x *PoolBlocks) Reset() {
 	*x = PoolBlocks{}
-	mi := &file_farsnap_v3_pool_proto_msgTypes[1]
+	mi := &file_farsnap_v4_pool_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +96,7 @@ func (x *PoolBlocks) String() string {
 func (*PoolBlocks) ProtoMessage() {}
 
 func (x *PoolBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_pool_proto_msgTypes[1]
+	mi := &file_farsnap_v4_pool_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +109,7 @@ func (x *PoolBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolBlocks.ProtoReflect.Descriptor instead.
 func (*PoolBlocks) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_pool_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_pool_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PoolBlocks) GetSigned() []byte {
@@ -133,12 +133,12 @@ func (x *PoolBlocks) GetWanted() []byte {
 	return nil
 }
 
-var File_farsnap_v3_pool_proto protoreflect.FileDescriptor
+var File_farsnap_v4_pool_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_pool_proto_rawDesc = "" +
+const file_farsnap_v4_pool_proto_rawDesc = "" +
 	"\n" +
-	"\x15farsnap/v3/pool.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"1\n" +
+	"\x15farsnap/v4/pool.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"1\n" +
 	"\vPoolRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"N\n" +
@@ -148,32 +148,32 @@ const file_farsnap_v3_pool_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x12\x16\n" +
 	"\x06wanted\x18\x03 \x01(\fR\x06wanted2t\n" +
 	"\x04Pool\x128\n" +
-	"\x03Get\x12\x17.farsnap.v3.PoolRequest\x1a\x16.farsnap.v3.PoolBlocks0\x01\x122\n" +
-	"\x03Put\x12\x16.farsnap.v3.PoolBlocks\x1a\x11.farsnap.v3.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x03Get\x12\x17.farsnap.v4.PoolRequest\x1a\x16.farsnap.v4.PoolBlocks0\x01\x122\n" +
+	"\x03Put\x12\x16.farsnap.v4.PoolBlocks\x1a\x11.farsnap.v4.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_pool_proto_rawDescOnce sync.Once
-	file_farsnap_v3_pool_proto_rawDescData []byte
+	file_farsnap_v4_pool_proto_rawDescOnce sync.Once
+	file_farsnap_v4_pool_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_pool_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_pool_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_pool_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_pool_proto_rawDesc), len(file_farsnap_v3_pool_proto_rawDesc)))
+func file_farsnap_v4_pool_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_pool_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_pool_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_pool_proto_rawDesc), len(file_farsnap_v4_pool_proto_rawDesc)))
 	})
-	return file_farsnap_v3_pool_proto_rawDescData
+	return file_farsnap_v4_pool_proto_rawDescData
 }
 
-var file_farsnap_v3_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_farsnap_v3_pool_proto_goTypes = []any{
-	(*PoolRequest)(nil), // 0: farsnap.v3.PoolRequest
-	(*PoolBlocks)(nil),  // 1: farsnap.v3.PoolBlocks
-	(*Empty)(nil),       // 2: farsnap.v3.Empty
+var file_farsnap_v4_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_farsnap_v4_pool_proto_goTypes = []any{
+	(*PoolRequest)(nil), // 0: farsnap.v4.PoolRequest
+	(*PoolBlocks)(nil),  // 1: farsnap.v4.PoolBlocks
+	(*Empty)(nil),       // 2: farsnap.v4.Empty
 }
-var file_farsnap_v3_pool_proto_depIdxs = []int32{
-	0, // 0: farsnap.v3.Pool.Get:input_type -> farsnap.v3.PoolRequest
-	1, // 1: farsnap.v3.Pool.Put:input_type -> farsnap.v3.PoolBlocks
-	1, // 2: farsnap.v3.Pool.Get:output_type -> farsnap.v3.PoolBlocks
-	2, // 3: farsnap.v3.Pool.Put:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_pool_proto_depIdxs = []int32{
+	0, // 0: farsnap.v4.Pool.Get:input_type -> farsnap.v4.PoolRequest
+	1, // 1: farsnap.v4.Pool.Put:input_type -> farsnap.v4.PoolBlocks
+	1, // 2: farsnap.v4.Pool.Get:output_type -> farsnap.v4.PoolBlocks
+	2, // 3: farsnap.v4.Pool.Put:output_type -> farsnap.v4.Empty
 	2, // [2:4] is the sub-list for method output_type
 	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -181,27 +181,27 @@ var file_farsnap_v3_pool_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_pool_proto_init() }
-func file_farsnap_v3_pool_proto_init() {
-	if File_farsnap_v3_pool_proto != nil {
+func init() { file_farsnap_v4_pool_proto_init() }
+func file_farsnap_v4_pool_proto_init() {
+	if File_farsnap_v4_pool_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_pool_proto_rawDesc), len(file_farsnap_v3_pool_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_pool_proto_rawDesc), len(file_farsnap_v4_pool_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_pool_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_pool_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_pool_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_pool_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_pool_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_pool_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_pool_proto = out.File
-	file_farsnap_v3_pool_proto_goTypes = nil
-	file_farsnap_v3_pool_proto_depIdxs = nil
+	File_farsnap_v4_pool_proto = out.File
+	file_farsnap_v4_pool_proto_goTypes = nil
+	file_farsnap_v4_pool_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/pool.proto
+// source: farsnap/v4/pool.proto
 
 package pb
 
@@ -19,8 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Pool_Get_FullMethodName = "/farsnap.v3.Pool/Get"
-	Pool_Put_FullMethodName = "/farsnap.v3.Pool/Put"
+	Pool_Get_FullMethodName = "/farsnap.v4.Pool/Get"
+	Pool_Put_FullMethodName = "/farsnap.v4.Pool/Put"
 )
 
 // PoolClient is the client API for Pool service.
@@ -148,7 +148,7 @@ type Pool_PutServer = grpc.ClientStreamingServer[PoolBlocks, Empty]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Pool_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Pool",
+	ServiceName: "farsnap.v4.Pool",
 	HandlerType: (*PoolServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -163,5 +163,5 @@ var Pool_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/pool.proto",
+	Metadata: "farsnap/v4/pool.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/quorum.proto
+// source: farsnap/v4/quorum.proto
 
 package pb
 
@@ -57,11 +57,11 @@ func (x Standing_Phase) String() string {
 }
 
 func (Standing_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_quorum_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v4_quorum_proto_enumTypes[0].Descriptor()
 }
 
 func (Standing_Phase) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_quorum_proto_enumTypes[0]
+	return &file_farsnap_v4_quorum_proto_enumTypes[0]
 }
 
 func (x Standing_Phase) Number() protoreflect.EnumNumber {
@@ -70,7 +70,7 @@ func (x Standing_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing_Phase.Descriptor instead.
 func (Standing_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{2, 0}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // Seat is a catalog node's place in the destination. It outlasts the etcd
@@ -85,7 +85,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[0]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +97,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[0]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +110,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Seat) GetName() string {
@@ -143,7 +143,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[1]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +155,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[1]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +168,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Roster) GetRevision() int64 {
@@ -217,7 +217,7 @@ func (x *Roster) GetRestored() int64 {
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seat  *Seat                  `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Phase Standing_Phase         `protobuf:"varint,2,opt,name=phase,proto3,enum=farsnap.v3.Standing_Phase" json:"phase,omitempty"`
+	Phase Standing_Phase         `protobuf:"varint,2,opt,name=phase,proto3,enum=farsnap.v4.Standing_Phase" json:"phase,omitempty"`
 	// Of the running member, or else of the disk. Zero is an empty disk.
 	Epoch  int64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Roster *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -244,7 +244,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[2]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +256,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[2]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +269,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Standing) GetSeat() *Seat {
@@ -386,7 +386,7 @@ type SavedValues struct {
 
 func (x *SavedValues) Reset() {
 	*x = SavedValues{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[3]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +398,7 @@ func (x *SavedValues) String() string {
 func (*SavedValues) ProtoMessage() {}
 
 func (x *SavedValues) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[3]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +411,7 @@ func (x *SavedValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedValues.ProtoReflect.Descriptor instead.
 func (*SavedValues) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedValues) GetValues() map[string][]byte {
@@ -430,7 +430,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[4]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +442,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[4]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +455,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Address) GetAddress() string {
@@ -477,7 +477,7 @@ type StateSum struct {
 
 func (x *StateSum) Reset() {
 	*x = StateSum{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[5]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +489,7 @@ func (x *StateSum) String() string {
 func (*StateSum) ProtoMessage() {}
 
 func (x *StateSum) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[5]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +502,7 @@ func (x *StateSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSum.ProtoReflect.Descriptor instead.
 func (*StateSum) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StateSum) GetEpoch() int64 {
@@ -540,7 +540,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[6]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +552,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[6]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +565,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdmitRequest) GetSeat() *Seat {
@@ -607,7 +607,7 @@ type AdmitReply struct {
 
 func (x *AdmitReply) Reset() {
 	*x = AdmitReply{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[7]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +619,7 @@ func (x *AdmitReply) String() string {
 func (*AdmitReply) ProtoMessage() {}
 
 func (x *AdmitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[7]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +632,7 @@ func (x *AdmitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitReply.ProtoReflect.Descriptor instead.
 func (*AdmitReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdmitReply) GetEpoch() int64 {
@@ -666,7 +666,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[8]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +678,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_quorum_proto_msgTypes[8]
+	mi := &file_farsnap_v4_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +691,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_quorum_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmRequest) GetMemberId() uint64 {
@@ -708,27 +708,27 @@ func (x *ConfirmRequest) GetMarked() bool {
 	return false
 }
 
-var File_farsnap_v3_quorum_proto protoreflect.FileDescriptor
+var File_farsnap_v4_quorum_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_quorum_proto_rawDesc = "" +
+const file_farsnap_v4_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v3/quorum.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"4\n" +
+	"\x17farsnap/v4/quorum.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"4\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd4\x01\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12&\n" +
-	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v3.SeatR\x05seats\x12*\n" +
-	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v3.SeatR\aretired\x12 \n" +
+	"\x05seats\x18\x02 \x03(\v2\x10.farsnap.v4.SeatR\x05seats\x12*\n" +
+	"\aretired\x18\x03 \x03(\v2\x10.farsnap.v4.SeatR\aretired\x12 \n" +
 	"\vshorthanded\x18\x04 \x01(\x03R\vshorthanded\x12\x1c\n" +
 	"\trefounded\x18\x05 \x01(\bR\trefounded\x12\x1a\n" +
 	"\brestored\x18\x06 \x01(\x03R\brestored\"\xb8\x04\n" +
 	"\bStanding\x12$\n" +
-	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v3.SeatR\x04seat\x120\n" +
-	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v3.Standing.PhaseR\x05phase\x12\x14\n" +
+	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v4.SeatR\x04seat\x120\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1a.farsnap.v4.Standing.PhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12*\n" +
-	"\x06roster\x18\x04 \x01(\v2\x12.farsnap.v3.RosterR\x06roster\x12\x12\n" +
+	"\x06roster\x18\x04 \x01(\v2\x12.farsnap.v4.RosterR\x06roster\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brestored\x18\x14 \x01(\bR\brestored\x12\x1b\n" +
@@ -748,7 +748,7 @@ const file_farsnap_v3_quorum_proto_rawDesc = "" +
 	"\rPHASE_RUNNING\x10\x02\x12\x11\n" +
 	"\rPHASE_SERVING\x10\x03\"\x85\x01\n" +
 	"\vSavedValues\x12;\n" +
-	"\x06values\x18\x01 \x03(\v2#.farsnap.v3.SavedValues.ValuesEntryR\x06values\x1a9\n" +
+	"\x06values\x18\x01 \x03(\v2#.farsnap.v4.SavedValues.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"#\n" +
@@ -759,14 +759,14 @@ const file_farsnap_v3_quorum_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x82\x01\n" +
 	"\fAdmitRequest\x12$\n" +
-	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v3.SeatR\x04seat\x12\x1b\n" +
+	"\x04seat\x18\x01 \x01(\v2\x10.farsnap.v4.SeatR\x04seat\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x19\n" +
 	"\bpeer_url\x18\x03 \x01(\tR\apeerUrl\x12\x14\n" +
 	"\x05empty\x18\x04 \x01(\bR\x05empty\"\xbc\x01\n" +
 	"\n" +
 	"AdmitReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12A\n" +
-	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v3.AdmitReply.PeerUrlsEntryR\bpeerUrls\x12\x18\n" +
+	"\tpeer_urls\x18\x02 \x03(\v2$.farsnap.v4.AdmitReply.PeerUrlsEntryR\bpeerUrls\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x1a;\n" +
 	"\rPeerUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -775,63 +775,63 @@ const file_farsnap_v3_quorum_proto_rawDesc = "" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\bR\x06marked2\xd5\x02\n" +
 	"\x06Quorum\x121\n" +
-	"\x06Survey\x12\x11.farsnap.v3.Empty\x1a\x14.farsnap.v3.Standing\x129\n" +
-	"\x05Admit\x12\x18.farsnap.v3.AdmitRequest\x1a\x16.farsnap.v3.AdmitReply\x126\n" +
-	"\aPromote\x12\x18.farsnap.v3.AdmitRequest\x1a\x11.farsnap.v3.Empty\x128\n" +
-	"\aConfirm\x12\x1a.farsnap.v3.ConfirmRequest\x1a\x11.farsnap.v3.Empty\x128\n" +
-	"\x05Saved\x12\x14.farsnap.v3.Standing\x1a\x17.farsnap.v3.SavedValues0\x01\x121\n" +
-	"\x05Reach\x12\x13.farsnap.v3.Address\x1a\x13.farsnap.v3.AddressB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x06Survey\x12\x11.farsnap.v4.Empty\x1a\x14.farsnap.v4.Standing\x129\n" +
+	"\x05Admit\x12\x18.farsnap.v4.AdmitRequest\x1a\x16.farsnap.v4.AdmitReply\x126\n" +
+	"\aPromote\x12\x18.farsnap.v4.AdmitRequest\x1a\x11.farsnap.v4.Empty\x128\n" +
+	"\aConfirm\x12\x1a.farsnap.v4.ConfirmRequest\x1a\x11.farsnap.v4.Empty\x128\n" +
+	"\x05Saved\x12\x14.farsnap.v4.Standing\x1a\x17.farsnap.v4.SavedValues0\x01\x121\n" +
+	"\x05Reach\x12\x13.farsnap.v4.Address\x1a\x13.farsnap.v4.AddressB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_quorum_proto_rawDescOnce sync.Once
-	file_farsnap_v3_quorum_proto_rawDescData []byte
+	file_farsnap_v4_quorum_proto_rawDescOnce sync.Once
+	file_farsnap_v4_quorum_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_quorum_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_quorum_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_quorum_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_quorum_proto_rawDesc), len(file_farsnap_v3_quorum_proto_rawDesc)))
+func file_farsnap_v4_quorum_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_quorum_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_quorum_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_quorum_proto_rawDesc), len(file_farsnap_v4_quorum_proto_rawDesc)))
 	})
-	return file_farsnap_v3_quorum_proto_rawDescData
+	return file_farsnap_v4_quorum_proto_rawDescData
 }
 
-var file_farsnap_v3_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
-var file_farsnap_v3_quorum_proto_goTypes = []any{
-	(Standing_Phase)(0),    // 0: farsnap.v3.Standing.Phase
-	(*Seat)(nil),           // 1: farsnap.v3.Seat
-	(*Roster)(nil),         // 2: farsnap.v3.Roster
-	(*Standing)(nil),       // 3: farsnap.v3.Standing
-	(*SavedValues)(nil),    // 4: farsnap.v3.SavedValues
-	(*Address)(nil),        // 5: farsnap.v3.Address
-	(*StateSum)(nil),       // 6: farsnap.v3.StateSum
-	(*AdmitRequest)(nil),   // 7: farsnap.v3.AdmitRequest
-	(*AdmitReply)(nil),     // 8: farsnap.v3.AdmitReply
-	(*ConfirmRequest)(nil), // 9: farsnap.v3.ConfirmRequest
-	nil,                    // 10: farsnap.v3.SavedValues.ValuesEntry
-	nil,                    // 11: farsnap.v3.AdmitReply.PeerUrlsEntry
-	(*Empty)(nil),          // 12: farsnap.v3.Empty
+var file_farsnap_v4_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v4_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v4_quorum_proto_goTypes = []any{
+	(Standing_Phase)(0),    // 0: farsnap.v4.Standing.Phase
+	(*Seat)(nil),           // 1: farsnap.v4.Seat
+	(*Roster)(nil),         // 2: farsnap.v4.Roster
+	(*Standing)(nil),       // 3: farsnap.v4.Standing
+	(*SavedValues)(nil),    // 4: farsnap.v4.SavedValues
+	(*Address)(nil),        // 5: farsnap.v4.Address
+	(*StateSum)(nil),       // 6: farsnap.v4.StateSum
+	(*AdmitRequest)(nil),   // 7: farsnap.v4.AdmitRequest
+	(*AdmitReply)(nil),     // 8: farsnap.v4.AdmitReply
+	(*ConfirmRequest)(nil), // 9: farsnap.v4.ConfirmRequest
+	nil,                    // 10: farsnap.v4.SavedValues.ValuesEntry
+	nil,                    // 11: farsnap.v4.AdmitReply.PeerUrlsEntry
+	(*Empty)(nil),          // 12: farsnap.v4.Empty
 }
-var file_farsnap_v3_quorum_proto_depIdxs = []int32{
-	1,  // 0: farsnap.v3.Roster.seats:type_name -> farsnap.v3.Seat
-	1,  // 1: farsnap.v3.Roster.retired:type_name -> farsnap.v3.Seat
-	1,  // 2: farsnap.v3.Standing.seat:type_name -> farsnap.v3.Seat
-	0,  // 3: farsnap.v3.Standing.phase:type_name -> farsnap.v3.Standing.Phase
-	2,  // 4: farsnap.v3.Standing.roster:type_name -> farsnap.v3.Roster
-	10, // 5: farsnap.v3.SavedValues.values:type_name -> farsnap.v3.SavedValues.ValuesEntry
-	1,  // 6: farsnap.v3.AdmitRequest.seat:type_name -> farsnap.v3.Seat
-	11, // 7: farsnap.v3.AdmitReply.peer_urls:type_name -> farsnap.v3.AdmitReply.PeerUrlsEntry
-	12, // 8: farsnap.v3.Quorum.Survey:input_type -> farsnap.v3.Empty
-	7,  // 9: farsnap.v3.Quorum.Admit:input_type -> farsnap.v3.AdmitRequest
-	7,  // 10: farsnap.v3.Quorum.Promote:input_type -> farsnap.v3.AdmitRequest
-	9,  // 11: farsnap.v3.Quorum.Confirm:input_type -> farsnap.v3.ConfirmRequest
-	3,  // 12: farsnap.v3.Quorum.Saved:input_type -> farsnap.v3.Standing
-	5,  // 13: farsnap.v3.Quorum.Reach:input_type -> farsnap.v3.Address
-	3,  // 14: farsnap.v3.Quorum.Survey:output_type -> farsnap.v3.Standing
-	8,  // 15: farsnap.v3.Quorum.Admit:output_type -> farsnap.v3.AdmitReply
-	12, // 16: farsnap.v3.Quorum.Promote:output_type -> farsnap.v3.Empty
-	12, // 17: farsnap.v3.Quorum.Confirm:output_type -> farsnap.v3.Empty
-	4,  // 18: farsnap.v3.Quorum.Saved:output_type -> farsnap.v3.SavedValues
-	5,  // 19: farsnap.v3.Quorum.Reach:output_type -> farsnap.v3.Address
+var file_farsnap_v4_quorum_proto_depIdxs = []int32{
+	1,  // 0: farsnap.v4.Roster.seats:type_name -> farsnap.v4.Seat
+	1,  // 1: farsnap.v4.Roster.retired:type_name -> farsnap.v4.Seat
+	1,  // 2: farsnap.v4.Standing.seat:type_name -> farsnap.v4.Seat
+	0,  // 3: farsnap.v4.Standing.phase:type_name -> farsnap.v4.Standing.Phase
+	2,  // 4: farsnap.v4.Standing.roster:type_name -> farsnap.v4.Roster
+	10, // 5: farsnap.v4.SavedValues.values:type_name -> farsnap.v4.SavedValues.ValuesEntry
+	1,  // 6: farsnap.v4.AdmitRequest.seat:type_name -> farsnap.v4.Seat
+	11, // 7: farsnap.v4.AdmitReply.peer_urls:type_name -> farsnap.v4.AdmitReply.PeerUrlsEntry
+	12, // 8: farsnap.v4.Quorum.Survey:input_type -> farsnap.v4.Empty
+	7,  // 9: farsnap.v4.Quorum.Admit:input_type -> farsnap.v4.AdmitRequest
+	7,  // 10: farsnap.v4.Quorum.Promote:input_type -> farsnap.v4.AdmitRequest
+	9,  // 11: farsnap.v4.Quorum.Confirm:input_type -> farsnap.v4.ConfirmRequest
+	3,  // 12: farsnap.v4.Quorum.Saved:input_type -> farsnap.v4.Standing
+	5,  // 13: farsnap.v4.Quorum.Reach:input_type -> farsnap.v4.Address
+	3,  // 14: farsnap.v4.Quorum.Survey:output_type -> farsnap.v4.Standing
+	8,  // 15: farsnap.v4.Quorum.Admit:output_type -> farsnap.v4.AdmitReply
+	12, // 16: farsnap.v4.Quorum.Promote:output_type -> farsnap.v4.Empty
+	12, // 17: farsnap.v4.Quorum.Confirm:output_type -> farsnap.v4.Empty
+	4,  // 18: farsnap.v4.Quorum.Saved:output_type -> farsnap.v4.SavedValues
+	5,  // 19: farsnap.v4.Quorum.Reach:output_type -> farsnap.v4.Address
 	14, // [14:20] is the sub-list for method output_type
 	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -839,28 +839,28 @@ var file_farsnap_v3_quorum_proto_depIdxs = []int32{
 	0,  // [0:8] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_quorum_proto_init() }
-func file_farsnap_v3_quorum_proto_init() {
-	if File_farsnap_v3_quorum_proto != nil {
+func init() { file_farsnap_v4_quorum_proto_init() }
+func file_farsnap_v4_quorum_proto_init() {
+	if File_farsnap_v4_quorum_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_quorum_proto_rawDesc), len(file_farsnap_v3_quorum_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_quorum_proto_rawDesc), len(file_farsnap_v4_quorum_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_quorum_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_quorum_proto_depIdxs,
-		EnumInfos:         file_farsnap_v3_quorum_proto_enumTypes,
-		MessageInfos:      file_farsnap_v3_quorum_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_quorum_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_quorum_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_quorum_proto_enumTypes,
+		MessageInfos:      file_farsnap_v4_quorum_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_quorum_proto = out.File
-	file_farsnap_v3_quorum_proto_goTypes = nil
-	file_farsnap_v3_quorum_proto_depIdxs = nil
+	File_farsnap_v4_quorum_proto = out.File
+	file_farsnap_v4_quorum_proto_goTypes = nil
+	file_farsnap_v4_quorum_proto_depIdxs = nil
 }

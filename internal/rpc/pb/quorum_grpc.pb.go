@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/quorum.proto
+// source: farsnap/v4/quorum.proto
 
 package pb
 
@@ -19,12 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Quorum_Survey_FullMethodName  = "/farsnap.v3.Quorum/Survey"
-	Quorum_Admit_FullMethodName   = "/farsnap.v3.Quorum/Admit"
-	Quorum_Promote_FullMethodName = "/farsnap.v3.Quorum/Promote"
-	Quorum_Confirm_FullMethodName = "/farsnap.v3.Quorum/Confirm"
-	Quorum_Saved_FullMethodName   = "/farsnap.v3.Quorum/Saved"
-	Quorum_Reach_FullMethodName   = "/farsnap.v3.Quorum/Reach"
+	Quorum_Survey_FullMethodName  = "/farsnap.v4.Quorum/Survey"
+	Quorum_Admit_FullMethodName   = "/farsnap.v4.Quorum/Admit"
+	Quorum_Promote_FullMethodName = "/farsnap.v4.Quorum/Promote"
+	Quorum_Confirm_FullMethodName = "/farsnap.v4.Quorum/Confirm"
+	Quorum_Saved_FullMethodName   = "/farsnap.v4.Quorum/Saved"
+	Quorum_Reach_FullMethodName   = "/farsnap.v4.Quorum/Reach"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -298,7 +298,7 @@ func _Quorum_Reach_Handler(srv interface{}, ctx context.Context, dec func(interf
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Quorum_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Quorum",
+	ServiceName: "farsnap.v4.Quorum",
 	HandlerType: (*QuorumServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -329,5 +329,5 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/quorum.proto",
+	Metadata: "farsnap/v4/quorum.proto",
 }

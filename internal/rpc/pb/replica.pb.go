@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/replica.proto
+// source: farsnap/v4/replica.proto
 
 package pb
 
@@ -30,7 +30,7 @@ type PinAudit struct {
 
 func (x *PinAudit) Reset() {
 	*x = PinAudit{}
-	mi := &file_farsnap_v3_replica_proto_msgTypes[0]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +42,7 @@ func (x *PinAudit) String() string {
 func (*PinAudit) ProtoMessage() {}
 
 func (x *PinAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_replica_proto_msgTypes[0]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +55,7 @@ func (x *PinAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinAudit.ProtoReflect.Descriptor instead.
 func (*PinAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_replica_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *PinAudit) GetHurt() []string {
@@ -85,7 +85,7 @@ type NodeHoldings struct {
 
 func (x *NodeHoldings) Reset() {
 	*x = NodeHoldings{}
-	mi := &file_farsnap_v3_replica_proto_msgTypes[1]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +97,7 @@ func (x *NodeHoldings) String() string {
 func (*NodeHoldings) ProtoMessage() {}
 
 func (x *NodeHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_replica_proto_msgTypes[1]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +110,7 @@ func (x *NodeHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHoldings.ProtoReflect.Descriptor instead.
 func (*NodeHoldings) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_replica_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *NodeHoldings) GetSnapshots() []*Snapshot {
@@ -213,7 +213,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_farsnap_v3_replica_proto_msgTypes[2]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +225,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_replica_proto_msgTypes[2]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +238,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_replica_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -349,7 +349,7 @@ type TreePath struct {
 
 func (x *TreePath) Reset() {
 	*x = TreePath{}
-	mi := &file_farsnap_v3_replica_proto_msgTypes[3]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +361,7 @@ func (x *TreePath) String() string {
 func (*TreePath) ProtoMessage() {}
 
 func (x *TreePath) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_replica_proto_msgTypes[3]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +374,7 @@ func (x *TreePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreePath.ProtoReflect.Descriptor instead.
 func (*TreePath) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_replica_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TreePath) GetPath() []byte {
@@ -397,7 +397,7 @@ type CatalogNodeReport struct {
 
 func (x *CatalogNodeReport) Reset() {
 	*x = CatalogNodeReport{}
-	mi := &file_farsnap_v3_replica_proto_msgTypes[4]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +409,7 @@ func (x *CatalogNodeReport) String() string {
 func (*CatalogNodeReport) ProtoMessage() {}
 
 func (x *CatalogNodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_replica_proto_msgTypes[4]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +422,7 @@ func (x *CatalogNodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogNodeReport.ProtoReflect.Descriptor instead.
 func (*CatalogNodeReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_replica_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogNodeReport) GetName() string {
@@ -476,7 +476,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_farsnap_v3_replica_proto_msgTypes[5]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +488,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_replica_proto_msgTypes[5]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +501,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_replica_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferReport) GetFrom() uint64 {
@@ -560,24 +560,24 @@ func (x *TransferReport) GetSeconds() float64 {
 	return 0
 }
 
-var File_farsnap_v3_replica_proto protoreflect.FileDescriptor
+var File_farsnap_v4_replica_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_replica_proto_rawDesc = "" +
+const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x18farsnap/v3/replica.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x17farsnap/v3/source.proto\x1a\x19farsnap/v3/transfer.proto\"\x1e\n" +
+	"\x18farsnap/v4/replica.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
 	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xcf\x03\n" +
 	"\fNodeHoldings\x122\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v3.SnapshotR\tsnapshots\x12,\n" +
-	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x06wanted\x122\n" +
-	"\treceiving\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\treceiving\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x120\n" +
-	"\bfetching\x18\x05 \x01(\v2\x14.farsnap.v3.SnapshotR\bfetching\x12\x18\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v4.SnapshotR\tsnapshots\x12,\n" +
+	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v4.SnapshotR\x06wanted\x122\n" +
+	"\treceiving\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\treceiving\x12/\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x120\n" +
+	"\bfetching\x18\x05 \x01(\v2\x14.farsnap.v4.SnapshotR\bfetching\x12\x18\n" +
 	"\adamaged\x18\x06 \x01(\bR\adamaged\x12\x19\n" +
 	"\bcan_lead\x18\a \x01(\bR\acanLead\x12\x1c\n" +
 	"\trestoring\x18\b \x01(\bR\trestoring\x124\n" +
-	"\astalled\x18\t \x03(\v2\x1a.farsnap.v3.SegmentRequestR\astalled\x12\x12\n" +
+	"\astalled\x18\t \x03(\v2\x1a.farsnap.v4.SegmentRequestR\astalled\x12\x12\n" +
 	"\x04hung\x18\f \x01(\bR\x04hung\x12\x1d\n" +
 	"\n" +
 	"starved_by\x18\r \x01(\tR\tstarvedByJ\x04\b\n" +
@@ -585,19 +585,19 @@ const file_farsnap_v3_replica_proto_rawDesc = "" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +
-	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\x12\x1f\n" +
+	"\x04head\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\x12\x1f\n" +
 	"\vlag_seconds\x18\x04 \x01(\x01R\n" +
 	"lagSeconds\x129\n" +
-	"\bcatalogs\x18\x05 \x03(\v2\x1d.farsnap.v3.CatalogNodeReportR\bcatalogs\x126\n" +
-	"\btransfer\x18\x06 \x01(\v2\x1a.farsnap.v3.TransferReportR\btransfer\x12?\n" +
-	"\rlast_transfer\x18\a \x01(\v2\x1a.farsnap.v3.TransferReportR\flastTransfer\x12.\n" +
-	"\x04seed\x18\b \x01(\v2\x1a.farsnap.v3.TransferReportR\x04seed\x120\n" +
-	"\x06source\x18\t \x01(\v2\x18.farsnap.v3.SourceReportR\x06source\x12,\n" +
+	"\bcatalogs\x18\x05 \x03(\v2\x1d.farsnap.v4.CatalogNodeReportR\bcatalogs\x126\n" +
+	"\btransfer\x18\x06 \x01(\v2\x1a.farsnap.v4.TransferReportR\btransfer\x12?\n" +
+	"\rlast_transfer\x18\a \x01(\v2\x1a.farsnap.v4.TransferReportR\flastTransfer\x12.\n" +
+	"\x04seed\x18\b \x01(\v2\x1a.farsnap.v4.TransferReportR\x04seed\x120\n" +
+	"\x06source\x18\t \x01(\v2\x18.farsnap.v4.SourceReportR\x06source\x12,\n" +
 	"\x12source_age_seconds\x18\n" +
 	" \x01(\x01R\x10sourceAgeSeconds\x12/\n" +
-	"\bproblems\x18\v \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x123\n" +
-	"\acontrol\x18\f \x01(\v2\x19.farsnap.v3.ControlReportR\acontrol\x121\n" +
-	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v3.TreePathR\btreePath\x12\x12\n" +
+	"\bproblems\x18\v \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x123\n" +
+	"\acontrol\x18\f \x01(\v2\x19.farsnap.v4.ControlReportR\acontrol\x121\n" +
+	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v4.TreePathR\btreePath\x12\x12\n" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\"\x1e\n" +
 	"\bTreePath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\"\x95\x01\n" +
@@ -617,64 +617,64 @@ const file_farsnap_v3_replica_proto_rawDesc = "" +
 	"\rtotal_records\x18\a \x01(\x03R\ftotalRecords\x12\x18\n" +
 	"\aseconds\x18\b \x01(\x01R\aseconds2\xef\x01\n" +
 	"\aReplica\x12>\n" +
-	"\bHoldings\x12\x18.farsnap.v3.NodeHoldings\x1a\x18.farsnap.v3.NodeHoldings\x126\n" +
-	"\x06Status\x12\x11.farsnap.v3.Empty\x1a\x19.farsnap.v3.ReplicaReport\x126\n" +
-	"\x04Wait\x12\x17.farsnap.v3.HeadRequest\x1a\x15.farsnap.v3.HeadReply\x124\n" +
-	"\tAuditPins\x12\x11.farsnap.v3.Empty\x1a\x14.farsnap.v3.PinAuditB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\bHoldings\x12\x18.farsnap.v4.NodeHoldings\x1a\x18.farsnap.v4.NodeHoldings\x126\n" +
+	"\x06Status\x12\x11.farsnap.v4.Empty\x1a\x19.farsnap.v4.ReplicaReport\x126\n" +
+	"\x04Wait\x12\x17.farsnap.v4.HeadRequest\x1a\x15.farsnap.v4.HeadReply\x124\n" +
+	"\tAuditPins\x12\x11.farsnap.v4.Empty\x1a\x14.farsnap.v4.PinAuditB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_replica_proto_rawDescOnce sync.Once
-	file_farsnap_v3_replica_proto_rawDescData []byte
+	file_farsnap_v4_replica_proto_rawDescOnce sync.Once
+	file_farsnap_v4_replica_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_replica_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_replica_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_replica_proto_rawDesc), len(file_farsnap_v3_replica_proto_rawDesc)))
+func file_farsnap_v4_replica_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_replica_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_replica_proto_rawDesc), len(file_farsnap_v4_replica_proto_rawDesc)))
 	})
-	return file_farsnap_v3_replica_proto_rawDescData
+	return file_farsnap_v4_replica_proto_rawDescData
 }
 
-var file_farsnap_v3_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_farsnap_v3_replica_proto_goTypes = []any{
-	(*PinAudit)(nil),          // 0: farsnap.v3.PinAudit
-	(*NodeHoldings)(nil),      // 1: farsnap.v3.NodeHoldings
-	(*ReplicaReport)(nil),     // 2: farsnap.v3.ReplicaReport
-	(*TreePath)(nil),          // 3: farsnap.v3.TreePath
-	(*CatalogNodeReport)(nil), // 4: farsnap.v3.CatalogNodeReport
-	(*TransferReport)(nil),    // 5: farsnap.v3.TransferReport
-	(*Snapshot)(nil),          // 6: farsnap.v3.Snapshot
-	(*Problem)(nil),           // 7: farsnap.v3.Problem
-	(*SegmentRequest)(nil),    // 8: farsnap.v3.SegmentRequest
-	(*SourceReport)(nil),      // 9: farsnap.v3.SourceReport
-	(*ControlReport)(nil),     // 10: farsnap.v3.ControlReport
-	(*Empty)(nil),             // 11: farsnap.v3.Empty
-	(*HeadRequest)(nil),       // 12: farsnap.v3.HeadRequest
-	(*HeadReply)(nil),         // 13: farsnap.v3.HeadReply
+var file_farsnap_v4_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_farsnap_v4_replica_proto_goTypes = []any{
+	(*PinAudit)(nil),          // 0: farsnap.v4.PinAudit
+	(*NodeHoldings)(nil),      // 1: farsnap.v4.NodeHoldings
+	(*ReplicaReport)(nil),     // 2: farsnap.v4.ReplicaReport
+	(*TreePath)(nil),          // 3: farsnap.v4.TreePath
+	(*CatalogNodeReport)(nil), // 4: farsnap.v4.CatalogNodeReport
+	(*TransferReport)(nil),    // 5: farsnap.v4.TransferReport
+	(*Snapshot)(nil),          // 6: farsnap.v4.Snapshot
+	(*Problem)(nil),           // 7: farsnap.v4.Problem
+	(*SegmentRequest)(nil),    // 8: farsnap.v4.SegmentRequest
+	(*SourceReport)(nil),      // 9: farsnap.v4.SourceReport
+	(*ControlReport)(nil),     // 10: farsnap.v4.ControlReport
+	(*Empty)(nil),             // 11: farsnap.v4.Empty
+	(*HeadRequest)(nil),       // 12: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),         // 13: farsnap.v4.HeadReply
 }
-var file_farsnap_v3_replica_proto_depIdxs = []int32{
-	6,  // 0: farsnap.v3.NodeHoldings.snapshots:type_name -> farsnap.v3.Snapshot
-	6,  // 1: farsnap.v3.NodeHoldings.wanted:type_name -> farsnap.v3.Snapshot
-	6,  // 2: farsnap.v3.NodeHoldings.receiving:type_name -> farsnap.v3.Snapshot
-	7,  // 3: farsnap.v3.NodeHoldings.problems:type_name -> farsnap.v3.Problem
-	6,  // 4: farsnap.v3.NodeHoldings.fetching:type_name -> farsnap.v3.Snapshot
-	8,  // 5: farsnap.v3.NodeHoldings.stalled:type_name -> farsnap.v3.SegmentRequest
-	6,  // 6: farsnap.v3.ReplicaReport.head:type_name -> farsnap.v3.Snapshot
-	4,  // 7: farsnap.v3.ReplicaReport.catalogs:type_name -> farsnap.v3.CatalogNodeReport
-	5,  // 8: farsnap.v3.ReplicaReport.transfer:type_name -> farsnap.v3.TransferReport
-	5,  // 9: farsnap.v3.ReplicaReport.last_transfer:type_name -> farsnap.v3.TransferReport
-	5,  // 10: farsnap.v3.ReplicaReport.seed:type_name -> farsnap.v3.TransferReport
-	9,  // 11: farsnap.v3.ReplicaReport.source:type_name -> farsnap.v3.SourceReport
-	7,  // 12: farsnap.v3.ReplicaReport.problems:type_name -> farsnap.v3.Problem
-	10, // 13: farsnap.v3.ReplicaReport.control:type_name -> farsnap.v3.ControlReport
-	3,  // 14: farsnap.v3.ReplicaReport.tree_path:type_name -> farsnap.v3.TreePath
-	1,  // 15: farsnap.v3.Replica.Holdings:input_type -> farsnap.v3.NodeHoldings
-	11, // 16: farsnap.v3.Replica.Status:input_type -> farsnap.v3.Empty
-	12, // 17: farsnap.v3.Replica.Wait:input_type -> farsnap.v3.HeadRequest
-	11, // 18: farsnap.v3.Replica.AuditPins:input_type -> farsnap.v3.Empty
-	1,  // 19: farsnap.v3.Replica.Holdings:output_type -> farsnap.v3.NodeHoldings
-	2,  // 20: farsnap.v3.Replica.Status:output_type -> farsnap.v3.ReplicaReport
-	13, // 21: farsnap.v3.Replica.Wait:output_type -> farsnap.v3.HeadReply
-	0,  // 22: farsnap.v3.Replica.AuditPins:output_type -> farsnap.v3.PinAudit
+var file_farsnap_v4_replica_proto_depIdxs = []int32{
+	6,  // 0: farsnap.v4.NodeHoldings.snapshots:type_name -> farsnap.v4.Snapshot
+	6,  // 1: farsnap.v4.NodeHoldings.wanted:type_name -> farsnap.v4.Snapshot
+	6,  // 2: farsnap.v4.NodeHoldings.receiving:type_name -> farsnap.v4.Snapshot
+	7,  // 3: farsnap.v4.NodeHoldings.problems:type_name -> farsnap.v4.Problem
+	6,  // 4: farsnap.v4.NodeHoldings.fetching:type_name -> farsnap.v4.Snapshot
+	8,  // 5: farsnap.v4.NodeHoldings.stalled:type_name -> farsnap.v4.SegmentRequest
+	6,  // 6: farsnap.v4.ReplicaReport.head:type_name -> farsnap.v4.Snapshot
+	4,  // 7: farsnap.v4.ReplicaReport.catalogs:type_name -> farsnap.v4.CatalogNodeReport
+	5,  // 8: farsnap.v4.ReplicaReport.transfer:type_name -> farsnap.v4.TransferReport
+	5,  // 9: farsnap.v4.ReplicaReport.last_transfer:type_name -> farsnap.v4.TransferReport
+	5,  // 10: farsnap.v4.ReplicaReport.seed:type_name -> farsnap.v4.TransferReport
+	9,  // 11: farsnap.v4.ReplicaReport.source:type_name -> farsnap.v4.SourceReport
+	7,  // 12: farsnap.v4.ReplicaReport.problems:type_name -> farsnap.v4.Problem
+	10, // 13: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
+	3,  // 14: farsnap.v4.ReplicaReport.tree_path:type_name -> farsnap.v4.TreePath
+	1,  // 15: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
+	11, // 16: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
+	12, // 17: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
+	11, // 18: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
+	1,  // 19: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
+	2,  // 20: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
+	13, // 21: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
+	0,  // 22: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
 	19, // [19:23] is the sub-list for method output_type
 	15, // [15:19] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -682,30 +682,30 @@ var file_farsnap_v3_replica_proto_depIdxs = []int32{
 	0,  // [0:15] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_replica_proto_init() }
-func file_farsnap_v3_replica_proto_init() {
-	if File_farsnap_v3_replica_proto != nil {
+func init() { file_farsnap_v4_replica_proto_init() }
+func file_farsnap_v4_replica_proto_init() {
+	if File_farsnap_v4_replica_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_control_proto_init()
-	file_farsnap_v3_source_proto_init()
-	file_farsnap_v3_transfer_proto_init()
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_source_proto_init()
+	file_farsnap_v4_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_replica_proto_rawDesc), len(file_farsnap_v3_replica_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_replica_proto_rawDesc), len(file_farsnap_v4_replica_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_replica_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_replica_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_replica_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_replica_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_replica_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_replica_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_replica_proto = out.File
-	file_farsnap_v3_replica_proto_goTypes = nil
-	file_farsnap_v3_replica_proto_depIdxs = nil
+	File_farsnap_v4_replica_proto = out.File
+	file_farsnap_v4_replica_proto_goTypes = nil
+	file_farsnap_v4_replica_proto_depIdxs = nil
 }

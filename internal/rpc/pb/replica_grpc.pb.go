@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/replica.proto
+// source: farsnap/v4/replica.proto
 
 package pb
 
@@ -19,10 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replica_Holdings_FullMethodName  = "/farsnap.v3.Replica/Holdings"
-	Replica_Status_FullMethodName    = "/farsnap.v3.Replica/Status"
-	Replica_Wait_FullMethodName      = "/farsnap.v3.Replica/Wait"
-	Replica_AuditPins_FullMethodName = "/farsnap.v3.Replica/AuditPins"
+	Replica_Holdings_FullMethodName  = "/farsnap.v4.Replica/Holdings"
+	Replica_Status_FullMethodName    = "/farsnap.v4.Replica/Status"
+	Replica_Wait_FullMethodName      = "/farsnap.v4.Replica/Wait"
+	Replica_AuditPins_FullMethodName = "/farsnap.v4.Replica/AuditPins"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -228,7 +228,7 @@ func _Replica_AuditPins_Handler(srv interface{}, ctx context.Context, dec func(i
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Replica_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Replica",
+	ServiceName: "farsnap.v4.Replica",
 	HandlerType: (*ReplicaServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -249,5 +249,5 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/replica.proto",
+	Metadata: "farsnap/v4/replica.proto",
 }

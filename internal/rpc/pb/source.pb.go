@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/source.proto
+// source: farsnap/v4/source.proto
 
 package pb
 
@@ -52,7 +52,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[0]
+	mi := &file_farsnap_v4_source_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -64,7 +64,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[0]
+	mi := &file_farsnap_v4_source_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -77,7 +77,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SyncRequest) GetDestination() string {
@@ -228,7 +228,7 @@ type PinMark struct {
 
 func (x *PinMark) Reset() {
 	*x = PinMark{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[1]
+	mi := &file_farsnap_v4_source_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +240,7 @@ func (x *PinMark) String() string {
 func (*PinMark) ProtoMessage() {}
 
 func (x *PinMark) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[1]
+	mi := &file_farsnap_v4_source_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +253,7 @@ func (x *PinMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinMark.ProtoReflect.Descriptor instead.
 func (*PinMark) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PinMark) GetId() string {
@@ -303,7 +303,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[2]
+	mi := &file_farsnap_v4_source_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +315,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[2]
+	mi := &file_farsnap_v4_source_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +328,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Need) GetHold() uint64 {
@@ -367,7 +367,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[3]
+	mi := &file_farsnap_v4_source_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +379,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[3]
+	mi := &file_farsnap_v4_source_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +392,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetJob() string {
@@ -450,7 +450,7 @@ type JobNames struct {
 
 func (x *JobNames) Reset() {
 	*x = JobNames{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[4]
+	mi := &file_farsnap_v4_source_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +462,7 @@ func (x *JobNames) String() string {
 func (*JobNames) ProtoMessage() {}
 
 func (x *JobNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[4]
+	mi := &file_farsnap_v4_source_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +475,7 @@ func (x *JobNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNames.ProtoReflect.Descriptor instead.
 func (*JobNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobNames) GetName() string {
@@ -516,7 +516,7 @@ type HeldJob struct {
 
 func (x *HeldJob) Reset() {
 	*x = HeldJob{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[5]
+	mi := &file_farsnap_v4_source_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +528,7 @@ func (x *HeldJob) String() string {
 func (*HeldJob) ProtoMessage() {}
 
 func (x *HeldJob) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[5]
+	mi := &file_farsnap_v4_source_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +541,7 @@ func (x *HeldJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldJob.ProtoReflect.Descriptor instead.
 func (*HeldJob) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeldJob) GetClaim() *Claim {
@@ -592,7 +592,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[6]
+	mi := &file_farsnap_v4_source_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +604,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[6]
+	mi := &file_farsnap_v4_source_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +617,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncReply) GetOffer() *Snapshot {
@@ -755,7 +755,7 @@ type TunnelData struct {
 
 func (x *TunnelData) Reset() {
 	*x = TunnelData{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[7]
+	mi := &file_farsnap_v4_source_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +767,7 @@ func (x *TunnelData) String() string {
 func (*TunnelData) ProtoMessage() {}
 
 func (x *TunnelData) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[7]
+	mi := &file_farsnap_v4_source_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +780,7 @@ func (x *TunnelData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelData.ProtoReflect.Descriptor instead.
 func (*TunnelData) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TunnelData) GetData() []byte {
@@ -800,7 +800,7 @@ type TakeRequest struct {
 
 func (x *TakeRequest) Reset() {
 	*x = TakeRequest{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[8]
+	mi := &file_farsnap_v4_source_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +812,7 @@ func (x *TakeRequest) String() string {
 func (*TakeRequest) ProtoMessage() {}
 
 func (x *TakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[8]
+	mi := &file_farsnap_v4_source_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +825,7 @@ func (x *TakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRequest.ProtoReflect.Descriptor instead.
 func (*TakeRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeRequest) GetWait() bool {
@@ -851,7 +851,7 @@ type TakeReply struct {
 
 func (x *TakeReply) Reset() {
 	*x = TakeReply{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[9]
+	mi := &file_farsnap_v4_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +863,7 @@ func (x *TakeReply) String() string {
 func (*TakeReply) ProtoMessage() {}
 
 func (x *TakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[9]
+	mi := &file_farsnap_v4_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +876,7 @@ func (x *TakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeReply.ProtoReflect.Descriptor instead.
 func (*TakeReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TakeReply) GetSnapshot() *Snapshot {
@@ -895,7 +895,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[10]
+	mi := &file_farsnap_v4_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +907,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[10]
+	mi := &file_farsnap_v4_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +920,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PauseRequest) GetPaused() bool {
@@ -939,7 +939,7 @@ type PauseReply struct {
 
 func (x *PauseReply) Reset() {
 	*x = PauseReply{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[11]
+	mi := &file_farsnap_v4_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +951,7 @@ func (x *PauseReply) String() string {
 func (*PauseReply) ProtoMessage() {}
 
 func (x *PauseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[11]
+	mi := &file_farsnap_v4_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +964,7 @@ func (x *PauseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseReply.ProtoReflect.Descriptor instead.
 func (*PauseReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PauseReply) GetChanged() bool {
@@ -983,7 +983,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[12]
+	mi := &file_farsnap_v4_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +995,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[12]
+	mi := &file_farsnap_v4_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1008,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -1030,7 +1030,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[13]
+	mi := &file_farsnap_v4_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1042,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[13]
+	mi := &file_farsnap_v4_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1055,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -1088,7 +1088,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[14]
+	mi := &file_farsnap_v4_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1100,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[14]
+	mi := &file_farsnap_v4_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1113,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -1140,7 +1140,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[15]
+	mi := &file_farsnap_v4_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1152,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[15]
+	mi := &file_farsnap_v4_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1165,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -1234,7 +1234,7 @@ type SourceReportRequest struct {
 
 func (x *SourceReportRequest) Reset() {
 	*x = SourceReportRequest{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[16]
+	mi := &file_farsnap_v4_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1246,7 @@ func (x *SourceReportRequest) String() string {
 func (*SourceReportRequest) ProtoMessage() {}
 
 func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[16]
+	mi := &file_farsnap_v4_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1259,7 @@ func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReportRequest.ProtoReflect.Descriptor instead.
 func (*SourceReportRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceReportRequest) GetNamePins() bool {
@@ -1309,7 +1309,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[17]
+	mi := &file_farsnap_v4_source_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1321,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[17]
+	mi := &file_farsnap_v4_source_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1334,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1517,7 +1517,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[18]
+	mi := &file_farsnap_v4_source_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1529,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[18]
+	mi := &file_farsnap_v4_source_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1542,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1587,7 +1587,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[19]
+	mi := &file_farsnap_v4_source_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1599,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[19]
+	mi := &file_farsnap_v4_source_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1612,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1674,7 +1674,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[20]
+	mi := &file_farsnap_v4_source_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1686,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[20]
+	mi := &file_farsnap_v4_source_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1699,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1774,7 +1774,7 @@ type DestinationLedger struct {
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_farsnap_v3_source_proto_msgTypes[21]
+	mi := &file_farsnap_v4_source_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1786,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_source_proto_msgTypes[21]
+	mi := &file_farsnap_v4_source_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1799,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_source_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1893,23 +1893,23 @@ func (x *DestinationLedger) GetHasNamesake() bool {
 	return false
 }
 
-var File_farsnap_v3_source_proto protoreflect.FileDescriptor
+var File_farsnap_v4_source_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_source_proto_rawDesc = "" +
+const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v3/source.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x15farsnap/v3/link.proto\x1a\x18farsnap/v3/control.proto\x1a\x19farsnap/v3/machines.proto\"\x95\x05\n" +
+	"\x17farsnap/v4/source.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x15farsnap/v4/link.proto\x1a\x18farsnap/v4/control.proto\x1a\x19farsnap/v4/machines.proto\"\x95\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
-	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x04head\x12&\n" +
-	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v3.NeedR\x05needs\x12\x1a\n" +
+	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\x12&\n" +
+	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v4.NeedR\x05needs\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12.\n" +
-	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v3.SnapshotR\acatalog\x12)\n" +
-	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v3.SyncReplyR\x04last\x12\x12\n" +
+	"\acatalog\x18\x05 \x03(\v2\x14.farsnap.v4.SnapshotR\acatalog\x12)\n" +
+	"\x04last\x18\x06 \x01(\v2\x15.farsnap.v4.SyncReplyR\x04last\x12\x12\n" +
 	"\x04term\x18\a \x01(\x06R\x04term\x12)\n" +
-	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v3.ProblemR\x05stuck\x122\n" +
+	"\x05stuck\x18\b \x01(\v2\x13.farsnap.v4.ProblemR\x05stuck\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x18\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v4.PinMarkR\tnewestPin\x12\x18\n" +
 	"\achecked\x18\n" +
 	" \x01(\bR\achecked\x12\x12\n" +
 	"\x04site\x18\v \x01(\fR\x04site\x12\x12\n" +
@@ -1917,7 +1917,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\tseen_uuid\x18\x10 \x01(\fR\bseenUuid\x12\x1c\n" +
 	"\tunvouched\x18\r \x01(\bR\tunvouched\x12\x12\n" +
 	"\x04roll\x18\x0e \x03(\tR\x04roll\x127\n" +
-	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v3.CatalogSetR\n" +
+	"\vcatalog_set\x18F \x01(\v2\x16.farsnap.v4.CatalogSetR\n" +
 	"catalogSet\x12 \n" +
 	"\vunwitnessed\x18P \x01(\bR\vunwitnessed\x12\x14\n" +
 	"\x05epoch\x18G \x01(\x03R\x05epoch\x12\x14\n" +
@@ -1930,7 +1930,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x04site\x18\b \x01(\fR\x04siteJ\x04\b\x04\x10\a\"U\n" +
 	"\x04Need\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12%\n" +
-	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v3.ClaimR\x04pins\x12\x12\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.farsnap.v4.ClaimR\x04pins\x12\x12\n" +
 	"\x04uuid\x18\x03 \x01(\fR\x04uuid\"\xa0\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
@@ -1944,16 +1944,16 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x122\n" +
-	"\x04jobs\x18\x04 \x03(\v2\x1e.farsnap.v3.JobNames.JobsEntryR\x04jobs\x1aL\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x1e.farsnap.v4.JobNames.JobsEntryR\x04jobs\x1aL\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v3.HeldJobR\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.farsnap.v4.HeldJobR\x05value:\x028\x01\"H\n" +
 	"\aHeldJob\x12'\n" +
-	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v3.ClaimR\x05claim\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\v2\x11.farsnap.v4.ClaimR\x05claim\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x04R\x05holds\"\xd3\x04\n" +
 	"\tSyncReply\x12*\n" +
-	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12(\n" +
-	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v3.SnapshotR\x04path\x12!\n" +
+	"\x05offer\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x05offer\x12(\n" +
+	"\x04path\x18\x02 \x03(\v2\x14.farsnap.v4.SnapshotR\x04path\x12!\n" +
 	"\fbase_unknown\x18\x03 \x01(\bR\vbaseUnknown\x12\"\n" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12\x1a\n" +
 	"\bevacuate\x18\x05 \x03(\x04R\bevacuate\x12%\n" +
@@ -1961,9 +1961,9 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x06rescue\x18\x1e \x03(\x04R\x06rescue\x12\x1a\n" +
 	"\bexpiring\x182 \x03(\x04R\bexpiring\x12\x12\n" +
 	"\x04lend\x18\x06 \x01(\bR\x04lend\x12/\n" +
-	"\bconflict\x18\a \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\x122\n" +
+	"\bconflict\x18\a \x01(\v2\x13.farsnap.v4.ProblemR\bconflict\x122\n" +
 	"\n" +
-	"newest_pin\x18\t \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x16\n" +
+	"newest_pin\x18\t \x01(\v2\x13.farsnap.v4.PinMarkR\tnewestPin\x12\x16\n" +
 	"\x06intact\x18\n" +
 	" \x03(\x04R\x06intact\x12\x16\n" +
 	"\x06broken\x18\v \x03(\x04R\x06broken\x12\x1f\n" +
@@ -1981,7 +1981,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\vallow_older\x18\x02 \x01(\bR\n" +
 	"allowOlder\"=\n" +
 	"\tTakeReply\x120\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\bsnapshot\"&\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\bsnapshot\"&\n" +
 	"\fPauseRequest\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\"&\n" +
 	"\n" +
@@ -1995,7 +1995,7 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"4\n" +
 	"\n" +
 	"HoldsReply\x12&\n" +
-	"\x05holds\x18\x01 \x03(\v2\x10.farsnap.v3.HoldR\x05holds\"\xf5\x01\n" +
+	"\x05holds\x18\x01 \x03(\v2\x10.farsnap.v4.HoldR\x05holds\"\xf5\x01\n" +
 	"\x04Hold\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12\x1d\n" +
@@ -2003,21 +2003,21 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"taken_unix\x18\x03 \x01(\x03R\ttakenUnix\x12\"\n" +
 	"\fdestinations\x18\x04 \x03(\tR\fdestinations\x12\x18\n" +
 	"\areasons\x18\x05 \x03(\tR\areasons\x12%\n" +
-	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v3.ClaimR\x04pins\x12\x14\n" +
+	"\x04pins\x18\x06 \x03(\v2\x11.farsnap.v4.ClaimR\x04pins\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12'\n" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"P\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
 	"\tname_pins\x18\x01 \x01(\bR\bnamePins\x12\x1c\n" +
 	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xd4\a\n" +
 	"\fSourceReport\x12,\n" +
-	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x06newest\x12\x1a\n" +
+	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
 	"\x0finterval_millis\x18\x03 \x01(\x03R\x0eintervalMillis\x12A\n" +
-	"\fdestinations\x18\x04 \x03(\v2\x1d.farsnap.v3.DestinationReportR\fdestinations\x12#\n" +
+	"\fdestinations\x18\x04 \x03(\v2\x1d.farsnap.v4.DestinationReportR\fdestinations\x12#\n" +
 	"\rfiles_scanned\x18\x05 \x01(\x03R\ffilesScanned\x12!\n" +
 	"\fchanges_read\x18\x06 \x01(\x03R\vchangesRead\x123\n" +
-	"\tlast_scan\x18\a \x01(\v2\x16.farsnap.v3.FoldReportR\blastScan\x123\n" +
-	"\tlast_fold\x18\b \x01(\v2\x16.farsnap.v3.FoldReportR\blastFold\x12%\n" +
+	"\tlast_scan\x18\a \x01(\v2\x16.farsnap.v4.FoldReportR\blastScan\x123\n" +
+	"\tlast_fold\x18\b \x01(\v2\x16.farsnap.v4.FoldReportR\blastFold\x12%\n" +
 	"\x0eheld_snapshots\x18\t \x01(\x03R\rheldSnapshots\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\n" +
@@ -2029,15 +2029,15 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\x11hold_budget_bytes\x18\r \x01(\x03R\x0fholdBudgetBytes\x12(\n" +
 	"\x10free_floor_bytes\x18\x0e \x01(\x03R\x0efreeFloorBytes\x12,\n" +
 	"\x12seconds_until_full\x18\x0f \x01(\x03R\x10secondsUntilFull\x12*\n" +
-	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v3.LinkReportR\x04link\x12\x14\n" +
+	"\x04link\x18\x10 \x01(\v2\x16.farsnap.v4.LinkReportR\x04link\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x12/\n" +
-	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12&\n" +
-	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v3.HoldR\x05holds\x12\x1f\n" +
+	"\bproblems\x18\x12 \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x12&\n" +
+	"\x05holds\x18\x13 \x03(\v2\x10.farsnap.v4.HoldR\x05holds\x12\x1f\n" +
 	"\vpaused_unix\x18# \x01(\x03R\n" +
 	"pausedUnix\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
 	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
-	"\bmachines\x18Z \x03(\v2\x19.farsnap.v3.MachineReportR\bmachines\x12\x1b\n" +
+	"\bmachines\x18Z \x03(\v2\x19.farsnap.v4.MachineReportR\bmachines\x12\x1b\n" +
 	"\tby_reader\x18[ \x01(\bR\bbyReader\"\x84\x01\n" +
 	"\n" +
 	"FoldReport\x12\x1a\n" +
@@ -2047,154 +2047,154 @@ const file_farsnap_v3_source_proto_rawDesc = "" +
 	"\ffold_seconds\x18\x04 \x01(\x01R\vfoldSeconds\"\xfe\x01\n" +
 	"\x11DestinationReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
-	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\facknowledged\x12*\n" +
-	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12%\n" +
+	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\facknowledged\x12*\n" +
+	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v3.ProblemR\bconflict\"\xea\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v4.ProblemR\bconflict\"\xea\x02\n" +
 	"\fSourceLedger\x12N\n" +
-	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v3.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
+	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v4.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +
 	"\x06broken\x18\x03 \x03(\fR\x06broken\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12(\n" +
-	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v3.NeedR\x06spared\x12\x16\n" +
+	"\x06spared\x18\x05 \x03(\v2\x10.farsnap.v4.NeedR\x06spared\x12\x16\n" +
 	"\x06pruned\x18F \x03(\fR\x06pruned\x12\x14\n" +
 	"\x05young\x18\a \x01(\bR\x05young\x1a^\n" +
 	"\x11DestinationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v3.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\x9a\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.farsnap.v4.DestinationLedgerR\x05value:\x028\x01J\x04\b\x06\x10\a\"\x9a\x04\n" +
 	"\x11DestinationLedger\x128\n" +
-	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\facknowledged\x12*\n" +
-	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x05offer\x12&\n" +
-	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v3.NeedR\x05needs\x12\x18\n" +
+	"\facknowledged\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\facknowledged\x12*\n" +
+	"\x05offer\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\x05offer\x12&\n" +
+	"\x05needs\x18\x03 \x03(\v2\x10.farsnap.v4.NeedR\x05needs\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12.\n" +
-	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v3.SnapshotR\aadopted\x122\n" +
+	"\aadopted\x18\x05 \x01(\v2\x14.farsnap.v4.SnapshotR\aadopted\x122\n" +
 	"\n" +
-	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v3.PinMarkR\tnewestPin\x12\x12\n" +
+	"newest_pin\x18\x06 \x01(\v2\x13.farsnap.v4.PinMarkR\tnewestPin\x12\x12\n" +
 	"\x04site\x18\a \x01(\fR\x04site\x12\x18\n" +
 	"\adecided\x18\b \x01(\x04R\adecided\x12,\n" +
 	"\x12highest_at_restore\x18\t \x01(\x04R\x10highestAtRestore\x12\x1a\n" +
 	"\bunserved\x18\x14 \x01(\bR\bunserved\x127\n" +
-	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v3.CatalogSetR\n" +
+	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v4.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
 	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses\x12!\n" +
 	"\fhas_namesake\x18\x17 \x01(\bR\vhasNamesake2\xd9\x04\n" +
 	"\x06Source\x126\n" +
-	"\x04Sync\x12\x17.farsnap.v3.SyncRequest\x1a\x15.farsnap.v3.SyncReply\x123\n" +
-	"\bNameJobs\x12\x14.farsnap.v3.JobNames\x1a\x11.farsnap.v3.Empty\x12:\n" +
-	"\x04Lend\x12\x16.farsnap.v3.TunnelData\x1a\x16.farsnap.v3.TunnelData(\x010\x01\x12C\n" +
-	"\x06Report\x12\x1f.farsnap.v3.SourceReportRequest\x1a\x18.farsnap.v3.SourceReport\x126\n" +
-	"\x04Take\x12\x17.farsnap.v3.TakeRequest\x1a\x15.farsnap.v3.TakeReply\x129\n" +
-	"\x05Pause\x12\x18.farsnap.v3.PauseRequest\x1a\x16.farsnap.v3.PauseReply\x122\n" +
-	"\x05Holds\x12\x11.farsnap.v3.Empty\x1a\x16.farsnap.v3.HoldsReply\x129\n" +
-	"\x05Break\x12\x18.farsnap.v3.BreakRequest\x1a\x16.farsnap.v3.HoldsReply\x12@\n" +
-	"\x06Forget\x12\x1e.farsnap.v3.DestinationRequest\x1a\x16.farsnap.v3.HoldsReply\x12=\n" +
-	"\bTakeOver\x12\x1e.farsnap.v3.DestinationRequest\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Sync\x12\x17.farsnap.v4.SyncRequest\x1a\x15.farsnap.v4.SyncReply\x123\n" +
+	"\bNameJobs\x12\x14.farsnap.v4.JobNames\x1a\x11.farsnap.v4.Empty\x12:\n" +
+	"\x04Lend\x12\x16.farsnap.v4.TunnelData\x1a\x16.farsnap.v4.TunnelData(\x010\x01\x12C\n" +
+	"\x06Report\x12\x1f.farsnap.v4.SourceReportRequest\x1a\x18.farsnap.v4.SourceReport\x126\n" +
+	"\x04Take\x12\x17.farsnap.v4.TakeRequest\x1a\x15.farsnap.v4.TakeReply\x129\n" +
+	"\x05Pause\x12\x18.farsnap.v4.PauseRequest\x1a\x16.farsnap.v4.PauseReply\x122\n" +
+	"\x05Holds\x12\x11.farsnap.v4.Empty\x1a\x16.farsnap.v4.HoldsReply\x129\n" +
+	"\x05Break\x12\x18.farsnap.v4.BreakRequest\x1a\x16.farsnap.v4.HoldsReply\x12@\n" +
+	"\x06Forget\x12\x1e.farsnap.v4.DestinationRequest\x1a\x16.farsnap.v4.HoldsReply\x12=\n" +
+	"\bTakeOver\x12\x1e.farsnap.v4.DestinationRequest\x1a\x11.farsnap.v4.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_source_proto_rawDescOnce sync.Once
-	file_farsnap_v3_source_proto_rawDescData []byte
+	file_farsnap_v4_source_proto_rawDescOnce sync.Once
+	file_farsnap_v4_source_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_source_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_source_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_source_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_source_proto_rawDesc), len(file_farsnap_v3_source_proto_rawDesc)))
+func file_farsnap_v4_source_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_source_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_source_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_source_proto_rawDesc), len(file_farsnap_v4_source_proto_rawDesc)))
 	})
-	return file_farsnap_v3_source_proto_rawDescData
+	return file_farsnap_v4_source_proto_rawDescData
 }
 
-var file_farsnap_v3_source_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
-var file_farsnap_v3_source_proto_goTypes = []any{
-	(*SyncRequest)(nil),         // 0: farsnap.v3.SyncRequest
-	(*PinMark)(nil),             // 1: farsnap.v3.PinMark
-	(*Need)(nil),                // 2: farsnap.v3.Need
-	(*Claim)(nil),               // 3: farsnap.v3.Claim
-	(*JobNames)(nil),            // 4: farsnap.v3.JobNames
-	(*HeldJob)(nil),             // 5: farsnap.v3.HeldJob
-	(*SyncReply)(nil),           // 6: farsnap.v3.SyncReply
-	(*TunnelData)(nil),          // 7: farsnap.v3.TunnelData
-	(*TakeRequest)(nil),         // 8: farsnap.v3.TakeRequest
-	(*TakeReply)(nil),           // 9: farsnap.v3.TakeReply
-	(*PauseRequest)(nil),        // 10: farsnap.v3.PauseRequest
-	(*PauseReply)(nil),          // 11: farsnap.v3.PauseReply
-	(*DestinationRequest)(nil),  // 12: farsnap.v3.DestinationRequest
-	(*BreakRequest)(nil),        // 13: farsnap.v3.BreakRequest
-	(*HoldsReply)(nil),          // 14: farsnap.v3.HoldsReply
-	(*Hold)(nil),                // 15: farsnap.v3.Hold
-	(*SourceReportRequest)(nil), // 16: farsnap.v3.SourceReportRequest
-	(*SourceReport)(nil),        // 17: farsnap.v3.SourceReport
-	(*FoldReport)(nil),          // 18: farsnap.v3.FoldReport
-	(*DestinationReport)(nil),   // 19: farsnap.v3.DestinationReport
-	(*SourceLedger)(nil),        // 20: farsnap.v3.SourceLedger
-	(*DestinationLedger)(nil),   // 21: farsnap.v3.DestinationLedger
-	nil,                         // 22: farsnap.v3.JobNames.JobsEntry
-	nil,                         // 23: farsnap.v3.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),            // 24: farsnap.v3.Snapshot
-	(*Problem)(nil),             // 25: farsnap.v3.Problem
-	(*CatalogSet)(nil),          // 26: farsnap.v3.CatalogSet
-	(*LinkReport)(nil),          // 27: farsnap.v3.LinkReport
-	(*MachineReport)(nil),       // 28: farsnap.v3.MachineReport
-	(*Empty)(nil),               // 29: farsnap.v3.Empty
+var file_farsnap_v4_source_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_farsnap_v4_source_proto_goTypes = []any{
+	(*SyncRequest)(nil),         // 0: farsnap.v4.SyncRequest
+	(*PinMark)(nil),             // 1: farsnap.v4.PinMark
+	(*Need)(nil),                // 2: farsnap.v4.Need
+	(*Claim)(nil),               // 3: farsnap.v4.Claim
+	(*JobNames)(nil),            // 4: farsnap.v4.JobNames
+	(*HeldJob)(nil),             // 5: farsnap.v4.HeldJob
+	(*SyncReply)(nil),           // 6: farsnap.v4.SyncReply
+	(*TunnelData)(nil),          // 7: farsnap.v4.TunnelData
+	(*TakeRequest)(nil),         // 8: farsnap.v4.TakeRequest
+	(*TakeReply)(nil),           // 9: farsnap.v4.TakeReply
+	(*PauseRequest)(nil),        // 10: farsnap.v4.PauseRequest
+	(*PauseReply)(nil),          // 11: farsnap.v4.PauseReply
+	(*DestinationRequest)(nil),  // 12: farsnap.v4.DestinationRequest
+	(*BreakRequest)(nil),        // 13: farsnap.v4.BreakRequest
+	(*HoldsReply)(nil),          // 14: farsnap.v4.HoldsReply
+	(*Hold)(nil),                // 15: farsnap.v4.Hold
+	(*SourceReportRequest)(nil), // 16: farsnap.v4.SourceReportRequest
+	(*SourceReport)(nil),        // 17: farsnap.v4.SourceReport
+	(*FoldReport)(nil),          // 18: farsnap.v4.FoldReport
+	(*DestinationReport)(nil),   // 19: farsnap.v4.DestinationReport
+	(*SourceLedger)(nil),        // 20: farsnap.v4.SourceLedger
+	(*DestinationLedger)(nil),   // 21: farsnap.v4.DestinationLedger
+	nil,                         // 22: farsnap.v4.JobNames.JobsEntry
+	nil,                         // 23: farsnap.v4.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),            // 24: farsnap.v4.Snapshot
+	(*Problem)(nil),             // 25: farsnap.v4.Problem
+	(*CatalogSet)(nil),          // 26: farsnap.v4.CatalogSet
+	(*LinkReport)(nil),          // 27: farsnap.v4.LinkReport
+	(*MachineReport)(nil),       // 28: farsnap.v4.MachineReport
+	(*Empty)(nil),               // 29: farsnap.v4.Empty
 }
-var file_farsnap_v3_source_proto_depIdxs = []int32{
-	24, // 0: farsnap.v3.SyncRequest.head:type_name -> farsnap.v3.Snapshot
-	2,  // 1: farsnap.v3.SyncRequest.needs:type_name -> farsnap.v3.Need
-	24, // 2: farsnap.v3.SyncRequest.catalog:type_name -> farsnap.v3.Snapshot
-	6,  // 3: farsnap.v3.SyncRequest.last:type_name -> farsnap.v3.SyncReply
-	25, // 4: farsnap.v3.SyncRequest.stuck:type_name -> farsnap.v3.Problem
-	1,  // 5: farsnap.v3.SyncRequest.newest_pin:type_name -> farsnap.v3.PinMark
-	26, // 6: farsnap.v3.SyncRequest.catalog_set:type_name -> farsnap.v3.CatalogSet
-	3,  // 7: farsnap.v3.Need.pins:type_name -> farsnap.v3.Claim
-	22, // 8: farsnap.v3.JobNames.jobs:type_name -> farsnap.v3.JobNames.JobsEntry
-	3,  // 9: farsnap.v3.HeldJob.claim:type_name -> farsnap.v3.Claim
-	24, // 10: farsnap.v3.SyncReply.offer:type_name -> farsnap.v3.Snapshot
-	24, // 11: farsnap.v3.SyncReply.path:type_name -> farsnap.v3.Snapshot
-	25, // 12: farsnap.v3.SyncReply.conflict:type_name -> farsnap.v3.Problem
-	1,  // 13: farsnap.v3.SyncReply.newest_pin:type_name -> farsnap.v3.PinMark
-	24, // 14: farsnap.v3.TakeReply.snapshot:type_name -> farsnap.v3.Snapshot
-	15, // 15: farsnap.v3.HoldsReply.holds:type_name -> farsnap.v3.Hold
-	3,  // 16: farsnap.v3.Hold.pins:type_name -> farsnap.v3.Claim
-	24, // 17: farsnap.v3.SourceReport.newest:type_name -> farsnap.v3.Snapshot
-	19, // 18: farsnap.v3.SourceReport.destinations:type_name -> farsnap.v3.DestinationReport
-	18, // 19: farsnap.v3.SourceReport.last_scan:type_name -> farsnap.v3.FoldReport
-	18, // 20: farsnap.v3.SourceReport.last_fold:type_name -> farsnap.v3.FoldReport
-	27, // 21: farsnap.v3.SourceReport.link:type_name -> farsnap.v3.LinkReport
-	25, // 22: farsnap.v3.SourceReport.problems:type_name -> farsnap.v3.Problem
-	15, // 23: farsnap.v3.SourceReport.holds:type_name -> farsnap.v3.Hold
-	28, // 24: farsnap.v3.SourceReport.machines:type_name -> farsnap.v3.MachineReport
-	24, // 25: farsnap.v3.DestinationReport.acknowledged:type_name -> farsnap.v3.Snapshot
-	24, // 26: farsnap.v3.DestinationReport.offer:type_name -> farsnap.v3.Snapshot
-	25, // 27: farsnap.v3.DestinationReport.conflict:type_name -> farsnap.v3.Problem
-	23, // 28: farsnap.v3.SourceLedger.destinations:type_name -> farsnap.v3.SourceLedger.DestinationsEntry
-	2,  // 29: farsnap.v3.SourceLedger.spared:type_name -> farsnap.v3.Need
-	24, // 30: farsnap.v3.DestinationLedger.acknowledged:type_name -> farsnap.v3.Snapshot
-	24, // 31: farsnap.v3.DestinationLedger.offer:type_name -> farsnap.v3.Snapshot
-	2,  // 32: farsnap.v3.DestinationLedger.needs:type_name -> farsnap.v3.Need
-	24, // 33: farsnap.v3.DestinationLedger.adopted:type_name -> farsnap.v3.Snapshot
-	1,  // 34: farsnap.v3.DestinationLedger.newest_pin:type_name -> farsnap.v3.PinMark
-	26, // 35: farsnap.v3.DestinationLedger.catalog_set:type_name -> farsnap.v3.CatalogSet
-	5,  // 36: farsnap.v3.JobNames.JobsEntry.value:type_name -> farsnap.v3.HeldJob
-	21, // 37: farsnap.v3.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v3.DestinationLedger
-	0,  // 38: farsnap.v3.Source.Sync:input_type -> farsnap.v3.SyncRequest
-	4,  // 39: farsnap.v3.Source.NameJobs:input_type -> farsnap.v3.JobNames
-	7,  // 40: farsnap.v3.Source.Lend:input_type -> farsnap.v3.TunnelData
-	16, // 41: farsnap.v3.Source.Report:input_type -> farsnap.v3.SourceReportRequest
-	8,  // 42: farsnap.v3.Source.Take:input_type -> farsnap.v3.TakeRequest
-	10, // 43: farsnap.v3.Source.Pause:input_type -> farsnap.v3.PauseRequest
-	29, // 44: farsnap.v3.Source.Holds:input_type -> farsnap.v3.Empty
-	13, // 45: farsnap.v3.Source.Break:input_type -> farsnap.v3.BreakRequest
-	12, // 46: farsnap.v3.Source.Forget:input_type -> farsnap.v3.DestinationRequest
-	12, // 47: farsnap.v3.Source.TakeOver:input_type -> farsnap.v3.DestinationRequest
-	6,  // 48: farsnap.v3.Source.Sync:output_type -> farsnap.v3.SyncReply
-	29, // 49: farsnap.v3.Source.NameJobs:output_type -> farsnap.v3.Empty
-	7,  // 50: farsnap.v3.Source.Lend:output_type -> farsnap.v3.TunnelData
-	17, // 51: farsnap.v3.Source.Report:output_type -> farsnap.v3.SourceReport
-	9,  // 52: farsnap.v3.Source.Take:output_type -> farsnap.v3.TakeReply
-	11, // 53: farsnap.v3.Source.Pause:output_type -> farsnap.v3.PauseReply
-	14, // 54: farsnap.v3.Source.Holds:output_type -> farsnap.v3.HoldsReply
-	14, // 55: farsnap.v3.Source.Break:output_type -> farsnap.v3.HoldsReply
-	14, // 56: farsnap.v3.Source.Forget:output_type -> farsnap.v3.HoldsReply
-	29, // 57: farsnap.v3.Source.TakeOver:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_source_proto_depIdxs = []int32{
+	24, // 0: farsnap.v4.SyncRequest.head:type_name -> farsnap.v4.Snapshot
+	2,  // 1: farsnap.v4.SyncRequest.needs:type_name -> farsnap.v4.Need
+	24, // 2: farsnap.v4.SyncRequest.catalog:type_name -> farsnap.v4.Snapshot
+	6,  // 3: farsnap.v4.SyncRequest.last:type_name -> farsnap.v4.SyncReply
+	25, // 4: farsnap.v4.SyncRequest.stuck:type_name -> farsnap.v4.Problem
+	1,  // 5: farsnap.v4.SyncRequest.newest_pin:type_name -> farsnap.v4.PinMark
+	26, // 6: farsnap.v4.SyncRequest.catalog_set:type_name -> farsnap.v4.CatalogSet
+	3,  // 7: farsnap.v4.Need.pins:type_name -> farsnap.v4.Claim
+	22, // 8: farsnap.v4.JobNames.jobs:type_name -> farsnap.v4.JobNames.JobsEntry
+	3,  // 9: farsnap.v4.HeldJob.claim:type_name -> farsnap.v4.Claim
+	24, // 10: farsnap.v4.SyncReply.offer:type_name -> farsnap.v4.Snapshot
+	24, // 11: farsnap.v4.SyncReply.path:type_name -> farsnap.v4.Snapshot
+	25, // 12: farsnap.v4.SyncReply.conflict:type_name -> farsnap.v4.Problem
+	1,  // 13: farsnap.v4.SyncReply.newest_pin:type_name -> farsnap.v4.PinMark
+	24, // 14: farsnap.v4.TakeReply.snapshot:type_name -> farsnap.v4.Snapshot
+	15, // 15: farsnap.v4.HoldsReply.holds:type_name -> farsnap.v4.Hold
+	3,  // 16: farsnap.v4.Hold.pins:type_name -> farsnap.v4.Claim
+	24, // 17: farsnap.v4.SourceReport.newest:type_name -> farsnap.v4.Snapshot
+	19, // 18: farsnap.v4.SourceReport.destinations:type_name -> farsnap.v4.DestinationReport
+	18, // 19: farsnap.v4.SourceReport.last_scan:type_name -> farsnap.v4.FoldReport
+	18, // 20: farsnap.v4.SourceReport.last_fold:type_name -> farsnap.v4.FoldReport
+	27, // 21: farsnap.v4.SourceReport.link:type_name -> farsnap.v4.LinkReport
+	25, // 22: farsnap.v4.SourceReport.problems:type_name -> farsnap.v4.Problem
+	15, // 23: farsnap.v4.SourceReport.holds:type_name -> farsnap.v4.Hold
+	28, // 24: farsnap.v4.SourceReport.machines:type_name -> farsnap.v4.MachineReport
+	24, // 25: farsnap.v4.DestinationReport.acknowledged:type_name -> farsnap.v4.Snapshot
+	24, // 26: farsnap.v4.DestinationReport.offer:type_name -> farsnap.v4.Snapshot
+	25, // 27: farsnap.v4.DestinationReport.conflict:type_name -> farsnap.v4.Problem
+	23, // 28: farsnap.v4.SourceLedger.destinations:type_name -> farsnap.v4.SourceLedger.DestinationsEntry
+	2,  // 29: farsnap.v4.SourceLedger.spared:type_name -> farsnap.v4.Need
+	24, // 30: farsnap.v4.DestinationLedger.acknowledged:type_name -> farsnap.v4.Snapshot
+	24, // 31: farsnap.v4.DestinationLedger.offer:type_name -> farsnap.v4.Snapshot
+	2,  // 32: farsnap.v4.DestinationLedger.needs:type_name -> farsnap.v4.Need
+	24, // 33: farsnap.v4.DestinationLedger.adopted:type_name -> farsnap.v4.Snapshot
+	1,  // 34: farsnap.v4.DestinationLedger.newest_pin:type_name -> farsnap.v4.PinMark
+	26, // 35: farsnap.v4.DestinationLedger.catalog_set:type_name -> farsnap.v4.CatalogSet
+	5,  // 36: farsnap.v4.JobNames.JobsEntry.value:type_name -> farsnap.v4.HeldJob
+	21, // 37: farsnap.v4.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v4.DestinationLedger
+	0,  // 38: farsnap.v4.Source.Sync:input_type -> farsnap.v4.SyncRequest
+	4,  // 39: farsnap.v4.Source.NameJobs:input_type -> farsnap.v4.JobNames
+	7,  // 40: farsnap.v4.Source.Lend:input_type -> farsnap.v4.TunnelData
+	16, // 41: farsnap.v4.Source.Report:input_type -> farsnap.v4.SourceReportRequest
+	8,  // 42: farsnap.v4.Source.Take:input_type -> farsnap.v4.TakeRequest
+	10, // 43: farsnap.v4.Source.Pause:input_type -> farsnap.v4.PauseRequest
+	29, // 44: farsnap.v4.Source.Holds:input_type -> farsnap.v4.Empty
+	13, // 45: farsnap.v4.Source.Break:input_type -> farsnap.v4.BreakRequest
+	12, // 46: farsnap.v4.Source.Forget:input_type -> farsnap.v4.DestinationRequest
+	12, // 47: farsnap.v4.Source.TakeOver:input_type -> farsnap.v4.DestinationRequest
+	6,  // 48: farsnap.v4.Source.Sync:output_type -> farsnap.v4.SyncReply
+	29, // 49: farsnap.v4.Source.NameJobs:output_type -> farsnap.v4.Empty
+	7,  // 50: farsnap.v4.Source.Lend:output_type -> farsnap.v4.TunnelData
+	17, // 51: farsnap.v4.Source.Report:output_type -> farsnap.v4.SourceReport
+	9,  // 52: farsnap.v4.Source.Take:output_type -> farsnap.v4.TakeReply
+	11, // 53: farsnap.v4.Source.Pause:output_type -> farsnap.v4.PauseReply
+	14, // 54: farsnap.v4.Source.Holds:output_type -> farsnap.v4.HoldsReply
+	14, // 55: farsnap.v4.Source.Break:output_type -> farsnap.v4.HoldsReply
+	14, // 56: farsnap.v4.Source.Forget:output_type -> farsnap.v4.HoldsReply
+	29, // 57: farsnap.v4.Source.TakeOver:output_type -> farsnap.v4.Empty
 	48, // [48:58] is the sub-list for method output_type
 	38, // [38:48] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
@@ -2202,30 +2202,30 @@ var file_farsnap_v3_source_proto_depIdxs = []int32{
 	0,  // [0:38] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_source_proto_init() }
-func file_farsnap_v3_source_proto_init() {
-	if File_farsnap_v3_source_proto != nil {
+func init() { file_farsnap_v4_source_proto_init() }
+func file_farsnap_v4_source_proto_init() {
+	if File_farsnap_v4_source_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_link_proto_init()
-	file_farsnap_v3_control_proto_init()
-	file_farsnap_v3_machines_proto_init()
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_link_proto_init()
+	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_machines_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_source_proto_rawDesc), len(file_farsnap_v3_source_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_source_proto_rawDesc), len(file_farsnap_v4_source_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_source_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_source_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_source_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_source_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_source_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_source_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_source_proto = out.File
-	file_farsnap_v3_source_proto_goTypes = nil
-	file_farsnap_v3_source_proto_depIdxs = nil
+	File_farsnap_v4_source_proto = out.File
+	file_farsnap_v4_source_proto_goTypes = nil
+	file_farsnap_v4_source_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/source.proto
+// source: farsnap/v4/source.proto
 
 package pb
 
@@ -19,16 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Source_Sync_FullMethodName     = "/farsnap.v3.Source/Sync"
-	Source_NameJobs_FullMethodName = "/farsnap.v3.Source/NameJobs"
-	Source_Lend_FullMethodName     = "/farsnap.v3.Source/Lend"
-	Source_Report_FullMethodName   = "/farsnap.v3.Source/Report"
-	Source_Take_FullMethodName     = "/farsnap.v3.Source/Take"
-	Source_Pause_FullMethodName    = "/farsnap.v3.Source/Pause"
-	Source_Holds_FullMethodName    = "/farsnap.v3.Source/Holds"
-	Source_Break_FullMethodName    = "/farsnap.v3.Source/Break"
-	Source_Forget_FullMethodName   = "/farsnap.v3.Source/Forget"
-	Source_TakeOver_FullMethodName = "/farsnap.v3.Source/TakeOver"
+	Source_Sync_FullMethodName     = "/farsnap.v4.Source/Sync"
+	Source_NameJobs_FullMethodName = "/farsnap.v4.Source/NameJobs"
+	Source_Lend_FullMethodName     = "/farsnap.v4.Source/Lend"
+	Source_Report_FullMethodName   = "/farsnap.v4.Source/Report"
+	Source_Take_FullMethodName     = "/farsnap.v4.Source/Take"
+	Source_Pause_FullMethodName    = "/farsnap.v4.Source/Pause"
+	Source_Holds_FullMethodName    = "/farsnap.v4.Source/Holds"
+	Source_Break_FullMethodName    = "/farsnap.v4.Source/Break"
+	Source_Forget_FullMethodName   = "/farsnap.v4.Source/Forget"
+	Source_TakeOver_FullMethodName = "/farsnap.v4.Source/TakeOver"
 )
 
 // SourceClient is the client API for Source service.
@@ -432,7 +432,7 @@ func _Source_TakeOver_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Source_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Source",
+	ServiceName: "farsnap.v4.Source",
 	HandlerType: (*SourceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -480,5 +480,5 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/source.proto",
+	Metadata: "farsnap/v4/source.proto",
 }

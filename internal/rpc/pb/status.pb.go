@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/status.proto
+// source: farsnap/v4/status.proto
 
 package pb
 
@@ -36,7 +36,7 @@ type SiteSurvey struct {
 
 func (x *SiteSurvey) Reset() {
 	*x = SiteSurvey{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[0]
+	mi := &file_farsnap_v4_status_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +48,7 @@ func (x *SiteSurvey) String() string {
 func (*SiteSurvey) ProtoMessage() {}
 
 func (x *SiteSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[0]
+	mi := &file_farsnap_v4_status_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +61,7 @@ func (x *SiteSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSurvey.ProtoReflect.Descriptor instead.
 func (*SiteSurvey) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SiteSurvey) GetCatalogs() []*CatalogAnswer {
@@ -118,7 +118,7 @@ type CatalogAnswer struct {
 
 func (x *CatalogAnswer) Reset() {
 	*x = CatalogAnswer{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[1]
+	mi := &file_farsnap_v4_status_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +130,7 @@ func (x *CatalogAnswer) String() string {
 func (*CatalogAnswer) ProtoMessage() {}
 
 func (x *CatalogAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[1]
+	mi := &file_farsnap_v4_status_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +143,7 @@ func (x *CatalogAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogAnswer.ProtoReflect.Descriptor instead.
 func (*CatalogAnswer) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CatalogAnswer) GetMember() *Member {
@@ -186,7 +186,7 @@ type StoreAnswer struct {
 
 func (x *StoreAnswer) Reset() {
 	*x = StoreAnswer{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[2]
+	mi := &file_farsnap_v4_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +198,7 @@ func (x *StoreAnswer) String() string {
 func (*StoreAnswer) ProtoMessage() {}
 
 func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[2]
+	mi := &file_farsnap_v4_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +211,7 @@ func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAnswer.ProtoReflect.Descriptor instead.
 func (*StoreAnswer) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreAnswer) GetMember() *Member {
@@ -252,7 +252,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[3]
+	mi := &file_farsnap_v4_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +264,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[3]
+	mi := &file_farsnap_v4_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +277,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompareRequest) GetIds() []byte {
@@ -305,7 +305,7 @@ type CompareReply struct {
 
 func (x *CompareReply) Reset() {
 	*x = CompareReply{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[4]
+	mi := &file_farsnap_v4_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +317,7 @@ func (x *CompareReply) String() string {
 func (*CompareReply) ProtoMessage() {}
 
 func (x *CompareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[4]
+	mi := &file_farsnap_v4_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +330,7 @@ func (x *CompareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReply.ProtoReflect.Descriptor instead.
 func (*CompareReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompareReply) GetFrame() []byte {
@@ -365,7 +365,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[5]
+	mi := &file_farsnap_v4_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +377,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[5]
+	mi := &file_farsnap_v4_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +390,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditRequest) GetAllSnapshots() bool {
@@ -429,7 +429,7 @@ type CatalogAudit struct {
 
 func (x *CatalogAudit) Reset() {
 	*x = CatalogAudit{}
-	mi := &file_farsnap_v3_status_proto_msgTypes[6]
+	mi := &file_farsnap_v4_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +441,7 @@ func (x *CatalogAudit) String() string {
 func (*CatalogAudit) ProtoMessage() {}
 
 func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_status_proto_msgTypes[6]
+	mi := &file_farsnap_v4_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +454,7 @@ func (x *CatalogAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogAudit.ProtoReflect.Descriptor instead.
 func (*CatalogAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_status_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogAudit) GetStep() string {
@@ -506,28 +506,28 @@ func (x *CatalogAudit) GetRepaired() bool {
 	return false
 }
 
-var File_farsnap_v3_status_proto protoreflect.FileDescriptor
+var File_farsnap_v4_status_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_status_proto_rawDesc = "" +
+const file_farsnap_v4_status_proto_rawDesc = "" +
 	"\n" +
-	"\x17farsnap/v3/status.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x16farsnap/v3/fleet.proto\x1a\x18farsnap/v3/replica.proto\x1a\x16farsnap/v3/store.proto\"\xae\x02\n" +
+	"\x17farsnap/v4/status.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x16farsnap/v4/fleet.proto\x1a\x18farsnap/v4/replica.proto\x1a\x16farsnap/v4/store.proto\"\xae\x02\n" +
 	"\n" +
 	"SiteSurvey\x125\n" +
-	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v3.CatalogAnswerR\bcatalogs\x123\n" +
-	"\amirrors\x18( \x03(\v2\x19.farsnap.v3.CatalogAnswerR\amirrors\x12/\n" +
-	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v3.StoreAnswerR\x06stores\x12#\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v3.PinR\x04pins\x12/\n" +
-	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12-\n" +
-	"\x05fleet\x18\x11 \x01(\v2\x17.farsnap.v3.FleetReportR\x05fleet\"\x98\x01\n" +
+	"\bcatalogs\x18\x01 \x03(\v2\x19.farsnap.v4.CatalogAnswerR\bcatalogs\x123\n" +
+	"\amirrors\x18( \x03(\v2\x19.farsnap.v4.CatalogAnswerR\amirrors\x12/\n" +
+	"\x06stores\x18\x02 \x03(\v2\x17.farsnap.v4.StoreAnswerR\x06stores\x12#\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0f.farsnap.v4.PinR\x04pins\x12/\n" +
+	"\bproblems\x18\x04 \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x12-\n" +
+	"\x05fleet\x18\x11 \x01(\v2\x17.farsnap.v4.FleetReportR\x05fleet\"\x98\x01\n" +
 	"\rCatalogAnswer\x12*\n" +
-	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v3.MemberR\x06member\x121\n" +
-	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v3.ReplicaReportR\x06report\x12\x14\n" +
+	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v4.MemberR\x06member\x121\n" +
+	"\x06report\x18\x02 \x01(\v2\x19.farsnap.v4.ReplicaReportR\x06report\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04slow\x18\x04 \x01(\bR\x04slow\"\x94\x01\n" +
 	"\vStoreAnswer\x12*\n" +
-	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v3.MemberR\x06member\x12/\n" +
-	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v3.StoreReportR\x06report\x12\x14\n" +
+	"\x06member\x18\x01 \x01(\v2\x12.farsnap.v4.MemberR\x06member\x12/\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.farsnap.v4.StoreReportR\x06report\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04slow\x18\x04 \x01(\bR\x04slow\"6\n" +
 	"\x0eCompareRequest\x12\x10\n" +
@@ -552,58 +552,58 @@ const file_farsnap_v3_status_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12\x1a\n" +
 	"\brepaired\x18\a \x01(\bR\brepaired2?\n" +
 	"\bSurveyor\x123\n" +
-	"\x06Survey\x12\x11.farsnap.v3.Empty\x1a\x16.farsnap.v3.SiteSurvey2H\n" +
+	"\x06Survey\x12\x11.farsnap.v4.Empty\x1a\x16.farsnap.v4.SiteSurvey2H\n" +
 	"\aAuditor\x12=\n" +
-	"\x05Audit\x12\x18.farsnap.v3.AuditRequest\x1a\x18.farsnap.v3.CatalogAudit0\x012M\n" +
+	"\x05Audit\x12\x18.farsnap.v4.AuditRequest\x1a\x18.farsnap.v4.CatalogAudit0\x012M\n" +
 	"\bComparer\x12A\n" +
-	"\aCompare\x12\x1a.farsnap.v3.CompareRequest\x1a\x18.farsnap.v3.CompareReply0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\aCompare\x12\x1a.farsnap.v4.CompareRequest\x1a\x18.farsnap.v4.CompareReply0\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_status_proto_rawDescOnce sync.Once
-	file_farsnap_v3_status_proto_rawDescData []byte
+	file_farsnap_v4_status_proto_rawDescOnce sync.Once
+	file_farsnap_v4_status_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_status_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_status_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_status_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_status_proto_rawDesc), len(file_farsnap_v3_status_proto_rawDesc)))
+func file_farsnap_v4_status_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_status_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_status_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_status_proto_rawDesc), len(file_farsnap_v4_status_proto_rawDesc)))
 	})
-	return file_farsnap_v3_status_proto_rawDescData
+	return file_farsnap_v4_status_proto_rawDescData
 }
 
-var file_farsnap_v3_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_farsnap_v3_status_proto_goTypes = []any{
-	(*SiteSurvey)(nil),     // 0: farsnap.v3.SiteSurvey
-	(*CatalogAnswer)(nil),  // 1: farsnap.v3.CatalogAnswer
-	(*StoreAnswer)(nil),    // 2: farsnap.v3.StoreAnswer
-	(*CompareRequest)(nil), // 3: farsnap.v3.CompareRequest
-	(*CompareReply)(nil),   // 4: farsnap.v3.CompareReply
-	(*AuditRequest)(nil),   // 5: farsnap.v3.AuditRequest
-	(*CatalogAudit)(nil),   // 6: farsnap.v3.CatalogAudit
-	(*Pin)(nil),            // 7: farsnap.v3.Pin
-	(*Problem)(nil),        // 8: farsnap.v3.Problem
-	(*FleetReport)(nil),    // 9: farsnap.v3.FleetReport
-	(*Member)(nil),         // 10: farsnap.v3.Member
-	(*ReplicaReport)(nil),  // 11: farsnap.v3.ReplicaReport
-	(*StoreReport)(nil),    // 12: farsnap.v3.StoreReport
-	(*Empty)(nil),          // 13: farsnap.v3.Empty
+var file_farsnap_v4_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_farsnap_v4_status_proto_goTypes = []any{
+	(*SiteSurvey)(nil),     // 0: farsnap.v4.SiteSurvey
+	(*CatalogAnswer)(nil),  // 1: farsnap.v4.CatalogAnswer
+	(*StoreAnswer)(nil),    // 2: farsnap.v4.StoreAnswer
+	(*CompareRequest)(nil), // 3: farsnap.v4.CompareRequest
+	(*CompareReply)(nil),   // 4: farsnap.v4.CompareReply
+	(*AuditRequest)(nil),   // 5: farsnap.v4.AuditRequest
+	(*CatalogAudit)(nil),   // 6: farsnap.v4.CatalogAudit
+	(*Pin)(nil),            // 7: farsnap.v4.Pin
+	(*Problem)(nil),        // 8: farsnap.v4.Problem
+	(*FleetReport)(nil),    // 9: farsnap.v4.FleetReport
+	(*Member)(nil),         // 10: farsnap.v4.Member
+	(*ReplicaReport)(nil),  // 11: farsnap.v4.ReplicaReport
+	(*StoreReport)(nil),    // 12: farsnap.v4.StoreReport
+	(*Empty)(nil),          // 13: farsnap.v4.Empty
 }
-var file_farsnap_v3_status_proto_depIdxs = []int32{
-	1,  // 0: farsnap.v3.SiteSurvey.catalogs:type_name -> farsnap.v3.CatalogAnswer
-	1,  // 1: farsnap.v3.SiteSurvey.mirrors:type_name -> farsnap.v3.CatalogAnswer
-	2,  // 2: farsnap.v3.SiteSurvey.stores:type_name -> farsnap.v3.StoreAnswer
-	7,  // 3: farsnap.v3.SiteSurvey.pins:type_name -> farsnap.v3.Pin
-	8,  // 4: farsnap.v3.SiteSurvey.problems:type_name -> farsnap.v3.Problem
-	9,  // 5: farsnap.v3.SiteSurvey.fleet:type_name -> farsnap.v3.FleetReport
-	10, // 6: farsnap.v3.CatalogAnswer.member:type_name -> farsnap.v3.Member
-	11, // 7: farsnap.v3.CatalogAnswer.report:type_name -> farsnap.v3.ReplicaReport
-	10, // 8: farsnap.v3.StoreAnswer.member:type_name -> farsnap.v3.Member
-	12, // 9: farsnap.v3.StoreAnswer.report:type_name -> farsnap.v3.StoreReport
-	13, // 10: farsnap.v3.Surveyor.Survey:input_type -> farsnap.v3.Empty
-	5,  // 11: farsnap.v3.Auditor.Audit:input_type -> farsnap.v3.AuditRequest
-	3,  // 12: farsnap.v3.Comparer.Compare:input_type -> farsnap.v3.CompareRequest
-	0,  // 13: farsnap.v3.Surveyor.Survey:output_type -> farsnap.v3.SiteSurvey
-	6,  // 14: farsnap.v3.Auditor.Audit:output_type -> farsnap.v3.CatalogAudit
-	4,  // 15: farsnap.v3.Comparer.Compare:output_type -> farsnap.v3.CompareReply
+var file_farsnap_v4_status_proto_depIdxs = []int32{
+	1,  // 0: farsnap.v4.SiteSurvey.catalogs:type_name -> farsnap.v4.CatalogAnswer
+	1,  // 1: farsnap.v4.SiteSurvey.mirrors:type_name -> farsnap.v4.CatalogAnswer
+	2,  // 2: farsnap.v4.SiteSurvey.stores:type_name -> farsnap.v4.StoreAnswer
+	7,  // 3: farsnap.v4.SiteSurvey.pins:type_name -> farsnap.v4.Pin
+	8,  // 4: farsnap.v4.SiteSurvey.problems:type_name -> farsnap.v4.Problem
+	9,  // 5: farsnap.v4.SiteSurvey.fleet:type_name -> farsnap.v4.FleetReport
+	10, // 6: farsnap.v4.CatalogAnswer.member:type_name -> farsnap.v4.Member
+	11, // 7: farsnap.v4.CatalogAnswer.report:type_name -> farsnap.v4.ReplicaReport
+	10, // 8: farsnap.v4.StoreAnswer.member:type_name -> farsnap.v4.Member
+	12, // 9: farsnap.v4.StoreAnswer.report:type_name -> farsnap.v4.StoreReport
+	13, // 10: farsnap.v4.Surveyor.Survey:input_type -> farsnap.v4.Empty
+	5,  // 11: farsnap.v4.Auditor.Audit:input_type -> farsnap.v4.AuditRequest
+	3,  // 12: farsnap.v4.Comparer.Compare:input_type -> farsnap.v4.CompareRequest
+	0,  // 13: farsnap.v4.Surveyor.Survey:output_type -> farsnap.v4.SiteSurvey
+	6,  // 14: farsnap.v4.Auditor.Audit:output_type -> farsnap.v4.CatalogAudit
+	4,  // 15: farsnap.v4.Comparer.Compare:output_type -> farsnap.v4.CompareReply
 	13, // [13:16] is the sub-list for method output_type
 	10, // [10:13] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -611,31 +611,31 @@ var file_farsnap_v3_status_proto_depIdxs = []int32{
 	0,  // [0:10] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_status_proto_init() }
-func file_farsnap_v3_status_proto_init() {
-	if File_farsnap_v3_status_proto != nil {
+func init() { file_farsnap_v4_status_proto_init() }
+func file_farsnap_v4_status_proto_init() {
+	if File_farsnap_v4_status_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_control_proto_init()
-	file_farsnap_v3_fleet_proto_init()
-	file_farsnap_v3_replica_proto_init()
-	file_farsnap_v3_store_proto_init()
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_fleet_proto_init()
+	file_farsnap_v4_replica_proto_init()
+	file_farsnap_v4_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_status_proto_rawDesc), len(file_farsnap_v3_status_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_status_proto_rawDesc), len(file_farsnap_v4_status_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
-		GoTypes:           file_farsnap_v3_status_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_status_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_status_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_status_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_status_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_status_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_status_proto = out.File
-	file_farsnap_v3_status_proto_goTypes = nil
-	file_farsnap_v3_status_proto_depIdxs = nil
+	File_farsnap_v4_status_proto = out.File
+	file_farsnap_v4_status_proto_goTypes = nil
+	file_farsnap_v4_status_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/status.proto
+// source: farsnap/v4/status.proto
 
 package pb
 
@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Surveyor_Survey_FullMethodName = "/farsnap.v3.Surveyor/Survey"
+	Surveyor_Survey_FullMethodName = "/farsnap.v4.Surveyor/Survey"
 )
 
 // SurveyorClient is the client API for Surveyor service.
@@ -114,7 +114,7 @@ func _Surveyor_Survey_Handler(srv interface{}, ctx context.Context, dec func(int
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Surveyor_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Surveyor",
+	ServiceName: "farsnap.v4.Surveyor",
 	HandlerType: (*SurveyorServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -123,11 +123,11 @@ var Surveyor_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/status.proto",
+	Metadata: "farsnap/v4/status.proto",
 }
 
 const (
-	Auditor_Audit_FullMethodName = "/farsnap.v3.Auditor/Audit"
+	Auditor_Audit_FullMethodName = "/farsnap.v4.Auditor/Audit"
 )
 
 // AuditorClient is the client API for Auditor service.
@@ -224,7 +224,7 @@ type Auditor_AuditServer = grpc.ServerStreamingServer[CatalogAudit]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Auditor_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Auditor",
+	ServiceName: "farsnap.v4.Auditor",
 	HandlerType: (*AuditorServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -234,11 +234,11 @@ var Auditor_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/status.proto",
+	Metadata: "farsnap/v4/status.proto",
 }
 
 const (
-	Comparer_Compare_FullMethodName = "/farsnap.v3.Comparer/Compare"
+	Comparer_Compare_FullMethodName = "/farsnap.v4.Comparer/Compare"
 )
 
 // ComparerClient is the client API for Comparer service.
@@ -335,7 +335,7 @@ type Comparer_CompareServer = grpc.ServerStreamingServer[CompareReply]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Comparer_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Comparer",
+	ServiceName: "farsnap.v4.Comparer",
 	HandlerType: (*ComparerServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -345,5 +345,5 @@ var Comparer_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/status.proto",
+	Metadata: "farsnap/v4/status.proto",
 }

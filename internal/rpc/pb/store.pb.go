@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/store.proto
+// source: farsnap/v4/store.proto
 
 package pb
 
@@ -33,7 +33,7 @@ type RecheckRequest struct {
 
 func (x *RecheckRequest) Reset() {
 	*x = RecheckRequest{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[0]
+	mi := &file_farsnap_v4_store_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *RecheckRequest) String() string {
 func (*RecheckRequest) ProtoMessage() {}
 
 func (x *RecheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[0]
+	mi := &file_farsnap_v4_store_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *RecheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRequest.ProtoReflect.Descriptor instead.
 func (*RecheckRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RecheckRequest) GetStore() string {
@@ -94,7 +94,7 @@ type DigestsRequest struct {
 
 func (x *DigestsRequest) Reset() {
 	*x = DigestsRequest{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[1]
+	mi := &file_farsnap_v4_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +106,7 @@ func (x *DigestsRequest) String() string {
 func (*DigestsRequest) ProtoMessage() {}
 
 func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[1]
+	mi := &file_farsnap_v4_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +119,7 @@ func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestsRequest.ProtoReflect.Descriptor instead.
 func (*DigestsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DigestsRequest) GetStore() string {
@@ -154,7 +154,7 @@ type DigestsReply struct {
 
 func (x *DigestsReply) Reset() {
 	*x = DigestsReply{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[2]
+	mi := &file_farsnap_v4_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +166,7 @@ func (x *DigestsReply) String() string {
 func (*DigestsReply) ProtoMessage() {}
 
 func (x *DigestsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[2]
+	mi := &file_farsnap_v4_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +179,7 @@ func (x *DigestsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestsReply.ProtoReflect.Descriptor instead.
 func (*DigestsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DigestsReply) GetCounts() []uint32 {
@@ -199,7 +199,7 @@ func (x *DigestsReply) GetSums() []uint64 {
 type BlockRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ids          []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
-	Class        Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v3.Class" json:"class,omitempty"`
+	Class        Class                  `protobuf:"varint,2,opt,name=class,proto3,enum=farsnap.v4.Class" json:"class,omitempty"`
 	Job          string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`                                        // Pin.Account; the link is shared by user, then by job
 	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	Store        string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
@@ -218,7 +218,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[3]
+	mi := &file_farsnap_v4_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +230,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[3]
+	mi := &file_farsnap_v4_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +243,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BlockRequest) GetIds() []byte {
@@ -366,7 +366,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[4]
+	mi := &file_farsnap_v4_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +378,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[4]
+	mi := &file_farsnap_v4_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +391,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockReply) GetFrames() []byte {
@@ -502,7 +502,7 @@ type HoldingsRequest struct {
 
 func (x *HoldingsRequest) Reset() {
 	*x = HoldingsRequest{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[5]
+	mi := &file_farsnap_v4_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +514,7 @@ func (x *HoldingsRequest) String() string {
 func (*HoldingsRequest) ProtoMessage() {}
 
 func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[5]
+	mi := &file_farsnap_v4_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +527,7 @@ func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsRequest.ProtoReflect.Descriptor instead.
 func (*HoldingsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HoldingsRequest) GetInodeSteps() []uint64 {
@@ -553,7 +553,7 @@ type HoldingsReply struct {
 
 func (x *HoldingsReply) Reset() {
 	*x = HoldingsReply{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[6]
+	mi := &file_farsnap_v4_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +565,7 @@ func (x *HoldingsReply) String() string {
 func (*HoldingsReply) ProtoMessage() {}
 
 func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[6]
+	mi := &file_farsnap_v4_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +578,7 @@ func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsReply.ProtoReflect.Descriptor instead.
 func (*HoldingsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HoldingsReply) GetIds() []byte {
@@ -607,7 +607,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[7]
+	mi := &file_farsnap_v4_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +619,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[7]
+	mi := &file_farsnap_v4_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +632,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepRequest) GetIds() []byte {
@@ -723,7 +723,7 @@ type StoreFrames struct {
 
 func (x *StoreFrames) Reset() {
 	*x = StoreFrames{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[8]
+	mi := &file_farsnap_v4_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +735,7 @@ func (x *StoreFrames) String() string {
 func (*StoreFrames) ProtoMessage() {}
 
 func (x *StoreFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[8]
+	mi := &file_farsnap_v4_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +748,7 @@ func (x *StoreFrames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
 func (*StoreFrames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreFrames) GetFrames() []byte {
@@ -836,7 +836,7 @@ type StoreHeartbeat struct {
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[9]
+	mi := &file_farsnap_v4_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +848,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[9]
+	mi := &file_farsnap_v4_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +861,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreHeartbeat) GetSequence() uint64 {
@@ -957,7 +957,7 @@ type StoreAuditRequest struct {
 
 func (x *StoreAuditRequest) Reset() {
 	*x = StoreAuditRequest{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[10]
+	mi := &file_farsnap_v4_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +969,7 @@ func (x *StoreAuditRequest) String() string {
 func (*StoreAuditRequest) ProtoMessage() {}
 
 func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[10]
+	mi := &file_farsnap_v4_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +982,7 @@ func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAuditRequest.ProtoReflect.Descriptor instead.
 func (*StoreAuditRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreAuditRequest) GetContents() bool {
@@ -1007,7 +1007,7 @@ type StoreAudit struct {
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[11]
+	mi := &file_farsnap_v4_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1019,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[11]
+	mi := &file_farsnap_v4_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1032,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -1119,7 +1119,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[12]
+	mi := &file_farsnap_v4_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1131,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[12]
+	mi := &file_farsnap_v4_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1144,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreReport) GetName() string {
@@ -1334,7 +1334,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_farsnap_v3_store_proto_msgTypes[13]
+	mi := &file_farsnap_v4_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1346,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_store_proto_msgTypes[13]
+	mi := &file_farsnap_v4_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1359,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_store_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskReport) GetDir() []byte {
@@ -1390,12 +1390,12 @@ func (x *DiskReport) GetCapacityBytes() int64 {
 	return 0
 }
 
-var File_farsnap_v3_store_proto protoreflect.FileDescriptor
+var File_farsnap_v4_store_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_store_proto_rawDesc = "" +
+const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\n" +
-	"\x16farsnap/v3/store.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"P\n" +
+	"\x16farsnap/v4/store.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"P\n" +
 	"\x0eRecheckRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x12\n" +
@@ -1409,7 +1409,7 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xe6\x02\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
-	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v3.ClassR\x05class\x12\x10\n" +
+	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v4.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
@@ -1523,10 +1523,10 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"\n" +
 	"uncompared\x18= \x01(\bR\n" +
 	"uncompared\x12/\n" +
-	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v3.ProblemR\bproblems\x12!\n" +
+	"\bproblems\x18\x13 \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x12!\n" +
 	"\fusable_bytes\x18\x14 \x01(\x03R\vusableBytes\x12\x1a\n" +
 	"\bunlisted\x18\x15 \x03(\tR\bunlisted\x12,\n" +
-	"\x05disks\x18\x1e \x03(\v2\x16.farsnap.v3.DiskReportR\x05disks\x12%\n" +
+	"\x05disks\x18\x1e \x03(\v2\x16.farsnap.v4.DiskReportR\x05disks\x12%\n" +
 	"\x0ekept_unchecked\x18\x19 \x01(\bR\rkeptUnchecked\"z\n" +
 	"\n" +
 	"DiskReport\x12\x10\n" +
@@ -1536,85 +1536,85 @@ const file_farsnap_v3_store_proto_rawDesc = "" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xc8\x06\n" +
 	"\x05Store\x12:\n" +
-	"\x04Read\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x12=\n" +
-	"\aHydrate\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x129\n" +
-	"\x05Evict\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply\x12D\n" +
-	"\bHoldings\x12\x1b.farsnap.v3.HoldingsRequest\x1a\x19.farsnap.v3.HoldingsReply0\x01\x129\n" +
-	"\x04Keep\x12\x17.farsnap.v3.KeepRequest\x1a\x16.farsnap.v3.BlockReply0\x01\x12/\n" +
-	"\aRelease\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.Empty\x12/\n" +
-	"\aMakeWay\x12\x11.farsnap.v3.Empty\x1a\x11.farsnap.v3.Empty\x12A\n" +
-	"\x06Verify\x12\x1d.farsnap.v3.StoreAuditRequest\x1a\x16.farsnap.v3.StoreAudit0\x01\x124\n" +
-	"\x06Status\x12\x11.farsnap.v3.Empty\x1a\x17.farsnap.v3.StoreReport\x12C\n" +
-	"\tHeartbeat\x12\x1a.farsnap.v3.StoreHeartbeat\x1a\x1a.farsnap.v3.StoreHeartbeat\x123\n" +
-	"\x03Put\x12\x17.farsnap.v3.StoreFrames\x1a\x11.farsnap.v3.Empty(\x01\x12?\n" +
-	"\aDigests\x12\x1a.farsnap.v3.DigestsRequest\x1a\x18.farsnap.v3.DigestsReply\x128\n" +
-	"\x04Drop\x12\x18.farsnap.v3.BlockRequest\x1a\x16.farsnap.v3.BlockReply\x128\n" +
-	"\aRecheck\x12\x1a.farsnap.v3.RecheckRequest\x1a\x11.farsnap.v3.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Read\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x12=\n" +
+	"\aHydrate\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x129\n" +
+	"\x05Evict\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply\x12D\n" +
+	"\bHoldings\x12\x1b.farsnap.v4.HoldingsRequest\x1a\x19.farsnap.v4.HoldingsReply0\x01\x129\n" +
+	"\x04Keep\x12\x17.farsnap.v4.KeepRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x12/\n" +
+	"\aRelease\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.Empty\x12/\n" +
+	"\aMakeWay\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.Empty\x12A\n" +
+	"\x06Verify\x12\x1d.farsnap.v4.StoreAuditRequest\x1a\x16.farsnap.v4.StoreAudit0\x01\x124\n" +
+	"\x06Status\x12\x11.farsnap.v4.Empty\x1a\x17.farsnap.v4.StoreReport\x12C\n" +
+	"\tHeartbeat\x12\x1a.farsnap.v4.StoreHeartbeat\x1a\x1a.farsnap.v4.StoreHeartbeat\x123\n" +
+	"\x03Put\x12\x17.farsnap.v4.StoreFrames\x1a\x11.farsnap.v4.Empty(\x01\x12?\n" +
+	"\aDigests\x12\x1a.farsnap.v4.DigestsRequest\x1a\x18.farsnap.v4.DigestsReply\x128\n" +
+	"\x04Drop\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply\x128\n" +
+	"\aRecheck\x12\x1a.farsnap.v4.RecheckRequest\x1a\x11.farsnap.v4.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_store_proto_rawDescOnce sync.Once
-	file_farsnap_v3_store_proto_rawDescData []byte
+	file_farsnap_v4_store_proto_rawDescOnce sync.Once
+	file_farsnap_v4_store_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_store_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_store_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_store_proto_rawDesc), len(file_farsnap_v3_store_proto_rawDesc)))
+func file_farsnap_v4_store_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_store_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_store_proto_rawDesc), len(file_farsnap_v4_store_proto_rawDesc)))
 	})
-	return file_farsnap_v3_store_proto_rawDescData
+	return file_farsnap_v4_store_proto_rawDescData
 }
 
-var file_farsnap_v3_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
-var file_farsnap_v3_store_proto_goTypes = []any{
-	(*RecheckRequest)(nil),    // 0: farsnap.v3.RecheckRequest
-	(*DigestsRequest)(nil),    // 1: farsnap.v3.DigestsRequest
-	(*DigestsReply)(nil),      // 2: farsnap.v3.DigestsReply
-	(*BlockRequest)(nil),      // 3: farsnap.v3.BlockRequest
-	(*BlockReply)(nil),        // 4: farsnap.v3.BlockReply
-	(*HoldingsRequest)(nil),   // 5: farsnap.v3.HoldingsRequest
-	(*HoldingsReply)(nil),     // 6: farsnap.v3.HoldingsReply
-	(*KeepRequest)(nil),       // 7: farsnap.v3.KeepRequest
-	(*StoreFrames)(nil),       // 8: farsnap.v3.StoreFrames
-	(*StoreHeartbeat)(nil),    // 9: farsnap.v3.StoreHeartbeat
-	(*StoreAuditRequest)(nil), // 10: farsnap.v3.StoreAuditRequest
-	(*StoreAudit)(nil),        // 11: farsnap.v3.StoreAudit
-	(*StoreReport)(nil),       // 12: farsnap.v3.StoreReport
-	(*DiskReport)(nil),        // 13: farsnap.v3.DiskReport
-	(Class)(0),                // 14: farsnap.v3.Class
-	(*Problem)(nil),           // 15: farsnap.v3.Problem
-	(*Empty)(nil),             // 16: farsnap.v3.Empty
+var file_farsnap_v4_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_farsnap_v4_store_proto_goTypes = []any{
+	(*RecheckRequest)(nil),    // 0: farsnap.v4.RecheckRequest
+	(*DigestsRequest)(nil),    // 1: farsnap.v4.DigestsRequest
+	(*DigestsReply)(nil),      // 2: farsnap.v4.DigestsReply
+	(*BlockRequest)(nil),      // 3: farsnap.v4.BlockRequest
+	(*BlockReply)(nil),        // 4: farsnap.v4.BlockReply
+	(*HoldingsRequest)(nil),   // 5: farsnap.v4.HoldingsRequest
+	(*HoldingsReply)(nil),     // 6: farsnap.v4.HoldingsReply
+	(*KeepRequest)(nil),       // 7: farsnap.v4.KeepRequest
+	(*StoreFrames)(nil),       // 8: farsnap.v4.StoreFrames
+	(*StoreHeartbeat)(nil),    // 9: farsnap.v4.StoreHeartbeat
+	(*StoreAuditRequest)(nil), // 10: farsnap.v4.StoreAuditRequest
+	(*StoreAudit)(nil),        // 11: farsnap.v4.StoreAudit
+	(*StoreReport)(nil),       // 12: farsnap.v4.StoreReport
+	(*DiskReport)(nil),        // 13: farsnap.v4.DiskReport
+	(Class)(0),                // 14: farsnap.v4.Class
+	(*Problem)(nil),           // 15: farsnap.v4.Problem
+	(*Empty)(nil),             // 16: farsnap.v4.Empty
 }
-var file_farsnap_v3_store_proto_depIdxs = []int32{
-	14, // 0: farsnap.v3.BlockRequest.class:type_name -> farsnap.v3.Class
-	15, // 1: farsnap.v3.StoreReport.problems:type_name -> farsnap.v3.Problem
-	13, // 2: farsnap.v3.StoreReport.disks:type_name -> farsnap.v3.DiskReport
-	3,  // 3: farsnap.v3.Store.Read:input_type -> farsnap.v3.BlockRequest
-	3,  // 4: farsnap.v3.Store.Hydrate:input_type -> farsnap.v3.BlockRequest
-	3,  // 5: farsnap.v3.Store.Evict:input_type -> farsnap.v3.BlockRequest
-	5,  // 6: farsnap.v3.Store.Holdings:input_type -> farsnap.v3.HoldingsRequest
-	7,  // 7: farsnap.v3.Store.Keep:input_type -> farsnap.v3.KeepRequest
-	16, // 8: farsnap.v3.Store.Release:input_type -> farsnap.v3.Empty
-	16, // 9: farsnap.v3.Store.MakeWay:input_type -> farsnap.v3.Empty
-	10, // 10: farsnap.v3.Store.Verify:input_type -> farsnap.v3.StoreAuditRequest
-	16, // 11: farsnap.v3.Store.Status:input_type -> farsnap.v3.Empty
-	9,  // 12: farsnap.v3.Store.Heartbeat:input_type -> farsnap.v3.StoreHeartbeat
-	8,  // 13: farsnap.v3.Store.Put:input_type -> farsnap.v3.StoreFrames
-	1,  // 14: farsnap.v3.Store.Digests:input_type -> farsnap.v3.DigestsRequest
-	3,  // 15: farsnap.v3.Store.Drop:input_type -> farsnap.v3.BlockRequest
-	0,  // 16: farsnap.v3.Store.Recheck:input_type -> farsnap.v3.RecheckRequest
-	4,  // 17: farsnap.v3.Store.Read:output_type -> farsnap.v3.BlockReply
-	4,  // 18: farsnap.v3.Store.Hydrate:output_type -> farsnap.v3.BlockReply
-	4,  // 19: farsnap.v3.Store.Evict:output_type -> farsnap.v3.BlockReply
-	6,  // 20: farsnap.v3.Store.Holdings:output_type -> farsnap.v3.HoldingsReply
-	4,  // 21: farsnap.v3.Store.Keep:output_type -> farsnap.v3.BlockReply
-	16, // 22: farsnap.v3.Store.Release:output_type -> farsnap.v3.Empty
-	16, // 23: farsnap.v3.Store.MakeWay:output_type -> farsnap.v3.Empty
-	11, // 24: farsnap.v3.Store.Verify:output_type -> farsnap.v3.StoreAudit
-	12, // 25: farsnap.v3.Store.Status:output_type -> farsnap.v3.StoreReport
-	9,  // 26: farsnap.v3.Store.Heartbeat:output_type -> farsnap.v3.StoreHeartbeat
-	16, // 27: farsnap.v3.Store.Put:output_type -> farsnap.v3.Empty
-	2,  // 28: farsnap.v3.Store.Digests:output_type -> farsnap.v3.DigestsReply
-	4,  // 29: farsnap.v3.Store.Drop:output_type -> farsnap.v3.BlockReply
-	16, // 30: farsnap.v3.Store.Recheck:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_store_proto_depIdxs = []int32{
+	14, // 0: farsnap.v4.BlockRequest.class:type_name -> farsnap.v4.Class
+	15, // 1: farsnap.v4.StoreReport.problems:type_name -> farsnap.v4.Problem
+	13, // 2: farsnap.v4.StoreReport.disks:type_name -> farsnap.v4.DiskReport
+	3,  // 3: farsnap.v4.Store.Read:input_type -> farsnap.v4.BlockRequest
+	3,  // 4: farsnap.v4.Store.Hydrate:input_type -> farsnap.v4.BlockRequest
+	3,  // 5: farsnap.v4.Store.Evict:input_type -> farsnap.v4.BlockRequest
+	5,  // 6: farsnap.v4.Store.Holdings:input_type -> farsnap.v4.HoldingsRequest
+	7,  // 7: farsnap.v4.Store.Keep:input_type -> farsnap.v4.KeepRequest
+	16, // 8: farsnap.v4.Store.Release:input_type -> farsnap.v4.Empty
+	16, // 9: farsnap.v4.Store.MakeWay:input_type -> farsnap.v4.Empty
+	10, // 10: farsnap.v4.Store.Verify:input_type -> farsnap.v4.StoreAuditRequest
+	16, // 11: farsnap.v4.Store.Status:input_type -> farsnap.v4.Empty
+	9,  // 12: farsnap.v4.Store.Heartbeat:input_type -> farsnap.v4.StoreHeartbeat
+	8,  // 13: farsnap.v4.Store.Put:input_type -> farsnap.v4.StoreFrames
+	1,  // 14: farsnap.v4.Store.Digests:input_type -> farsnap.v4.DigestsRequest
+	3,  // 15: farsnap.v4.Store.Drop:input_type -> farsnap.v4.BlockRequest
+	0,  // 16: farsnap.v4.Store.Recheck:input_type -> farsnap.v4.RecheckRequest
+	4,  // 17: farsnap.v4.Store.Read:output_type -> farsnap.v4.BlockReply
+	4,  // 18: farsnap.v4.Store.Hydrate:output_type -> farsnap.v4.BlockReply
+	4,  // 19: farsnap.v4.Store.Evict:output_type -> farsnap.v4.BlockReply
+	6,  // 20: farsnap.v4.Store.Holdings:output_type -> farsnap.v4.HoldingsReply
+	4,  // 21: farsnap.v4.Store.Keep:output_type -> farsnap.v4.BlockReply
+	16, // 22: farsnap.v4.Store.Release:output_type -> farsnap.v4.Empty
+	16, // 23: farsnap.v4.Store.MakeWay:output_type -> farsnap.v4.Empty
+	11, // 24: farsnap.v4.Store.Verify:output_type -> farsnap.v4.StoreAudit
+	12, // 25: farsnap.v4.Store.Status:output_type -> farsnap.v4.StoreReport
+	9,  // 26: farsnap.v4.Store.Heartbeat:output_type -> farsnap.v4.StoreHeartbeat
+	16, // 27: farsnap.v4.Store.Put:output_type -> farsnap.v4.Empty
+	2,  // 28: farsnap.v4.Store.Digests:output_type -> farsnap.v4.DigestsReply
+	4,  // 29: farsnap.v4.Store.Drop:output_type -> farsnap.v4.BlockReply
+	16, // 30: farsnap.v4.Store.Recheck:output_type -> farsnap.v4.Empty
 	17, // [17:31] is the sub-list for method output_type
 	3,  // [3:17] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -1622,27 +1622,27 @@ var file_farsnap_v3_store_proto_depIdxs = []int32{
 	0,  // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_store_proto_init() }
-func file_farsnap_v3_store_proto_init() {
-	if File_farsnap_v3_store_proto != nil {
+func init() { file_farsnap_v4_store_proto_init() }
+func file_farsnap_v4_store_proto_init() {
+	if File_farsnap_v4_store_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_store_proto_rawDesc), len(file_farsnap_v3_store_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_store_proto_rawDesc), len(file_farsnap_v4_store_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_store_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_store_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_store_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_store_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_store_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_store_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_store_proto = out.File
-	file_farsnap_v3_store_proto_goTypes = nil
-	file_farsnap_v3_store_proto_depIdxs = nil
+	File_farsnap_v4_store_proto = out.File
+	file_farsnap_v4_store_proto_goTypes = nil
+	file_farsnap_v4_store_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/store.proto
+// source: farsnap/v4/store.proto
 
 package pb
 
@@ -19,20 +19,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Read_FullMethodName      = "/farsnap.v3.Store/Read"
-	Store_Hydrate_FullMethodName   = "/farsnap.v3.Store/Hydrate"
-	Store_Evict_FullMethodName     = "/farsnap.v3.Store/Evict"
-	Store_Holdings_FullMethodName  = "/farsnap.v3.Store/Holdings"
-	Store_Keep_FullMethodName      = "/farsnap.v3.Store/Keep"
-	Store_Release_FullMethodName   = "/farsnap.v3.Store/Release"
-	Store_MakeWay_FullMethodName   = "/farsnap.v3.Store/MakeWay"
-	Store_Verify_FullMethodName    = "/farsnap.v3.Store/Verify"
-	Store_Status_FullMethodName    = "/farsnap.v3.Store/Status"
-	Store_Heartbeat_FullMethodName = "/farsnap.v3.Store/Heartbeat"
-	Store_Put_FullMethodName       = "/farsnap.v3.Store/Put"
-	Store_Digests_FullMethodName   = "/farsnap.v3.Store/Digests"
-	Store_Drop_FullMethodName      = "/farsnap.v3.Store/Drop"
-	Store_Recheck_FullMethodName   = "/farsnap.v3.Store/Recheck"
+	Store_Read_FullMethodName      = "/farsnap.v4.Store/Read"
+	Store_Hydrate_FullMethodName   = "/farsnap.v4.Store/Hydrate"
+	Store_Evict_FullMethodName     = "/farsnap.v4.Store/Evict"
+	Store_Holdings_FullMethodName  = "/farsnap.v4.Store/Holdings"
+	Store_Keep_FullMethodName      = "/farsnap.v4.Store/Keep"
+	Store_Release_FullMethodName   = "/farsnap.v4.Store/Release"
+	Store_MakeWay_FullMethodName   = "/farsnap.v4.Store/MakeWay"
+	Store_Verify_FullMethodName    = "/farsnap.v4.Store/Verify"
+	Store_Status_FullMethodName    = "/farsnap.v4.Store/Status"
+	Store_Heartbeat_FullMethodName = "/farsnap.v4.Store/Heartbeat"
+	Store_Put_FullMethodName       = "/farsnap.v4.Store/Put"
+	Store_Digests_FullMethodName   = "/farsnap.v4.Store/Digests"
+	Store_Drop_FullMethodName      = "/farsnap.v4.Store/Drop"
+	Store_Recheck_FullMethodName   = "/farsnap.v4.Store/Recheck"
 )
 
 // StoreClient is the client API for Store service.
@@ -622,7 +622,7 @@ func _Store_Recheck_Handler(srv interface{}, ctx context.Context, dec func(inter
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Store_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Store",
+	ServiceName: "farsnap.v4.Store",
 	HandlerType: (*StoreServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -690,5 +690,5 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/store.proto",
+	Metadata: "farsnap/v4/store.proto",
 }

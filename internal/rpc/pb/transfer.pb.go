@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/transfer.proto
+// source: farsnap/v4/transfer.proto
 
 package pb
 
@@ -34,7 +34,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_farsnap_v3_transfer_proto_msgTypes[0]
+	mi := &file_farsnap_v4_transfer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +46,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_transfer_proto_msgTypes[0]
+	mi := &file_farsnap_v4_transfer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +59,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_transfer_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_transfer_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SegmentRequest) GetFrom() *Snapshot {
@@ -101,7 +101,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_farsnap_v3_transfer_proto_msgTypes[1]
+	mi := &file_farsnap_v4_transfer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +113,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_transfer_proto_msgTypes[1]
+	mi := &file_farsnap_v4_transfer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +126,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_transfer_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_transfer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SegmentReply) GetSegment() []byte {
@@ -136,45 +136,45 @@ func (x *SegmentReply) GetSegment() []byte {
 	return nil
 }
 
-var File_farsnap_v3_transfer_proto protoreflect.FileDescriptor
+var File_farsnap_v4_transfer_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_transfer_proto_rawDesc = "" +
+const file_farsnap_v4_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x19farsnap/v3/transfer.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\"\x80\x01\n" +
+	"\x19farsnap/v4/transfer.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\x80\x01\n" +
 	"\x0eSegmentRequest\x12(\n" +
-	"\x04from\x18\x01 \x01(\v2\x14.farsnap.v3.SnapshotR\x04from\x12$\n" +
-	"\x02to\x18\x02 \x01(\v2\x14.farsnap.v3.SnapshotR\x02to\x12\x0e\n" +
+	"\x04from\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x04from\x12$\n" +
+	"\x02to\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\x02to\x12\x0e\n" +
 	"\x02lo\x18\x03 \x01(\fR\x02lo\x12\x0e\n" +
 	"\x02hi\x18\x04 \x01(\fR\x02hi\"(\n" +
 	"\fSegmentReply\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment2K\n" +
 	"\bTransfer\x12?\n" +
-	"\aSegment\x12\x1a.farsnap.v3.SegmentRequest\x1a\x18.farsnap.v3.SegmentReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\aSegment\x12\x1a.farsnap.v4.SegmentRequest\x1a\x18.farsnap.v4.SegmentReplyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_transfer_proto_rawDescOnce sync.Once
-	file_farsnap_v3_transfer_proto_rawDescData []byte
+	file_farsnap_v4_transfer_proto_rawDescOnce sync.Once
+	file_farsnap_v4_transfer_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_transfer_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_transfer_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_transfer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_transfer_proto_rawDesc), len(file_farsnap_v3_transfer_proto_rawDesc)))
+func file_farsnap_v4_transfer_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_transfer_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_transfer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_transfer_proto_rawDesc), len(file_farsnap_v4_transfer_proto_rawDesc)))
 	})
-	return file_farsnap_v3_transfer_proto_rawDescData
+	return file_farsnap_v4_transfer_proto_rawDescData
 }
 
-var file_farsnap_v3_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_farsnap_v3_transfer_proto_goTypes = []any{
-	(*SegmentRequest)(nil), // 0: farsnap.v3.SegmentRequest
-	(*SegmentReply)(nil),   // 1: farsnap.v3.SegmentReply
-	(*Snapshot)(nil),       // 2: farsnap.v3.Snapshot
+var file_farsnap_v4_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_farsnap_v4_transfer_proto_goTypes = []any{
+	(*SegmentRequest)(nil), // 0: farsnap.v4.SegmentRequest
+	(*SegmentReply)(nil),   // 1: farsnap.v4.SegmentReply
+	(*Snapshot)(nil),       // 2: farsnap.v4.Snapshot
 }
-var file_farsnap_v3_transfer_proto_depIdxs = []int32{
-	2, // 0: farsnap.v3.SegmentRequest.from:type_name -> farsnap.v3.Snapshot
-	2, // 1: farsnap.v3.SegmentRequest.to:type_name -> farsnap.v3.Snapshot
-	0, // 2: farsnap.v3.Transfer.Segment:input_type -> farsnap.v3.SegmentRequest
-	1, // 3: farsnap.v3.Transfer.Segment:output_type -> farsnap.v3.SegmentReply
+var file_farsnap_v4_transfer_proto_depIdxs = []int32{
+	2, // 0: farsnap.v4.SegmentRequest.from:type_name -> farsnap.v4.Snapshot
+	2, // 1: farsnap.v4.SegmentRequest.to:type_name -> farsnap.v4.Snapshot
+	0, // 2: farsnap.v4.Transfer.Segment:input_type -> farsnap.v4.SegmentRequest
+	1, // 3: farsnap.v4.Transfer.Segment:output_type -> farsnap.v4.SegmentReply
 	3, // [3:4] is the sub-list for method output_type
 	2, // [2:3] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -182,27 +182,27 @@ var file_farsnap_v3_transfer_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_transfer_proto_init() }
-func file_farsnap_v3_transfer_proto_init() {
-	if File_farsnap_v3_transfer_proto != nil {
+func init() { file_farsnap_v4_transfer_proto_init() }
+func file_farsnap_v4_transfer_proto_init() {
+	if File_farsnap_v4_transfer_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
+	file_farsnap_v4_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_transfer_proto_rawDesc), len(file_farsnap_v3_transfer_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_transfer_proto_rawDesc), len(file_farsnap_v4_transfer_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_transfer_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_transfer_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_transfer_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_transfer_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_transfer_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_transfer_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_transfer_proto = out.File
-	file_farsnap_v3_transfer_proto_goTypes = nil
-	file_farsnap_v3_transfer_proto_depIdxs = nil
+	File_farsnap_v4_transfer_proto = out.File
+	file_farsnap_v4_transfer_proto_goTypes = nil
+	file_farsnap_v4_transfer_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/transfer.proto
+// source: farsnap/v4/transfer.proto
 
 package pb
 
@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Transfer_Segment_FullMethodName = "/farsnap.v3.Transfer/Segment"
+	Transfer_Segment_FullMethodName = "/farsnap.v4.Transfer/Segment"
 )
 
 // TransferClient is the client API for Transfer service.
@@ -120,7 +120,7 @@ func _Transfer_Segment_Handler(srv interface{}, ctx context.Context, dec func(in
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Transfer_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Transfer",
+	ServiceName: "farsnap.v4.Transfer",
 	HandlerType: (*TransferServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -129,5 +129,5 @@ var Transfer_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "farsnap/v3/transfer.proto",
+	Metadata: "farsnap/v4/transfer.proto",
 }

@@ -8,11 +8,11 @@ import (
 
 // Protocol is the version in the name of every call. A server drops the fields that it doesn't
 // know, so it must never take a call of a later version. TestTheProtocolIsAsRecorded guards this one.
-const Protocol = "v3"
+const Protocol = "v4"
 
 // A job outlasts an upgrade, with its `run`, its Go client and for a while its agent. So workers
 // are also served under the names of the version before. Daemons never are.
-const current, earlier = "farsnap." + Protocol + ".", "farsnap.v2."
+const current, earlier = "farsnap." + Protocol + ".", "farsnap.v3."
 
 // EarlierName returns the name that a service or a method had in the version before.
 func EarlierName(name string) string { return strings.Replace(name, current, earlier, 1) }

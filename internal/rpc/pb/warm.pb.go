@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/warm.proto
+// source: farsnap/v4/warm.proto
 
 package pb
 
@@ -54,11 +54,11 @@ func (x WarmVerb) String() string {
 }
 
 func (WarmVerb) Descriptor() protoreflect.EnumDescriptor {
-	return file_farsnap_v3_warm_proto_enumTypes[0].Descriptor()
+	return file_farsnap_v4_warm_proto_enumTypes[0].Descriptor()
 }
 
 func (WarmVerb) Type() protoreflect.EnumType {
-	return &file_farsnap_v3_warm_proto_enumTypes[0]
+	return &file_farsnap_v4_warm_proto_enumTypes[0]
 }
 
 func (x WarmVerb) Number() protoreflect.EnumNumber {
@@ -67,14 +67,14 @@ func (x WarmVerb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WarmVerb.Descriptor instead.
 func (WarmVerb) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_warm_proto_rawDescGZIP(), []int{0}
 }
 
 // WarmOrder is one part of a call. The first has the verb and the pin, and no
 // targets. A warm gives its targets twice, with an empty part between.
 type WarmOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verb          WarmVerb               `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v3.WarmVerb" json:"verb,omitempty"`
+	Verb          WarmVerb               `protobuf:"varint,1,opt,name=verb,proto3,enum=farsnap.v4.WarmVerb" json:"verb,omitempty"`
 	Pin           string                 `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"` // the name of a live pin; empty for the head
 	Targets       []*WarmTarget          `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
 	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"` // where the tree lies at the source; empty for what the source says
@@ -84,7 +84,7 @@ type WarmOrder struct {
 
 func (x *WarmOrder) Reset() {
 	*x = WarmOrder{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[0]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +96,7 @@ func (x *WarmOrder) String() string {
 func (*WarmOrder) ProtoMessage() {}
 
 func (x *WarmOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[0]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +109,7 @@ func (x *WarmOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmOrder.ProtoReflect.Descriptor instead.
 func (*WarmOrder) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_warm_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *WarmOrder) GetVerb() WarmVerb {
@@ -156,7 +156,7 @@ type WarmTarget struct {
 
 func (x *WarmTarget) Reset() {
 	*x = WarmTarget{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[1]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +168,7 @@ func (x *WarmTarget) String() string {
 func (*WarmTarget) ProtoMessage() {}
 
 func (x *WarmTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[1]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +181,7 @@ func (x *WarmTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTarget.ProtoReflect.Descriptor instead.
 func (*WarmTarget) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_warm_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WarmTarget) GetView() string {
@@ -249,7 +249,7 @@ type OuterView struct {
 
 func (x *OuterView) Reset() {
 	*x = OuterView{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +261,7 @@ func (x *OuterView) String() string {
 func (*OuterView) ProtoMessage() {}
 
 func (x *OuterView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[2]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +274,7 @@ func (x *OuterView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OuterView.ProtoReflect.Descriptor instead.
 func (*OuterView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_warm_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OuterView) GetView() string {
@@ -339,7 +339,7 @@ type InnerView struct {
 
 func (x *InnerView) Reset() {
 	*x = InnerView{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +351,7 @@ func (x *InnerView) String() string {
 func (*InnerView) ProtoMessage() {}
 
 func (x *InnerView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[3]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +364,7 @@ func (x *InnerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerView.ProtoReflect.Descriptor instead.
 func (*InnerView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_warm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InnerView) GetAt() []byte {
@@ -404,7 +404,7 @@ type WarmProgress struct {
 
 func (x *WarmProgress) Reset() {
 	*x = WarmProgress{}
-	mi := &file_farsnap_v3_warm_proto_msgTypes[4]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +416,7 @@ func (x *WarmProgress) String() string {
 func (*WarmProgress) ProtoMessage() {}
 
 func (x *WarmProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_warm_proto_msgTypes[4]
+	mi := &file_farsnap_v4_warm_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +429,7 @@ func (x *WarmProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmProgress.ProtoReflect.Descriptor instead.
 func (*WarmProgress) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_warm_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_warm_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WarmProgress) GetReport() []byte {
@@ -439,16 +439,16 @@ func (x *WarmProgress) GetReport() []byte {
 	return nil
 }
 
-var File_farsnap_v3_warm_proto protoreflect.FileDescriptor
+var File_farsnap_v4_warm_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_warm_proto_rawDesc = "" +
+const file_farsnap_v4_warm_proto_rawDesc = "" +
 	"\n" +
-	"\x15farsnap/v3/warm.proto\x12\n" +
-	"farsnap.v3\"\x9a\x01\n" +
+	"\x15farsnap/v4/warm.proto\x12\n" +
+	"farsnap.v4\"\x9a\x01\n" +
 	"\tWarmOrder\x12(\n" +
-	"\x04verb\x18\x01 \x01(\x0e2\x14.farsnap.v3.WarmVerbR\x04verb\x12\x10\n" +
+	"\x04verb\x18\x01 \x01(\x0e2\x14.farsnap.v4.WarmVerbR\x04verb\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
-	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v3.WarmTargetR\atargets\x12\x1f\n" +
+	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v4.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
 	"sourcePath\"\xd9\x01\n" +
 	"\n" +
@@ -458,11 +458,11 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x04line\x18\x03 \x01(\x03R\x04line\x12\x1a\n" +
 	"\bverbatim\x18\x04 \x01(\fR\bverbatim\x12\x19\n" +
 	"\bfrom_top\x18\x05 \x01(\fR\afromTop\x12+\n" +
-	"\x05inner\x18\x06 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\x12+\n" +
-	"\x05outer\x18\a \x01(\v2\x15.farsnap.v3.OuterViewR\x05outer\"\xc0\x01\n" +
+	"\x05inner\x18\x06 \x03(\v2\x15.farsnap.v4.InnerViewR\x05inner\x12+\n" +
+	"\x05outer\x18\a \x01(\v2\x15.farsnap.v4.OuterViewR\x05outer\"\xc0\x01\n" +
 	"\tOuterView\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12+\n" +
-	"\x05inner\x18\x02 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\x12\x10\n" +
+	"\x05inner\x18\x02 \x03(\v2\x15.farsnap.v4.InnerViewR\x05inner\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\fR\x03dir\x12\x14\n" +
 	"\x05point\x18\x04 \x01(\fR\x05point\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1b\n" +
@@ -472,7 +472,7 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\tR\x04view\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12+\n" +
-	"\x05inner\x18\x04 \x03(\v2\x15.farsnap.v3.InnerViewR\x05inner\"&\n" +
+	"\x05inner\x18\x04 \x03(\v2\x15.farsnap.v4.InnerViewR\x05inner\"&\n" +
 	"\fWarmProgress\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report*K\n" +
 	"\bWarmVerb\x12\x16\n" +
@@ -480,39 +480,39 @@ const file_farsnap_v3_warm_proto_rawDesc = "" +
 	"\x0eWARM_VERB_WARM\x10\x01\x12\x13\n" +
 	"\x0fWARM_VERB_EVICT\x10\x022E\n" +
 	"\x06Warmer\x12;\n" +
-	"\x04Warm\x12\x15.farsnap.v3.WarmOrder\x1a\x18.farsnap.v3.WarmProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Warm\x12\x15.farsnap.v4.WarmOrder\x1a\x18.farsnap.v4.WarmProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_warm_proto_rawDescOnce sync.Once
-	file_farsnap_v3_warm_proto_rawDescData []byte
+	file_farsnap_v4_warm_proto_rawDescOnce sync.Once
+	file_farsnap_v4_warm_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_warm_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_warm_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_warm_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_warm_proto_rawDesc), len(file_farsnap_v3_warm_proto_rawDesc)))
+func file_farsnap_v4_warm_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_warm_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_warm_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_warm_proto_rawDesc), len(file_farsnap_v4_warm_proto_rawDesc)))
 	})
-	return file_farsnap_v3_warm_proto_rawDescData
+	return file_farsnap_v4_warm_proto_rawDescData
 }
 
-var file_farsnap_v3_warm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v3_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_farsnap_v3_warm_proto_goTypes = []any{
-	(WarmVerb)(0),        // 0: farsnap.v3.WarmVerb
-	(*WarmOrder)(nil),    // 1: farsnap.v3.WarmOrder
-	(*WarmTarget)(nil),   // 2: farsnap.v3.WarmTarget
-	(*OuterView)(nil),    // 3: farsnap.v3.OuterView
-	(*InnerView)(nil),    // 4: farsnap.v3.InnerView
-	(*WarmProgress)(nil), // 5: farsnap.v3.WarmProgress
+var file_farsnap_v4_warm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v4_warm_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_farsnap_v4_warm_proto_goTypes = []any{
+	(WarmVerb)(0),        // 0: farsnap.v4.WarmVerb
+	(*WarmOrder)(nil),    // 1: farsnap.v4.WarmOrder
+	(*WarmTarget)(nil),   // 2: farsnap.v4.WarmTarget
+	(*OuterView)(nil),    // 3: farsnap.v4.OuterView
+	(*InnerView)(nil),    // 4: farsnap.v4.InnerView
+	(*WarmProgress)(nil), // 5: farsnap.v4.WarmProgress
 }
-var file_farsnap_v3_warm_proto_depIdxs = []int32{
-	0, // 0: farsnap.v3.WarmOrder.verb:type_name -> farsnap.v3.WarmVerb
-	2, // 1: farsnap.v3.WarmOrder.targets:type_name -> farsnap.v3.WarmTarget
-	4, // 2: farsnap.v3.WarmTarget.inner:type_name -> farsnap.v3.InnerView
-	3, // 3: farsnap.v3.WarmTarget.outer:type_name -> farsnap.v3.OuterView
-	4, // 4: farsnap.v3.OuterView.inner:type_name -> farsnap.v3.InnerView
-	4, // 5: farsnap.v3.InnerView.inner:type_name -> farsnap.v3.InnerView
-	1, // 6: farsnap.v3.Warmer.Warm:input_type -> farsnap.v3.WarmOrder
-	5, // 7: farsnap.v3.Warmer.Warm:output_type -> farsnap.v3.WarmProgress
+var file_farsnap_v4_warm_proto_depIdxs = []int32{
+	0, // 0: farsnap.v4.WarmOrder.verb:type_name -> farsnap.v4.WarmVerb
+	2, // 1: farsnap.v4.WarmOrder.targets:type_name -> farsnap.v4.WarmTarget
+	4, // 2: farsnap.v4.WarmTarget.inner:type_name -> farsnap.v4.InnerView
+	3, // 3: farsnap.v4.WarmTarget.outer:type_name -> farsnap.v4.OuterView
+	4, // 4: farsnap.v4.OuterView.inner:type_name -> farsnap.v4.InnerView
+	4, // 5: farsnap.v4.InnerView.inner:type_name -> farsnap.v4.InnerView
+	1, // 6: farsnap.v4.Warmer.Warm:input_type -> farsnap.v4.WarmOrder
+	5, // 7: farsnap.v4.Warmer.Warm:output_type -> farsnap.v4.WarmProgress
 	7, // [7:8] is the sub-list for method output_type
 	6, // [6:7] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -520,27 +520,27 @@ var file_farsnap_v3_warm_proto_depIdxs = []int32{
 	0, // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_warm_proto_init() }
-func file_farsnap_v3_warm_proto_init() {
-	if File_farsnap_v3_warm_proto != nil {
+func init() { file_farsnap_v4_warm_proto_init() }
+func file_farsnap_v4_warm_proto_init() {
+	if File_farsnap_v4_warm_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_warm_proto_rawDesc), len(file_farsnap_v3_warm_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_warm_proto_rawDesc), len(file_farsnap_v4_warm_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_warm_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_warm_proto_depIdxs,
-		EnumInfos:         file_farsnap_v3_warm_proto_enumTypes,
-		MessageInfos:      file_farsnap_v3_warm_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_warm_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_warm_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_warm_proto_enumTypes,
+		MessageInfos:      file_farsnap_v4_warm_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_warm_proto = out.File
-	file_farsnap_v3_warm_proto_goTypes = nil
-	file_farsnap_v3_warm_proto_depIdxs = nil
+	File_farsnap_v4_warm_proto = out.File
+	file_farsnap_v4_warm_proto_goTypes = nil
+	file_farsnap_v4_warm_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/warm.proto
+// source: farsnap/v4/warm.proto
 
 package pb
 
@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Warmer_Warm_FullMethodName = "/farsnap.v3.Warmer/Warm"
+	Warmer_Warm_FullMethodName = "/farsnap.v4.Warmer/Warm"
 )
 
 // WarmerClient is the client API for Warmer service.
@@ -108,7 +108,7 @@ type Warmer_WarmServer = grpc.BidiStreamingServer[WarmOrder, WarmProgress]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Warmer_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Warmer",
+	ServiceName: "farsnap.v4.Warmer",
 	HandlerType: (*WarmerServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
@@ -119,5 +119,5 @@ var Warmer_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/warm.proto",
+	Metadata: "farsnap/v4/warm.proto",
 }

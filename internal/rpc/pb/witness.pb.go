@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: farsnap/v3/witness.proto
+// source: farsnap/v4/witness.proto
 
 package pb
 
@@ -38,7 +38,7 @@ type WitnessHeader struct {
 
 func (x *WitnessHeader) Reset() {
 	*x = WitnessHeader{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[0]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +50,7 @@ func (x *WitnessHeader) String() string {
 func (*WitnessHeader) ProtoMessage() {}
 
 func (x *WitnessHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[0]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +63,7 @@ func (x *WitnessHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessHeader.ProtoReflect.Descriptor instead.
 func (*WitnessHeader) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *WitnessHeader) GetRevision() int64 {
@@ -140,7 +140,7 @@ type HeadsWays struct {
 
 func (x *HeadsWays) Reset() {
 	*x = HeadsWays{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +152,7 @@ func (x *HeadsWays) String() string {
 func (*HeadsWays) ProtoMessage() {}
 
 func (x *HeadsWays) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[1]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +165,7 @@ func (x *HeadsWays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsWays.ProtoReflect.Descriptor instead.
 func (*HeadsWays) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *HeadsWays) GetEncoded() []byte {
@@ -197,7 +197,7 @@ type WitnessSummary struct {
 
 func (x *WitnessSummary) Reset() {
 	*x = WitnessSummary{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +209,7 @@ func (x *WitnessSummary) String() string {
 func (*WitnessSummary) ProtoMessage() {}
 
 func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[2]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +222,7 @@ func (x *WitnessSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSummary.ProtoReflect.Descriptor instead.
 func (*WitnessSummary) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessSummary) GetHeader() *WitnessHeader {
@@ -269,7 +269,7 @@ type WitnessRevision struct {
 
 func (x *WitnessRevision) Reset() {
 	*x = WitnessRevision{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +281,7 @@ func (x *WitnessRevision) String() string {
 func (*WitnessRevision) ProtoMessage() {}
 
 func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[3]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +294,7 @@ func (x *WitnessRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRevision.ProtoReflect.Descriptor instead.
 func (*WitnessRevision) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessRevision) GetRevision() int64 {
@@ -317,7 +317,7 @@ type WitnessPart struct {
 
 func (x *WitnessPart) Reset() {
 	*x = WitnessPart{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +329,7 @@ func (x *WitnessPart) String() string {
 func (*WitnessPart) ProtoMessage() {}
 
 func (x *WitnessPart) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[4]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +342,7 @@ func (x *WitnessPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPart.ProtoReflect.Descriptor instead.
 func (*WitnessPart) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessPart) GetNumber() uint32 {
@@ -386,7 +386,7 @@ type WitnessPage struct {
 
 func (x *WitnessPage) Reset() {
 	*x = WitnessPage{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +398,7 @@ func (x *WitnessPage) String() string {
 func (*WitnessPage) ProtoMessage() {}
 
 func (x *WitnessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[5]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +411,7 @@ func (x *WitnessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPage.ProtoReflect.Descriptor instead.
 func (*WitnessPage) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessPage) GetPins() []*Pin {
@@ -465,7 +465,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +477,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[6]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +490,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Custody) GetKnownAs() []byte {
@@ -532,7 +532,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_farsnap_v3_witness_proto_msgTypes[7]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +544,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v3_witness_proto_msgTypes[7]
+	mi := &file_farsnap_v4_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +557,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_farsnap_v3_witness_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetEpoch() int64 {
@@ -574,28 +574,28 @@ func (x *Span) GetLast() int64 {
 	return 0
 }
 
-var File_farsnap_v3_witness_proto protoreflect.FileDescriptor
+var File_farsnap_v4_witness_proto protoreflect.FileDescriptor
 
-const file_farsnap_v3_witness_proto_rawDesc = "" +
+const file_farsnap_v4_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x18farsnap/v3/witness.proto\x12\n" +
-	"farsnap.v3\x1a\x17farsnap/v3/common.proto\x1a\x18farsnap/v3/control.proto\x1a\x15farsnap/v3/keep.proto\"\xda\x02\n" +
+	"\x18farsnap/v4/witness.proto\x12\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x15farsnap/v4/keep.proto\"\xda\x02\n" +
 	"\rWitnessHeader\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12-\n" +
-	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v3.CustodyR\acustody\x120\n" +
-	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v3.CatalogSetR\awriters\x12-\n" +
-	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v3.AmnesiaR\aamnesia\x12#\n" +
+	"\acustody\x18\x03 \x01(\v2\x13.farsnap.v4.CustodyR\acustody\x120\n" +
+	"\awriters\x18\x04 \x01(\v2\x16.farsnap.v4.CatalogSetR\awriters\x12-\n" +
+	"\aamnesia\x18\x05 \x01(\v2\x13.farsnap.v4.AmnesiaR\aamnesia\x12#\n" +
 	"\rrules_changed\x18\x06 \x01(\x03R\frulesChanged\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\x12)\n" +
-	"\x04ways\x18\b \x01(\v2\x15.farsnap.v3.HeadsWaysR\x04ways\x12\x1b\n" +
+	"\x04ways\x18\b \x01(\v2\x15.farsnap.v4.HeadsWaysR\x04ways\x12\x1b\n" +
 	"\thead_uuid\x18\t \x01(\fR\bheadUuid\";\n" +
 	"\tHeadsWays\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"\x80\x02\n" +
 	"\x0eWitnessSummary\x121\n" +
-	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x128\n" +
-	"\x04sums\x18\x02 \x03(\v2$.farsnap.v3.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\v2\x19.farsnap.v4.WitnessHeaderR\x06header\x128\n" +
+	"\x04sums\x18\x02 \x03(\v2$.farsnap.v4.WitnessSummary.SumsEntryR\x04sums\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\tR\x05store\x12\x1a\n" +
 	"\bcatalogs\x18\x05 \x03(\tR\bcatalogs\x1a7\n" +
@@ -607,95 +607,95 @@ const file_farsnap_v3_witness_proto_rawDesc = "" +
 	"\vWitnessPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x121\n" +
-	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v3.WitnessHeaderR\x06header\x12\x1a\n" +
+	"\x06header\x18\x03 \x01(\v2\x19.farsnap.v4.WitnessHeaderR\x06header\x12\x1a\n" +
 	"\breplaces\x18\x04 \x01(\x03R\breplaces\"\xe0\x03\n" +
 	"\vWitnessPage\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v3.PinR\x04pins\x125\n" +
-	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v3.WitnessPage.JobsEntryR\x04jobs\x128\n" +
-	"\x05names\x18\x03 \x03(\v2\".farsnap.v3.WitnessPage.NamesEntryR\x05names\x128\n" +
-	"\x05spent\x18\x04 \x03(\v2\".farsnap.v3.WitnessPage.SpentEntryR\x05spent\x12&\n" +
-	"\x05rules\x18\x05 \x03(\v2\x10.farsnap.v3.RuleR\x05rules\x1a7\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.farsnap.v4.PinR\x04pins\x125\n" +
+	"\x04jobs\x18\x02 \x03(\v2!.farsnap.v4.WitnessPage.JobsEntryR\x04jobs\x128\n" +
+	"\x05names\x18\x03 \x03(\v2\".farsnap.v4.WitnessPage.NamesEntryR\x05names\x128\n" +
+	"\x05spent\x18\x04 \x03(\v2\".farsnap.v4.WitnessPage.SpentEntryR\x05spent\x12&\n" +
+	"\x05rules\x18\x05 \x03(\v2\x10.farsnap.v4.RuleR\x05rules\x1a7\n" +
 	"\tJobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
 	"\n" +
 	"NamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v3.NamedPinR\x05value:\x028\x01\x1aP\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.farsnap.v4.NamedPinR\x05value:\x028\x01\x1aP\n" +
 	"\n" +
 	"SpentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v3.SpentNamesR\x05value:\x028\x01\"\x8f\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.farsnap.v4.SpentNamesR\x05value:\x028\x01\"\x8f\x01\n" +
 	"\aCustody\x12\x19\n" +
 	"\bknown_as\x18\x01 \x01(\fR\aknownAs\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vnext_voters\x18\x03 \x03(\tR\n" +
 	"nextVoters\x12*\n" +
-	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v3.SpanR\alineageJ\x04\b\x05\x10\x06\"0\n" +
+	"\alineage\x18\x04 \x03(\v2\x10.farsnap.v4.SpanR\alineageJ\x04\b\x05\x10\x06\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last2\xbb\x01\n" +
 	"\aWitness\x129\n" +
-	"\bDescribe\x12\x11.farsnap.v3.Empty\x1a\x1a.farsnap.v3.WitnessSummary\x12>\n" +
-	"\x04Read\x12\x1b.farsnap.v3.WitnessRevision\x1a\x17.farsnap.v3.WitnessPart0\x01\x125\n" +
-	"\x05Write\x12\x17.farsnap.v3.WitnessPart\x1a\x11.farsnap.v3.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\bDescribe\x12\x11.farsnap.v4.Empty\x1a\x1a.farsnap.v4.WitnessSummary\x12>\n" +
+	"\x04Read\x12\x1b.farsnap.v4.WitnessRevision\x1a\x17.farsnap.v4.WitnessPart0\x01\x125\n" +
+	"\x05Write\x12\x17.farsnap.v4.WitnessPart\x1a\x11.farsnap.v4.Empty(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
-	file_farsnap_v3_witness_proto_rawDescOnce sync.Once
-	file_farsnap_v3_witness_proto_rawDescData []byte
+	file_farsnap_v4_witness_proto_rawDescOnce sync.Once
+	file_farsnap_v4_witness_proto_rawDescData []byte
 )
 
-func file_farsnap_v3_witness_proto_rawDescGZIP() []byte {
-	file_farsnap_v3_witness_proto_rawDescOnce.Do(func() {
-		file_farsnap_v3_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v3_witness_proto_rawDesc), len(file_farsnap_v3_witness_proto_rawDesc)))
+func file_farsnap_v4_witness_proto_rawDescGZIP() []byte {
+	file_farsnap_v4_witness_proto_rawDescOnce.Do(func() {
+		file_farsnap_v4_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_farsnap_v4_witness_proto_rawDesc), len(file_farsnap_v4_witness_proto_rawDesc)))
 	})
-	return file_farsnap_v3_witness_proto_rawDescData
+	return file_farsnap_v4_witness_proto_rawDescData
 }
 
-var file_farsnap_v3_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_farsnap_v3_witness_proto_goTypes = []any{
-	(*WitnessHeader)(nil),   // 0: farsnap.v3.WitnessHeader
-	(*HeadsWays)(nil),       // 1: farsnap.v3.HeadsWays
-	(*WitnessSummary)(nil),  // 2: farsnap.v3.WitnessSummary
-	(*WitnessRevision)(nil), // 3: farsnap.v3.WitnessRevision
-	(*WitnessPart)(nil),     // 4: farsnap.v3.WitnessPart
-	(*WitnessPage)(nil),     // 5: farsnap.v3.WitnessPage
-	(*Custody)(nil),         // 6: farsnap.v3.Custody
-	(*Span)(nil),            // 7: farsnap.v3.Span
-	nil,                     // 8: farsnap.v3.WitnessSummary.SumsEntry
-	nil,                     // 9: farsnap.v3.WitnessPage.JobsEntry
-	nil,                     // 10: farsnap.v3.WitnessPage.NamesEntry
-	nil,                     // 11: farsnap.v3.WitnessPage.SpentEntry
-	(*CatalogSet)(nil),      // 12: farsnap.v3.CatalogSet
-	(*Amnesia)(nil),         // 13: farsnap.v3.Amnesia
-	(*Pin)(nil),             // 14: farsnap.v3.Pin
-	(*Rule)(nil),            // 15: farsnap.v3.Rule
-	(*NamedPin)(nil),        // 16: farsnap.v3.NamedPin
-	(*SpentNames)(nil),      // 17: farsnap.v3.SpentNames
-	(*Empty)(nil),           // 18: farsnap.v3.Empty
+var file_farsnap_v4_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_farsnap_v4_witness_proto_goTypes = []any{
+	(*WitnessHeader)(nil),   // 0: farsnap.v4.WitnessHeader
+	(*HeadsWays)(nil),       // 1: farsnap.v4.HeadsWays
+	(*WitnessSummary)(nil),  // 2: farsnap.v4.WitnessSummary
+	(*WitnessRevision)(nil), // 3: farsnap.v4.WitnessRevision
+	(*WitnessPart)(nil),     // 4: farsnap.v4.WitnessPart
+	(*WitnessPage)(nil),     // 5: farsnap.v4.WitnessPage
+	(*Custody)(nil),         // 6: farsnap.v4.Custody
+	(*Span)(nil),            // 7: farsnap.v4.Span
+	nil,                     // 8: farsnap.v4.WitnessSummary.SumsEntry
+	nil,                     // 9: farsnap.v4.WitnessPage.JobsEntry
+	nil,                     // 10: farsnap.v4.WitnessPage.NamesEntry
+	nil,                     // 11: farsnap.v4.WitnessPage.SpentEntry
+	(*CatalogSet)(nil),      // 12: farsnap.v4.CatalogSet
+	(*Amnesia)(nil),         // 13: farsnap.v4.Amnesia
+	(*Pin)(nil),             // 14: farsnap.v4.Pin
+	(*Rule)(nil),            // 15: farsnap.v4.Rule
+	(*NamedPin)(nil),        // 16: farsnap.v4.NamedPin
+	(*SpentNames)(nil),      // 17: farsnap.v4.SpentNames
+	(*Empty)(nil),           // 18: farsnap.v4.Empty
 }
-var file_farsnap_v3_witness_proto_depIdxs = []int32{
-	6,  // 0: farsnap.v3.WitnessHeader.custody:type_name -> farsnap.v3.Custody
-	12, // 1: farsnap.v3.WitnessHeader.writers:type_name -> farsnap.v3.CatalogSet
-	13, // 2: farsnap.v3.WitnessHeader.amnesia:type_name -> farsnap.v3.Amnesia
-	1,  // 3: farsnap.v3.WitnessHeader.ways:type_name -> farsnap.v3.HeadsWays
-	0,  // 4: farsnap.v3.WitnessSummary.header:type_name -> farsnap.v3.WitnessHeader
-	8,  // 5: farsnap.v3.WitnessSummary.sums:type_name -> farsnap.v3.WitnessSummary.SumsEntry
-	0,  // 6: farsnap.v3.WitnessPart.header:type_name -> farsnap.v3.WitnessHeader
-	14, // 7: farsnap.v3.WitnessPage.pins:type_name -> farsnap.v3.Pin
-	9,  // 8: farsnap.v3.WitnessPage.jobs:type_name -> farsnap.v3.WitnessPage.JobsEntry
-	10, // 9: farsnap.v3.WitnessPage.names:type_name -> farsnap.v3.WitnessPage.NamesEntry
-	11, // 10: farsnap.v3.WitnessPage.spent:type_name -> farsnap.v3.WitnessPage.SpentEntry
-	15, // 11: farsnap.v3.WitnessPage.rules:type_name -> farsnap.v3.Rule
-	7,  // 12: farsnap.v3.Custody.lineage:type_name -> farsnap.v3.Span
-	16, // 13: farsnap.v3.WitnessPage.NamesEntry.value:type_name -> farsnap.v3.NamedPin
-	17, // 14: farsnap.v3.WitnessPage.SpentEntry.value:type_name -> farsnap.v3.SpentNames
-	18, // 15: farsnap.v3.Witness.Describe:input_type -> farsnap.v3.Empty
-	3,  // 16: farsnap.v3.Witness.Read:input_type -> farsnap.v3.WitnessRevision
-	4,  // 17: farsnap.v3.Witness.Write:input_type -> farsnap.v3.WitnessPart
-	2,  // 18: farsnap.v3.Witness.Describe:output_type -> farsnap.v3.WitnessSummary
-	4,  // 19: farsnap.v3.Witness.Read:output_type -> farsnap.v3.WitnessPart
-	18, // 20: farsnap.v3.Witness.Write:output_type -> farsnap.v3.Empty
+var file_farsnap_v4_witness_proto_depIdxs = []int32{
+	6,  // 0: farsnap.v4.WitnessHeader.custody:type_name -> farsnap.v4.Custody
+	12, // 1: farsnap.v4.WitnessHeader.writers:type_name -> farsnap.v4.CatalogSet
+	13, // 2: farsnap.v4.WitnessHeader.amnesia:type_name -> farsnap.v4.Amnesia
+	1,  // 3: farsnap.v4.WitnessHeader.ways:type_name -> farsnap.v4.HeadsWays
+	0,  // 4: farsnap.v4.WitnessSummary.header:type_name -> farsnap.v4.WitnessHeader
+	8,  // 5: farsnap.v4.WitnessSummary.sums:type_name -> farsnap.v4.WitnessSummary.SumsEntry
+	0,  // 6: farsnap.v4.WitnessPart.header:type_name -> farsnap.v4.WitnessHeader
+	14, // 7: farsnap.v4.WitnessPage.pins:type_name -> farsnap.v4.Pin
+	9,  // 8: farsnap.v4.WitnessPage.jobs:type_name -> farsnap.v4.WitnessPage.JobsEntry
+	10, // 9: farsnap.v4.WitnessPage.names:type_name -> farsnap.v4.WitnessPage.NamesEntry
+	11, // 10: farsnap.v4.WitnessPage.spent:type_name -> farsnap.v4.WitnessPage.SpentEntry
+	15, // 11: farsnap.v4.WitnessPage.rules:type_name -> farsnap.v4.Rule
+	7,  // 12: farsnap.v4.Custody.lineage:type_name -> farsnap.v4.Span
+	16, // 13: farsnap.v4.WitnessPage.NamesEntry.value:type_name -> farsnap.v4.NamedPin
+	17, // 14: farsnap.v4.WitnessPage.SpentEntry.value:type_name -> farsnap.v4.SpentNames
+	18, // 15: farsnap.v4.Witness.Describe:input_type -> farsnap.v4.Empty
+	3,  // 16: farsnap.v4.Witness.Read:input_type -> farsnap.v4.WitnessRevision
+	4,  // 17: farsnap.v4.Witness.Write:input_type -> farsnap.v4.WitnessPart
+	2,  // 18: farsnap.v4.Witness.Describe:output_type -> farsnap.v4.WitnessSummary
+	4,  // 19: farsnap.v4.Witness.Read:output_type -> farsnap.v4.WitnessPart
+	18, // 20: farsnap.v4.Witness.Write:output_type -> farsnap.v4.Empty
 	18, // [18:21] is the sub-list for method output_type
 	15, // [15:18] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -703,29 +703,29 @@ var file_farsnap_v3_witness_proto_depIdxs = []int32{
 	0,  // [0:15] is the sub-list for field type_name
 }
 
-func init() { file_farsnap_v3_witness_proto_init() }
-func file_farsnap_v3_witness_proto_init() {
-	if File_farsnap_v3_witness_proto != nil {
+func init() { file_farsnap_v4_witness_proto_init() }
+func file_farsnap_v4_witness_proto_init() {
+	if File_farsnap_v4_witness_proto != nil {
 		return
 	}
-	file_farsnap_v3_common_proto_init()
-	file_farsnap_v3_control_proto_init()
-	file_farsnap_v3_keep_proto_init()
+	file_farsnap_v4_common_proto_init()
+	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_keep_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v3_witness_proto_rawDesc), len(file_farsnap_v3_witness_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_witness_proto_rawDesc), len(file_farsnap_v4_witness_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_farsnap_v3_witness_proto_goTypes,
-		DependencyIndexes: file_farsnap_v3_witness_proto_depIdxs,
-		MessageInfos:      file_farsnap_v3_witness_proto_msgTypes,
+		GoTypes:           file_farsnap_v4_witness_proto_goTypes,
+		DependencyIndexes: file_farsnap_v4_witness_proto_depIdxs,
+		MessageInfos:      file_farsnap_v4_witness_proto_msgTypes,
 	}.Build()
-	File_farsnap_v3_witness_proto = out.File
-	file_farsnap_v3_witness_proto_goTypes = nil
-	file_farsnap_v3_witness_proto_depIdxs = nil
+	File_farsnap_v4_witness_proto = out.File
+	file_farsnap_v4_witness_proto_goTypes = nil
+	file_farsnap_v4_witness_proto_depIdxs = nil
 }

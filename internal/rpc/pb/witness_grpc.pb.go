@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: farsnap/v3/witness.proto
+// source: farsnap/v4/witness.proto
 
 package pb
 
@@ -19,9 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Witness_Describe_FullMethodName = "/farsnap.v3.Witness/Describe"
-	Witness_Read_FullMethodName     = "/farsnap.v3.Witness/Read"
-	Witness_Write_FullMethodName    = "/farsnap.v3.Witness/Write"
+	Witness_Describe_FullMethodName = "/farsnap.v4.Witness/Describe"
+	Witness_Read_FullMethodName     = "/farsnap.v4.Witness/Read"
+	Witness_Write_FullMethodName    = "/farsnap.v4.Witness/Write"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -188,7 +188,7 @@ type Witness_WriteServer = grpc.ClientStreamingServer[WitnessPart, Empty]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Witness_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "farsnap.v3.Witness",
+	ServiceName: "farsnap.v4.Witness",
 	HandlerType: (*WitnessServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
@@ -208,5 +208,5 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "farsnap/v3/witness.proto",
+	Metadata: "farsnap/v4/witness.proto",
 }

@@ -195,8 +195,8 @@ func TestOnlyWorkersMaySpeakTheEarlierProtocol(t *testing.T) {
 
 	node := site.Dial(address, pki.Catalog, pki.Store)
 	require.NoError(t, node.Invoke(t.Context(), pb.Marks_State_FullMethodName, &pb.Empty{}, &pb.MarkState{}))
-	require.Equal(t, codes.Unimplemented, status.Code(node.Invoke(t.Context(), "/farsnap.v2.Marks/State", &pb.Empty{}, &pb.MarkState{})))
-	require.Contains(t, id.Problems()[0].What, "speaks protocol v2")
+	require.Equal(t, codes.Unimplemented, status.Code(node.Invoke(t.Context(), "/farsnap.v3.Marks/State", &pb.Empty{}, &pb.MarkState{})))
+	require.Contains(t, id.Problems()[0].What, "speaks protocol v3")
 }
 
 type marks struct{ pb.UnimplementedMarksServer }

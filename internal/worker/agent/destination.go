@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/local"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/local"
 )
 

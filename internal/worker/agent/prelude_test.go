@@ -14,8 +14,8 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/local"
 )
 

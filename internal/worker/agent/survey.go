@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/local"
 )
 

@@ -16,8 +16,8 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab/labtest"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/worker/agent"
 )
 

@@ -13,8 +13,8 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/reader/lease"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"farsnap/internal/base/config"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // submittedNote, in a job's AdminComment, comes before the time that the job's tie has.

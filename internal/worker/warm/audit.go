@@ -10,9 +10,9 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (

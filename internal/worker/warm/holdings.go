@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 // storeTimeout is how long a store may be silent before the task leaves it out.

@@ -13,9 +13,9 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/rpc/wire/wiretest"
 )

@@ -19,8 +19,8 @@ import (
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 var screenshot = flag.String("screenshot", "", "save the status page as this PNG file")

@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/admin/daemon"
 	"farsnap/internal/base/config"
-	"farsnap/internal/base/daemon"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"

@@ -23,9 +23,9 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/site"
 )
 
 const (

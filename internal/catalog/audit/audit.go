@@ -1,6 +1,5 @@
-// Package verify is both ends of `farsnap verify`: the service with which a daemon
-// audits its catalog, and the client that has a whole site audited.
-package verify
+// Package audit is the service with which a daemon checks its own catalog for `farsnap verify`.
+package audit
 
 import (
 	"context"
@@ -22,10 +21,10 @@ import (
 
 // The steps of an audit.
 const (
-	stepTables  = "tables"
-	stepDigest  = "digest"
-	stepListing = "listing"
-	stepRepair  = "repair"
+	StepTables  = "tables"
+	StepDigest  = "digest"
+	StepListing = "listing"
+	StepRepair  = "repair"
 )
 
 // repairTimeout is how long a repair may stand still. Its supplier is then taken
@@ -66,7 +65,7 @@ func (a *auditor) Audit(request *pb.AuditRequest, stream pb.Auditor_AuditServer)
 	default:
 		return status.Error(codes.Aborted, "another `farsnap verify` is running there; wait for it")
 	}
-	run := &audit{auditor: a, request: request, state: &pb.CatalogAudit{Step: stepTables}}
+	run := &audit{auditor: a, request: request, state: &pb.CatalogAudit{Step: StepTables}}
 	ended := make(chan error, 1)
 	go func() { ended <- run.all(stream.Context()) }()
 	for {
@@ -107,7 +106,7 @@ func (a *audit) all(ctx context.Context) error {
 	err := a.check(ctx)
 	if errors.Is(err, catalog.ErrCorrupt) {
 		a.mu.Update(func() { a.state.Damage = printable.Line(err.Error()) })
-		a.step(stepRepair)
+		a.step(StepRepair)
 		if !a.awaitReplacement(ctx, newest) {
 			return nil
 		}
@@ -119,12 +118,12 @@ func (a *audit) all(ctx context.Context) error {
 	if err != nil || !a.request.Listing || a.source == nil {
 		return err
 	}
-	differences, err := a.source.CompareListing(ctx, a.step(stepListing))
+	differences, err := a.source.CompareListing(ctx, a.step(StepListing))
 	if err != nil || differences == "" {
 		return err
 	}
 	a.mu.Update(func() { a.state.Damage, a.state.Repaired = differences, false })
-	a.step(stepRepair)
+	a.step(StepRepair)
 	repaired := a.source.Rescan(ctx)
 	a.mu.Update(func() { a.state.Repaired = repaired })
 	return nil
@@ -134,7 +133,7 @@ func (a *audit) check(ctx context.Context) error {
 	if err := a.catalog.Damage(); err != nil {
 		return err
 	}
-	if err := a.catalog.CheckTables(ctx, a.step(stepTables)); err != nil {
+	if err := a.catalog.CheckTables(ctx, a.step(StepTables)); err != nil {
 		return err
 	}
 	for {
@@ -155,7 +154,7 @@ func (a *audit) checkDigests(ctx context.Context, snapshots []tree.Snapshot) (ch
 	for _, s := range snapshots {
 		total += s.Entries
 	}
-	progress := a.step(stepDigest)
+	progress := a.step(StepDigest)
 	for _, s := range snapshots {
 		err := a.catalog.VerifyWithProgress(ctx, s, func(entries int64) { progress(done+entries, total) })
 		if err == nil {

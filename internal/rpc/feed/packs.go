@@ -18,8 +18,8 @@ import (
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/list"
-	"farsnap/internal/reader/site"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const (
