@@ -13,6 +13,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/retain"
 	"farsnap/internal/source/serve"
 )
@@ -156,6 +157,7 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 		going[uuid.MustParse(h.Uuid)] = true
 		bytes += max(h.Bytes, 0)
 	}
+	evacuated := s.retentionLocked().Evacuated()
 	s.noteBrokenLocked(s.retentionLocked().WithRescues(going))
 	s.space.Releasing(bytes)
 	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h driver.Snapshot) bool { return going[h.UUID] })
@@ -165,11 +167,11 @@ func (s *daemon) release(ctx context.Context, choose func([]*pb.Hold) ([]*pb.Hol
 	// An open file would keep all of its snapshot's space. A snapshot that fails
 	// to go comes back with the next listHeld.
 	s.link.CloseFiles()
-	for id := range going {
-		if failed := s.driver.Release(ctx, id); failed != nil {
-			err = cmp.Or(err, fmt.Errorf("release snapshot %s: %w", id, failed))
+	for _, h := range chosen {
+		if failed := s.driver.Release(ctx, uuid.MustParse(h.Uuid)); failed != nil {
+			err = cmp.Or(err, fmt.Errorf("release snapshot %s: %w", h.Uuid, failed))
 		} else {
-			slog.Debug("released", "uuid", id)
+			slog.Info("released a snapshot", "snapshot", h.Number, "uuid", h.Uuid, "evacuated_jobs", joblist.Quote(evacuated[h.Number]))
 		}
 	}
 	if err != nil {

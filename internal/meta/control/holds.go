@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 
 	"farsnap/internal/meta/quorum"
@@ -78,7 +79,8 @@ func setRoute(pin *pb.Pin, next uint64, now int64) {
 // EndMove takes what BeginMove returned. If the pins have arrived they get their next
 // hold as their hold, and otherwise they give it up.
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
-	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+	left := map[string]*pb.Pin{} // their own snapshots, by id
+	err := n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		if arrived {
 			pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = pin.NextHold == 0, false, nil, 0
 		}
@@ -88,9 +90,20 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 			}
 			// A pin that leaves its own snapshot with all of its files has lost none after all.
 			pin.LostFiles = lostFiles || pin.LostFiles && pin.Hold > pin.Snapshot.GetNumber()
+			if pin.Hold == pin.Snapshot.GetNumber() {
+				left[pin.Id] = pin
+			}
 			pin.Hold, pin.Move, pin.Moved = pin.NextHold, 0, revision(tx)
 		}
 	})
+	if err != nil {
+		return err
+	}
+	for _, pin := range left {
+		slog.Info("a pin was evacuated", "id", pin.Id, "name", pin.Name, "user", pin.Owner.GetUser(),
+			"snapshot", pin.Snapshot.GetNumber(), "hold", pin.Hold, "lost_files", pin.LostFiles)
+	}
+	return nil
 }
 
 // AbandonMove is EndMove for pins that haven't arrived, and whose holds the source has just seen whole. The stores

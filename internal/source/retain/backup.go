@@ -23,6 +23,21 @@ func (s State) Evacuations() (all []Evacuation) {
 	return append(all, s.Rescues()...)
 }
 
+// Evacuated returns the pins that hold a later snapshot than they show, by the number of the one that they show.
+func (s State) Evacuated() map[uint64][]*pb.Claim {
+	pins := map[uint64][]*pb.Claim{}
+	for _, name := range ledger.Destinations(s.Ledger) {
+		for _, need := range s.Ledger.Destinations[name].Needs {
+			for _, pin := range need.Pins {
+				if pin.Snapshot < need.Hold {
+					pins[pin.Snapshot] = append(pins[pin.Snapshot], pin)
+				}
+			}
+		}
+	}
+	return pins
+}
+
 // Rescues has the pins whose holds are gone as if they had moved to the stand-ins, which is all that is held for them.
 func (s State) Rescues() (all []Evacuation) {
 	for _, name := range ledger.Destinations(s.Ledger) {
