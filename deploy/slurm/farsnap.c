@@ -46,7 +46,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define ADVICE_FD 4
 #define WATCH_FD 5
 
-enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, WARM, FLAGS };
+enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, EACH_NODE, WARM, FLAGS };
 
 static const char keep_nothing[] = "/dev/null"; /* the value of a bare --farsnap-writable */
 
@@ -55,6 +55,7 @@ extern slurm_conf_t slurm_conf;
 /* SPANK has no way to read sbatch's own options, but sbatch exports what cli_filter plug-ins use for that. They are weak, since no installed header promises them. */
 extern struct slurm_opt opt __attribute__((weak));
 extern bool slurm_option_isset(struct slurm_opt *, const char *name) __attribute__((weak));
+extern char *slurm_option_get(struct slurm_opt *, const char *name) __attribute__((weak));
 
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
@@ -67,12 +68,14 @@ static int container = -1; /* the namespace that Slurm enters from the view's, i
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
 static uint32_t launched[MAX_COMPONENTS]; /* in srun, the job of each component */
 static _Atomic unsigned launches;
+static int several; /* at submission: the job asks for more than one node */
 static int keeps_writes; /* the job has a directory for its writes */
 static char warnings[1024]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE",
-	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE", "SLURM_FARSNAP_WARM" };
+	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE", "SLURM_FARSNAP_WRITABLE_EACH_NODE",
+	"SLURM_FARSNAP_WARM" };
 
 /*
  * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
@@ -81,7 +84,8 @@ static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE",
 static void forget_replayed_flags(void)
 {
 	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
-	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase", "warm" };
+	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase",
+		"writable_each_node", "warm" };
 	char name[128];
 
 	for (int i = 0; i < 2 * FLAGS; i++) {
@@ -138,6 +142,11 @@ static int refuse_repeat(int which, const char *value)
 	return 0;
 }
 
+static int is_given(int which)
+{
+	return given[0][which] || given[1][which];
+}
+
 /* A relative directory is taken from where the job is submitted. */
 static int take_writable(const char *dir)
 {
@@ -155,6 +164,8 @@ static int take_writable(const char *dir)
 		return -1;
 	if (dir == keep_nothing && !given[0][WRITABLE_REBASE]) /* An inherited one was for an inherited directory. */
 		unsetenv(variables[WRITABLE_REBASE]);
+	if (dir != keep_nothing && !is_given(EACH_NODE)) /* likewise */
+		unsetenv(variables[EACH_NODE]);
 	snprintf(path, sizeof(path), "%s%s%s", here, *here ? "/" : "", dir);
 	return setenv(variables[WRITABLE], path, 1);
 }
@@ -188,7 +199,9 @@ static int take_flag(int which, const char *value, int remote)
 		return take_path(which, value);
 	if (which == WRITABLE)
 		return take_writable(value ?: keep_nothing);
-	if (which == LOOK_AHEAD || which == WRITABLE_REBASE)
+	if (which == EACH_NODE && !is_given(WRITABLE) && (unsetenv(variables[WRITABLE_REBASE]) || setenv(variables[WRITABLE], keep_nothing, 1)))
+		return -1;
+	if (which == LOOK_AHEAD || which == WRITABLE_REBASE || which == EACH_NODE)
 		value = "1";
 	return *value && !refuse_repeat(which, value) ? setenv(variables[which], value, 1) : -1;
 }
@@ -201,6 +214,7 @@ static struct spank_option flags[FLAGS] = {
 	{ "farsnap-writable", "DIR", "Let the job write over its view. DIR keeps the writes.", 2, WRITABLE, take_flag },
 	{ "farsnap-writable-size", "SIZE", "The room for those writes on each node, such as 50GiB.", 1, WRITABLE_SIZE, take_flag },
 	{ "farsnap-writable-rebase", NULL, "Lay DIR over this snapshot though it was kept over another.", 0, WRITABLE_REBASE, take_flag },
+	{ "farsnap-writable-each-node", NULL, "Give each of the job's nodes a layer of its own, which nothing keeps.", 0, EACH_NODE, take_flag },
 	{ "farsnap-warm", "PATH", "Fetch this while the job is queued, and then lift its --hold. May be given several times.", 1, WARM, take_flag },
 };
 
@@ -216,6 +230,7 @@ static void describe(spank_t sp, const char *hook, int fd)
 	spank_get_item(sp, S_JOB_ID, &job);
 	dprintf(fd, "hook=%s%cjob=%u%c", hook, 0, job, 0);
 	if (!strcmp(hook, "submit")) {
+		dprintf(fd, "several=%d%c", several, 0);
 		for (int i = 0; i < FLAGS; i++)
 			dprintf(fd, "%s=%s%c", variables[i], getenv(variables[i]) ?: "", 0);
 		return;
@@ -487,13 +502,30 @@ static int submit_flags(spank_t sp)
 	return spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
 }
 
+/* The nodes that Slurm chooses for a number of tasks are known only when the job starts. A step asks for none. */
+static int asks_for_several_nodes(void)
+{
+	static int components;
+
+	if (spank_context() == S_CTX_LOCAL && getenv("SLURM_JOB_ID"))
+		return 0;
+	if (components++)
+		return 1;
+	if (!&opt || !slurm_option_isset || !slurm_option_get || !slurm_option_isset(&opt, "nodes"))
+		return 0;
+	const char *range = slurm_option_get(&opt, "nodes") ?: "", *most = strrchr(range, '-');
+
+	return atoi(most ? most + 1 : range) > 1;
+}
+
 /* A machine that only submits may lack the command. The job's nodes then find the mistake. */
 static int refuse_bad_flags(spank_t sp, int argc, char **argv)
 {
-	int any = 0;
+	several = asks_for_several_nodes();
+	int any = several && getenv(variables[WRITABLE]);
 
 	for (int i = 0; i < FLAGS; i++)
-		any |= given[0][i] || given[1][i];
+		any |= is_given(i);
 	if (!any || !argc || access(argv[0], X_OK))
 		return 0;
 	sighandler_t inherited = signal(SIGCHLD, SIG_DFL); /* If it is ignored, the command's status is lost. */

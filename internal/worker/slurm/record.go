@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	recordFormat = 4
+	recordFormat = 5
 	// Slurm can skip the prolog of a requeued job that comes back while the node still
 	// knows its credential, which is for minutes. So a record outlasts the epilog.
 	afterlife = time.Hour
@@ -135,7 +135,7 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 		return r, nil
 	}
 	r.Keep = s.place.Path
-	if err = s.identify(ctx, cfg, &r); errors.Is(err, errDoubtfulTie) {
+	if err = s.identify(ctx, cfg, &r); errors.Is(err, errDoubtfulTie) || errors.Is(err, errSeveralNodes) {
 		return r, err
 	} else if err != nil {
 		return r, outageError{err}
@@ -147,6 +147,9 @@ func (s *step) record(ctx context.Context, cfg *config.Config) (r record, err er
 // its submitter.
 func (s *step) identify(ctx context.Context, cfg *config.Config, r *record) error {
 	job, err := findJob(ctx, s.job)
+	if err == nil {
+		err = r.Writable.checkNodes(ctx, job)
+	}
 	if err == nil {
 		s.retireAbandoned(ctx, cfg)
 		err = r.nameRun(ctx, job)

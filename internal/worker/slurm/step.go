@@ -41,6 +41,7 @@ type step struct {
 	alloc     bool         // PrologFlags has Alloc
 	batch     bool         // it runs the job's script
 	first     bool         // it is the job's step 0
+	several   bool         // in a submission: the job asks for more than one node
 	borrower  *pb.Borrower // the job's user
 	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
 	pid, pidfd int
@@ -83,6 +84,7 @@ func readStep(r io.Reader) (*step, error) {
 		}
 	}
 	if s.hook == "submit" {
+		s.several = numbers["several"] != 0
 		return s, nil
 	}
 	needed := []string{"job", "alloc", "batch", "pid", "uid"}

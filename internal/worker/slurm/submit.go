@@ -39,8 +39,11 @@ func (s *step) checkFlags(at string) error {
 	if _, err := parseMaxAge(s.env[maxAgeVariable]); err != nil {
 		return err
 	}
-	_, err := writable{Dir: []byte(s.env[writableVariable]), Size: s.env[sizeVariable], Rebase: s.env[rebaseVariable] == "1"}.request()
-	return err
+	w := writable{Dir: []byte(s.env[writableVariable]), Size: s.env[sizeVariable], Rebase: s.env[rebaseVariable] == "1", EachNode: s.env[eachNodeVariable] == "1"}
+	if _, err := w.request(); err != nil || !s.several {
+		return err
+	}
+	return w.checkSeveralNodes()
 }
 
 var jobPinPrefix = regexp.MustCompile(`^` + pb.SlurmPrefix + `\d+/`)

@@ -44,6 +44,8 @@ type writable struct {
 	Dir    []byte `json:"dir,omitempty"`
 	Size   string `json:"size,omitzero"`
 	Rebase bool   `json:"rebase,omitzero"`
+	// EachNode lets a job on several nodes have a layer on each, which nothing keeps.
+	EachNode bool `json:"each_node,omitzero"`
 }
 
 // submittedWritable reads the environment of a prolog or an epilog.
@@ -51,6 +53,7 @@ func submittedWritable() writable {
 	size := os.Getenv("SPANK_FARSNAP_WRITABLE_SIZE")
 	return writable{
 		Dir: []byte(os.Getenv("SPANK_FARSNAP_WRITABLE")), Size: size[:min(len(size), maxNameBytes)], Rebase: os.Getenv("SPANK_FARSNAP_WRITABLE_REBASE") == "1",
+		EachNode: os.Getenv("SPANK_FARSNAP_WRITABLE_EACH_NODE") == "1",
 	}
 }
 
@@ -58,6 +61,9 @@ func (w writable) addVariables(flags map[string]string) {
 	flags[writableVariable], flags[sizeVariable] = string(w.Dir), w.Size
 	if w.Rebase {
 		flags[rebaseVariable] = "1"
+	}
+	if w.EachNode {
+		flags[eachNodeVariable] = "1"
 	}
 }
 
@@ -70,6 +76,8 @@ func (w writable) request() (*pb.Writable, error) {
 		}
 	}
 	switch kept := len(w.Dir) > 0 && string(w.Dir) != os.DevNull; {
+	case w.EachNode && kept:
+		return nil, errors.New("nothing can keep the layers of --farsnap-writable-each-node; leave out --farsnap-writable=DIR, and use --farsnap-results=PATH=DIR")
 	case w.Rebase && !kept:
 		return nil, errors.New("--farsnap-writable-rebase needs --farsnap-writable=DIR")
 	case w.Size != "" && (len(w.Dir) == 0 || size <= 0):
@@ -109,10 +117,7 @@ func (r *record) nameRun(ctx context.Context, job queued) error {
 	if len(r.Writable.Dir) == 0 {
 		return nil
 	}
-	whole := fmt.Sprint(job.leader) // with all components
-	if job.isTask {
-		whole = job.handle
-	}
+	whole := job.whole()
 	r.Run, r.Nodes = fmt.Sprint(job.pin, " ", whole, " ", r.Submission, " ", job.restarts), 0
 	counts, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+whole, "--Format=NumNodes: ")
 	for text := range strings.FieldsSeq(counts) {

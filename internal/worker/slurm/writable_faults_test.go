@@ -32,23 +32,6 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		return
 	}
 	r, home := newWritableRig(t, "")
-	t.Run("a late node starts from the same state, and the later job wins", func(t *testing.T) {
-		keep := "--farsnap-writable=" + home + "/kept"
-		r.submit(t, "cd $DATA/mine; echo old >a; touch b", smallLayer, keep, "--wait")
-		other := r.submit(t, "echo ready; GATE; cd $DATA/mine; echo new | tee a c >.result; rm b", smallLayer, keep)
-		other.awaitLines("ready")
-		j := r.submit(t, "cd $DATA/mine; srun -N1 -w $SLURMD_NODENAME sh -c 'echo later >.result'; cd - >/dev/null; echo ready; GATE\n"+
-			"srun sh -c 'cd $DATA/mine; echo * $(cat a)'", smallLayer, keep, "--nodes=2")
-		j.awaitLines("ready")
-		other.open()
-		other.awaitState("COMPLETED")
-		j.open()
-		j.awaitLines("ready", "a b old", "a b old")
-		r.awaitIdle(t)
-		assert.Equal(t, "new\nlater\n", read(home+"/kept/mine/a")+read(home+"/kept/mine/.result"))
-		left, _ := filepath.Glob(home + "/kept/.farsnap-layer/starts/*")
-		assert.Empty(t, left)
-	})
 	t.Run("a late epilog replaces no newer result", func(t *testing.T) {
 		keep := "--farsnap-writable=" + home + "/late"
 		j := r.submit(t, "echo older >$DATA/mine/a; echo ready; exec sleep 600", smallLayer, keep, "--nodelist=worker-0")
@@ -91,7 +74,7 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		}
 	})
 	t.Run("no step gets an empty layer in place of one that has ended", func(t *testing.T) {
-		j := r.submit(t, "set -e; srun touch $DATA/mine/a; echo ready; GATE; srun true", smallLayer, "--farsnap-writable", "--nodes=2")
+		j := r.submit(t, "set -e; srun touch $DATA/mine/a; echo ready; GATE; srun true", smallLayer, "--farsnap-writable-each-node", "--nodes=2")
 		j.awaitLines("ready")
 		ok(t, r.Command("worker-1", "agent", "--stop"))
 		require.NoError(t, r.Start(t.Context(), "worker-1"))
@@ -112,7 +95,7 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		j.awaitLines("found", "ready", "found", "ready")
 	})
 	t.Run("a layer goes though its node ran no epilog", func(t *testing.T) {
-		j := r.submit(t, "srun true; echo ready; GATE", smallLayer, "--farsnap-writable", "--nodes=2")
+		j := r.submit(t, "srun true; echo ready; GATE", smallLayer, "--farsnap-writable-each-node", "--nodes=2")
 		j.awaitLines("ready")
 		write(t, r.dir+"/worker-1/plugstack.conf", "")
 		j.open()

@@ -44,13 +44,13 @@ func testWritableJobs(t *testing.T, settings string) {
 		return ok(t, r.as(t, alice, "salloc", append(flags, "--quiet", size, "sh", "-ec", script)...))
 	}
 
-	t.Run("a node's steps share a layer, and the nodes' writes add up", func(t *testing.T) {
+	t.Run("a node's steps share a layer, and the next job has a kept one's writes", func(t *testing.T) {
 		const script = `srun sh -c 'echo x >>$DATA/mine/$SLURMD_NODENAME'; srun --farsnap-look-ahead sh -c 'cat $DATA/mine/* | wc -l'`
-		assert.Equal(t, "1\n1", salloc(t, script, "--nodes=2", "--farsnap-writable"))
-		assert.Equal(t, "1\n1", salloc(t, script, "--nodes=2", "--farsnap-writable="+home+"/kept"))
-		assert.Equal(t, "3\n3", salloc(t, script, "--nodes=2", "--farsnap-writable="+home+"/kept"))
+		assert.Equal(t, "1\n1", salloc(t, script, "--nodes=2", "--farsnap-writable-each-node"))
+		assert.Equal(t, "1", salloc(t, script, "--nodelist=worker-0", "--farsnap-writable="+home+"/kept"))
+		assert.Equal(t, "2", salloc(t, script, "--nodelist=worker-1", "--farsnap-writable="+home+"/kept"))
 		awaitNoLayer(t)
-		assert.Equal(t, "x\nx\nx\nx\n", read(home+"/kept/mine/worker-0")+read(home+"/kept/mine/worker-1"))
+		assert.Equal(t, "x\nx\n", read(home+"/kept/mine/worker-0")+read(home+"/kept/mine/worker-1"))
 	})
 	t.Run("a failed copy fails the job, and loses nothing", func(t *testing.T) {
 		for i, submit := range [][]string{{"srun", "sh", "-c"}, {"sbatch", "--wait", "--output=/dev/null", "--wrap"}} {
@@ -79,6 +79,22 @@ func testWritableJobs(t *testing.T, settings string) {
 		awaitNoLayer(t)
 		assert.Equal(t, "a\nb\nc\n", read(j.dir+"/kept/mine/f"))
 		await(t, "the view to go", func() bool { left, _ := filepath.Glob(r.Data("worker-0") + "/views/*"); return len(left) == 0 })
+	})
+	t.Run("a job on several nodes gets only the layers that it asks for on each", func(t *testing.T) {
+		const reason = "use --farsnap-results=PATH=DIR"
+		for _, flag := range []string{"--farsnap-writable", "--farsnap-writable=" + home + "/several"} {
+			refused(t, r.as(t, alice, "sbatch", flag, "--nodes=2", "--wrap=true"), reason)
+			refused(t, r.as(t, alice, "sbatch", flag, "--nodes=1-2", "--wrap=true"), reason)
+			refused(t, r.as(t, alice, "sbatch", flag, "--wrap=true", ":", "--ntasks=1"), reason)
+			refused(t, r.as(t, alice, "salloc", flag, "--nodes=2", "true"), reason)
+			refused(t, r.as(t, alice, "srun", flag, "--nodes=2", "true"), reason)
+			refused(t, r.as(t, alice, "salloc", flag, "sbatch", "--nodes=2", "--wrap=true"), reason)
+			j := r.submit(t, "echo ran", flag, size, "--ntasks=40") // Only Slurm knows that this takes two.
+			j.awaitState("FAILED")
+			assert.Contains(t, j.log(), reason)
+			assert.NotContains(t, j.log(), "ran\n")
+		}
+		refused(t, r.as(t, alice, "sbatch", "--farsnap-writable-each-node", "--farsnap-writable=/kept", "--wrap=true"), reason)
 	})
 	t.Run("bad flags", func(t *testing.T) {
 		refused(t, r.as(t, alice, "srun", "--farsnap-writable", "--farsnap-writable-size=lots", "true"), "--farsnap-writable-size: ")
