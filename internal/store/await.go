@@ -83,7 +83,7 @@ func (c *call) collect() error {
 		case errors.Is(a.err, link.ErrGone):
 			c.out.Fields().Gone = a.id.Append(c.out.Fields().Gone)
 			if c.withFrames && !a.id.IsMap() { // Most files need none kept.
-				c.s.losses.note(c.job, a.id)
+				c.s.lossWatch.losses.note(c.job, a.id)
 			}
 		case errors.Is(a.err, link.ErrSourceRead):
 			c.out.Fields().Failed = a.id.Append(c.out.Fields().Failed)

@@ -178,7 +178,7 @@ func (c *call) done(id block.ID) {
 }
 
 // reads reports whether the block's frame on this disk is sound.
-func (s *Store) reads(id block.ID) bool {
+func (s *commons) reads(id block.ID) bool {
 	if _, listed := s.disk.Has(id); !listed {
 		return false
 	}

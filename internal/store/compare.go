@@ -34,7 +34,7 @@ type cut struct {
 
 func (c cut) partOf(id block.ID) int { return int(disk.Hash(id) % uint64(c.parts)) }
 
-func (s *Store) digests(c cut) ([]disk.Digest, error) {
+func (s *commons) digests(c cut) ([]disk.Digest, error) {
 	if c.parts == 1 {
 		return []disk.Digest{s.disk.Digest(c.group)}, nil
 	}
@@ -95,7 +95,7 @@ func (p *peer) digests(ctx context.Context, cuts []cut) (digests []disk.Digest, 
 
 // differences gives fn those of this store's blocks in some groups that another store may lack.
 // The groups of which it lacks the most come first, since it may not have room for all.
-func (s *Store) differences(ctx context.Context, p *peer, groups []place.Group, fn func([]block.ID) error) error {
+func (rep *repair) differences(ctx context.Context, p *peer, groups []place.Group, fn func([]block.ID) error) error {
 	cuts := make([]cut, len(groups))
 	for i, g := range groups {
 		cuts[i] = cut{g, 1}
@@ -106,7 +106,7 @@ func (s *Store) differences(ctx context.Context, p *peer, groups []place.Group, 
 	}
 	cuts, has := cuts[:0], map[place.Group]float64{}
 	for i, g := range groups {
-		if own := s.disk.Digest(g); own != theirs[i] && own.Count > 0 {
+		if own := rep.disk.Digest(g); own != theirs[i] && own.Count > 0 {
 			cuts = append(cuts, cut{g, min(1+int(min(own.Count, theirs[i].Count))/partBlocks, maxParts)})
 			has[g] = float64(theirs[i].Count) / float64(own.Count)
 		}
@@ -117,23 +117,23 @@ func (s *Store) differences(ctx context.Context, p *peer, groups []place.Group, 
 		for parts := 0; n < len(cuts) && parts+cuts[n].parts <= maxParts; n++ {
 			parts += cuts[n].parts
 		}
-		err, cuts = s.partDifferences(ctx, p, cuts[:n], fn), cuts[n:]
+		err, cuts = rep.partDifferences(ctx, p, cuts[:n], fn), cuts[n:]
 	}
 	return err
 }
 
-func (s *Store) partDifferences(ctx context.Context, p *peer, cuts []cut, fn func([]block.ID) error) error {
+func (rep *repair) partDifferences(ctx context.Context, p *peer, cuts []cut, fn func([]block.ID) error) error {
 	theirs, err := p.digests(ctx, cuts)
 	if err != nil {
 		return err
 	}
 	var found []block.ID
 	for _, c := range cuts {
-		own, err := s.digests(c)
+		own, err := rep.digests(c)
 		if err != nil {
 			return err
 		}
-		err = s.disk.WalkGroup(c.group, func(ids []block.ID) (err error) {
+		err = rep.disk.WalkGroup(c.group, func(ids []block.ID) (err error) {
 			found = append(found, slices.DeleteFunc(ids, func(id block.ID) bool { part := c.partOf(id); return own[part] == theirs[part] })...)
 			if len(found) >= pb.MaxCallBlocks/2 {
 				err, found = fn(found), nil

@@ -26,7 +26,7 @@ func TestAComparisonFindsLittleMoreThanWhatIsLacking(t *testing.T) {
 	n.plant(ids)
 	other.plant(ids)
 	differences := func() (found []block.ID) {
-		require.NoError(t, n.differences(r.ctx, n.roster.Load().others()[0], slices.Collect(n.disk.Groups()), func(ids []block.ID) error {
+		require.NoError(t, n.repair.differences(r.ctx, n.roster.Load().others()[0], slices.Collect(n.disk.Groups()), func(ids []block.ID) error {
 			found = append(found, ids...)
 			return nil
 		}))
@@ -46,7 +46,8 @@ func TestARepairOfKeptBlocksTakesOnlyThoseOfTheStoreThatChanged(t *testing.T) {
 	r.evacuate(files(60, 100), r.pin())
 	n := r.nodes[0]
 	// This one shares the store's disk, but none of its background work.
-	s := &Store{name: n.name, address: n.address, site: n.site, disk: n.disk, timing: n.timing}
+	s := &Store{commons: &commons{name: n.name, address: n.address, site: n.site, disk: n.disk, timing: n.timing}}
+	s.assemble()
 	before, after := n.roster.Load().layout(hang), n.roster.Load().layout(hang)
 	restarted := slices.IndexFunc(after.members, func(m member) bool { return m.peer != nil })
 	after.runs[restarted]++
@@ -55,7 +56,7 @@ func TestARepairOfKeptBlocksTakesOnlyThoseOfTheStoreThatChanged(t *testing.T) {
 		return seats[0].peer != after.members[restarted].peer && seats[1].peer != after.members[restarted].peer
 	})
 	repair := func(claim disk.Claim, labels int) {
-		_, err := s.keepAgain(r.ctx, after, claim, checkedClaim{labels: labels, seated: before}, false)
+		_, err := s.evacuation.keepAgain(r.ctx, after, claim, checkedClaim{labels: labels, seated: before}, false)
 		require.NoError(t, err)
 	}
 	for claim, labels := range n.disk.Claims() {

@@ -45,13 +45,16 @@ func (r *roster) byHolder(ids []block.ID, lostAfter time.Duration) map[*peer][]b
 	return shares
 }
 
+// copier gives this store's frames to another.
+type copier struct{ *commons }
+
 // offer sends a store those of the blocks that it lacks. Terms returns each request, without its frames.
-func (s *Store) offer(ctx context.Context, p *peer, ids []block.ID, r rest, terms func() *pb.StoreFrames) error {
+func (c *copier) offer(ctx context.Context, p *peer, ids []block.ID, r rest, terms func() *pb.StoreFrames) error {
 	lacking, err := p.lacks(ctx, ids, false)
 	if err != nil {
 		return err
 	}
-	return s.give(ctx, p, lacking, r, terms)
+	return c.give(ctx, p, lacking, r, terms)
 }
 
 // lacks returns those of the blocks that aren't on the store's disk, or if checked, that it can't read there.
@@ -79,17 +82,17 @@ func (p *peer) look(ctx context.Context, ids []block.ID, request *pb.BlockReques
 }
 
 // give leaves out the blocks that have gone, or can't be read just now.
-func (s *Store) give(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) error {
-	_, err := s.giveReadable(ctx, p, lacking, r, terms)
+func (c *copier) give(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) error {
+	_, err := c.giveReadable(ctx, p, lacking, r, terms)
 	return err
 }
 
 // giveReadable is give, and returns the blocks that it has left out though they may be here.
-func (s *Store) giveReadable(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) (unread []block.ID, err error) {
+func (c *copier) giveReadable(ctx context.Context, p *peer, lacking []block.ID, r rest, terms func() *pb.StoreFrames) (unread []block.ID, err error) {
 	for len(lacking) > 0 && err == nil {
 		started := time.Now()
-		lacking, err = s.giveSome(ctx, p, lacking, terms(), &unread)
-		if s.reading.Load() > 0 {
+		lacking, err = c.giveSome(ctx, p, lacking, terms(), &unread)
+		if c.reading.Load() > 0 {
 			monitor.Sleep(ctx, r.after(time.Since(started)))
 		}
 	}
@@ -98,22 +101,22 @@ func (s *Store) giveReadable(ctx context.Context, p *peer, lacking []block.ID, r
 
 // giveSome makes one put, and returns the blocks that are left. If this store begins to retire meanwhile,
 // that is all of them: the put may be waiting for a busy disk's spare time, and the next one won't.
-func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *pb.StoreFrames, unread *[]block.ID) (left []block.ID, err error) {
+func (c *copier) giveSome(ctx context.Context, p *peer, ids []block.ID, request *pb.StoreFrames, unread *[]block.ID) (left []block.ID, err error) {
 	ctx, done := p.whileAnswering(ctx)
 	defer done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if request.Retiring = s.staying.Err() != nil; !request.Retiring {
-		defer context.AfterFunc(s.staying, cancel)()
+	if request.Retiring = c.staying.Err() != nil; !request.Retiring {
+		defer context.AfterFunc(c.staying, cancel)()
 	}
 	var frames mem.BufferSlice
 	left = ids
 	for size := 0; len(left) > 0 && size < putBytes; left = left[1:] {
 		// This comes first, or a wrong frame could be read just before the recheck replaces it.
-		request.Unchecked = request.Unchecked || !request.Fresh && s.recheck.doubts(left[:1])
-		frame, use := s.peek(left[0])
+		request.Unchecked = request.Unchecked || !request.Fresh && c.recheck.doubts(left[:1])
+		frame, use := c.peek(left[0])
 		if frame == nil {
-			if !s.disk.Lacks(left[0]) {
+			if !c.disk.Lacks(left[0]) {
 				*unread = append(*unread, left[0])
 			}
 			continue
@@ -121,7 +124,7 @@ func (s *Store) giveSome(ctx context.Context, p *peer, ids []block.ID, request *
 		request.Jobs, request.Shared = append(request.Jobs, use.Job), append(request.Shared, use.Shared)
 		frames, size = append(frames, frame), size+frame.Len()
 	}
-	if err = p.put(ctx, frames, request); err != nil && !request.Retiring && s.staying.Err() != nil {
+	if err = p.put(ctx, frames, request); err != nil && !request.Retiring && c.staying.Err() != nil {
 		return ids, nil
 	}
 	return left, err
@@ -155,12 +158,12 @@ func putOn(ctx context.Context, client pb.StoreClient, frames mem.BufferSlice, r
 }
 
 // peek returns a frame, or nil, without making it any more likely to stay.
-func (s *Store) peek(id block.ID) (mem.Buffer, disk.Use) {
-	if e := s.hot.peek(id); e != nil {
+func (c *copier) peek(id block.ID) (mem.Buffer, disk.Use) {
+	if e := c.hot.peek(id); e != nil {
 		return e.buffer, e.use()
 	}
 	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
-	frame, use, ok := s.disk.GetInto(*buffer, id)
+	frame, use, ok := c.disk.GetInto(*buffer, id)
 	if !ok {
 		wire.Buffers().Put(buffer)
 		return nil, use

@@ -209,7 +209,7 @@ func TestLargePutsDoWithoutDirectConnections(t *testing.T) {
 	from.plant(ids)
 	p := from.newPeer(to.name, to.address)
 	p.direct = from.newPeer(to.name, r.freeAddress()).direct
-	require.NoError(t, from.give(r.ctx, p, ids, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{} }))
+	require.NoError(t, from.copier.give(r.ctx, p, ids, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{} }))
 	r.wan.Cut()
 	from.wipe()
 	to.mustServe(t, ids)

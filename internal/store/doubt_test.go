@@ -67,7 +67,7 @@ func TestAReturnedDiskIsCopiedAndOnlyThenVerified(t *testing.T) {
 	r.nodes[1].start()
 	r.settle()
 	verify := func() error {
-		return n.verifyAll(r.ctx, &pb.StoreAuditRequest{}, func(*pb.StoreAudit) error { return nil })
+		return n.auditor.verifyAll(r.ctx, &pb.StoreAuditRequest{}, func(*pb.StoreAudit) error { return nil })
 	}
 	assert.Equal(t, codes.Aborted, status.Code(verify()))
 	stream, err := n.rpc.Holdings(r.ctx, &pb.HoldingsRequest{Whole: true})

@@ -95,11 +95,11 @@ func (t *taken) spill(r *recheck) {
 }
 
 // recheckTaken goes on until it has had less than a page.
-func (s *Store) recheckTaken(ctx context.Context, source pb.ComparerClient, audit *pb.StoreAudit) error {
-	for r, more := s.recheck, true; more && r.taken.some.Load(); {
+func (a *auditor) recheckTaken(ctx context.Context, source pb.ComparerClient, audit *pb.StoreAudit) error {
+	for r, more := a.recheck, true; more && r.taken.some.Load(); {
 		r.taken.spill(r)
 		ids, checked := r.taken.next()
-		if err := s.recheckPage(ctx, source, ids, audit); err != nil {
+		if err := a.recheckPage(ctx, source, ids, audit); err != nil {
 			return err
 		}
 		checked()

@@ -277,7 +277,7 @@ func TestVerifyTakesNoBlockThatIsEvictedUnderItForDamage(t *testing.T) {
 	n.start()
 	n.plant(ids)
 	evicting.Store(true)
-	damaged, _ := n.check(ids, &pb.StoreAudit{}, false)
+	damaged, _ := n.auditor.check(ids, &pb.StoreAudit{}, false)
 	assert.False(t, evicting.Load())
 	assert.Empty(t, damaged)
 }
@@ -289,7 +289,7 @@ func TestASlowVerifyCountsAllDamage(t *testing.T) {
 	r.read("job", ids)
 	n.spoil("*.seg")
 	var audit *pb.StoreAudit
-	require.NoError(t, n.verify(r.ctx, func(check func([]block.ID) error) error {
+	require.NoError(t, n.auditor.verify(r.ctx, func(check func([]block.ID) error) error {
 		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		require.NoError(t, check(ids[:280]))
 		time.Sleep(1500 * time.Millisecond) // The disk looks for work every second.

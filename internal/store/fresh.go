@@ -123,7 +123,7 @@ func (s *Store) copyFresh(ctx context.Context) {
 		var offers sync.WaitGroup
 		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
 			offers.Go(func() {
-				if err := s.give(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
+				if err := s.copier.give(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
 					p.owed.Store(true)
 				}
 			})

@@ -111,7 +111,7 @@ func TestAnotherStoresCopyEndsAFetchOfItsBlock(t *testing.T) {
 	read := r.startRead("job", ids)
 	r.eventually("the fetch", func() bool { return owner.flights.oldestFetch() > 0 })
 	standIn.plant(ids)
-	frame, _ := standIn.peek(ids[0])
+	frame, _ := standIn.copier.peek(ids[0])
 	require.NoError(t, standIn.roster.Load().others()[0].put(r.ctx, mem.BufferSlice{frame}, &pb.StoreFrames{}))
 	require.Zero(t, owner.flights.oldestFetch())
 	<-read

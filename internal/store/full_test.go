@@ -248,7 +248,7 @@ func TestAnHeirWhoseDiskIsBehindItsFetchesTakesAHandOverAtOnce(t *testing.T) {
 	plantUntilFull(1000, heir)
 	r.nodes[0].plant(ids)
 	handOver := func() error {
-		return r.nodes[0].give(r.ctx, r.nodes[0].roster.Load().others()[0], ids, noRest, func() *pb.StoreFrames {
+		return r.nodes[0].copier.give(r.ctx, r.nodes[0].roster.Load().others()[0], ids, noRest, func() *pb.StoreFrames {
 			return &pb.StoreFrames{IfRoom: true, Thin: true}
 		})
 	}

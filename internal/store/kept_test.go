@@ -179,7 +179,7 @@ func TestKeptCopyThatWasLostEarlyIsRepaired(t *testing.T) {
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(t, err)
 	for range 3 { // The claim grows after it has been checked.
-		require.NoError(t, r.nodes[0].keep(r.ctx, claim, disk.Terms{}, "", mixed(), func(*pb.Reply) error { return nil }))
+		require.NoError(t, r.nodes[0].evacuation.keep(r.ctx, claim, disk.Terms{}, "", mixed(), func(*pb.Reply) error { return nil }))
 		r.eventually("the other copy", func() bool { return slices.Equal(r.nodes[0].labelled(), r.nodes[1].labelled()) })
 	}
 }

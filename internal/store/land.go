@@ -50,7 +50,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 			s.end(f, nil, false, err)
 			return
 		}
-		s.suspects.note(f.id)
+		s.reclaimer.suspects.note(f.id)
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
 		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
 			s.queueCopy(f.id, s.patienceFor(f, time.Since(queued)), answer)

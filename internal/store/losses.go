@@ -59,26 +59,32 @@ type hurtPin struct {
 	id  block.ID
 }
 
+// lossWatch finds the evacuated pins that have lost blocks.
+type lossWatch struct {
+	*commons
+	losses losses
+}
+
 // reportLosses names those pins until they end, or the block is back.
 // The source names the pins whose holds are broken, and the catalog nodes those that moved after that.
-func (s *Store) reportLosses(ctx context.Context) {
-	for hurt := map[string]hurtPin{}; monitor.Sleep(ctx, s.timing.release); {
-		if noted := s.losses.take(); len(noted)+len(hurt) > 0 {
-			s.judgeLosses(ctx, noted, hurt)
-			s.forgetFound(ctx, hurt)
+func (w *lossWatch) reportLosses(ctx context.Context) {
+	for hurt := map[string]hurtPin{}; monitor.Sleep(ctx, w.timing.release); {
+		if noted := w.losses.take(); len(noted)+len(hurt) > 0 {
+			w.judgeLosses(ctx, noted, hurt)
+			w.forgetFound(ctx, hurt)
 		}
 		var err error
 		if len(hurt) > 0 {
 			first := slices.MinFunc(slices.Collect(maps.Values(hurt)), func(a, b hurtPin) int { return cmp.Compare(a.job, b.job) })
 			err = fmt.Errorf("reads of %d evacuated pins, such as %q, fail: no store has their blocks", len(hurt), first.job)
 		}
-		s.setTrouble(ctx, "serve all evacuated data", "restart those jobs on new pins, and end the old ones", err)
+		w.setTrouble(ctx, "serve all evacuated data", "restart those jobs on new pins, and end the old ones", err)
 	}
 }
 
 // judgeLosses brings hurt, which is by pin, up to date. What it can't judge yet is noted again.
-func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt map[string]hurtPin) {
-	live := s.allPins(ctx)
+func (w *lossWatch) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt map[string]hurtPin) {
+	live := w.allPins(ctx)
 	ours := func(pin *pb.Pin) bool { return pin.GetHold() > pin.GetSnapshot().GetNumber() && !pin.LostFiles }
 	maps.DeleteFunc(hurt, func(id string, _ hurtPin) bool {
 		return (live.complete || live.byID[id] != nil) && !ours(live.byID[id])
@@ -91,7 +97,7 @@ func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt m
 			if !ours(pin) || !pin.MayCharge(l.account) {
 				continue
 			}
-			if has, err := s.pinHas(ctx, pin, id); has {
+			if has, err := w.pinHas(ctx, pin, id); has {
 				if _, known := hurt[pin.Id]; !known {
 					slog.Warn("a read of an evacuated pin found its block neither at the source nor on a store", "pin", pin.Id, "block", id)
 				}
@@ -101,23 +107,23 @@ func (s *Store) judgeLosses(ctx context.Context, noted map[loss]block.ID, hurt m
 			}
 		}
 		if !judged {
-			s.losses.note(l.account, id)
+			w.losses.note(l.account, id)
 		}
 	}
 }
 
 // pinHas reports whether the pin's views show that version of the file, with data in the block.
-func (s *Store) pinHas(ctx context.Context, pin *pb.Pin, id block.ID) (bool, error) {
+func (w *lossWatch) pinHas(ctx context.Context, pin *pb.Pin, id block.ID) (bool, error) {
 	for _, subtree := range pin.Subtrees().Paths() {
-		if has, err := s.subtreeHas(ctx, pin, subtree, id); has || err != nil {
+		if has, err := w.subtreeHas(ctx, pin, subtree, id); has || err != nil {
 			return has, err
 		}
 	}
 	return false, nil
 }
 
-func (s *Store) subtreeHas(ctx context.Context, pin *pb.Pin, subtree string, id block.ID) (bool, error) {
-	catalog, snapshot := s.site.Catalog(), pb.FromVersion(pin.Snapshot.Tree().Version())
+func (w *lossWatch) subtreeHas(ctx context.Context, pin *pb.Pin, subtree string, id block.ID) (bool, error) {
+	catalog, snapshot := w.site.Catalog(), pb.FromVersion(pin.Snapshot.Tree().Version())
 	var top tree.Entry
 	for name := range strings.SplitSeq(strings.TrimSuffix(path.Join("/", subtree), "/"), "/") { // The root's name is empty.
 		reply, err := catalog.Lookup(ctx, &pb.LookupRequest{Snapshot: snapshot, Dir: uint64(top.Ino), Name: []byte(name)})
@@ -137,14 +143,14 @@ func (s *Store) subtreeHas(ctx context.Context, pin *pb.Pin, subtree string, id 
 }
 
 // forgetFound looks for the blocks again, since a store or a snapshot may have come back. In doubt they stay lost.
-func (s *Store) forgetFound(ctx context.Context, hurt map[string]hurtPin) {
+func (w *lossWatch) forgetFound(ctx context.Context, hurt map[string]hurtPin) {
 	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
 	sought := map[block.ID]bool{}
 	for _, h := range hurt {
 		sought[h.id] = true
 	}
-	if short, err := (Keeper{s.site}).Find(ctx, slices.Collect(maps.Keys(sought))); err == nil {
+	if short, err := (Keeper{w.site}).Find(ctx, slices.Collect(maps.Keys(sought))); err == nil {
 		maps.DeleteFunc(hurt, func(_ string, h hurtPin) bool {
 			return !slices.Contains(short.Lost, h.id) && !slices.Contains(short.Unreadable, h.id)
 		})

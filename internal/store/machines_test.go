@@ -222,7 +222,7 @@ func TestAStoreWithAnOldListOfTheMachinesGivesUpNoCopy(t *testing.T) {
 	r.evacuate(ids, move.Pins...)
 	claim, err := disk.NewClaim(move.lines())
 	require.NoError(t, err)
-	_, _ = n.keepAgain(r.ctx, old.layout(hang), claim, checkedClaim{}, false)
+	_, _ = n.evacuation.keepAgain(r.ctx, old.layout(hang), claim, checkedClaim{}, false)
 	assert.True(t, keptOn(ids, n))
 }
 
@@ -232,7 +232,7 @@ func TestAStoreVouchesForNoCopyThatItIsGivingUp(t *testing.T) {
 	move, going := Move{Pins: []string{r.pin()}}, files(1, 100)
 	claim, err := disk.NewClaim(move.lines())
 	require.NoError(t, err)
-	r.nodes[0].shedding.Store(newSurplus(claim, going))
+	r.nodes[0].evacuation.shedding.Store(newSurplus(claim, going))
 	require.ErrorContains(t, r.keepOnce(move, going), "giving up its copies")
 	assert.NoError(t, r.keepOnce(move, files(1, 100)))
 }

@@ -131,7 +131,7 @@ func (s *Store) doubled(ids []block.ID) []block.ID {
 }
 
 // uncovered returns those of the blocks that may be dropped for all that the rules care.
-func (s *Store) uncovered(ids []block.ID) []block.ID {
+func (s *commons) uncovered(ids []block.ID) []block.ID {
 	files := s.coverage.of(slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
 		use, _ := s.disk.Has(id)
 		return !use.Marked()

@@ -220,7 +220,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	_, err = put.CloseAndRecv()
 	assert.Equal(t, codes.PermissionDenied, status.Code(err), "a worker can't supply contents")
 	frame := block.Seal(nil, files(1, 3)[0], []byte("abc"), block.Plain)
-	err = service{s: r.nodes[0].Store}.put(&pb.StoreFrames{Frames: frame[:len(frame)-1]}, disk.Spare)
+	err = r.nodes[0].put(&pb.StoreFrames{Frames: frame[:len(frame)-1]}, disk.Spare)
 	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 }
 

@@ -150,20 +150,20 @@ func (r *recheck) update(change func(*recheckState)) error {
 }
 
 // openRecheck comes before the store takes any block, so that those it has are an earlier release's.
-func (s *Store) openRecheck(node *config.Node) (err error) {
+func (a *auditor) openRecheck(node *config.Node) (err error) {
 	var found bool
-	s.recheck, found, err = loadRecheck(node)
-	if s.recheck.disks = s.disk.Parts; err != nil || found {
-		s.recheck.mended.Store(s.recheck.state.Load().Mended)
-		if !s.recheck.state.Load().Tell.empty() { // The last run may not have told the workers.
-			s.noteMended()
+	a.recheck, found, err = loadRecheck(node)
+	if a.recheck.disks = a.disk.Parts; err != nil || found {
+		a.recheck.mended.Store(a.recheck.state.Load().Mended)
+		if !a.recheck.state.Load().Tell.empty() { // The last run may not have told the workers.
+			a.noteMended()
 		}
 		return err
 	}
-	walked := s.disk.Walk(func([]block.ID) error { return fs.SkipAll })
-	clean, _, filled := s.recheck.lookAtDisks()
-	_ = s.recheck.update(func(state *recheckState) { // A store must start on a full disk.
-		if errors.Is(walked, disk.ErrUnseen) && !s.known.exists && !filled && len(clean) > 0 {
+	walked := a.disk.Walk(func([]block.ID) error { return fs.SkipAll })
+	clean, _, filled := a.recheck.lookAtDisks()
+	_ = a.recheck.update(func(state *recheckState) { // A store must start on a full disk.
+		if errors.Is(walked, disk.ErrUnseen) && !a.known.exists && !filled && len(clean) > 0 {
 			state.Clean = clean
 		} else if walked != nil {
 			state.Due = allBlocks
@@ -173,30 +173,30 @@ func (s *Store) openRecheck(node *config.Node) (err error) {
 }
 
 // recheckBlocks does whatever is due, until ctx ends.
-func (s *Store) recheckBlocks(ctx context.Context) {
+func (a *auditor) recheckBlocks(ctx context.Context) {
 	const task, remedy = "recheck the blocks that an earlier release stored", "mend that; the store keeps trying, and goes on where it was"
-	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
-		if s.recheck.takeInDisks(); s.recheck.done() {
+	for rest := a.timing.tick; monitor.Sleep(ctx, rest); {
+		if a.recheck.takeInDisks(); a.recheck.done() {
 			continue
 		}
 		began := time.Now()
-		err := errors.Join(s.recheckPass(ctx), s.tellToRecheck(ctx))
-		s.setTrouble(ctx, task, remedy, err)
+		err := errors.Join(a.recheckPass(ctx), a.tellToRecheck(ctx))
+		a.setTrouble(ctx, task, remedy, err)
 		switch {
 		case err == nil:
-			rest = s.timing.tick
+			rest = a.timing.tick
 		case errors.Is(err, errUnchecked): // The next pass reads more than those blocks, and a bad sector may last.
-			rest = min(max(2*rest, time.Since(began)), s.timing.scrub)
+			rest = min(max(2*rest, time.Since(began)), a.timing.scrub)
 		default:
-			rest = min(2*rest, s.timing.keptLost)
+			rest = min(2*rest, a.timing.keptLost)
 		}
 	}
 }
 
 var errUnchecked = errors.New("the source or this store can't read some of them just now")
 
-func (s *Store) recheckPass(ctx context.Context) error {
-	r := s.recheck
+func (a *auditor) recheckPass(ctx context.Context) error {
+	r := a.recheck
 	_ = r.update(func(state *recheckState) { // The last update reports a full disk.
 		if state.Left.empty() {
 			state.Left, state.Due = state.Due, stretch{}
@@ -206,18 +206,18 @@ func (s *Store) recheckPass(ctx context.Context) error {
 	if left.empty() && !r.taken.some.Load() {
 		return nil
 	}
-	conn, err := s.id.Dial(s.finder.Machines().Taker, pki.Source)
+	conn, err := a.id.Dial(a.finder.Machines().Taker, pki.Source)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	source, audit := pb.NewComparerClient(conn), &pb.StoreAudit{}
 	// An empty page comes first, so that the disk isn't read in vain while the link is down.
-	if err := s.recheckPage(ctx, source, nil, audit); err != nil {
+	if err := a.recheckPage(ctx, source, nil, audit); err != nil {
 		return err
 	}
-	if err = s.recheckTaken(ctx, source, audit); err == nil && !left.empty() {
-		err = s.recheckStretch(ctx, source, left, audit)
+	if err = a.recheckTaken(ctx, source, audit); err == nil && !left.empty() {
+		err = a.recheckStretch(ctx, source, left, audit)
 	}
 	if err != nil {
 		return err
@@ -235,31 +235,31 @@ type partPass struct {
 }
 
 // recheckStretch goes through the disks that it can see. If those aren't all, the stretch stays due, and waits for a change.
-func (s *Store) recheckStretch(ctx context.Context, source pb.ComparerClient, left stretch, audit *pb.StoreAudit) error {
-	r, stats, unseen := s.recheck, s.disk.Stats(), s.disk.Unseen()
+func (a *auditor) recheckStretch(ctx context.Context, source pb.ComparerClient, left stretch, audit *pb.StoreAudit) error {
+	r, stats, unseen := a.recheck, a.disk.Stats(), a.disk.Unseen()
 	if unseen != nil {
 		if last := r.partPass; last.doubts == stats.Doubts && last.covers(left) && r.state.Load().Due.empty() {
 			return unseen
 		}
 		_ = r.update(func(state *recheckState) { state.Due.add(left) })
 	}
-	err := s.disk.Walk(func(ids []block.ID) error {
+	err := a.disk.Walk(func(ids []block.ID) error {
 		if ids = slices.DeleteFunc(ids, func(id block.ID) bool { return !left.has(id) }); len(ids) == 0 {
 			return ctx.Err()
-		} else if err := s.recheckPage(ctx, source, ids, audit); err != nil {
+		} else if err := a.recheckPage(ctx, source, ids, audit); err != nil {
 			return err
-		} else if s.disk.Stats().Changes != stats.Changes {
+		} else if a.disk.Stats().Changes != stats.Changes {
 			return disk.ErrUnseen
 		}
-		_ = s.recheck.update(func(state *recheckState) { state.Left.First = ids[len(ids)-1].Append(nil) })
-		return s.recheckTaken(ctx, source, audit)
+		_ = a.recheck.update(func(state *recheckState) { state.Left.First = ids[len(ids)-1].Append(nil) })
+		return a.recheckTaken(ctx, source, audit)
 	})
 	if unseen != nil && errors.Is(err, disk.ErrUnseen) {
 		r.partPass = partPass{left, stats.Doubts}
 		_ = r.update(func(state *recheckState) { state.Left = stretch{} })
 	} else if err == nil {
 		if bytes.Equal(left.Last, allBlocks.Last) { // Workers may have wrong blocks that were evicted or mended earlier.
-			s.noteMended()
+			a.noteMended()
 		}
 		slog.Info("rechecked the blocks that an earlier release stored", "blocks", audit.Blocks, "replaced", audit.RepairedBlocks,
 			"no_longer_at_the_source", audit.NotHeldBlocks, "to_try_again", audit.UnreadableBlocks)
@@ -269,18 +269,18 @@ func (s *Store) recheckStretch(ctx context.Context, source pb.ComparerClient, le
 
 // recheckPage leaves damaged frames to the usual repairs, since the disk has dropped them.
 // Those that it can't read or replace are due again.
-func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids []block.ID, audit *pb.StoreAudit) error {
+func (a *auditor) recheckPage(ctx context.Context, source pb.ComparerClient, ids []block.ID, audit *pb.StoreAudit) error {
 	ctx, cancel := context.WithTimeout(ctx, recheckPatience)
 	defer cancel()
 	differing, repaired, unreadable := audit.DifferingBlocks, audit.RepairedBlocks, audit.UnreadableBlocks
-	bad, sums := s.check(ids, audit, true)
+	bad, sums := a.check(ids, audit, true)
 	notHeld := audit.NotHeldBlocks
-	err := s.compare(ctx, source, sums, audit)
+	err := a.compare(ctx, source, sums, audit)
 	if audit.NotHeldBlocks > notHeld {
-		_ = s.recheck.update(func(state *recheckState) { state.Uncompared = time.Now().Unix() })
+		_ = a.recheck.update(func(state *recheckState) { state.Uncompared = time.Now().Unix() })
 	}
 	differing, repaired = audit.DifferingBlocks-differing, audit.RepairedBlocks-repaired
-	audit.UnreadableBlocks += int64(len(slices.DeleteFunc(bad, s.disk.Lacks))) + differing - repaired
+	audit.UnreadableBlocks += int64(len(slices.DeleteFunc(bad, a.disk.Lacks))) + differing - repaired
 	if differing == 0 && audit.UnreadableBlocks == unreadable {
 		return err
 	}
@@ -288,10 +288,10 @@ func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids [
 	for _, id := range ids {
 		page.add(stretch{id.Append(nil), id.Append(nil)})
 	}
-	_ = s.recheck.update(func(state *recheckState) {
+	_ = a.recheck.update(func(state *recheckState) {
 		if differing > 0 {
 			state.Tell.add(page)
-			s.recheck.replaced.Store(time.Now().Unix())
+			a.recheck.replaced.Store(time.Now().Unix())
 		}
 		if audit.UnreadableBlocks > unreadable {
 			state.Due.add(page)
@@ -301,9 +301,9 @@ func (s *Store) recheckPage(ctx context.Context, source pb.ComparerClient, ids [
 }
 
 // tellToRecheck waits until all other stores are up, so that each is told once.
-func (s *Store) tellToRecheck(ctx context.Context) error {
-	tell, r := s.recheck.state.Load().Tell, s.roster.Load()
-	if tell.empty() || !r.known() || s.owesWordOfMending() {
+func (a *auditor) tellToRecheck(ctx context.Context) error {
+	tell, r := a.recheck.state.Load().Tell, a.roster.Load()
+	if tell.empty() || !r.known() || a.owesWordOfMending() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
@@ -315,7 +315,7 @@ func (s *Store) tellToRecheck(ctx context.Context) error {
 			}
 		}
 	}
-	return s.recheck.update(func(state *recheckState) { state.Tell = stretch{} })
+	return a.recheck.update(func(state *recheckState) { state.Tell = stretch{} })
 }
 
 func (v service) Recheck(_ context.Context, request *pb.RecheckRequest) (*pb.Empty, error) {

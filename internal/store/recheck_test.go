@@ -176,7 +176,7 @@ func TestARestartedStoreCanTellWipedCatalogNodesOfItsMending(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
 	n := r.nodes[0]
-	n.noteMended()
+	n.auditor.noteMended()
 	r.eventually("word for the workers", func() bool { return r.control.Site().GetMended() != 0 })
 	n.kill()
 	n.start()

@@ -53,45 +53,52 @@ type sweep struct {
 	worked time.Duration // in the last search
 }
 
+// reclaimer drops the contents that no live snapshot has.
+type reclaimer struct {
+	*commons
+	suspects suspects
+	released chan struct{} // says that some blocks are no longer kept
+}
+
 // reclaim drops the contents that no live snapshot has, and that no live file could reuse.
-func (s *Store) reclaim(ctx context.Context) {
+func (rec *reclaimer) reclaim(ctx context.Context) {
 	for last := (sweep{}); monitor.Sleep(ctx, reclaimRest*last.worked); {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.released:
-		case <-time.After(s.timing.reclaim - reclaimRest*last.worked):
+		case <-rec.released:
+		case <-time.After(rec.timing.reclaim - reclaimRest*last.worked):
 		}
-		if err := s.reclaimOnce(ctx, &last); !errors.Is(err, disk.ErrIndexing) {
-			s.setTrouble(ctx, "reclaim dead contents", "check that all nodes run the same release", err)
+		if err := rec.reclaimOnce(ctx, &last); !errors.Is(err, disk.ErrIndexing) {
+			rec.setTrouble(ctx, "reclaim dead contents", "check that all nodes run the same release", err)
 		}
 	}
 }
 
 // reclaimOnce asks about the suspects, and the files that a catalog node has dropped versions of since the last
 // time. It asks about all files at first, daily, and when that node has restarted or another answers.
-func (s *Store) reclaimOnce(ctx context.Context, last *sweep) error {
+func (rec *reclaimer) reclaimOnce(ctx context.Context, last *sweep) error {
 	last.worked = 0
-	if doubts := s.disk.Stats().Doubts; doubts != last.doubts || time.Since(last.whole) > s.timing.scrub {
+	if doubts := rec.disk.Stats().Doubts; doubts != last.doubts || time.Since(last.whole) > rec.timing.scrub {
 		last.mark, last.doubts = nil, doubts
 	}
 	drop := func(ids []block.ID) error {
 		started := time.Now()
 		// A wait for a catalog node to come back is no work.
-		defer func() { last.worked += min(time.Since(started), 2*s.timing.tick) }()
-		return s.dropDead(ctx, ids, last)
+		defer func() { last.worked += min(time.Since(started), 2*rec.timing.tick) }()
+		return rec.dropDead(ctx, ids, last)
 	}
 	for {
-		reply, err := s.site.Catalog().Dead(ctx, &pb.DeadRequest{Since: last.mark})
+		reply, err := rec.site.Catalog().Dead(ctx, &pb.DeadRequest{Since: last.mark})
 		if err != nil {
 			return err
 		}
 		inodes, err := inodesOf(reply.InodeSteps)
-		inodes, last.mark = append(inodes, s.suspects.take()...), reply.Next
+		inodes, last.mark = append(inodes, rec.suspects.take()...), reply.Next
 		if slices.Sort(inodes); reply.Reaches && err == nil {
-			err = s.disk.Holdings(slices.Compact(inodes), drop)
+			err = rec.disk.Holdings(slices.Compact(inodes), drop)
 		} else {
-			last.whole, err = time.Now(), s.disk.Walk(drop)
+			last.whole, err = time.Now(), rec.disk.Walk(drop)
 		}
 		if errors.Is(err, disk.ErrUnseen) { // The doubts rise when the rest is back.
 			err = nil
@@ -106,9 +113,9 @@ func (s *Store) reclaimOnce(ctx context.Context, last *sweep) error {
 
 // dropDead takes blocks in order. It waits for a catalog node that has the head and
 // each pinned tree. That calls no newer version dead, so one that lags only finds fewer.
-func (s *Store) dropDead(ctx context.Context, ids []block.ID, last *sweep) error {
+func (rec *reclaimer) dropDead(ctx context.Context, ids []block.ID, last *sweep) error {
 	files := slices.CompactFunc(slices.Clone(ids), func(a, b block.ID) bool { return a.Stub == b.Stub })
-	reply, err := s.site.Catalog().Dead(ctx, &pb.DeadRequest{Stubs: block.PackIDs(files)})
+	reply, err := rec.site.Catalog().Dead(ctx, &pb.DeadRequest{Stubs: block.PackIDs(files)})
 	if err != nil {
 		return err
 	}
@@ -135,15 +142,15 @@ func (s *Store) dropDead(ctx context.Context, ids []block.ID, last *sweep) error
 		}
 	}
 	for file, blocks := range dead {
-		useless, err := s.outdone(ctx, file, blocks, newest[file.Ino])
+		useless, err := rec.outdone(ctx, file, blocks, newest[file.Ino])
 		if err != nil {
 			return err
 		}
 		if len(useless) < len(blocks) {
-			s.suspects.note(blocks[0])
+			rec.suspects.note(blocks[0])
 		}
-		for _, id := range s.disk.Remove(useless) {
-			s.counts.add(reclaimedBytes, id.Len())
+		for _, id := range rec.disk.Remove(useless) {
+			rec.counts.add(reclaimedBytes, id.Len())
 		}
 	}
 	return nil

@@ -15,7 +15,7 @@ func TestReclaimingAsksOnlyAboutWhatHasChanged(t *testing.T) {
 	r.catalog.lists.Store(7)
 	var sweep sweep
 	asked := func() int64 {
-		require.NoError(t, n.reclaimOnce(r.ctx, &sweep))
+		require.NoError(t, n.reclaimer.reclaimOnce(r.ctx, &sweep))
 		return r.catalog.asked.Swap(0)
 	}
 	assert.GreaterOrEqual(t, asked(), int64(len(ids)))

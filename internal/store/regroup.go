@@ -36,10 +36,10 @@ import (
 const regroupCalls = 4
 
 // regroup waits until all stores that are up place by groups, since the others would copy the blocks back.
-func (s *Store) regroup(ctx context.Context) {
+func (rep *repair) regroup(ctx context.Context) {
 	var moved, keptHome atomic.Int64
 	send := func(ids []block.ID, kept bool) ([]block.ID, error) {
-		sent, err := s.sendHome(ctx, ids, kept)
+		sent, err := rep.sendHome(ctx, ids, kept)
 		if kept {
 			keptHome.Add(int64(len(sent)))
 		} else {
@@ -48,21 +48,21 @@ func (s *Store) regroup(ctx context.Context) {
 		return sent, err
 	}
 	var counted int64 // of keptHome, by a step that failed and is repeated
-	upgraded := !s.disk.Grouped()
-	for rest := s.timing.tick; monitor.Sleep(ctx, rest); {
-		if r := s.roster.Load(); !s.mayRegroup(r) {
-			if upgraded && r.known() && !s.regrouping(r.layout(s.timing.copiesLost)) {
+	upgraded := !rep.disk.Grouped()
+	for rest := rep.timing.tick; monitor.Sleep(ctx, rest); {
+		if r := rep.roster.Load(); !rep.mayRegroup(r) {
+			if upgraded && r.known() && !rep.regrouping(r.layout(rep.timing.copiesLost)) {
 				upgraded = false
 				r.offerAgain() // See sendHome.
 			}
-			rest = s.timing.tick
+			rest = rep.timing.tick
 			continue
 		}
 		began := time.Now()
-		err := s.disk.Regroup(send)
+		err := rep.disk.Regroup(send)
 		some, home := moved.Swap(0) > 0, keptHome.Swap(0)
 		if home > 0 && home != counted {
-			s.keptMoves.Add(1)
+			rep.evacuation.keptMoves.Add(1)
 			some = true
 		}
 		if counted = home; err == nil {
@@ -71,24 +71,24 @@ func (s *Store) regroup(ctx context.Context) {
 		if some || err == nil {
 			rest = 0
 		} else { // Others make room as they move their own.
-			rest = min(max(2*rest, s.timing.tick/8), max(s.timing.keptLost, 10*time.Since(began)))
+			rest = min(max(2*rest, rep.timing.tick/8), max(rep.timing.keptLost, 10*time.Since(began)))
 		}
-		if s.regroupWaits.Store(rest > 4*s.timing.tick); s.disk.Grouped() {
+		if rep.regroupWaits.Store(rest > 4*rep.timing.tick); rep.disk.Grouped() {
 			slog.Info("the blocks that an earlier release stored here are now on their stores")
-			s.roster.Load().offerAgain() // Some were full while blocks had three copies.
-			for _, p := range s.roster.Load().others() {
+			rep.roster.Load().offerAgain() // Some were full while blocks had three copies.
+			for _, p := range rep.roster.Load().others() {
 				p.told.Store(nil)
 			}
 		}
 		if status.Code(err) == codes.ResourceExhausted || errors.Is(err, disk.ErrIndexing) {
 			err = nil
 		}
-		s.setTrouble(ctx, "move the blocks that an earlier release stored", "check the stores' disks and logs", err)
+		rep.setTrouble(ctx, "move the blocks that an earlier release stored", "check the stores' disks and logs", err)
 	}
 }
 
-func (s *Store) mayRegroup(r *roster) bool {
-	return !s.disk.Grouped() && r.known() && !r.retiring && s.listed() && len(r.unlisted) == 0 && r.allGroup()
+func (rep *repair) mayRegroup(r *roster) bool {
+	return !rep.disk.Grouped() && r.known() && !r.retiring && rep.listed() && len(r.unlisted) == 0 && r.allGroup()
 }
 
 // allGroup reports whether every store that is up has said that it places by groups.
@@ -97,22 +97,22 @@ func (r *roster) allGroup() bool {
 }
 
 // regrouping reports whether some store may have blocks where release c593eaaa put them.
-func (s *Store) regrouping(l *layout) bool {
+func (rep *repair) regrouping(l *layout) bool {
 	for i, m := range l.members {
 		if m.peer != nil && l.takes[i] && !m.regrouped.Load() {
 			return true
 		}
 	}
-	return !s.disk.Grouped()
+	return !rep.disk.Grouped()
 }
 
 // sendHome gives the blocks that don't belong here to their holders, and returns those that this store no longer needs.
 //
 // Full stores have room only for as many copies as they had. So a hydrated block that neither holder has
 // needs to reach only one. Its other former store, if it had two, picks the other. If not, repair makes the copy once all have moved.
-func (s *Store) sendHome(ctx context.Context, ids []block.ID, kept bool) (home []block.ID, _ error) {
-	r := s.roster.Load()
-	l, due := r.layout(s.timing.copiesLost), map[block.ID][]*peer{}
+func (rep *repair) sendHome(ctx context.Context, ids []block.ID, kept bool) (home []block.ID, _ error) {
+	r := rep.roster.Load()
+	l, due := r.layout(rep.timing.copiesLost), map[block.ID][]*peer{}
 	for _, id := range ids {
 		if peers := l.destinations(id, kept); peers != nil {
 			home, due[id] = append(home, id), peers
@@ -125,7 +125,7 @@ func (s *Store) sendHome(ctx context.Context, ids []block.ID, kept bool) (home [
 		}
 	}
 	_, unsent := eachShare(home, lacking, func(p *peer, ids []block.ID) ([]block.ID, error) {
-		return nil, s.give(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true, Moving: true} })
+		return nil, rep.copier.give(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true, Moving: true} })
 	})
 	arrived, _ := eachShare(home, due, func(p *peer, ids []block.ID) ([]block.ID, error) {
 		has, _, _ := p.has(ctx, ids, false)
@@ -202,8 +202,8 @@ func (m member) ungrouped() bool { return m.peer != nil && !m.regrouped.Load() &
 
 // awaitsUpgrades reports whether another store has yet to start this release. It can't show its
 // copies until then, and full stores would evict for those that replace them.
-func (s *Store) awaitsUpgrades(r *roster) bool {
-	return !s.disk.Grouped() && slices.ContainsFunc(r.site.Stores, func(m *pb.Member) bool { return m.Protocol != pb.Protocol })
+func (rep *repair) awaitsUpgrades(r *roster) bool {
+	return !rep.disk.Grouped() && slices.ContainsFunc(r.site.Stores, func(m *pb.Member) bool { return m.Protocol != pb.Protocol })
 }
 
 // splitMoved sets apart the evacuated blocks that belong on two other stores, and whose frames are on both.
@@ -237,15 +237,15 @@ func (l *layout) splitMoved(ctx context.Context, ids []block.ID) (moved, others 
 }
 
 // dropMoved gives the move the room of blocks that have just been proved on two other stores. Those with any label left stay.
-func (s *Store) dropMoved(ids []block.ID) {
-	if s.keptMoves.Load() > 0 || !s.disk.Grouped() {
-		s.disk.Remove(ids)
+func (rep *repair) dropMoved(ids []block.ID) {
+	if rep.evacuation.keptMoves.Load() > 0 || !rep.disk.Grouped() {
+		rep.disk.Remove(ids)
 	}
 }
 
 // notKeptAsBefore leaves out the blocks that are still labelled on both of the stores that had them
 // in release c593eaaa, if those are as far apart as can be.
-func (s *Store) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Claim, ids []block.ID) []block.ID {
+func (rep *repair) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Claim, ids []block.ID) []block.ID {
 	shares, lacking := map[*peer][]block.ID{}, map[block.ID]bool{}
 	for _, id := range ids {
 		holders := l.ring.Ungrouped().Holders(id, func(i int) bool { return l.takes[i] })
@@ -258,14 +258,14 @@ func (s *Store) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Claim
 	}
 	for p, share := range shares {
 		if p == nil {
-			share = s.disk.Unlabelled(claim, share)
+			share = rep.disk.Unlabelled(claim, share)
 		}
 		// One that is only restarting is waited for. Full stores would evict for the copies that replace it.
-		for began := time.Now(); p != nil && time.Since(began) < s.timing.keptLost; {
+		for began := time.Now(); p != nil && time.Since(began) < rep.timing.keptLost; {
 			if unlabelled, err := p.unlabelled(ctx, claim, share); err == nil {
 				share = unlabelled
 				break
-			} else if p.lost(s.timing.keptLost) || !monitor.Sleep(ctx, s.timing.tick) {
+			} else if p.lost(rep.timing.keptLost) || !monitor.Sleep(ctx, rep.timing.tick) {
 				break
 			}
 		}

@@ -51,7 +51,7 @@ func (r *rig) leaveAsBefore(hydrated, kept []block.ID, copies int, spare int64) 
 	for _, n := range r.nodes {
 		d, err := disk.OpenAlone(n.cfg.Node.Dir, disk.Options{Capacity: 64 << 20, FS: n.fs, Displaced: func(block.ID) {}})
 		require.NoError(r, err)
-		(&node{Store: &Store{disk: d}, r: r}).plant(slices.Concat(all[n], labelled[n]))
+		(&node{Store: &Store{commons: &commons{disk: d}}, r: r}).plant(slices.Concat(all[n], labelled[n]))
 		_, err = d.Label(claim, labelled[n], disk.Terms{})
 		require.NoError(r, err)
 		require.NoError(r, n.cfg.Node.Store.Capacity.Set(fmt.Sprint(d.Stats().Used+spare, " B")))
@@ -72,7 +72,7 @@ func TestAnUpgradeMovesEveryBlockToItsGroupsStores(t *testing.T) {
 	r.eventually("the blocks and labels to move", func() bool {
 		return r.labels() == 2*len(kept) && !slices.ContainsFunc(r.nodes, func(n *node) bool {
 			l := n.roster.Load().layout(hang)
-			return n.regrouping(l) || slices.ContainsFunc(n.labelled(), func(id block.ID) bool { return len(l.holders(id, hang)) == 2 })
+			return n.repair.regrouping(l) || slices.ContainsFunc(n.labelled(), func(id block.ID) bool { return len(l.holders(id, hang)) == 2 })
 		})
 	})
 	for _, n := range r.nodes {
@@ -111,7 +111,7 @@ func TestAMoveMakesAsManyCopiesAsItFrees(t *testing.T) {
 				n.plant(share)
 			}
 			for n, share := range shares {
-				home, err := n.sendHome(r.ctx, share, false)
+				home, err := n.repair.sendHome(r.ctx, share, false)
 				require.NoError(t, err)
 				n.disk.Remove(home)
 				for _, id := range share {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,19 +18,31 @@ import (
 	"farsnap/internal/store/disk"
 )
 
+// repair moves blocks to the stores that should have them, as stores come, go and retire.
+type repair struct {
+	*commons
+	copier     *copier
+	evacuation *evacuation
+
+	placed       atomic.Pointer[string] // the placement that repairCopies has acted on
+	offeredAt    atomic.Int64           // the count of surprises that it has acted on
+	regroupWaits atomic.Bool            // for room, or for a store
+	heldUp       atomic.Bool            // the last try to retire failed in handOverKept
+}
+
 // repairCopies gives the stores that should have this one's blocks those that they lack, once for
 // each change: a store that comes, goes, restarts or has missed a copy, and blocks here that can be read again. Absence
 // alone starts nothing, so repair can't go on undoing eviction.
-func (s *Store) repairCopies(ctx context.Context) {
+func (rep *repair) repairCopies(ctx context.Context) {
 	placed := new(roster).layout(0)
-	for rested := time.Now(); monitor.Sleep(ctx, s.timing.tick); {
-		r := s.roster.Load()
+	for rested := time.Now(); monitor.Sleep(ctx, rep.timing.tick); {
+		r := rep.roster.Load()
 		if time.Now().Before(rested) && !r.retiring { // The operator waits for a retirement.
 			continue
 		}
-		l := r.layout(s.timing.copiesLost)
-		if now := l.placement(); now != *s.placed.Load() {
-			for g := range s.disk.Groups() {
+		l := r.layout(rep.timing.copiesLost)
+		if now := l.placement(); now != *rep.placed.Load() {
+			for g := range rep.disk.Groups() {
 				before := placed.copiesOf(g)
 				for _, p := range l.copiesOf(g) {
 					if !slices.Contains(before, p) {
@@ -38,28 +51,28 @@ func (s *Store) repairCopies(ctx context.Context) {
 				}
 			}
 			placed = l
-			s.placed.Store(&now)
+			rep.placed.Store(&now)
 		}
-		if surprises := s.surprises(); surprises != s.offeredAt.Load() {
+		if surprises := rep.surprises(); surprises != rep.offeredAt.Load() {
 			r.offerAgain()
-			s.offeredAt.Store(surprises)
+			rep.offeredAt.Store(surprises)
 		}
 		started := time.Now()
-		err := s.offerAll(ctx, l)
+		err := rep.offerAll(ctx, l)
 		if errors.Is(err, disk.ErrIndexing) {
 			continue
 		}
-		s.setTrouble(ctx, "restore second copies", "check the other stores' disks and logs", err)
+		rep.setTrouble(ctx, "restore second copies", "check the other stores' disks and logs", err)
 		if err == nil && r.retiring {
-			s.finishRetiring(ctx, r)
+			rep.finishRetiring(ctx, r)
 		}
-		rested = time.Now().Add(s.timing.restAfter(time.Since(started)))
+		rested = time.Now().Add(rep.timing.restAfter(time.Since(started)))
 	}
 }
 
 // surprises rises whenever the disks may have blocks that nobody has copied.
-func (s *Store) surprises() int64 {
-	stats := s.disk.Stats()
+func (rep *repair) surprises() int64 {
+	stats := rep.disk.Stats()
 	return stats.Doubts + stats.LateBatches
 }
 
@@ -83,23 +96,23 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 }
 
 // repairing reports whether some block that readers may have had lacks a copy that is due.
-func (s *Store) repairing(r *roster) bool {
-	return s.exposed.Load() > 0 || s.owesPass(r) || s.owesKept(r) || s.disk.Stats().Indexing || s.mayRegroup(r) && !s.regroupWaits.Load()
+func (rep *repair) repairing(r *roster) bool {
+	return rep.exposed.Load() > 0 || rep.owesPass(r) || rep.evacuation.owesKept(r) || rep.disk.Stats().Indexing || rep.mayRegroup(r) && !rep.regroupWaits.Load()
 }
 
 // owesPass reports whether copies are due in a pass that is yet to start or end. Work goes
 // from the fresh copies to this, and from each sign here to the next, so they are read in that order.
-func (s *Store) owesPass(r *roster) bool {
-	lostAfter := s.timing.copiesLost
-	return s.surprises() != s.offeredAt.Load() ||
-		len(r.others()) > 0 && r.layout(lostAfter).placement() != *s.placed.Load() || len(r.behind(lostAfter)) > 0
+func (rep *repair) owesPass(r *roster) bool {
+	lostAfter := rep.timing.copiesLost
+	return rep.surprises() != rep.offeredAt.Load() ||
+		len(r.others()) > 0 && r.layout(lostAfter).placement() != *rep.placed.Load() || len(r.behind(lostAfter)) > 0
 }
 
 // offerAll compares groups with the stores that are behind and up. One that
 // is full gets no more, since it would evict only copies to take second ones.
-func (s *Store) offerAll(ctx context.Context, l *layout) (failures error) {
+func (rep *repair) offerAll(ctx context.Context, l *layout) (failures error) {
 	runs := map[*peer]uint64{}
-	for _, p := range l.behind(s.timing.copiesLost) {
+	for _, p := range l.behind(rep.timing.copiesLost) {
 		if run := p.run.Load(); run != 0 && !p.lost(0) {
 			runs[p] = run
 			p.offered.Store(0)
@@ -109,11 +122,11 @@ func (s *Store) offerAll(ctx context.Context, l *layout) (failures error) {
 	if len(runs) == 0 {
 		return nil
 	}
-	if s.disk.Stats().Indexing {
+	if rep.disk.Stats().Indexing {
 		return disk.ErrIndexing
 	}
-	shares, moving := map[*peer][]place.Group{}, !s.disk.Grouped() && !l.retiring
-	for g := range s.disk.Groups() {
+	shares, moving := map[*peer][]place.Group{}, !rep.disk.Grouped() && !l.retiring
+	for g := range rep.disk.Groups() {
 		if moving && l.elsewhere(g) {
 			continue // It is for regroup, which frees room here as fast as it takes it there.
 		}
@@ -124,9 +137,9 @@ func (s *Store) offerAll(ctx context.Context, l *layout) (failures error) {
 	for p, run := range runs {
 		var err error
 		if len(shares[p]) > 0 && p.groups.Load() { // One of an earlier release has its turn once it is upgraded.
-			err = s.differences(ctx, p, shares[p], func(ids []block.ID) error {
-				s.counts.add(offeredBlocks, len(ids))
-				return s.offer(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
+			err = rep.differences(ctx, p, shares[p], func(ids []block.ID) error {
+				rep.counts.add(offeredBlocks, len(ids))
+				return rep.copier.offer(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
 			})
 		}
 		if err == nil || status.Code(err) == codes.ResourceExhausted {

@@ -92,10 +92,10 @@ func (s *Store) Report() *pb.StoreReport {
 		FetchedBytes: s.counts[fetchedBytes].Load(), FetchedWireBytes: s.counts[fetchedWireBytes].Load(),
 		PeerBytes: s.counts[peerBytes].Load(), ServedBytes: s.counts[servedBytes].Load(),
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
-		Retiring: r.retiring, Repairing: s.repairing(r),
+		Retiring: r.retiring, Repairing: s.repair.repairing(r),
 	}
 	keeps := len(s.disk.Claims()) > 0
-	report.KeptUnchecked, report.Problems = keeps && s.keptUnchecked(r), s.id.Problems()
+	report.KeptUnchecked, report.Problems = keeps && s.evacuation.keptUnchecked(r), s.id.Problems()
 	s.recheck.report(report)
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
@@ -126,7 +126,7 @@ func (s *Store) Report() *pb.StoreReport {
 }
 
 // setTrouble records how a background task last went.
-func (s *Store) setTrouble(ctx context.Context, task, remedy string, err error) {
+func (s *commons) setTrouble(ctx context.Context, task, remedy string, err error) {
 	if ctx.Err() == nil {
 		s.troubles.Note(task, remedy, err)
 	}

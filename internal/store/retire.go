@@ -21,74 +21,74 @@ var errHeirsFull = errors.New("the other stores are full, and what they would ev
 var errUnreadBlocks = errors.New("it can't read some blocks that no other store has, and the source hasn't replaced them")
 
 // finishRetiring tells the site that this store can go, once all has been handed over.
-func (s *Store) finishRetiring(ctx context.Context, r *roster) {
+func (rep *repair) finishRetiring(ctx context.Context, r *roster) {
 	if listed := slices.ContainsFunc(r.members, func(m member) bool { return m.peer == nil }); !listed {
-		s.noteRetiring(ctx, nil) // It may have tried again, and failed, before it heard that it had left.
+		rep.noteRetiring(ctx, nil) // It may have tried again, and failed, before it heard that it had left.
 		return
-	} else if s.leftOut(r) || s.uncopied.Load() > 0 || s.owesPass(r) {
+	} else if rep.leftOut(r) || rep.uncopied.Load() > 0 || rep.owesPass(r) {
 		return
 	}
-	s.noteRetiring(ctx, s.leaveSite(ctx, r))
+	rep.noteRetiring(ctx, rep.leaveSite(ctx, r))
 }
 
-func (s *Store) noteRetiring(ctx context.Context, failure error) {
+func (rep *repair) noteRetiring(ctx context.Context, failure error) {
 	remedy := "start or add a store that can take this one's data"
 	if errors.Is(failure, ErrOneStore) {
 		remedy = "wait for the evacuated pins to end, " + OneStoreRemedy
 	} else if errors.Is(failure, errUnreadBlocks) || errors.Is(failure, disk.ErrUnseen) {
 		remedy = "mend its disk; to give those blocks up, stop the store and run `farsnap retire --dead`"
 	}
-	s.setTrouble(ctx, "retire", remedy, failure)
+	rep.setTrouble(ctx, "retire", remedy, failure)
 }
 
 // leaveSite counts only the copies that their stores have just read from their disks.
-func (s *Store) leaveSite(ctx context.Context, r *roster) error {
+func (rep *repair) leaveSite(ctx context.Context, r *roster) error {
 	// Keep has been refused here since before now, so this sees every label that can be read.
-	before, labelsUnread := s.disk.Stats(), s.disk.LabelsUnread()
-	if err := s.handOverKept(ctx, r); err != nil {
-		s.heldUp.Store(true)
+	before, labelsUnread := rep.disk.Stats(), rep.disk.LabelsUnread()
+	if err := rep.handOverKept(ctx, r); err != nil {
+		rep.heldUp.Store(true)
 		return err
 	}
-	if s.heldUp.Swap(false) { // The rest may take hours.
-		s.noteRetiring(ctx, nil)
+	if rep.heldUp.Swap(false) { // The rest may take hours.
+		rep.noteRetiring(ctx, nil)
 	}
 	full := map[*peer]bool{}
 	var unread error
-	err := s.disk.Walk(func(ids []block.ID) error {
-		unsent, err := s.handOver(ctx, r, ids, full)
+	err := rep.disk.Walk(func(ids []block.ID) error {
+		unsent, err := rep.handOver(ctx, r, ids, full)
 		if err == nil && len(unsent) > 0 {
-			unread = cmp.Or(s.replaceUnread(ctx, r, unsent), unread)
+			unread = cmp.Or(rep.replaceUnread(ctx, r, unsent), unread)
 		}
 		return err
 	})
 	if err != nil && !errors.Is(err, disk.ErrUnseen) {
 		return err
 	}
-	if err := s.disk.LabelsUnread(); err != nil {
+	if err := rep.disk.LabelsUnread(); err != nil {
 		return fmt.Errorf("it may have evacuated data that it can't read: %w", err)
 	}
 	if err := cmp.Or(err, unread); err != nil {
 		return err
 	}
 	// A disk that was out of use at any time may have been passed over.
-	if now := s.disk.Stats(); now.LabelsAdded != before.LabelsAdded || now.Changes != before.Changes || labelsUnread != nil {
-		s.heldUp.Store(true)
+	if now := rep.disk.Stats(); now.LabelsAdded != before.LabelsAdded || now.Changes != before.Changes || labelsUnread != nil {
+		rep.heldUp.Store(true)
 		return errors.New("it may have found more evacuated data, which it hands over next")
 	}
-	_, err = s.site.Control().Retire(ctx, &pb.RetireRequest{Name: s.name, Gone: true})
+	_, err = rep.site.Control().Retire(ctx, &pb.RetireRequest{Name: rep.name, Gone: true})
 	return err
 }
 
-func (s *Store) handOverKept(ctx context.Context, r *roster) error {
+func (rep *repair) handOverKept(ctx context.Context, r *roster) error {
 	if !slices.ContainsFunc(r.members, member.active) {
 		return errors.New("no other store is up")
 	}
-	claims := s.disk.Claims()
+	claims := rep.disk.Claims()
 	if len(claims) > 0 && lacksSecondStore(r.site) {
 		return ErrOneStore
 	}
 	for claim := range claims {
-		if _, err := s.keepAgain(ctx, r.layout(s.timing.keptLost), claim, checkedClaim{}, false); err != nil {
+		if _, err := rep.evacuation.keepAgain(ctx, r.layout(rep.timing.keptLost), claim, checkedClaim{}, false); err != nil {
 			return err
 		}
 	}
@@ -98,14 +98,14 @@ func (s *Store) handOverKept(ctx context.Context, r *roster) error {
 // handOver gives each block that no other store has to the first that has room, or can make it
 // by dropping second copies. If none can they evict, as long as the source could replace that.
 // It returns the blocks that it couldn't read.
-func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full map[*peer]bool) (unsent []block.ID, err error) {
+func (rep *repair) handOver(ctx context.Context, r *roster, ids []block.ID, full map[*peer]bool) (unsent []block.ID, err error) {
 	for len(ids) > 0 {
 		if ids, err = r.onNone(ctx, ids); err != nil || len(ids) == 0 {
 			return unsent, err
 		}
 		hasRoom := func(m member) bool { return m.active() && !full[m.peer] }
 		evicting := !slices.ContainsFunc(r.members, hasRoom)
-		if evicting && !s.link.Answers(ctx) {
+		if evicting && !rep.link.Answers(ctx) {
 			return nil, errHeirsFull
 		} else if evicting {
 			hasRoom = member.active
@@ -116,7 +116,7 @@ func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full ma
 		}
 		ids = nil
 		for p, share := range shares {
-			unread, err := s.giveReadable(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
+			unread, err := rep.copier.giveReadable(ctx, p, share, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: !evicting, Thin: true} })
 			if unsent = append(unsent, unread...); status.Code(err) == codes.ResourceExhausted && !evicting {
 				full[p], ids = true, append(ids, share...)
 			} else if err != nil {
@@ -128,9 +128,9 @@ func (s *Store) handOver(ctx context.Context, r *roster, ids []block.ID, full ma
 }
 
 // replaceUnread has the heirs fetch what this store can't read, so that a bad sector needn't hold up its retirement.
-func (s *Store) replaceUnread(ctx context.Context, r *roster, ids []block.ID) error {
-	if s.link.Answers(ctx) {
-		_, _ = Keeper{s.site}.Find(ctx, ids)
+func (rep *repair) replaceUnread(ctx context.Context, r *roster, ids []block.ID) error {
+	if rep.link.Answers(ctx) {
+		_, _ = Keeper{rep.site}.Find(ctx, ids)
 	}
 	lacking, err := r.onNone(ctx, ids)
 	if len(lacking) > 0 {
@@ -171,16 +171,16 @@ func (r *roster) onNone(ctx context.Context, ids []block.ID) (lacking []block.ID
 
 // fetching reports whether blocks are coming from the source, or would if the disk kept up. A full store is then
 // evicting, and what it evicts can be fetched again.
-func (s *Store) fetching() bool {
-	return s.link.DeliveredWithin(time.Second) || s.link.Backlogged() && !s.unlinked.Load()
+func (rep *repair) fetching() bool {
+	return rep.link.DeliveredWithin(time.Second) || rep.link.Backlogged() && !rep.unlinked.Load()
 }
 
 // thin makes room by dropping blocks that their owner has just read from its disk, and reports
 // whether that sufficed. An owner drops nothing, so two stores can't each rely on the other.
-func (s *Store) thin(ctx context.Context, bytes int64) (bool, error) {
-	r := s.roster.Load()
-	return s.disk.Thin(bytes, s.fetching, func(ids []block.ID) []block.ID {
-		return r.onTheirOwners(ctx, s.uncovered(slices.Clone(ids)), true)
+func (rep *repair) thin(ctx context.Context, bytes int64) (bool, error) {
+	r := rep.roster.Load()
+	return rep.disk.Thin(bytes, rep.fetching, func(ids []block.ID) []block.ID {
+		return r.onTheirOwners(ctx, rep.uncovered(slices.Clone(ids)), true)
 	})
 }
 

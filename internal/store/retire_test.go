@@ -71,7 +71,7 @@ func TestAStoreThatHasLeftForgetsALateTry(t *testing.T) {
 	n.beginRetiring()
 	r.eventually("it to leave", n.hasLeft)
 	r.settle()
-	n.noteRetiring(r.ctx, errHeirsFull)
+	n.repair.noteRetiring(r.ctx, errHeirsFull)
 	n.awaitNoProblem()
 }
 
@@ -176,8 +176,8 @@ func TestAStoreThatIsLeftOutDoesNotEndItsNamesakesRetirement(t *testing.T) {
 	// It has heard from the heir, as has one that was listed until it hung, and has nothing to offer.
 	roster := twin.roster.Load()
 	roster.others()[0].run.Store(heir.run())
-	r.eventually("the twin's pass", func() bool { return !twin.owesPass(roster) })
-	twin.finishRetiring(r.ctx, roster)
+	r.eventually("the twin's pass", func() bool { return !twin.repair.owesPass(roster) })
+	twin.repair.finishRetiring(r.ctx, roster)
 	assert.Never(t, n.hasLeft, 20*r.timing.tick, r.timing.tick)
 	assert.Nil(t, roster.others()[0].told.Load(), "the heir would take its heartbeats for restarts")
 }

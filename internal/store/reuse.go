@@ -122,7 +122,7 @@ func (s *Store) unfetched(flights []*flight) []*flight {
 // outdone returns those of a dead version's blocks that are of no more use as candidates: the
 // file's newest version has no such block, or the site has it in a newer version than this.
 // The others stay, unread, until eviction comes to them.
-func (s *Store) outdone(ctx context.Context, file tree.Stub, ids []block.ID, newest tree.Stub) (useless []block.ID, err error) {
+func (rec *reclaimer) outdone(ctx context.Context, file tree.Stub, ids []block.ID, newest tree.Stub) (useless []block.ID, err error) {
 	if min(file.Size, newest.Size) <= reusedFile {
 		return ids, nil
 	}
@@ -134,7 +134,7 @@ func (s *Store) outdone(ctx context.Context, file tree.Stub, ids []block.ID, new
 			useless = append(useless, id)
 		}
 	}
-	newer := slices.DeleteFunc(s.disk.Versions(file.Ino), func(v tree.Stub) bool { return v.Version.Number <= file.Version.Number })
+	newer := slices.DeleteFunc(rec.disk.Versions(file.Ino), func(v tree.Stub) bool { return v.Version.Number <= file.Version.Number })
 	for _, version := range newer[max(len(newer)-maxVersionsTried, 0):] {
 		var asked, left []block.ID
 		for _, id := range useful {
@@ -142,7 +142,7 @@ func (s *Store) outdone(ctx context.Context, file tree.Stub, ids []block.ID, new
 				asked = append(asked, other)
 			}
 		}
-		outcome, err := s.site.Hydrate(ctx, site.Ask{HydratedOnly: true}, asked)
+		outcome, err := rec.site.Hydrate(ctx, site.Ask{HydratedOnly: true}, asked)
 		if err != nil {
 			return nil, err
 		}

@@ -353,7 +353,7 @@ func (n *node) unsettled(revision int64) error {
 		return fmt.Errorf("it has yet to know the site: %v", roster.site)
 	}
 	if n.uncopied.Load() > 0 || n.Report().Repairing {
-		return fmt.Errorf("it owes %d fresh copies, a pass (%t), kept ones (%t): %v", n.uncopied.Load(), n.owesPass(roster), n.owesKept(roster), n.Report())
+		return fmt.Errorf("it owes %d fresh copies, a pass (%t), kept ones (%t): %v", n.uncopied.Load(), n.repair.owesPass(roster), n.evacuation.owesKept(roster), n.Report())
 	}
 	for _, o := range n.r.nodes {
 		for _, p := range roster.others() {

@@ -194,7 +194,7 @@ func (s *Store) followSite(ctx context.Context) {
 
 // listed reports whether the site needs no word from this store. One that was
 // retired stays out until it is restarted. One that is still retiring reminds a site that has forgotten.
-func (s *Store) listed() bool {
+func (s *commons) listed() bool {
 	r := s.roster.Load()
 	return r.retiring && slices.Contains(r.site.GetRetired(), s.name) || slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool {
 		return m.Name == s.name && m.Address == s.address && m.Machine == s.machine && m.Rack == s.rack && m.Boot == boot.ID() &&
@@ -203,7 +203,7 @@ func (s *Store) listed() bool {
 }
 
 // leftOut reports whether the site lists another store under this one's name. This one mustn't speak for that.
-func (s *Store) leftOut(r *roster) bool {
+func (s *commons) leftOut(r *roster) bool {
 	return slices.ContainsFunc(r.site.GetStores(), func(m *pb.Member) bool { return m.Name == s.name && m.Address != s.address })
 }
 
@@ -218,7 +218,7 @@ func (s *Store) enrol(ctx context.Context) {
 	}
 }
 
-func (s *Store) member() *pb.Member {
+func (s *commons) member() *pb.Member {
 	return &pb.Member{Name: s.name, Address: s.address, Machine: s.machine, Rack: s.rack, Boot: boot.ID(), Protocol: pb.Protocol, Retiring: s.roster.Load().retiring, Mended: s.recheck.mended.Load()}
 }
 

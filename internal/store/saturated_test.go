@@ -36,7 +36,7 @@ func TestCopiesDoNotWaitBehindABusyDisksFetches(t *testing.T) {
 		"fresh": func(owner, _ *node, ids []block.ID) { owner.r.read("job", ids) },
 		"evacuated": func(owner, second *node, ids []block.ID) {
 			owner.plant(ids)
-			require.NoError(owner.r, second.copyFrom(owner.r.ctx, owner.address, ids, func(*pb.Reply) error { return nil }))
+			require.NoError(owner.r, second.evacuation.copyFrom(owner.r.ctx, owner.address, ids, func(*pb.Reply) error { return nil }))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

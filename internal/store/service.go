@@ -152,19 +152,19 @@ func (v service) Put(stream pb.Store_PutServer) error {
 	} else if request.Fresh {
 		priority = disk.Second
 	}
-	err := v.put(request, priority)
+	err := v.s.put(request, priority)
 	for request.Thin && status.Code(err) == codes.ResourceExhausted {
 		if v.s.link.Backlogged() && v.s.link.Answers(stream.Context()) {
 			// The disk evicts as fast as it can write, whoever's frames it takes. Thinning would only add to its work.
 			request.Thin, request.IfRoom, err = false, false, nil
 		} else {
 			// Second copies may take the room first, so this goes on while there is more to drop.
-			request.Thin, err = v.s.thin(stream.Context(), 2*int64(len(request.Frames)))
+			request.Thin, err = v.s.repair.thin(stream.Context(), 2*int64(len(request.Frames)))
 			// Fetches may take it every time, so beside those the frames evict as they do.
-			request.IfRoom = !request.Thin || !v.s.fetching()
+			request.IfRoom = !request.Thin || !v.s.repair.fetching()
 		}
 		if err = cmp.Or(err, stream.Context().Err()); err == nil {
-			err = v.put(request, priority)
+			err = v.s.put(request, priority)
 		}
 	}
 	if err != nil {
@@ -174,27 +174,27 @@ func (v service) Put(stream pb.Store_PutServer) error {
 }
 
 // put keeps none of the request's memory.
-func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
+func (s *Store) put(request *pb.StoreFrames, priority disk.Priority) error {
 	frames, err := parseFrames(request.Frames)
 	if err != nil || len(frames) > pb.MaxCallBlocks {
 		return status.Error(codes.InvalidArgument, "the copies are damaged or too many")
 	}
 	if request.Unchecked {
-		defer v.s.recheck.take(frames...)()
+		defer s.recheck.take(frames...)()
 	}
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
 	jobs := slices.Concat(request.Jobs, make([]uint32, len(frames))) // An earlier release names none.
-	putIfRoom := v.s.disk.PutIfRoom
+	putIfRoom := s.disk.PutIfRoom
 	if request.Moving {
-		putIfRoom = v.s.disk.PutMoved
+		putIfRoom = s.disk.PutMoved
 	}
 	for i, frame := range frames {
 		switch {
-		case v.s.reads(frame.ID()):
+		case s.reads(frame.ID()):
 			done(nil)
 		case !request.IfRoom:
-			v.s.disk.Put(frame, jobs[i], priority, done)
+			s.disk.Put(frame, jobs[i], priority, done)
 		case !putIfRoom(frame, jobs[i], priority, done):
 			err = status.Error(codes.ResourceExhausted, "the store is full")
 			done(nil)
@@ -206,14 +206,14 @@ func (v service) put(request *pb.StoreFrames, priority disk.Priority) error {
 		}
 	}
 	for i, frame := range frames {
-		if v.s.suspects.note(frame.ID()); i < len(request.Shared) && request.Shared[i] {
-			v.s.noteUse(frame.ID(), disk.Several)
+		if s.reclaimer.suspects.note(frame.ID()); i < len(request.Shared) && request.Shared[i] {
+			s.noteUse(frame.ID(), disk.Several)
 		}
 	}
 	if err == nil {
-		v.s.endFlights(frames)
+		s.endFlights(frames)
 	}
-	v.s.counts.add(peerBytes, len(request.Frames))
+	s.counts.add(peerBytes, len(request.Frames))
 	return err
 }
 
@@ -241,14 +241,14 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	if err := v.s.checkNoBetterPlace(request); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
-	if v.s.shedding.Load().has(claim, ids) {
+	if v.s.evacuation.shedding.Load().has(claim, ids) {
 		return status.Errorf(codes.Unavailable, "store %q is giving up its copies of those blocks", v.s.name)
 	}
 	if request.OnlyLook {
 		return stream.Send(&pb.BlockReply{Missing: block.PackIDs(v.s.disk.Unlabelled(claim, ids))})
 	}
 	terms := disk.Terms{PastUserShare: request.Repair, Trusting: request.Trusting}
-	err = v.s.keep(stream.Context(), claim, terms, request.Holder, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
+	err = v.s.evacuation.keep(stream.Context(), claim, terms, request.Holder, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	if errors.Is(err, disk.ErrKeptShare) {
 		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
 	} else if errors.Is(err, disk.ErrUserShare) {
@@ -263,12 +263,12 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 }
 
 func (v service) Release(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
-	v.s.releaseUnneeded(ctx)
+	v.s.evacuation.releaseUnneeded(ctx)
 	return &pb.Empty{}, nil
 }
 
 func (v service) Verify(request *pb.StoreAuditRequest, stream pb.Store_VerifyServer) error {
-	err := v.s.verifyAll(stream.Context(), request, stream.Send)
+	err := v.s.auditor.verifyAll(stream.Context(), request, stream.Send)
 	if err == nil {
 		v.s.disk.NoteVerified()
 	}

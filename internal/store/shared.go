@@ -69,5 +69,5 @@ func (s *Store) tellShared(ctx context.Context, p *peer, ids []block.ID) error {
 		}
 		lacking = append(lacking, missing...)
 	}
-	return s.give(ctx, p, lacking, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
+	return s.copier.give(ctx, p, lacking, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
 }

@@ -21,7 +21,6 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/lru"
-	"farsnap/internal/base/trouble"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/feed"
@@ -59,33 +58,24 @@ var usualTiming = timing{
 	restAfter: func(pass time.Duration) time.Duration { return min(pass, time.Minute) },
 }
 
-// Store is one store node.
+// Store is one store node. Its own methods are the path of a read, and its place in the site.
 type Store struct {
-	id            *wire.Identity
-	name, address string
-	machine, rack string // as configured
-	finder        *sources.Finder
-	capacity      int64
-	firstRun      uint64
-	timing        timing
+	*commons
+	copier     *copier
+	evacuation *evacuation
+	repair     *repair
+	auditor    *auditor
+	reclaimer  *reclaimer
+	lossWatch  *lossWatch
 
-	site *site.Site
-	link *link.Client
-	disk *disk.Set
-	hot  *hotCache
+	capacity int64
+	firstRun uint64
 	// feeds has packs of any owner's frames, which say nothing of this store's disk.
 	feeds *feed.Packs
 
-	roster    atomic.Pointer[roster]
-	known     *knownStores
 	knowsAll  atomic.Bool // no store is missing from both the site and known
-	unlinked  atomic.Bool // the source hasn't answered for timing.linkLost
 	twin      atomic.Pointer[twin]
-	losses    losses
-	suspects  suspects
 	fetchers  fetchers
-	coverage  coverage
-	recheck   *recheck
 	flights   flights
 	waiting   waitingRoom
 	versions  versionCache
@@ -93,32 +83,15 @@ type Store struct {
 	copies    chan freshBlock // fetched from the source, and not yet offered to others
 	shared    chan block.ID   // read by a second job, which their other holders have yet to hear
 	gathering sync.Mutex      // for taking from copies
-	uncopied  atomic.Int64    // blocks in copies, or taken from it and still being sent
-	late      atomic.Int64    // those that have waited for timing.copyLate
-	exposed   atomic.Int64    // those that readers have had
-	reading   atomic.Int64    // Read calls under way
+	late      atomic.Int64    // the uncopied blocks that have waited for timing.copyLate
 
-	counts       counts
-	troubles     trouble.Log
-	released     chan struct{} // tells reclaim that some blocks are no longer kept
-	changed      chan struct{} // see StateChanged
-	regroupWaits atomic.Bool   // for room, or for a store
-	keptMoves    atomic.Int64  // rises when regroup has given evacuated frames to their stores
-	heartbeats   atomic.Uint64 // see pb.StoreHeartbeat.sequence
-	blindSpots   atomic.Int64  // rises whenever a search can't ask the source, or some store or disk
-	keptDue      atomic.Bool
-	heldUp       atomic.Bool  // the last try to retire failed in handOverKept
-	offeredAt    atomic.Int64 // the count of surprises that repairCopies has acted on
-	scrubbed     atomic.Int64 // the disk's count of doubts when all kept frames were last read, or -1
-	// The placement that repairCopies has acted on, and the state that repairKept has checked.
-	placed, keptChecked atomic.Pointer[string]
-	shedding            atomic.Pointer[surplus]
+	changed    chan struct{} // see StateChanged
+	heartbeats atomic.Uint64 // see pb.StoreHeartbeat.sequence
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	staying     context.Context // ends when this store begins to retire
 	stopStaying context.CancelFunc
 }
 
@@ -148,10 +121,13 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	t.reclaim = cmp.Or(time.Duration(node.Store.ReclaimInterval), t.reclaim)
 	packBytes := int64(node.Store.CacheSize) / 8 * 3
 	s := &Store{
-		id: id, name: node.Name, address: node.Advertise, capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1, timing: t,
-		hot: newHotCache(int64(node.Store.CacheSize) - packBytes), copies: make(chan freshBlock, maxQueuedCopies),
-		released: make(chan struct{}, 1), changed: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
+		commons: &commons{
+			id: id, name: node.Name, address: node.Advertise, timing: t, hot: newHotCache(int64(node.Store.CacheSize) - packBytes),
+		},
+		capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1,
+		copies: make(chan freshBlock, maxQueuedCopies), changed: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
 	}
+	s.assemble()
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
@@ -159,13 +135,10 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
 	s.roster.Store(&roster{})
 	s.staying, s.stopStaying = context.WithCancel(context.Background())
-	s.placed.Store(new(""))
-	s.keptChecked.Store(new(""))
 	if s.known, err = loadKnownStores(node); err != nil {
 		return nil, err
 	}
 	s.knowsAll.Store(s.known.exists)
-	s.scrubbed.Store(-1)
 	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Forgotten: s.hot.forgetAll, Covered: s.covered, Owns: s.owns, Doubled: s.doubled, Scrub: scrubAllEvery * t.scrub}
 	if len(node.Store.Dirs) == 0 {
 		s.disk, err = disk.OpenAlone(node.Dir, options)
@@ -175,7 +148,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	if err != nil {
 		return nil, err
 	}
-	if err := s.openRecheck(node); err != nil {
+	if err := s.auditor.openRecheck(node); err != nil {
 		return nil, errors.Join(err, s.disk.Close())
 	}
 	if s.site, err = site.Connect(id, cfg.Destination.Catalogs); err != nil {
@@ -191,12 +164,26 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	return s, nil
 }
 
+// assemble makes the parts that work beside reads.
+func (s *Store) assemble() {
+	s.copier, s.lossWatch = &copier{s.commons}, &lossWatch{commons: s.commons}
+	s.auditor = &auditor{commons: s.commons, hydrator: s}
+	s.reclaimer = &reclaimer{commons: s.commons, released: make(chan struct{}, 1)}
+	s.repair = &repair{commons: s.commons, copier: s.copier}
+	s.evacuation = &evacuation{commons: s.commons, hydrator: s, repair: s.repair, auditor: s.auditor, reclaimer: s.reclaimer}
+	s.repair.evacuation = s.evacuation
+	s.repair.placed.Store(new(""))
+	s.evacuation.keptChecked.Store(new(""))
+	s.evacuation.scrubbed.Store(-1)
+}
+
 // Run takes part in the site until ctx ends: it enrols, copies, repairs and frees.
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		s.followSite, s.rememberStores, s.rememberFetchers, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.spreadShared,
-		s.repairCopies, s.regroup, s.repairKept, s.releaseKept, s.scrubKept, s.reportLosses, s.reclaim, s.publishMetrics, s.recheckBlocks, s.announceMended,
+		s.publishMetrics, s.repair.repairCopies, s.repair.regroup, s.auditor.recheckBlocks, s.auditor.announceMended,
+		s.evacuation.repairKept, s.evacuation.releaseKept, s.evacuation.scrubKept, s.lossWatch.reportLosses, s.reclaimer.reclaim,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

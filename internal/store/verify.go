@@ -25,18 +25,24 @@ const (
 	verifyRun     = 16 // neighbouring blocks for one reader
 )
 
+// auditor checks the stored blocks, for `verify` and for a recheck, and replaces the wrong ones.
+type auditor struct {
+	*commons
+	hydrator hydrator
+}
+
 // verifyAll serves Verify.
-func (s *Store) verifyAll(ctx context.Context, request *pb.StoreAuditRequest, report func(*pb.StoreAudit) error) error {
+func (a *auditor) verifyAll(ctx context.Context, request *pb.StoreAuditRequest, report func(*pb.StoreAudit) error) error {
 	var source pb.ComparerClient
 	if request.Contents {
-		conn, err := s.id.Dial(s.finder.Machines().Taker, pki.Source)
+		conn, err := a.id.Dial(a.finder.Machines().Taker, pki.Source)
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
 		source = pb.NewComparerClient(conn)
 	}
-	err := s.verify(ctx, s.disk.Walk, source, report)
+	err := a.verify(ctx, a.disk.Walk, source, report)
 	if errors.Is(err, disk.ErrUnseen) {
 		return status.Error(codes.Aborted, err.Error())
 	}
@@ -46,26 +52,26 @@ func (s *Store) verifyAll(ctx context.Context, request *pb.StoreAuditRequest, re
 // verify reads the blocks that walk gives from the disk, and replaces the damaged. Given
 // a source, it also replaces those that differ from it. It reports its totals after each
 // page and at the end.
-func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) error, source pb.ComparerClient, report func(*pb.StoreAudit) error) error {
-	defer s.disk.PauseTidying()()
+func (a *auditor) verify(ctx context.Context, walk func(func([]block.ID) error) error, source pb.ComparerClient, report func(*pb.StoreAudit) error) error {
+	defer a.disk.PauseTidying()()
 	audit := &pb.StoreAudit{}
 	repairing := true
 	err := walk(func(ids []block.ID) error {
-		damaged, sums := s.check(ids, audit, source != nil)
+		damaged, sums := a.check(ids, audit, source != nil)
 		audit.DamagedBlocks += int64(len(damaged))
 		if len(damaged) > 0 && repairing {
 			attempt, cancel := context.WithTimeout(ctx, repairTimeout)
-			_, err := s.obtain(attempt, damaged, nil)
+			_, err := a.hydrator.obtain(attempt, damaged, nil)
 			cancel()
 			repairing = err == nil // The link is down: wait for it once, not on each page.
 			for _, id := range damaged {
-				if s.reads(id) {
+				if a.reads(id) {
 					audit.RepairedBlocks++
 				}
 			}
 		}
 		if len(sums.Ids) > 0 {
-			if err := s.compare(ctx, source, sums, audit); err != nil {
+			if err := a.compare(ctx, source, sums, audit); err != nil {
 				return status.Errorf(codes.Aborted, "can't compare with the source: %s", status.Convert(err).Message())
 			}
 		}
@@ -81,7 +87,7 @@ func (s *Store) verify(ctx context.Context, walk func(func([]block.ID) error) er
 }
 
 // check returns the damaged blocks and, if asked, the sums of the rest.
-func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damaged []block.ID, sums *pb.CompareRequest) {
+func (a *auditor) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damaged []block.ID, sums *pb.CompareRequest) {
 	sums = &pb.CompareRequest{}
 	var mu sync.Mutex
 	var readers errgroup.Group
@@ -90,7 +96,7 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damag
 		readers.Go(func() error {
 			var scratch []byte
 			for _, id := range run {
-				frame, bad := s.disk.Check(id)
+				frame, bad := a.disk.Check(id)
 				if frame == nil && !bad {
 					continue // evicted since it was listed
 				}
@@ -120,7 +126,7 @@ func (s *Store) check(ids []block.ID, audit *pb.StoreAudit, summing bool) (damag
 
 // compare takes the replacements from the source's answer, and not by the usual route,
 // on which another store's copy of the same wrong bytes would come first.
-func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.CompareRequest, audit *pb.StoreAudit) error {
+func (a *auditor) compare(ctx context.Context, source pb.ComparerClient, sums *pb.CompareRequest, audit *pb.StoreAudit) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := source.Compare(ctx, sums)
@@ -140,32 +146,32 @@ func (s *Store) compare(ctx context.Context, source pb.ComparerClient, sums *pb.
 		slog.Warn("a hydrated block differs from the source; replacing it", "block", frame.ID())
 		audit.DamagedBlocks++
 		audit.DifferingBlocks++
-		if s.disk.Replace(frame) == nil { // The status shows a failing disk.
+		if a.disk.Replace(frame) == nil { // The status shows a failing disk.
 			audit.RepairedBlocks++
 		}
-		s.noteMended()
+		a.noteMended()
 		return nil
 	})
 }
 
-func (s *Store) noteMended() { s.recheck.mended.Store(rand.Uint64() | 1) }
+func (a *auditor) noteMended() { a.recheck.mended.Store(rand.Uint64() | 1) }
 
 // owesWordOfMending reports whether the site has yet to hear of the last wrong block that was replaced here.
-func (s *Store) owesWordOfMending() bool {
-	mended := s.recheck.mended.Load()
-	return mended != 0 && slices.ContainsFunc(s.roster.Load().site.GetStores(), func(m *pb.Member) bool {
-		return m.Name == s.name && m.Address == s.address && m.Mended != mended
+func (a *auditor) owesWordOfMending() bool {
+	mended := a.recheck.mended.Load()
+	return mended != 0 && slices.ContainsFunc(a.roster.Load().site.GetStores(), func(m *pb.Member) bool {
+		return m.Name == a.name && m.Address == a.address && m.Mended != mended
 	})
 }
 
 // announceMended has the workers drop their caches on disk. Many wrong blocks in a row make one change of the site in each timing.release.
-func (s *Store) announceMended(ctx context.Context) {
-	for monitor.Sleep(ctx, s.timing.tick) {
-		if s.owesWordOfMending() {
-			_ = s.recheck.update(func(*recheckState) {}) // Wiped catalog nodes must be told again. The status shows a failing disk.
-			_, err := s.site.Control().Enrol(ctx, s.member())
-			s.setTrouble(ctx, "tell the workers that it has replaced wrong blocks", "check the catalog nodes", err)
-			monitor.Sleep(ctx, s.timing.release)
+func (a *auditor) announceMended(ctx context.Context) {
+	for monitor.Sleep(ctx, a.timing.tick) {
+		if a.owesWordOfMending() {
+			_ = a.recheck.update(func(*recheckState) {}) // Wiped catalog nodes must be told again. The status shows a failing disk.
+			_, err := a.site.Control().Enrol(ctx, a.member())
+			a.setTrouble(ctx, "tell the workers that it has replaced wrong blocks", "check the catalog nodes", err)
+			monitor.Sleep(ctx, a.timing.release)
 		}
 	}
 }
