@@ -154,8 +154,10 @@ func siteOf(ctx context.Context, id *wire.Identity, catalogs []string) *pb.Site 
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	if _, err := s.Control().Workers(ctx, &pb.Empty{}); status.Code(err) == codes.Unimplemented { // `doctor` runs before an upgrade too.
-		if earlier := (&pb.Site{}); s.Invoke(ctx, pb.EarlierName(pb.Control_ReadSite_FullMethodName), &pb.Empty{}, earlier) == nil {
-			return earlier
+		for _, protocol := range []string{"v3", "v2"} {
+			if earlier := (&pb.Site{}); s.Invoke(ctx, "/farsnap."+protocol+".Control/ReadSite", &pb.Empty{}, earlier) == nil {
+				return earlier
+			}
 		}
 	}
 	current, _ := s.Current(ctx)

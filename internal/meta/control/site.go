@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -138,25 +137,12 @@ func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Sit
 		case site != sent || site != nil && doubt != doubted:
 			message := proto.CloneOf(site)
 			message.Unconfirmed = doubt
-			if wire.FromEarlierRelease(stream.Context()) {
-				hideEarlierStores(message)
-			}
 			if err := stream.Send(message); err != nil {
 				return err
 			}
 			sent, doubted = site, doubt
 		case !pause(stream.Context(), changed, time.Second):
 			return stream.Context().Err()
-		}
-	}
-}
-
-// hideEarlierStores has a worker find down the stores that have missed an upgrade. They would
-// take the calls of a worker that has missed it too, but the source refuses them.
-func hideEarlierStores(site *pb.Site) {
-	for _, m := range site.Stores {
-		if host, _, _ := net.SplitHostPort(m.Address); m.Protocol != pb.Protocol {
-			m.Address = net.JoinHostPort(host, "0") // The host may decide where blocks belong.
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/wire"
 )
 
 // State is the destination at one revision.
@@ -140,9 +139,6 @@ func (s service) Pins(ctx context.Context, request *pb.PinsRequest) (reply *pb.P
 		state := s.n.getState(tx)
 		reply = &pb.PinsReply{
 			Revision: state.Revision, Head: pb.FromSnapshot(state.Head), Complete: state.Complete, Unvouched: state.Unvouched, AllStores: state.AllStores,
-		}
-		if wire.FromEarlierRelease(ctx) { // It may be a store that is a worker too, and must free nothing.
-			reply.Complete = false
 		}
 		if request.OnlyIds {
 			for _, id := range request.Ids {

@@ -1,8 +1,7 @@
 // Package pb is the protocol: the .proto files, the code generated from them,
 // and conversions to and from package tree.
 //
-// The protocol's version is the "v4" in its package name. version.go says who is
-// refused for speaking another.
+// The protocol's version is the "v4" in its package name.
 //
 // The files are compiled as farsnap/v4/NAME.proto. A process may register each path
 // only once, and a program that imports the client may have a common.proto of its own.

@@ -44,7 +44,7 @@ func TestTheProtocolIsAsRecorded(t *testing.T) {
 type outline []string
 
 func (o *outline) add(format string, args ...any) {
-	*o = append(*o, strings.TrimSpace(strings.ReplaceAll(fmt.Sprintf(format, args...), "."+current, ""))+"\n")
+	*o = append(*o, strings.TrimSpace(strings.ReplaceAll(fmt.Sprintf(format, args...), ".farsnap."+Protocol+".", ""))+"\n")
 }
 
 func (o *outline) addTypes(scope string, messages []*descriptorpb.DescriptorProto, enums []*descriptorpb.EnumDescriptorProto) {

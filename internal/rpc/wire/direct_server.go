@@ -6,8 +6,6 @@ import (
 	"net"
 	"time"
 
-	"farsnap/internal/rpc/pb"
-
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -93,7 +91,7 @@ func (s *Server) startDirect(connected context.Context, r *records, method strin
 		defer close(call.done)
 		err := s.authorize(ctx, method)
 		if err == nil {
-			err = s.direct[pb.CurrentName(method)](call)
+			err = s.direct[method](call)
 		}
 		cancel()
 		outcome, ok := status.FromError(err)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"path"
-	"slices"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,7 +90,7 @@ func (id *Identity) NewServer() *Server {
 
 // Register adds a service. All calls come before Serve.
 func (s *Server) Register(service *grpc.ServiceDesc, impl any, access Access) {
-	pb.BothVersions{ServiceRegistrar: s.grpc}.RegisterService(service, impl)
+	s.grpc.RegisterService(service, impl)
 	s.registerDirect(service, impl)
 	for method, roles := range access {
 		s.access["/"+service.ServiceName+"/"+method] = roles
@@ -109,13 +108,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) authorize(ctx context.Context, called string) error {
-	method := pb.CurrentName(called)
+func (s *Server) authorize(ctx context.Context, method string) error {
 	roles, known := s.access[method]
-	if !known || method != called && (!slices.Contains(roles, pki.Worker) || !pki.HasRole(Caller(ctx), pki.Worker)) {
-		s.id.strangers.note(ctx, called)
+	if !known {
+		s.id.strangers.note(ctx, method)
 		return status.Errorf(codes.Unimplemented,
-			speaksProtocol+pb.Protocol+" and doesn't serve %q; check its address, and that both ends run the same release", called)
+			speaksProtocol+pb.Protocol+" and doesn't serve %q; check its address, and that both ends run the same release", method)
 	}
 	callsServed.WithLabelValues(method).Inc()
 	if cert := Caller(ctx); !pki.HasRole(cert, roles...) {
@@ -123,12 +121,6 @@ func (s *Server) authorize(ctx context.Context, called string) error {
 			path.Base(method), roles, cert.Subject.CommonName, cert.Subject.OrganizationalUnit)
 	}
 	return nil
-}
-
-// FromEarlierRelease reports that a call which isn't direct has come under the protocol's earlier version.
-func FromEarlierRelease(ctx context.Context) bool {
-	method, _ := grpc.Method(ctx)
-	return method != pb.CurrentName(method)
 }
 
 // Caller returns the verified certificate behind a call that a Server received.

@@ -181,21 +181,18 @@ func TestACallerOfAnotherProtocolIsAProblem(t *testing.T) {
 	require.Contains(t, id.Problems()[0].What, "at 127.0.0.1 speaks protocol v1")
 }
 
-func TestOnlyWorkersMaySpeakTheEarlierProtocol(t *testing.T) {
+func TestNobodyMaySpeakTheEarlierProtocol(t *testing.T) {
 	site := wiretest.NewSite(t)
 	id := site.Identity(pki.Store)
 	server := id.NewServer()
 	server.Register(&pb.Marks_ServiceDesc, marks{}, wire.Access{"State": {pki.Worker, pki.Catalog}, "Mark": {pki.Catalog}})
 	address, _ := site.Serve(server)
-	earlier := pb.EarlierName(pb.Marks_State_FullMethodName)
-	for _, conn := range []grpc.ClientConnInterface{site.Dial(address, pki.Worker, pki.Store), site.Identity(pki.Worker).Direct(address, pki.Store)} {
-		require.NoError(t, conn.Invoke(t.Context(), earlier, &pb.Empty{}, &pb.MarkState{}))
+	for _, conn := range []grpc.ClientConnInterface{
+		site.Dial(address, pki.Worker, pki.Store), site.Identity(pki.Worker).Direct(address, pki.Store), site.Dial(address, pki.Catalog, pki.Store),
+	} {
+		require.NoError(t, conn.Invoke(t.Context(), pb.Marks_State_FullMethodName, &pb.Empty{}, &pb.MarkState{}))
+		require.Equal(t, codes.Unimplemented, status.Code(conn.Invoke(t.Context(), "/farsnap.v3.Marks/State", &pb.Empty{}, &pb.MarkState{})))
 	}
-	require.Empty(t, id.Problems())
-
-	node := site.Dial(address, pki.Catalog, pki.Store)
-	require.NoError(t, node.Invoke(t.Context(), pb.Marks_State_FullMethodName, &pb.Empty{}, &pb.MarkState{}))
-	require.Equal(t, codes.Unimplemented, status.Code(node.Invoke(t.Context(), "/farsnap.v3.Marks/State", &pb.Empty{}, &pb.MarkState{})))
 	require.Contains(t, id.Problems()[0].What, "speaks protocol v3")
 }
 

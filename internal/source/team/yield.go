@@ -89,11 +89,7 @@ func (m *Member) yield(ctx context.Context, r *reign.Reign) bool {
 		defer conn.Close()
 		calls.Go(func() {
 			if report, err := describe(asking, pb.NewMachinesClient(conn), machine.Address); err == nil {
-				last := report.Last.Tree()
-				if report.Last == nil { // An earlier release gives only the number.
-					last = tree.Snapshot{Number: report.Newest, Taken: time.Now()}
-				}
-				m.mu.Update(func() { lasts[machine.Address] = last })
+				m.mu.Update(func() { lasts[machine.Address] = report.Last.Tree() })
 			}
 		})
 	}

@@ -150,12 +150,11 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 	server := grpc.NewServer(grpc.Creds(local.Credentials()), grpc.UnknownServiceHandler(a.forward),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection), grpc.WaitForHandlers(true))
-	services := pb.BothVersions{ServiceRegistrar: server}
-	pb.RegisterAgentServer(services, service{agent: a})
-	pb.RegisterLayersServer(services, layerService{layers: a.layers})
-	pb.RegisterWarmerServer(services, &warmer{agent: a})
-	pb.RegisterKeepingServer(services, keeping{warmer: &warmer{agent: a}})
-	pb.RegisterSurveyorServer(services, &surveyor{site: a.site})
+	pb.RegisterAgentServer(server, service{agent: a})
+	pb.RegisterLayersServer(server, layerService{layers: a.layers})
+	pb.RegisterWarmerServer(server, &warmer{agent: a})
+	pb.RegisterKeepingServer(server, keeping{warmer: &warmer{agent: a}})
+	pb.RegisterSurveyorServer(server, &surveyor{site: a.site})
 	defer server.Stop()
 	context.AfterFunc(ctx, server.Stop)
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {

@@ -31,7 +31,6 @@ const unknownCall = "the agent doesn't pass on "
 func (a *agent) forward(_ any, stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	method, _ := grpc.MethodFromServerStream(stream)
-	method = pb.CurrentName(method)
 	caller := local.CallerOf(ctx)
 	toCatalog := strings.HasPrefix(method, "/"+pb.Catalog_ServiceDesc.ServiceName+"/")
 	if forwarded[method] == nil && (!toCatalog || caller.UID != 0) {
