@@ -15,7 +15,7 @@ import (
 
 func TestANewerFormatOfOnePartLeavesTheWholeNodeUntouched(t *testing.T) {
 	t.Parallel()
-	for known, newer := range map[string]string{"catalog/v2": "catalog/v3", "store/format-4": "store/format-5"} {
+	for known, newer := range map[string]string{"catalog/v2": "catalog/v3", "store/format-5": "store/format-6"} {
 		t.Run(newer, func(t *testing.T) {
 			t.Parallel()
 			c := plan(t, options{})

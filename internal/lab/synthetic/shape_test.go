@@ -87,22 +87,22 @@ func compression(t *testing.T, files ...*Entry) float64 {
 	return float64(raw) / float64(packed)
 }
 
-// Packs of a real Python environment are 1.21 to 1.29 times smaller than their frames: journal/joints.md.
+// As one stream, a segment of a real Python environment is 1.21 to 1.29 times smaller than its frames: journal/joints.md.
 func TestTheSharedSetDoesNotFlatterCompressionAcrossFiles(t *testing.T) {
-	var frames []block.Frame
-	var length, apart, joined int
+	stream, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(list.SegmentBytes))
+	require.NoError(t, err)
+	var segment []byte
+	var frames, apart, joined int
 	for _, read := range newModel(t, Spec{Files: fullFiles, Seed: 6}).At(0).SharedReads()[:500] {
 		for id := range block.Data(read.File.Stub(), "") {
 			contents := make([]byte, id.Len())
 			_, _ = read.File.ReadAt(contents, id.Offset())
-			frame := block.Seal(nil, id, contents, block.Fast)
-			if frames, length = append(frames, frame), length+id.Len(); length < list.SegmentBytes {
-				continue
+			frames += len(block.Seal(nil, id, contents, block.Fast))
+			segment = append(segment, contents...)
+			if len(segment) >= list.SegmentBytes {
+				apart, joined = apart+frames, joined+len(stream.EncodeAll(segment, nil))
+				frames, segment = 0, nil
 			}
-			apart += len(slices.Concat(frames...))
-			joined += len(block.Join(frames))
-			joined += len(slices.Concat(frames...))
-			frames, length = nil, 0
 		}
 	}
 	t.Log(float64(apart) / float64(joined))

@@ -36,9 +36,8 @@ func (c Cores) Give() { <-c }
 //
 // Light frames drain the line, and the others fill it. So the mix settles where the
 // cores and the link are both full, and a link that is the limit gets no light frames.
-// A store leaves most of a large file's light frames uncompressed, which even a busy one can afford.
-func EffortFor(id ID, waited time.Duration, storeIsBusy bool) Effort {
-	if waited > OverloadedWait && (id.Stub.Size > SharedFile || !storeIsBusy) {
+func EffortFor(waited time.Duration) Effort {
+	if waited > OverloadedWait {
 		return Light
 	}
 	return Fast

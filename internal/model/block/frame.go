@@ -36,15 +36,13 @@ const (
 	encodingZstd
 	encodingHole
 
-	// encodingS2 is for the link alone, and is never stored.
 	encodingS2 = 0x80
-	// encodingLZ4 is for feeds alone, and is never stored.
+	// encodingLZ4 is for feeds, and no store keeps it.
 	encodingLZ4 = 0x81
-	// encodingJoined is for feeds alone, and is never stored. It has no payload.
-	encodingJoined = 0x82
 	// encodingPart is for one read, and is never stored.
 	encodingPart = 0x83
-	// 0x84 is retired, and mustn't get a new meaning.
+	// encodingRetired is of an earlier release's feeds, and may lie in a worker's cache. 0x82 is retired too.
+	encodingRetired = 0x84
 )
 
 // Effort is how hard Seal tries to compress.
@@ -53,18 +51,16 @@ type Effort int
 // Efforts, from the cheapest.
 const (
 	Plain Effort = iota
-	// Light takes a third of Fast's time for 40% more bytes. Its frames must be
-	// sealed anew before they are stored.
+	// Light takes a third of Fast's time for 30% more bytes, and its frames unpack in half the time.
 	Light
 	Fast
 	// ForMany takes the longest, and its frames unpack in a third of the time, for a fifth
-	// more bytes. They are never stored.
+	// more bytes. No store keeps them.
 	ForMany
 )
 
-// Frame is a sealed block. Unless it is Light, the same bytes cross the link, lie
-// on a store's disk and reach the reader, so one checksum binds the stub, the
-// offset and the contents all the way. Only Seal and Parse make one.
+// Frame is a sealed block. The same bytes cross the link, lie on a store's disk and reach the reader,
+// so one checksum binds the stub, the offset and the contents all the way. Only Seal and Parse make one.
 type Frame []byte
 
 var zeros [Size]byte
@@ -123,8 +119,11 @@ func compress(dst, data []byte, effort Effort) (_ []byte, encoding int) {
 // Light reports whether f has the encoding that Light gives.
 func (f Frame) Light() bool { return f[encodingAt] == encodingS2 }
 
+// Retired reports whether f is sound, but in an encoding that Contents no longer reads.
+func (f Frame) Retired() bool { return f[encodingAt] == encodingRetired }
+
 // Slow reports whether f takes longer to unpack than another core takes to wake.
-func (f Frame) Slow() bool { return f[encodingAt] == encodingZstd }
+func (f Frame) Slow() bool { return f[encodingAt] == encodingZstd || f.Light() }
 
 // Parse checks the frame at the start of src, and returns it and the bytes
 // after it. The frame shares src's memory. The caller still has to see that

@@ -109,12 +109,7 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func TestEffortFollowsTheFileAndTheCores(t *testing.T) {
-	small, shared, large := ID{Stub: tree.Stub{Size: 4096}}, ID{Stub: tree.Stub{Size: 1 << 20}}, ID{Stub: tree.Stub{Size: 1 << 30}}
-	assert.Equal(t, Fast, EffortFor(small, 0, false))
-	assert.Equal(t, Fast, EffortFor(shared, 0, false))
-	assert.Equal(t, Light, EffortFor(shared, time.Second, false))
-	assert.Equal(t, Fast, EffortFor(shared, time.Second, true))
-	assert.Equal(t, Fast, EffortFor(large, 0, false))
-	assert.Equal(t, Light, EffortFor(large, time.Second, true))
+func TestEffortFollowsTheWaitForACore(t *testing.T) {
+	assert.Equal(t, Fast, EffortFor(0))
+	assert.Equal(t, Light, EffortFor(time.Second))
 }

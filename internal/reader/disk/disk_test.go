@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/base/testenv"
@@ -284,6 +286,23 @@ func TestAFolderIsPrivateOrUnused(t *testing.T) {
 	})
 }
 
+func TestAFrameOfAnEarlierReleasesFeedIsAMissAndNoDamage(t *testing.T) {
+	test(t, 1, 64<<20, func(t *testing.T, r *rig) {
+		id := blocksOf(text, 9000)[0]
+		frame := block.Seal(nil, id, contentsOf(id), block.Fast)
+		frame[block.HeaderSize-4] = 0x84
+		binary.BigEndian.PutUint64(frame, xxh3.Hash(frame[8:]))
+		r.Put(1, frame, Patient)
+		r.restart()
+		require.True(t, r.Has(id))
+		assert.Zero(t, hits(t, r.Cache, 1, id))
+		assert.Empty(t, r.Problems())
+		put(r.Cache, 1, id)
+		r.restart()
+		assert.Equal(t, 1, hits(t, r.Cache, 1, id))
+	})
+}
+
 func TestFrozen(t *testing.T) {
 	use := func(t *testing.T, dir string, do func(*testing.T, *Cache)) {
 		bubble(t, func(t *testing.T) {
@@ -297,7 +316,9 @@ func TestFrozen(t *testing.T) {
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			use(t, dir, func(_ *testing.T, c *Cache) {
-				put(c, 1, ids...)
+				c.Put(1, block.Seal(nil, ids[1], contentsOf(ids[1]), block.Light), Patient)
+				c.Put(1, block.Seal(nil, ids[2], contentsOf(ids[2]), block.ForMany), Patient)
+				put(c, 1, ids[0], ids[3])
 				c.PutSigned(1, proven, []byte("proof"))
 			})
 			use(t, dir, func(t *testing.T, c *Cache) { hits(t, c, 1, ids[2]) })

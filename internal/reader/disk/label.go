@@ -23,7 +23,8 @@ const (
 	Folder = "farsnap-cache"
 
 	labelName = "cache.json"
-	format    = 1
+	// From format 2 on, a frame may be in LZ4.
+	format = 2
 )
 
 // label says whose blocks a folder has.
@@ -67,7 +68,7 @@ func openPrivate(dir string) (*os.Root, error) {
 func checkIsCache(root *os.Root) error {
 	entries, err := fs.ReadDir(root.FS(), ".")
 	other := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return !ownName.MatchString(e.Name()) && e.Name() != "lost+found" })
-	if other >= 0 && durable.Load(filepath.Join(root.Name(), labelName), format, &label{}) != nil {
+	if other >= 0 && durable.LoadSince(filepath.Join(root.Name(), labelName), 1, format, &label{}) != nil {
 		return fmt.Errorf("%s has files that aren't a cache's, such as %q; move them away", root.Name(), entries[other].Name())
 	}
 	return err
@@ -79,6 +80,9 @@ func (f *files) readLabel(deployment []byte, mended uint64) (secret uint64, _ er
 	path := fmt.Sprintf("/proc/self/fd/%d/%s", f.lock.Fd(), labelName)
 	var l label
 	err := durable.Load(path, format, &l)
+	if err != nil && durable.Load(path, 1, &l) == nil {
+		err = durable.Save(path, format, l)
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) || err == nil && (!bytes.Equal(l.Deployment, deployment) || outdates(mended, l.Mended)) {
 		if _, err = empty(f.root); err == nil {
 			l = label{deployment, rand.Uint64(), mended}

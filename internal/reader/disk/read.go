@@ -167,6 +167,10 @@ func (f *fetch) unpack() {
 	copyPayload(payload, pages, 0)
 	var contents []byte
 	frame, _, err := block.Parse(payload)
+	if err == nil && frame.Retired() { // The disk isn't at fault.
+		f.drive.cache.index.drop(f.name.key, f.record)
+		return
+	}
 	if err == nil {
 		contents, err = frame.Contents(f.scratch.contents[:])
 	}

@@ -13,9 +13,9 @@ import (
 const (
 	// From quickCrowd on, frames are sealed ForMany: a quarter more bytes, and 0.6 s less CPU for each follower.
 	quickCrowd = 20
-	// From jointCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
-	// A joint has a third fewer bytes than those frames, for 0.6 s more CPU.
-	jointCrowd = 128
+	// From smallCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
+	// Fast frames have a seventh fewer bytes than those, for 0.6 s more CPU.
+	smallCrowd = 128
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
 	recodeWait = heartbeatInterval
@@ -27,7 +27,7 @@ type codec int
 const (
 	stored codec = iota
 	quick
-	joined
+	small
 )
 
 // recipe is what a pack was made of, and how.
@@ -40,8 +40,8 @@ func recipeFor(frames []block.Frame, crowd int) (r recipe) {
 	for _, frame := range frames {
 		r.frames += frame.Checksum()
 	}
-	if crowd >= jointCrowd {
-		r.codec = joined
+	if crowd >= smallCrowd {
+		r.codec = small
 	} else if crowd >= quickCrowd {
 		r.codec = quick
 	}
@@ -55,10 +55,11 @@ func (r *root) pack(ctx context.Context, segment list.Segment, frames []block.Fr
 	if earlier := r.packs.made(segment, wanted); earlier != nil {
 		made = *earlier
 	} else if wanted.codec != stored && r.takeCore(ctx) {
-		made.Joint, made.recipe = recode(frames, wanted.codec), wanted
+		recode(frames, wanted.codec)
+		made.recipe = wanted
 		r.resealing.Release(1)
 	}
-	pack, err := seal(r.network, segment, made.Frames, made.Joint)
+	pack, err := seal(r.network, segment, made.Frames)
 	if err == nil {
 		pack.recipe = made.recipe
 	}
@@ -71,28 +72,23 @@ func (r *root) takeCore(ctx context.Context) bool {
 	return r.resealing.TryAcquire(1) || r.resealing.Acquire(ctx, 1) == nil
 }
 
-// recode changes frames, and returns the joint that some may then need.
-func recode(frames []block.Frame, to codec) block.Joint {
-	if to == joined {
-		return block.Join(frames)
+// recode changes frames. A large file's readers are short of network, not of cores, so its frames stay as they are.
+func recode(frames []block.Frame, to codec) {
+	for i, frame := range frames {
+		if to == quick && frame.Compressed() {
+			frames[i] = reseal(frame, block.ForMany)
+		} else if to == small && frame.Light() {
+			frames[i] = reseal(frame, block.Fast)
+		}
 	}
-	for i := range frames {
-		frames[i] = forMany(frames[i])
-	}
-	return nil
 }
 
-// forMany seals a frame anew, so that a crowd of loading jobs spends less on unpacking it. A
-// large file's readers are short of network, not of cores, so its frames stay as they are.
-func forMany(frame block.Frame) block.Frame {
-	if !frame.Compressed() {
-		return frame
-	}
+func reseal(frame block.Frame, effort block.Effort) block.Frame {
 	scratch := wire.Buffers().Get(block.ScratchSize)
 	defer wire.Buffers().Put(scratch)
 	contents, err := frame.Contents(*scratch)
 	if err != nil {
 		return frame // Its reader will meet the error.
 	}
-	return block.Seal(nil, frame.ID(), contents, block.ForMany)
+	return block.Seal(nil, frame.ID(), contents, effort)
 }

@@ -67,10 +67,10 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 		ids, contents[id] = append(ids, id), file
 	}
 	sizes := map[int]int{}
-	for _, crowd := range []int{1, quickCrowd, jointCrowd} {
+	for _, crowd := range []int{1, quickCrowd, smallCrowd} {
 		var frames []block.Frame
 		for _, id := range ids {
-			frames = append(frames, block.Seal(nil, id, contents[id], block.Fast))
+			frames = append(frames, block.Seal(nil, id, contents[id], block.Light))
 		}
 		w, segment := &world{}, list.Segment{Feed: list.Feed{List: 1}, To: int64(len(ids))}
 		sent, err := packer(t, w, nil).pack(t.Context(), segment, frames, crowd)
@@ -80,7 +80,7 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 		sizes[crowd] = len(pack.bytes)
 
 		cache := memory.New(64 << 20)
-		cache.Put(memory.Arrival{Frames: pack.Frames, Size: pack.Size(), Joint: pack.Joint, Segment: segment}, nil, false)
+		cache.Put(memory.Arrival{Frames: pack.Frames, Size: pack.Size()}, nil, false)
 		for _, id := range ids {
 			got := make([]byte, id.Len())
 			assert.True(t, cache.Copy(id, 0, got, false) && bytes.Equal(contents[id], got), id)
@@ -92,6 +92,5 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 			assert.ErrorIs(t, err, errBadPack)
 		}
 	}
-	assert.Less(t, sizes[1], sizes[quickCrowd])
-	assert.Less(t, 4*sizes[jointCrowd], sizes[1])
+	assert.Less(t, sizes[smallCrowd], min(sizes[1], sizes[quickCrowd]))
 }

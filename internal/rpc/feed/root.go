@@ -98,7 +98,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		if err := r.readFile(ctx, segment, job, add); err != nil {
 			return nil, err
 		}
-		return seal(r.network, segment, frames, nil)
+		return seal(r.network, segment, frames)
 	}
 	reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
 	if err != nil {

@@ -127,7 +127,6 @@ type LinkAsks struct {
 	Cancelled     []uint64               `protobuf:"varint,2,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Asks          []*LinkAsk             `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
 	Backlog       int64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`        // bytes that have arrived, that nobody waits for, and that aren't on disk yet
-	Busy          bool                   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`              // the store has no cores to spare for compressing what the source didn't
 	Destination   string                 `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"` // the store's; set in the first message
 	Overdue       []uint64               `protobuf:"varint,7,rep,packed,name=overdue,proto3" json:"overdue,omitempty"` // tickets that have waited long; the source answers with one LinkStalls
 	unknownFields protoimpl.UnknownFields
@@ -190,13 +189,6 @@ func (x *LinkAsks) GetBacklog() int64 {
 		return x.Backlog
 	}
 	return 0
-}
-
-func (x *LinkAsks) GetBusy() bool {
-	if x != nil {
-		return x.Busy
-	}
-	return false
 }
 
 func (x *LinkAsks) GetDestination() string {
@@ -820,13 +812,12 @@ const file_farsnap_v4_link_proto_rawDesc = "" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"4\n" +
 	"\bLinkNews\x12\x14\n" +
 	"\x05notes\x18\x01 \x01(\fR\x05notes\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x06R\x04next\"\xd5\x01\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xc1\x01\n" +
 	"\bLinkAsks\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x03(\x04R\tcancelled\x12'\n" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v4.LinkAskR\x04asks\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\x12 \n" +
+	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12 \n" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x18\n" +
 	"\aoverdue\x18\a \x03(\x04R\aoverdue\"&\n" +
 	"\n" +

@@ -39,7 +39,6 @@ func (s *Server) apply(se *session, batch *pb.LinkAsks) error {
 		se.destination = batch.Destination
 	}
 	se.backlog = batch.Backlog
-	se.busy.Store(batch.Busy)
 	se.unpark()
 	for _, ticket := range batch.Cancelled {
 		if r := se.requests[ticket]; r != nil {

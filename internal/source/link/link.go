@@ -3,8 +3,8 @@
 // urgent never waits behind a socket's buffer. Package store/link is the other end.
 //
 // Blocks cross in zstd, unless they look random. A source that is short of cores sends some
-// in S2, which is faster but larger, and leaves zstd to the store. If the link still has room, large
-// files go uncompressed. A copy of what has been sent before doesn't cross: see package sent.
+// in S2, which is faster but larger. If the link still has room, large files go uncompressed.
+// Stores keep each as it came. A copy of what has been sent before doesn't cross: see package sent.
 package link
 
 // maxLanes bounds the connections of one session.

@@ -63,9 +63,8 @@ func (s *Server) seal(r *request, buffer *[]byte, waited time.Duration) mem.Buff
 			defer line.Give()
 		}
 		// If light frames don't drain the line, and the link has room, they only hold it back.
-		// A store would keep such a block uncompressed anyway.
 		if waited <= hopelessWait || !s.roomy.Load() || r.id.Stub.Size <= block.SharedFile || hasZeroPage(data) {
-			effort = block.EffortFor(r.id, waited, r.session.busy.Load())
+			effort = block.EffortFor(waited)
 		}
 	}
 	if effort == block.Plain {

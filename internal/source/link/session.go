@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,9 +42,8 @@ type session struct {
 	parked   aside // for want of room
 	deferred aside // for want of room on its disk
 
-	backlog       int64       // as it last said
-	busy          atomic.Bool // the same; it needs no lock
-	usualInFlight int64       // smoothed over a few ticks
+	backlog       int64 // as it last said
+	usualInFlight int64 // smoothed over a few ticks
 
 	window window
 	load

@@ -32,7 +32,7 @@ import (
 
 const (
 	// formatFile is empty: its name carries the version.
-	formatFile   = formatPrefix + "4"
+	formatFile   = formatPrefix + "5"
 	formatPrefix = "format-"
 	lockFile     = "lock"
 
@@ -45,7 +45,8 @@ const (
 
 // oldFormatFiles name formats that are a part of this one. Labels got their user in 2,
 // and their move in 3, which also has maps among its blocks. The index got its groups in 4.
-var oldFormatFiles = []string{formatPrefix + "1", formatPrefix + "2", formatPrefix + "3"}
+// From 5 on, a frame may be in S2.
+var oldFormatFiles = []string{formatPrefix + "1", formatPrefix + "2", formatPrefix + "3", formatPrefix + "4"}
 
 var errOtherRelease = errors.New("run the release that wrote it")
 

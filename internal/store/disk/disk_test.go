@@ -446,9 +446,9 @@ func TestUnknownFormatAndSecondProcessAreRefused(t *testing.T) {
 	require.NoError(t, d.Close())
 
 	dir = t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-5"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "format-6"), nil, 0o600))
 	_, err = Open(dir, opts)
-	require.ErrorContains(t, err, `"format-5"`)
+	require.ErrorContains(t, err, `"format-6"`)
 	assert.Len(t, glob(t, dir, "*"), 1)
 }
 

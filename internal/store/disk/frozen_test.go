@@ -16,7 +16,7 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// The sample has a frame of each encoding, and a label.
+// The samples have frames of each encoding, and a label. The compressed one is in zstd up to format 4, and then in S2.
 func TestFrozen(t *testing.T) {
 	claimOf := func(t *testing.T) Claim {
 		if strings.HasSuffix(t.Name(), "/1.zip") {
@@ -61,7 +61,7 @@ func TestFrozen(t *testing.T) {
 		Write: func(t *testing.T, dir string) {
 			d := mustOpen(t, vfs.Default, dir, MinCapacity)
 			for i, id := range ids {
-				require.NoError(t, d.carry[probation].append([]write{{frame: block.Seal(nil, id, data[i], block.Fast), use: Use{Job: 42}}}))
+				require.NoError(t, d.carry[probation].append([]write{{frame: block.Seal(nil, id, data[i], block.Light), use: Use{Job: 42}}}))
 			}
 			mustLabel(t, d, claimOf(t), ids[:2])
 			require.NoError(t, d.Close())
@@ -82,7 +82,7 @@ func TestFrozen(t *testing.T) {
 			return nil
 		},
 		Supersede: func(t *testing.T, dir string) {
-			require.NoError(t, os.Rename(filepath.Join(dir, formatFile), filepath.Join(dir, formatPrefix+"5")))
+			require.NoError(t, os.Rename(glob(t, dir, formatPrefix+"*")[0], filepath.Join(dir, formatPrefix+"6")))
 		},
 	}.Test(t)
 }

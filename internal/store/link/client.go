@@ -28,8 +28,6 @@ type Client struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	// A block that a reader waits for has a line of its own, apart from the thousands of a prefetch.
-	cores, waitedCores block.Cores
 	// When the source last sent a reply, answered a ping or sent part of a reply, and failed to answer one in time.
 	delivered, heard, unheard atomic.Pointer[time.Time]
 
@@ -39,9 +37,7 @@ type Client struct {
 	tickets  uint64
 	machines []*machine
 
-	backlog   int64
-	resealing int // bytes
-	busy      bool
+	backlog int64
 }
 
 // Fetch is a request for one block.
@@ -88,7 +84,7 @@ const (
 // stores, or 0 if that isn't known yet. It connects in the background, and again
 // whenever it has to.
 func Dial(id *wire.Identity, address, destination string, stores int) (*Client, error) {
-	c := &Client{destination: destination, id: id, cores: block.NewCores(), waitedCores: block.NewCores()}
+	c := &Client{destination: destination, id: id}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.SetStores(stores)
 	return c, c.SetMachines([]string{address})
@@ -264,7 +260,7 @@ func (m *machine) endLocked(f *Fetch) {
 func (m *machine) nextBatch() *pb.LinkAsks {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	batch := &pb.LinkAsks{Cancelled: m.cancelled, Backlog: m.backlog, Busy: m.busy}
+	batch := &pb.LinkAsks{Cancelled: m.cancelled, Backlog: m.backlog}
 	m.cancelled = nil
 	type group struct {
 		class     pb.Class
@@ -334,9 +330,9 @@ func (m *machine) nextBatch() *pb.LinkAsks {
 			add(s.Fetch, group{class: s.class, job: s.other, also: true})
 		}
 	}
-	if len(batch.Asks)+len(batch.Cancelled)+len(batch.Overdue) == 0 && !m.backlogIsNewsLocked() && m.busy == m.toldBusy {
+	if len(batch.Asks)+len(batch.Cancelled)+len(batch.Overdue) == 0 && !m.backlogIsNewsLocked() {
 		return nil
 	}
-	m.toldBacklog, m.toldBusy = m.backlog, m.busy
+	m.toldBacklog = m.backlog
 	return batch
 }

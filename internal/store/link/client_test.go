@@ -91,41 +91,18 @@ func TestASilentConnectionIsGivenUp(t *testing.T) {
 	assert.Equal(t, ErrGone, <-answers)
 }
 
-func TestANearlyEmptyBlockOfALargeFileIsStoredCompressed(t *testing.T) {
-	c := (&Client{cores: block.NewCores()}).newMachine("")
+func TestALightFrameIsCheckedAndHandedOnAsItCame(t *testing.T) {
+	c := new(Client).newMachine("")
 	id, data := block.ID{Stub: tree.Stub{Size: 2 * block.SharedFile}}, make([]byte, block.Size)
 	_, _ = rand.Read(data[:200])
 	var stored block.Frame
 	c.asked[1] = &Fetch{id: id, ticket: 1, done: func(frame block.Frame, _ error) { stored = frame }}
-	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{block.Seal(nil, id, data, block.Light)}}))
-	c.running.Wait()
-	assert.Less(t, len(stored), 1000)
-	assert.False(t, stored.Light())
-	contents, err := stored.Contents(make([]byte, block.Size))
-	require.NoError(t, err)
-	assert.Equal(t, data, contents)
-}
-
-func TestAWaitedBlockIsResealedAheadOfAPrefetch(t *testing.T) {
-	c := (&Client{cores: make(block.Cores, 1), waitedCores: make(block.Cores, 1)}).newMachine("")
-	c.cores.Take()
-	defer c.cores.Give()
-	id, stored := block.ID{Stub: tree.Stub{Size: block.Size}}, make(chan block.Frame, 1)
-	c.asked[1] = &Fetch{id: id, ticket: 1, class: pb.Class_CLASS_WAITED, done: func(frame block.Frame, _ error) { stored <- frame }}
-	light := block.Seal(nil, id, bytes.Repeat([]byte("text"), block.Size/4), block.Light)
-	require.True(t, light.Light())
-	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{light}}))
-	require.Eventually(t, func() bool { return len(stored) == 1 }, 40*time.Second, time.Millisecond)
-}
-
-func TestTheSourceIsToldWhenResealingFallsBehindAndCatchesUp(t *testing.T) {
-	c := (&Client{cores: make(block.Cores, 2)}).newMachine("")
-	c.addResealing(2 * busyBytes)
-	assert.Nil(t, c.nextBatch())
-	c.addResealing(1)
-	assert.True(t, c.nextBatch().GetBusy())
-	c.addResealing(-busyBytes)
-	assert.Nil(t, c.nextBatch())
-	c.addResealing(-1)
-	assert.False(t, c.nextBatch().Busy)
+	sent := block.Seal(nil, id, data, block.Light)
+	damaged := bytes.Clone(sent)
+	damaged[len(damaged)-1]++
+	require.ErrorIs(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{damaged}}), block.ErrDamaged)
+	require.Nil(t, stored)
+	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{bytes.Clone(sent)}}))
+	assert.Equal(t, sent, stored)
+	assert.Less(t, len(stored), 1000, "a nearly empty block takes little room")
 }

@@ -50,7 +50,7 @@ func (m *machine) forgetSession() (waiting bool) {
 		m.endLocked(f)
 		m.enqueueLocked(f)
 	}
-	m.promoted, m.shared, m.cancelled, m.toldBacklog, m.toldBusy = nil, nil, nil, 0, false
+	m.promoted, m.shared, m.cancelled, m.toldBacklog = nil, nil, nil, 0
 	m.overdue, m.doubts = overdue{}, nil
 	for _, queue := range m.unasked {
 		_, ok := queue.Next()
@@ -170,14 +170,8 @@ func (m *machine) deliver(batch *pb.LinkReplies) error {
 	if len(batch.Frames) != len(batch.Tickets) {
 		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(batch.Frames), len(batch.Tickets))
 	}
-	frames := make([]block.Frame, len(batch.Frames))
-	for i, data := range batch.Frames {
-		frame, rest, err := block.Parse(data)
-		if err == nil && frame.Light() {
-			frame, err = unpack(frame)
-		}
-		frames[i] = frame
-		if err != nil || len(rest) > 0 {
+	for _, data := range batch.Frames {
+		if _, rest, err := block.Parse(data); err != nil || len(rest) > 0 {
 			return fmt.Errorf("%w from the source", block.ErrDamaged)
 		}
 	}
@@ -191,11 +185,7 @@ func (m *machine) deliver(batch *pb.LinkReplies) error {
 		case f == nil:
 		case i < len(batch.Frames):
 			f.wireBytes = len(batch.Frames[i])
-			if sent := block.Frame(batch.Frames[i]); sent.Light() && resealed(sent) {
-				m.reseal(f, frames[i])
-			} else {
-				f.done(frames[i], nil)
-			}
+			f.done(batch.Frames[i], nil)
 		case i < len(batch.Frames)+len(batch.Same):
 			f.done(f.terms.Candidate.Confirmed(), nil)
 		case i < len(batch.Frames)+len(batch.Same)+len(batch.Gone):

@@ -68,7 +68,6 @@ type machine struct {
 	overdue   overdue
 
 	toldBacklog int64
-	toldBusy    bool
 }
 
 func (c *Client) newMachine(address string) *machine {

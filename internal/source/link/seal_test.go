@@ -1,7 +1,6 @@
 package link
 
 import (
-	"maps"
 	"regexp"
 	"runtime/pprof"
 	"slices"
@@ -51,15 +50,14 @@ func (r *rig) fetchFromBusySource(c *storelink.Client, id block.ID) (*storelink.
 	return f, got
 }
 
-func TestAStoreCompressesWhatABusySourceDidNot(t *testing.T) {
+func TestAStoreGetsABusySourcesLightFrameAsItWasSent(t *testing.T) {
 	r := newRig(t, nearby)
 	for _, size := range []int64{4096, block.SharedFile, block.SharedFile + 1} {
 		id := blockOf(text, 1, size, 0)
 		f, got := r.fetchFromBusySource(r.store(), id)
 		frame := <-got
-		assert.Equal(t, len(block.Seal(nil, id, contents(id), block.Light)), f.WireBytes())
-		assert.False(t, frame.Light(), "a light frame is never stored")
-		assert.Equal(t, size <= block.SharedFile, len(frame) < f.WireBytes())
+		assert.Equal(t, block.Seal(nil, id, contents(id), block.Light), frame)
+		assert.Len(t, frame, f.WireBytes())
 		_, _, err := block.Parse(frame)
 		require.NoError(t, err)
 		data, err := frame.Contents(make([]byte, block.Size))
@@ -72,24 +70,6 @@ func TestAWaitedBlockIsCompressedAheadOfAPrefetch(t *testing.T) {
 	r := newRig(t, nearby)
 	defer occupy(r.server.cores)()
 	fetchAll(t, r.store(), waited, "job", []block.ID{blockOf(text, 1, 30<<20, 7)}).wait()
-}
-
-func TestABusyStoreIsLeftNoCompressing(t *testing.T) {
-	r := newRig(t, nearby)
-	c := r.store()
-	fetchAll(t, c, waited, "job", smallFiles(text, 1)).wait()
-	release := occupy(r.server.cores)
-	got := make(chan block.Frame, 1)
-	f := c.Fetch(blockOf(text, 1, 1<<20, 0), lookAhead, "job", func(frame block.Frame, _ error) { got <- frame })
-	r.awaitOverload()
-	r.server.mu.Lock()
-	sessions := slices.Collect(maps.Values(r.server.sessions))
-	r.server.mu.Unlock()
-	require.NoError(t, r.server.apply(sessions[0], &pb.LinkAsks{Busy: true}))
-	release()
-	frame := <-got
-	assert.Len(t, frame, f.WireBytes())
-	assert.True(t, frame.Compressed())
 }
 
 func TestOnlyALargeFileOnARoomyLinkGoesUncompressed(t *testing.T) {
