@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -32,9 +33,13 @@ var classes = [...]pb.Class{
 
 // readingAhead carries out what prefetch.Files decides.
 type readingAhead struct {
+	view        *View
+	loading     *loading
+	readThrough func(prefetch.Miss) // is told of each long cold file that has been read to its end
+
 	sync.Mutex
 	*prefetch.Files
-	fetch prefetch.Fetcher // View.fetchAheadLocked, bound once
+	fetch prefetch.Fetcher // fetchLocked, bound once
 	calls int
 	holes tree.Holes // of the file that Files is being told of
 
@@ -42,73 +47,62 @@ type readingAhead struct {
 	lateAt   time.Time
 }
 
-func (v *View) describe(file *tree.Entry) prefetch.File {
-	return prefetch.File{Stub: file.Stub(), Holes: file.Holes, Executable: file.Mode&0o111 != 0, LookAhead: file.Size > block.Size && v.looksAhead()}
-}
-
-// readAhead notes a read, and returns its class. A reading list fetches ahead of one that is listed.
-func (v *View) readAhead(file prefetch.File, dir tree.Ino, start, end int64, listed bool, now time.Time) pb.Class {
+// reading notes a read, and sets its class. A reading list fetches ahead of one that is listed.
+func (r *readingAhead) reading(_ context.Context, e readEvent) readEvent {
+	e.class = pb.Class_CLASS_WAITED
+	file := e.file
 	if file.Size <= block.Size {
-		return pb.Class_CLASS_WAITED
+		return e
 	}
-	v.files.Lock()
-	defer v.files.Unlock()
-	v.files.At(now)
-	file.Loading = v.loading(now)
-	v.files.holes = file.Holes
-	if listed {
-		v.files.ReadListed(file, start, end)
-		return pb.Class_CLASS_WAITED
+	r.Lock()
+	defer r.Unlock()
+	r.At(e.at)
+	file.Loading = r.loading.lasts(e.at)
+	r.holes = file.Holes
+	if e.listed {
+		r.ReadListed(file, e.part.Start, e.part.End)
+		return e
 	}
-	stream := v.files.Read(file, start, end, v.files.fetch)
-	if m, is := v.files.ReadThrough(file, end); is {
-		m.Dir = dir
-		v.fills.offer(m)
+	if stream := r.Read(file, e.part.Start, e.part.End, r.fetch); stream {
+		e.class = pb.Class_CLASS_AHEAD
 	}
-	if stream {
-		return pb.Class_CLASS_AHEAD
+	if m, is := r.ReadThrough(file, e.part.End); is {
+		m.Dir = e.dir
+		r.readThrough(m)
 	}
-	return pb.Class_CLASS_WAITED
+	return e
 }
 
-// noteMiss tells the policies of a read that had to ask a store.
-func (v *View) noteMiss(file prefetch.File, id block.ID, m prefetch.Miss) {
-	now := time.Now()
-	if m.Cold {
-		v.stats.waitedCold(m.Waited)
-		v.budget.Waited(now, m.Waited)
-	}
-	v.updateList(func(time.Time) {
-		m := v.follow.Missed(id, m)
-		if m.Cold {
-			v.fills.cold.renew(now)
-			m.Loading = v.loading(now)
-		}
-		if m.Counts(file.Stub, v.looksAhead()) {
-			v.fills.offer(m)
-		}
-	})
-	v.files.Lock()
-	defer v.files.Unlock()
-	v.files.holes = file.Holes
-	v.files.Waited(file, now, m, v.files.fetch)
+// missed takes a read that had to ask a store.
+func (r *readingAhead) missed(file prefetch.File, m prefetch.Miss, now time.Time) {
+	r.Lock()
+	defer r.Unlock()
+	r.holes = file.Holes
+	r.Waited(file, now, m, r.fetch)
 }
 
-func (v *View) isCold(ino tree.Ino) bool {
-	v.files.Lock()
-	defer v.files.Unlock()
-	return v.files.Cold(ino)
+func (r *readingAhead) code(file tree.Ino) {
+	r.Lock()
+	defer r.Unlock()
+	r.Code(file)
 }
 
-// fetchAheadLocked implements prefetch.Fetcher. The flights of blocks that come into memory
+func (r *readingAhead) isCold(ino tree.Ino) bool {
+	r.Lock()
+	defer r.Unlock()
+	return r.Cold(ino)
+}
+
+// fetchLocked implements prefetch.Fetcher. The flights of blocks that come into memory
 // begin at once, so that the next read waits for them. A prefetch that fails is dropped: its
 // reader will meet the error.
-func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
+func (r *readingAhead) fetchLocked(urgency prefetch.Urgency, ids []block.ID) int {
+	v := r.view
 	file, rising := ids[0].Stub, ids[0].Index <= ids[len(ids)-1].Index
-	if v.files.calls >= maxAhead || urgency == prefetch.Rest && v.files.calls >= maxAheadForRest {
+	if r.calls >= maxAhead || urgency == prefetch.Rest && r.calls >= maxAheadForRest {
 		return 0
-	} else if urgency == prefetch.Near && rising && v.files.mayFeed(ids) && v.host.feeds.Popular(list.Feed{File: file}) {
-		return v.feedAheadLocked(ids)
+	} else if urgency == prefetch.Near && rising && r.mayFeed(ids) && v.host.feeds.Popular(list.Feed{File: file}) {
+		return r.feedLocked(ids)
 	}
 	account := urgency.Account()
 	taken := v.budget.Take(account, int64(len(ids))*block.Size)
@@ -121,7 +115,7 @@ func (v *View) fetchAheadLocked(urgency prefetch.Urgency, ids []block.ID) int {
 		v.budget.Refund(account, taken)
 		return count
 	}
-	v.goAheadLocked(file.Ino, func() (cold bool) {
+	r.goLocked(file.Ino, func() (cold bool) {
 		var outcome site.Outcome
 		if urgency <= prefetch.Near {
 			outcome, _ = v.bring(v.ctx, want{Ask: ask, tally: &v.stats.readAhead, claimed: true}, ids)
@@ -149,34 +143,35 @@ func (r *readingAhead) mayFeed(ids []block.ID) bool {
 	return false
 }
 
-func (v *View) goAheadLocked(ino tree.Ino, call func() (cold bool)) {
-	v.files.calls++
+func (r *readingAhead) goLocked(ino tree.Ino, call func() (cold bool)) {
+	r.calls++
 	go func() {
 		cold := call()
-		v.files.Lock()
-		defer v.files.Unlock()
-		v.files.calls--
+		r.Lock()
+		defer r.Unlock()
+		r.calls--
 		if cold {
-			v.files.FoundCold(ino)
+			r.FoundCold(ino)
 		}
 	}()
 }
 
-// feedAheadLocked takes the segments that have the blocks from a popular file's feed. That spends
+// feedLocked takes the segments that have the blocks from a popular file's feed. That spends
 // no budget: the file's first readers, who have no feed, bring it across the link.
-func (v *View) feedAheadLocked(ids []block.ID) int {
+func (r *readingAhead) feedLocked(ids []block.ID) int {
+	v := r.view
 	first, last := ids[0], ids[len(ids)-1]
 	next := first
 	for next.Index <= last.Index {
 		segment := list.FileSegment(next)
 		if flying := v.host.claim(segment.FileBlocks()[next.Index-segment.From:]); len(flying) > 0 {
-			v.goAheadLocked(first.Stub.Ino, func() bool {
+			r.goLocked(first.Stub.Ino, func() bool {
 				end := sync.OnceFunc(func() { v.host.flights.endAll(flying) })
 				defer end()
 				defer time.AfterFunc(v.hintWait(v.host.site.Stretch(flightWait)), func() {
-					v.files.Lock()
-					defer v.files.Unlock()
-					v.files.lateFile, v.files.lateAt = first.Stub.Ino, time.Now()
+					r.Lock()
+					defer r.Unlock()
+					r.lateFile, r.lateAt = first.Stub.Ino, time.Now()
 					end()
 				}).Stop()
 				_, _ = v.bringPack(want{tally: &v.stats.fileFeed}, segment)

@@ -30,6 +30,7 @@ const (
 // batcher sends one fill in batches, each paid for in advance.
 type batcher struct {
 	view     *View
+	fills    *filling
 	account  prefetch.Account // Link with look-ahead
 	out      int              // batches under way
 	ended    chan struct{}
@@ -38,9 +39,9 @@ type batcher struct {
 	brought  atomic.Int64 // of those
 }
 
-func (v *View) newBatcher() *batcher {
-	b := &batcher{view: v, account: prefetch.Site, ended: make(chan struct{}, batchesOut)}
-	if v.looksAhead() {
+func (f *filling) newBatcher() *batcher {
+	b := &batcher{view: f.view, fills: f, account: prefetch.Site, ended: make(chan struct{}, batchesOut)}
+	if f.view.looksAhead() {
 		b.account = prefetch.Link
 	}
 	return b
@@ -69,7 +70,7 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 	for len(later) > 0 {
 		if b.bring(later[0]) {
 			later = later[1:]
-		} else if !b.view.awaitRunner() {
+		} else if !b.fills.guide.awaitRunner() {
 			break
 		}
 	}
@@ -93,12 +94,12 @@ func (b *batcher) await(enough func() bool) bool {
 func (b *batcher) wanted(fill prefetch.Fill) iter.Seq[block.ID] {
 	v, selection := b.view, prefetch.NewSelection(fill)
 	v.walkGuessable(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) bool {
-		selection.Add(e, v.hasOpened(e.Stub()))
+		selection.Add(e, b.fills.hasOpened(e.Stub()))
 		return true
 	})
 	return func(yield func(block.ID) bool) {
 		for id := range selection.Blocks() {
-			if there := v.host.hasLocal(id) || fill.HydrateOnly && v.fills.hasLookedAhead(id); !there && !yield(id) {
+			if there := v.host.hasLocal(id) || fill.HydrateOnly && b.fills.forecast.has(id); !there && !yield(id) {
 				return
 			}
 		}
@@ -151,7 +152,7 @@ func (b *batcher) bring(c batch) bool {
 		return false
 	}
 	if !ask.HydratedOnly {
-		v.fills.noteLookAhead(c.ids)
+		b.fills.forecast.add(c.ids)
 	}
 	b.reserved.Add(c.length)
 	b.start(c, func() int64 {
@@ -174,8 +175,8 @@ func (b *batcher) bring(c batch) bool {
 // hydrate starts to bring a batch to the stores. counts says that this is as good as memory.
 func (b *batcher) hydrate(c batch, counts bool) {
 	v := b.view
-	ids := slices.DeleteFunc(slices.Clone(c.ids), v.fills.hasLookedAhead)
-	v.fills.noteLookAhead(ids)
+	ids := slices.DeleteFunc(slices.Clone(c.ids), b.fills.forecast.has)
+	b.fills.forecast.add(ids)
 	if counts {
 		b.brought.Add(int64(len(ids)))
 	}

@@ -17,9 +17,10 @@ import (
 // want says on whose behalf blocks are brought.
 type want struct {
 	site.Ask
-	tally  *memory.Tally     // of the kind of prefetch, or nil for a read
-	readTo int64             // where in its file a read ends
-	took   func(block.Frame) // if set, is lent each frame that bring has landed
+	tally   *memory.Tally       // of the kind of prefetch, or nil for a read
+	readTo  int64               // where in its file a read ends
+	took    func(block.Frame)   // if set, is lent each frame that bring has landed
+	sawPack func([]block.Frame) // if set, is shown a pack's frames before bringPack lands them
 	// claimed says that the caller has begun the blocks' flights. A fill begins none, since a
 	// read would then wait behind the link's lowest classes.
 	claimed bool
@@ -80,8 +81,10 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 	if err != nil {
 		return nil, err
 	}
+	if w.sawPack != nil {
+		w.sawPack(pack.Frames)
+	}
 	if segment.List != 0 {
-		v.notePack(pack.Frames)
 		v.stats.listBytes.Add(pack.Size())
 	}
 	v.land(w, memory.Arrival{Frames: pack.Frames, Size: pack.Size()})

@@ -97,18 +97,3 @@ func (r *returning) missed() bool {
 	r.note(-missCost)
 	return r.credit.Load() > 0
 }
-
-// notePack stops a list's packs if the disk had nearly all of this one.
-func (v *View) notePack(frames []block.Frame) {
-	var all, had int
-	for _, frame := range frames {
-		id := frame.ID()
-		if all += id.Len(); v.host.disk.Has(id) {
-			had += id.Len()
-		}
-	}
-	if had > all/8*7 {
-		v.returning.note(maxReturning)
-		v.follow.Update(v.follow.HadPack)
-	}
-}

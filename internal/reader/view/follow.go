@@ -1,9 +1,7 @@
 package view
 
 import (
-	"bytes"
 	"context"
-	"debug/elf"
 	"math"
 	"time"
 
@@ -20,51 +18,66 @@ const listTimeout = 5 * time.Second
 
 // following carries out what a prefetch.Follower decides.
 type following struct {
-	monitor.Monitor // guards all of it, and wakes the reads that wait for the list
+	view   *View
+	trail  *trail
+	opened func(tree.Ino) // is told of the first read of a block, if a read begins there
+
+	monitor.Monitor // guards the rest, and wakes the reads that wait for the list
 	*prefetch.Follower
 	reportDue *time.Timer
 	reportAt  time.Time // zero unless that is running
 }
 
-// noteRead tells the policy of a read's blocks. It reports whether that is the first read of the
+// reading notes a read. One in a long file first waits for the list, if that may be about to have it.
+func (f *following) reading(ctx context.Context, e readEvent) readEvent {
+	ids := e.blocks(make([]block.ID, 0, maxDemandBlocks))
+	e.first, e.listed = f.noteRead(ids, tree.Link{Parent: e.dir}, e.at)
+	if !e.listed && e.file.Size > block.Size {
+		last := ids[len(ids)-1]
+		f.await(ctx, last, e.at)
+		e.listed = f.onList(last)
+	}
+	return e
+}
+
+// noteRead takes a read's blocks. It reports whether that is the first read of the
 // first block, and whether the last is on the view's list.
-func (v *View) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, listed bool) {
-	f := &v.follow
+func (f *following) noteRead(ids []block.ID, file tree.Link, now time.Time) (first, listed bool) {
 	f.Lock()
-	defer f.Unlock()
 	changed := false
 	for i, id := range ids {
 		var fresh bool
 		if fresh, listed = f.Read(id, now); fresh {
-			v.trail.read(id, file, listed)
+			f.trail.read(id, file, listed)
 		}
 		first, changed = first || fresh && i == 0, changed || fresh
 	}
 	if changed {
-		v.actOnListLocked(now)
+		f.actLocked(now)
+	}
+	f.Unlock()
+	if first {
+		f.opened(ids[0].Stub.Ino)
 	}
 	return first, listed
 }
 
-// beginsCode reports whether bytes of a file are the start of a program or a shared library.
-func beginsCode(read []byte, offset int64) bool {
-	return offset == 0 && bytes.HasPrefix(read, []byte(elf.ELFMAG))
+// missed completes the miss of a read that had to ask a store.
+func (f *following) missed(id block.ID, m prefetch.Miss) prefetch.Miss {
+	f.update(func(time.Time) { m = f.Missed(id, m) })
+	return m
 }
 
-// noteStart tells the policies if bytes that have been read begin code.
-func (v *View) noteStart(file *tree.Entry, read []byte, offset int64) {
-	if file.Size > block.Size && beginsCode(read, offset) {
-		v.updateList(func(now time.Time) { v.follow.Code(file.Ino, now) })
-		v.fills.code.renew(time.Now())
-		v.files.Lock()
-		defer v.files.Unlock()
-		v.files.Code(file.Ino)
-	}
+func (f *following) code(file tree.Ino) { f.update(func(now time.Time) { f.Code(file, now) }) }
+
+func (f *following) turn() int {
+	f.Lock()
+	defer f.Unlock()
+	return f.Turn(time.Now())
 }
 
-// noteFetch tells the policy that a read lacks a block, until done is called.
-func (v *View) noteFetch() (done func()) {
-	f := &v.follow
+// fetching tells the policy that a read lacks a block, until done is called.
+func (f *following) fetching() (done func()) {
 	f.Lock()
 	defer f.Unlock()
 	f.Fetching()
@@ -75,22 +88,15 @@ func (v *View) noteFetch() (done func()) {
 	}
 }
 
-func (v *View) onList(id block.ID) bool {
-	v.follow.Lock()
-	defer v.follow.Unlock()
-	return v.follow.Listed(id)
+func (f *following) onList(id block.ID) bool {
+	f.Lock()
+	defer f.Unlock()
+	return f.Listed(id)
 }
 
-// Turn returns the view's priority on its machine, from 0 down to list.LastTurn.
-func (v *View) Turn() int {
-	v.follow.Lock()
-	defer v.follow.Unlock()
-	return v.follow.Turn(time.Now())
-}
-
-// actOnListLocked starts the calls that are due.
-func (v *View) actOnListLocked(now time.Time) {
-	f := &v.follow
+// actLocked starts the calls that are due.
+func (f *following) actLocked(now time.Time) {
+	v := f.view
 	if v.ctx.Err() != nil {
 		return
 	}
@@ -99,33 +105,33 @@ func (v *View) actOnListLocked(now time.Time) {
 		budget = nil
 	}
 	for order, ok := f.NextPack(budget); ok; order, ok = f.NextPack(budget) {
-		go v.fetchPack(order)
+		go f.fetchPack(order)
 	}
 	if f.HasQuestion() {
-		go v.askList(f.Question())
+		go f.ask(f.Question())
 	}
 	if at, due := f.NextReport(now); due && (f.reportAt.IsZero() || f.reportAt.After(at) && f.reportAt.After(now)) {
 		if f.reportDue != nil {
 			f.reportDue.Stop()
 		}
-		f.reportAt, f.reportDue = now.Add(max(at.Sub(now), 0)), time.AfterFunc(at.Sub(now), v.report)
+		f.reportAt, f.reportDue = now.Add(max(at.Sub(now), 0)), time.AfterFunc(at.Sub(now), f.report)
 	}
 }
 
-// updateList applies the result of a call.
-func (v *View) updateList(change func(now time.Time)) {
-	v.follow.Update(func() {
+// update applies the result of a call.
+func (f *following) update(change func(now time.Time)) {
+	f.Update(func() {
 		now := time.Now()
-		v.follow.Lags(int(v.host.site.Stretch(1)))
+		f.Lags(int(f.view.host.site.Stretch(1)))
 		change(now)
-		v.actOnListLocked(now)
+		f.actLocked(now)
 	})
 }
 
-func (v *View) report() {
-	f := &v.follow
+func (f *following) report() {
+	v := f.view
 	var report *pb.PathReport
-	v.updateList(func(now time.Time) {
+	f.update(func(now time.Time) {
 		f.reportAt = time.Time{}
 		if at, due := f.NextReport(now); due && !at.After(now) {
 			report = f.Report(now)
@@ -135,17 +141,18 @@ func (v *View) report() {
 		return
 	}
 	report.View, report.Job, report.User, report.LookAhead = v.id, v.job, v.options.User, v.looksAhead()
-	report.Snapshot, report.Names = pb.FromVersion(v.version), v.namesOf(report.Path)
+	report.Snapshot, report.Names = pb.FromVersion(v.version), f.trail.namesOf(report.Path)
 	ctx, cancel := site.WithTimeout(v.ctx, listTimeout, v.host.site.Stretch)
 	defer cancel()
 	place, _ := v.host.site.HomeLists().Report(ctx, report)
-	v.updateList(func(now time.Time) {
+	f.update(func(now time.Time) {
 		f.Placed(place, now)
 		v.budget.Lead(f.Crowd())
 	})
 }
 
-func (v *View) askList(q prefetch.Question) {
+func (f *following) ask(q prefetch.Question) {
+	v := f.view
 	lists := v.host.site.Lists()
 	if q.Home {
 		lists = v.host.site.HomeLists()
@@ -153,21 +160,22 @@ func (v *View) askList(q prefetch.Question) {
 	ctx, cancel := site.WithTimeout(v.ctx, listTimeout, v.host.site.Stretch)
 	defer cancel()
 	reply, _ := lists.Follow(ctx, q.FollowRequest)
-	v.updateList(func(time.Time) { v.follow.Answered(q, reply) })
+	f.update(func(time.Time) { f.Answered(q, reply) })
 }
 
-func (v *View) fetchPack(order prefetch.PackOrder) {
-	frames, err := v.bringPack(want{tally: &v.stats.list}, order.Segment)
-	v.updateList(func(now time.Time) {
-		if v.follow.Landed(order, frames, err); err == nil {
-			v.follow.Advanced(now)
+func (f *following) fetchPack(order prefetch.PackOrder) {
+	frames, err := f.view.bringPack(want{tally: &f.view.stats.list, sawPack: f.notePack}, order.Segment)
+	f.update(func(now time.Time) {
+		if f.Landed(order, frames, err); err == nil {
+			f.Advanced(now)
 		}
 	})
 }
 
-// awaitList waits while the view's list may be about to bring a block, for a read that first did so at `first`.
-func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
-	f, began := &v.follow, time.Now()
+// await waits while the view's list may be about to bring a block, for a read that first did so at `first`.
+func (f *following) await(ctx context.Context, id block.ID, first time.Time) {
+	v := f.view
+	began := time.Now()
 	left := max(v.hintWait(math.MaxInt64)-began.Sub(first), 0)
 	waitLimit := func() time.Duration {
 		if v.host.hasLocal(id) || v.ctx.Err() != nil { // A view whose pin has ended asks for no list.
@@ -182,7 +190,7 @@ func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 		return
 	}
 	f.Waits()
-	v.actOnListLocked(began)
+	f.actLocked(began)
 	for ; time.Since(began) < limit && ctx.Err() == nil; limit = waitLimit() {
 		f.Unlock()
 		f.AwaitFor(ctx, limit-time.Since(began), func() bool { return waitLimit() != limit })
@@ -193,5 +201,32 @@ func (v *View) awaitList(ctx context.Context, id block.ID, first time.Time) {
 	v.stats.listNanos.Add(int64(waited))
 	if f.Cold() {
 		v.stats.waitedCold(waited)
+	}
+}
+
+func (f *following) hasOpened(file tree.Stub) bool {
+	f.Lock()
+	defer f.Unlock()
+	return f.Seen(block.ID{Stub: file})
+}
+
+func (f *following) isFront() bool {
+	f.Lock()
+	defer f.Unlock()
+	return f.Front()
+}
+
+// notePack stops a list's packs if the disk had nearly all of this one.
+func (f *following) notePack(frames []block.Frame) {
+	var all, had int
+	for _, frame := range frames {
+		id := frame.ID()
+		if all += id.Len(); f.view.host.disk.Has(id) {
+			had += id.Len()
+		}
+	}
+	if had > all/8*7 {
+		f.view.returning.note(maxReturning)
+		f.Update(f.HadPack)
 	}
 }

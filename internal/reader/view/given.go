@@ -19,7 +19,7 @@ const maxGiven = 1 << 17
 // News names a file and not a part of it, and a mapping makes none. So a block counts as read once
 // its file has been opened and the job has come as far along the list.
 type given struct {
-	view   *View
+	*guiding
 	runner Runner
 
 	// hearing keeps the job's reads in order. It comes before mu, which a runner's reads take too.
@@ -58,9 +58,9 @@ func (g *given) send(ctx context.Context, batch *errands) error {
 // onRoute says that it is the next of the list.
 func (g *given) give(batch *errands, s stop, habits []habit, onRoute bool) {
 	id, name := s.id, s.name
-	g.view.follow.Lock()
-	read, opened := g.view.follow.Seen(id), g.view.follow.Seen(block.ID{Stub: id.Stub})
-	g.view.follow.Unlock()
+	g.follow.Lock()
+	read, opened := g.follow.Seen(id), g.follow.Seen(block.ID{Stub: id.Stub})
+	g.follow.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if read || len(g.byIno) >= maxGiven {
@@ -112,10 +112,15 @@ func (g *given) credit(bytes int64) {
 	g.view.budget.Earn(bytes)
 }
 
+func (u *guiding) reading(_ context.Context, e readEvent) readEvent {
+	u.hearRunner(e.file.Ino)
+	return e
+}
+
 // hearRunner tells the policies what the job has read from the kernel's cache. reading has the
 // file, if any, that it is about to read from the view itself.
-func (v *View) hearRunner(reading ...tree.Ino) {
-	g := v.guide.given.Load()
+func (u *guiding) hearRunner(reading ...tree.Ino) {
+	g := u.given.Load()
 	if g == nil {
 		return
 	}
@@ -140,13 +145,11 @@ func (v *View) hearRunner(reading ...tree.Ino) {
 	for _, b := range g.reached {
 		for _, h := range b.file.habits { // Nothing shows whether the job has kept to it, and its followers must have the lookup.
 			if tried, fits := h.apply(b.file.name.Name); fits && b.id.Index == 0 {
-				v.trail.look(b.file.name.Parent, tried)
+				u.trail.look(b.file.name.Parent, tried)
 			}
 		}
-		v.host.memory.Touch(b.id)
-		if first, _ := v.noteRead([]block.ID{b.id}, b.file.name, now); first {
-			v.fills.noteOpened(b.id.Stub.Ino)
-		}
+		u.view.host.memory.Touch(b.id)
+		u.follow.noteRead([]block.ID{b.id}, b.file.name, now)
 	}
 }
 

@@ -43,11 +43,17 @@ type Runner interface {
 
 // guiding is the view's part in its runners.
 type guiding struct {
+	view   *View
+	follow *following
+	trail  *trail
+	fills  *filling
+	ahead  *readingAhead
+
 	regions  chan region // nil unless the view has runners
 	given    atomic.Pointer[given]
 	lead     leading
 	guest    atomic.Bool // another user than the view's can watch the runner
-	preluded uint64      // the last list that has had a prelude, under the lock of View.follow
+	preluded uint64      // the last list that has had a prelude, under the lock of follow
 }
 
 // Duty is what a runner is started for, which decides how it shares the machine's cores.
@@ -65,30 +71,33 @@ const (
 
 // Guide has the view start a runner whenever it has errands. start returns nil while that isn't
 // worth it. Call Guide before any read.
-func (v *View) Guide(start func(Duty) Runner) {
-	v.guide.regions = make(chan region, maxQueuedRegions)
-	v.guide.lead.stretches = make(chan stretch, maxLead/leadStep)
+func (v *View) Guide(start func(Duty) Runner) { v.policies.guide.begin(start) }
+
+func (u *guiding) begin(start func(Duty) Runner) {
+	v := u.view
+	u.regions = make(chan region, maxQueuedRegions)
+	u.lead.stretches = make(chan stretch, maxLead/leadStep)
 	var duty Duty
 	hasErrands := func() bool {
-		_, follows := v.follow.Place()
-		if duty = Help; v.follow.LeadsCrowd() {
+		_, follows := u.follow.Place()
+		if duty = Help; u.follow.LeadsCrowd() {
 			duty = Lead
-		} else if v.preludeDue() {
+		} else if u.preludeDue() {
 			duty = Prelude
 		}
-		return follows || duty == Prelude || len(v.guide.lead.stretches) > 0 || len(v.guide.regions) > 0 && v.follow.Front()
+		return follows || duty == Prelude || len(u.lead.stretches) > 0 || len(u.regions) > 0 && u.follow.Front()
 	}
 	v.background.Go(func() {
-		for read := int64(-1); v.follow.Await(v.ctx, func() bool { return hasErrands() && v.stats.read.Load() != read }); {
+		for read := int64(-1); u.follow.Await(v.ctx, func() bool { return hasErrands() && v.stats.read.Load() != read }); {
 			read = v.stats.read.Load() // A job that has stopped needs no runner.
 			switch r := start(duty); {
 			case r == nil:
 				monitor.Sleep(v.ctx, spareInterval)
 			case duty == Prelude:
-				v.playPrelude(v.ctx, r)
+				u.playPrelude(v.ctx, r)
 				r.Close()
 			default:
-				v.guideOne(r)
+				u.guideOne(r)
 				read = v.stats.read.Load()
 				monitor.Sleep(v.ctx, runnerRest)
 			}
@@ -97,46 +106,51 @@ func (v *View) Guide(start func(Duty) Runner) {
 }
 
 // RunAs says for which user the next runner works, and whether others can watch it.
-func (v *View) RunAs(uid uint32, watched bool) { v.guide.guest.Store(watched || uid != v.options.User) }
+func (v *View) RunAs(uid uint32, watched bool) {
+	v.policies.guide.guest.Store(watched || uid != v.options.User)
+}
 
 // runnersAuthor returns the author of the names that the runner may have, as in pb.FollowReply, or 0.
-func (v *View) runnersAuthor() uint64 {
-	if v.guide.guest.Load() {
+func (u *guiding) runnersAuthor() uint64 {
+	v := u.view
+	if u.guest.Load() {
 		return 0
 	}
 	return uint64(v.options.User) + 1
 }
 
 // awaitRunner waits a moment, and reports whether a runner has meanwhile taken blocks, which gives up their room in the cache.
-func (v *View) awaitRunner() bool {
+func (u *guiding) awaitRunner() bool {
+	v := u.view
 	before := v.stats.runner.FetchedBytes.Load()
-	return v.guide.given.Load() != nil && monitor.Sleep(v.ctx, roomInterval) && v.stats.runner.FetchedBytes.Load() > before
+	return u.given.Load() != nil && monitor.Sleep(v.ctx, roomInterval) && v.stats.runner.FetchedBytes.Load() > before
 }
 
 // guideOne returns when the runner has ended.
-func (v *View) guideOne(r Runner) {
+func (u *guiding) guideOne(r Runner) {
+	v := u.view
 	ctx, end := context.WithCancel(v.ctx)
-	g := &given{view: v, runner: r, byName: map[tree.Link]*givenFile{}, byIno: map[tree.Ino]*givenFile{}}
-	v.guide.given.Store(g)
+	g := &given{guiding: u, runner: r, byName: map[tree.Link]*givenFile{}, byIno: map[tree.Ino]*givenFile{}}
+	u.given.Store(g)
 	var sending sync.WaitGroup
 	sending.Go(func() { defer end(); g.followLists(ctx) })
 	sending.Go(func() { defer end(); g.surveyRegions(ctx) })
 	sending.Go(func() { defer end(); g.leadStreams(ctx) })
 	sending.Go(func() {
-		for v.follow.Await(ctx, v.preludeDue) {
-			v.playPrelude(ctx, r)
+		for u.follow.Await(ctx, u.preludeDue) {
+			u.playPrelude(ctx, r)
 		}
 	})
 	for last, opened := time.Now(), int64(0); time.Since(last) < runnerIdle && monitor.Sleep(ctx, newsInterval) && r.AwaitNews(); {
-		v.hearRunner()
+		u.hearRunner()
 		if now := v.stats.runnerOpened.Load(); now != opened {
 			last, opened = time.Now(), now
-			v.follow.Update(func() {}) // The window has moved.
+			u.follow.Update(func() {}) // The window has moved.
 		}
 	}
 	end()
 	sending.Wait()
-	v.guide.given.Store(nil)
+	u.given.Store(nil)
 	g.close()
 }
 
@@ -162,18 +176,18 @@ func (a Ahead) ReadDir(_ context.Context, dir tree.Ino, offset int64, yield func
 
 // ReadAt is View.ReadAt for a runner, which is sent to no file with holes.
 func (a Ahead) ReadAt(_ context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
-	r := demand{view: a.View, part: tree.Range{Start: offset, End: min(offset+int64(len(p)), file.Size)}}
-	g := a.guide.given.Load()
+	r := demand{view: a.View, readEvent: readEvent{part: tree.Range{Start: offset, End: min(offset+int64(len(p)), file.Size)}}}
+	g := a.policies.guide.given.Load()
 	if g == nil || file.Holes != "" || r.part.Len() <= 0 {
 		return 0, noWait.Err()
 	}
 	r.into = p[:r.part.Len():len(p)]
-	for _, id := range block.Span(make([]block.ID, 0, maxDemand/block.Size+1), file.Stub(), r.part.Start, r.part.End) {
+	for _, id := range block.Span(make([]block.ID, 0, maxDemandBlocks), file.Stub(), r.part.Start, r.part.End) {
 		if skip, into := r.partOf(id); !a.host.memory.Lend(id, skip, into) && !a.copyFromDisk(id, skip, into) {
 			return 0, noWait.Err()
 		}
 	}
-	a.noteStart(file, r.into, offset)
+	a.policies.read(file, r.into, offset)
 	g.served(file.Ino, r.part.Len())
 	return len(r.into), nil
 }

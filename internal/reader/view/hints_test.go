@@ -32,12 +32,12 @@ func TestAReadOfAHydratedBlockOutlastsAnothersStuckFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 2 * time.Second
 		v := &View{host: NewHostOn(hydrated{}, nil, 64<<20), options: Options{ReadTimeout: timeout}, stats: &counters{}, ctx: t.Context()}
-		v.files.Files, v.follow.Follower = prefetch.NewFiles(64<<20), prefetch.NewFollower(3, 64<<20)
+		v.policies.start(v)
 		id := block.ID{Stub: tree.Stub{Ino: 5, Size: 10}}
 		require.Nil(t, v.host.flights.begin(id))
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		r := demand{view: v, file: prefetch.File{Stub: id.Stub}, part: tree.Range{End: 10}, into: make([]byte, 10)}
+		r := demand{view: v, readEvent: readEvent{file: prefetch.File{Stub: id.Stub}, part: tree.Range{End: 10}}, into: make([]byte, 10)}
 		v.options.LookAhead = true
 		lacking, err := r.obtain(ctx, []block.ID{id})
 		require.NoError(t, err)

@@ -82,27 +82,28 @@ func (l *leading) ahead(s stretch) tree.Range {
 	return tree.Range{Start: max(s.Start, l.at+minLead), End: s.End}
 }
 
-func (r *demand) mayBeLed() bool {
-	return r.view.host.disk != nil && r.view.guide.lead.stretches != nil && r.file.Size > maxLead && r.file.Holes == ""
+func (u *guiding) mayLead(e *readEvent) bool {
+	return u.view.host.disk != nil && u.lead.stretches != nil && e.file.Size > maxLead && e.file.Holes == ""
 }
 
 // catchUp tells read-ahead of what the job has read behind its runner, so that it goes on where the disk lacks blocks.
-func (r *demand) catchUp(now time.Time) {
-	if v := r.view; r.mayBeLed() {
-		if unheard := v.guide.lead.caughtUp(r.file.Stub, r.part, now); unheard.Len() > 0 {
+func (u *guiding) catchUp(ctx context.Context, e readEvent) readEvent {
+	if v := u.view; u.mayLead(&e) {
+		if unheard := u.lead.caughtUp(e.file.Stub, e.part, e.at); unheard.Len() > 0 {
 			v.pool.Read(unheard.Len())
 			v.stats.runnerOpened.Add(1) // The runner is of use.
-			v.readAhead(r.file, r.dir, unheard.Start, unheard.End, false, now)
+			u.ahead.reading(ctx, readEvent{file: e.file, dir: e.dir, part: unheard, at: e.at})
 		}
 	}
+	return e
 }
 
-func (r *demand) askForLead(now time.Time) {
-	v := r.view
-	if r.streaming() && r.mayBeLed() && v.host.disk.Has(block.ID{Stub: r.file.Stub, Index: (r.part.End + minLead) / block.Size}) &&
-		v.guide.lead.extend(r.file.Stub, r.part.End, now) && v.guide.given.Load() == nil {
-		v.follow.Update(func() {}) // That starts a runner.
+func (u *guiding) askForLead(_ context.Context, e readEvent) readEvent {
+	if e.streaming() && u.mayLead(&e) && u.view.host.disk.Has(block.ID{Stub: e.file.Stub, Index: (e.part.End + minLead) / block.Size}) &&
+		u.lead.extend(e.file.Stub, e.part.End, e.at) && u.given.Load() == nil {
+		u.follow.Update(func() {}) // That starts a runner.
 	}
+	return e
 }
 
 // leadStreams sends the runner for the blocks of each stretch that the disk has.
@@ -114,7 +115,7 @@ func (g *given) leadStreams(ctx context.Context) {
 	for known := false; g.send(ctx, &batch) == nil; {
 		var s stretch
 		select {
-		case s = <-v.guide.lead.stretches:
+		case s = <-g.lead.stretches:
 		case <-ctx.Done():
 			return
 		}
@@ -125,7 +126,7 @@ func (g *given) leadStreams(ctx context.Context) {
 			}
 			path, known = v.pathOf(file.Link, map[tree.Ino]string{v.root.Ino: ""})
 		}
-		part := v.guide.lead.ahead(s)
+		part := g.lead.ahead(s)
 		for _, id := range block.Span(nil, s.file, part.Start, part.End) {
 			pages := tree.Range{Start: id.Offset(), End: id.Offset() + int64(id.Len())}
 			if pages.End%leadStep == 0 {

@@ -35,7 +35,7 @@ func (m mapper) seekMove(ctx context.Context, segment list.Segment, at int64, st
 		return
 	}
 	m.sought[old] = true
-	now, found := m.view.dirOfBlock(ctx, segment, at)
+	now, found := m.dirOfBlock(ctx, segment, at)
 	if !found {
 		return
 	}
@@ -46,7 +46,8 @@ func (m mapper) seekMove(ctx context.Context, segment list.Segment, at int64, st
 }
 
 // dirOfBlock returns the path of a directory that has the file at a position of a list.
-func (v *View) dirOfBlock(ctx context.Context, segment list.Segment, at int64) (dir string, found bool) {
+func (m mapper) dirOfBlock(ctx context.Context, segment list.Segment, at int64) (dir string, found bool) {
+	v := m.view
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	reply, _ := v.host.site.Lists().Blocks(ctx, pb.FromSegment(segment)) // After an error there are none.

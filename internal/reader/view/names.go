@@ -25,7 +25,7 @@ func IsGap(err error) bool { return errors.Is(err, ErrCovered) || status.Code(er
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
 	e, err := v.child(ctx, dir, name)
 	if !e.IsDir() { // Later paths imply a directory.
-		v.noteLook(dir, name)
+		v.policies.looked(dir, name)
 	}
 	return e, err
 }
@@ -192,4 +192,10 @@ func (v *View) walkFrom(ctx context.Context, dir tree.Ino, prefix []byte, visit 
 		return err
 	}
 	return failure
+}
+
+func (v *View) noteListing(dir tree.Ino, offset int64) {
+	if offset == 0 {
+		v.policies.looked(dir, "")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 )
 
@@ -121,4 +122,43 @@ func (n *Namer) Paths(ctx context.Context, yield func(string) error) error {
 		}
 	}
 	return nil
+}
+
+// maxDepth bounds how many of a directory's ancestors are looked at.
+const maxDepth = 256
+
+// ancestors returns dir and the directories above it, up to the view's root.
+func (v *View) ancestors(dir tree.Ino) []tree.Ino {
+	dirs := []tree.Ino{dir}
+	for dir != v.root.Ino && dir != tree.Root && len(dirs) < maxDepth {
+		link, found := v.walk.linkOf(dir)
+		if !found {
+			e, err := v.Stat(v.ctx, dir)
+			if err != nil {
+				break
+			}
+			v.walk.saw(&e)
+			link = e.Link
+		}
+		dir = link.Parent
+		dirs = append(dirs, dir)
+	}
+	return dirs
+}
+
+// pathOf returns a name's path from the tree's top. dirs has those of some directories, and gains others.
+func (v *View) pathOf(name tree.Link, dirs map[tree.Ino]string) (_ string, known bool) {
+	if _, known := dirs[name.Parent]; !known && name.Parent != 0 {
+		for _, dir := range slices.Backward(v.ancestors(name.Parent)) {
+			if _, known := dirs[dir]; !known {
+				link, _ := v.walk.linkOf(dir)
+				if above, known := dirs[link.Parent]; known {
+					dirs[dir] = path.Join(above, link.Name)
+				}
+			}
+		}
+	}
+	above, known := dirs[name.Parent]
+	whole := path.Join(above, name.Name)
+	return whole, known && len(whole) <= list.MaxPathBytes && !strings.ContainsRune(name.Name, 0)
 }

@@ -15,22 +15,23 @@ import (
 // on a prelude: they put the region's names in the kernel, and the absences that habits suggest. That leaves
 // a job one request for each file in place of three. journal/overlap.md has the figures.
 
-// preludeDue needs the lock of v.follow. A list gets one.
-func (v *View) preludeDue() bool {
-	place, _ := v.follow.Place()
-	return v.follow.Idles() && place.List != v.guide.preluded && v.looksAhead()
+// preludeDue needs the lock of u.follow. A list gets one.
+func (u *guiding) preludeDue() bool {
+	v := u.view
+	place, _ := u.follow.Place()
+	return u.follow.Idles() && place.List != u.preluded && v.looksAhead()
 }
 
 // playPrelude returns when it is done, or the front has stopped waiting.
-func (v *View) playPrelude(ctx context.Context, r Runner) {
-	v.follow.Lock()
-	place, _ := v.follow.Place()
-	v.guide.preluded = place.List
-	v.follow.Unlock()
-	for batch := range slices.Chunk(v.prelude(ctx, place), batchErrands) {
-		v.follow.Lock()
-		idles := v.follow.Idles()
-		v.follow.Unlock()
+func (u *guiding) playPrelude(ctx context.Context, r Runner) {
+	u.follow.Lock()
+	place, _ := u.follow.Place()
+	u.preluded = place.List
+	u.follow.Unlock()
+	for batch := range slices.Chunk(u.prelude(ctx, place), batchErrands) {
+		u.follow.Lock()
+		idles := u.follow.Idles()
+		u.follow.Unlock()
 		if !idles || r.Send(ctx, batch) != nil {
 			return
 		}
@@ -38,18 +39,18 @@ func (v *View) playPrelude(ctx context.Context, r Runner) {
 }
 
 // prelude has the listings first, since each saves several lookups.
-func (v *View) prelude(ctx context.Context, place prefetch.Place) errands {
+func (u *guiding) prelude(ctx context.Context, place prefetch.Place) errands {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	steps := v.firstSteps(ctx, place)
-	dir := v.regionOf(ctx, steps)
+	steps := u.firstSteps(ctx, place)
+	dir := u.regionOf(ctx, steps)
 	if dir == 0 {
 		return nil
 	}
-	v.trail.habits.learn(steps)
-	habits, listed := v.trail.habits.usual(), map[tree.Ino]bool{}
+	u.trail.habits.learn(steps)
+	habits, listed := u.trail.habits.usual(), map[tree.Ino]bool{}
 	var listings, lookups errands
-	for _, file := range v.filesOf(ctx, dir) {
+	for _, file := range u.filesOf(ctx, dir) {
 		if !listed[file.name.Parent] {
 			listed[file.name.Parent] = true
 			listings = append(listings, list.Errand{Task: list.List, Path: path.Dir(file.path)})
@@ -60,15 +61,17 @@ func (v *View) prelude(ctx context.Context, place prefetch.Place) errands {
 }
 
 // firstSteps returns the start of the view's list.
-func (v *View) firstSteps(ctx context.Context, place prefetch.Place) []list.Step {
+func (u *guiding) firstSteps(ctx context.Context, place prefetch.Place) []list.Step {
+	v := u.view
 	reply, _ := v.host.site.Lists().Follow(ctx, &pb.FollowRequest{List: place.List, Home: place.Home, Names: true})
-	segments, _ := stepsOf(reply, v.runnersAuthor()) // After an error there are none.
+	segments, _ := stepsOf(reply, u.runnersAuthor()) // After an error there are none.
 	return slices.Concat(segments...)
 }
 
 // regionOf returns the directory that has most of those files, or zero if that is too large to go over.
-func (v *View) regionOf(ctx context.Context, steps []list.Step) tree.Ino {
-	m := v.newMapper()
+func (u *guiding) regionOf(ctx context.Context, steps []list.Step) tree.Ino {
+	v := u.view
+	m := u.newMapper()
 	var files []string
 	for _, step := range steps {
 		if file, within := m.within(step.Path); within && step.Path != "" && step.Block == 0 {

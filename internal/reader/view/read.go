@@ -14,13 +14,13 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/site"
 )
 
 const (
 	// maxDemand bounds the bytes that one reader waits for at once.
-	maxDemand = 4 << 20
+	maxDemand       = 4 << 20
+	maxDemandBlocks = maxDemand/block.Size + 1
 	// flightWait is how long a read waits for another's fetch before it asks the stores.
 	flightWait = 5 * time.Second
 )
@@ -40,7 +40,7 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 		}
 		return err
 	})
-	v.noteStart(file, p[:n], offset)
+	v.policies.read(file, p[:n], offset)
 	return n, err
 }
 
@@ -60,18 +60,14 @@ func (v *View) readData(ctx context.Context, file *tree.Entry, p []byte, offset 
 
 // demand is a read that someone waits for.
 type demand struct {
+	readEvent
 	view     *View
-	file     prefetch.File
 	identity identity
-	dir      tree.Ino
-	part     tree.Range
 	into     []byte // Its spare capacity is the caller's too.
-	class    pb.Class
-	first    bool // no read has touched its first block before
 }
 
 func (v *View) demandFor(file *tree.Entry, part tree.Range) demand {
-	return demand{view: v, file: v.describe(file), identity: identityOf(&file.Attr), dir: file.Parent, part: part}
+	return demand{view: v, identity: identityOf(&file.Attr), readEvent: readEvent{file: v.describe(file), dir: file.Parent, part: part, at: time.Now()}}
 }
 
 // run allocates nothing, and doesn't look at ctx, if the cache has all the blocks.
@@ -79,47 +75,25 @@ func (r *demand) run(ctx context.Context) error {
 	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
 	v.pool.Read(int64(len(r.into)))
-	ids := block.Span(make([]block.ID, 0, maxDemand/block.Size+1), r.file.Stub, r.part.Start, r.part.End)
-	r.class = pb.Class_CLASS_WAITED
-	listed := r.announce(ctx, ids)
+	v.budget.Earn(r.part.Len())
+	r.readEvent = v.policies.reading(ctx, r.readEvent)
 	var lacking []block.ID
-	for _, id := range ids {
+	for _, id := range r.blocks(make([]block.ID, 0, maxDemandBlocks)) {
 		if !r.copyLocal(id) {
 			lacking = append(lacking, id)
 		}
 	}
 	if len(lacking) > 0 {
-		return r.wait(ctx, lacking, listed || r.file.Size <= block.Size)
+		return r.wait(ctx, lacking)
 	}
 	return nil
 }
 
-// announce tells the prefetch policies of the read, and reports whether its end is on the view's list.
-func (r *demand) announce(ctx context.Context, ids []block.ID) (listed bool) {
-	v, now := r.view, time.Now()
-	v.budget.Earn(r.part.Len())
-	v.hearRunner(r.file.Ino)
-	if r.first, listed = v.noteRead(ids, tree.Link{Parent: r.dir}, now); r.first {
-		v.fills.noteOpened(r.file.Ino)
-	}
-	if !listed && r.file.Size > block.Size {
-		last := ids[len(ids)-1]
-		v.awaitList(ctx, last, now)
-		listed = v.onList(last)
-	}
-	r.catchUp(now)
-	r.class = v.readAhead(r.file, r.dir, r.part.Start, r.part.End, listed, now)
-	r.askForLead(now)
-	return listed
-}
-
 // wait has its own copy of the demand, so that run's stays on the stack.
-func (r demand) wait(ctx context.Context, lacking []block.ID, forList bool) error {
-	defer r.view.noteFetch()()
+func (r demand) wait(ctx context.Context, lacking []block.ID) error {
+	defer r.view.policies.lacking()()
 	fetch := func(ctx context.Context) (err error) {
-		for i, first := 0, time.Now(); i < len(lacking) && forList; i++ {
-			r.view.awaitList(ctx, lacking[i], first)
-		}
+		r.view.policies.await(ctx, &r.readEvent, lacking)
 		for len(lacking) > 0 && err == nil {
 			lacking, err = r.obtain(ctx, lacking)
 		}
@@ -163,7 +137,7 @@ func (r *demand) obtain(ctx context.Context, ids []block.ID) (lacking []block.ID
 		started := time.Now()
 		if await(patient, landings[i]) != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
-		} else if r.view.isCold(r.file.Ino) {
+		} else if r.view.policies.isCold(r.file.Ino) {
 			r.view.stats.coldNanos.Add(int64(time.Since(started)))
 		}
 		if !r.copyLocal(id) {
@@ -187,9 +161,7 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 		return both.Wait()
 	}
 	v, started := r.view, time.Now()
-	if r.first && r.part.Start == 0 {
-		v.expectMiss(r.file.Stub, r.dir, started)
-	}
+	v.policies.asking(&r.readEvent, started)
 	var once sync.Once
 	var damage error
 	ask := site.Ask{Class: r.class, Job: v.job, Part: r.partToAsk(ids)}
@@ -213,9 +185,12 @@ func (r *demand) fetch(ctx context.Context, ids []block.ID) error {
 	}
 	v.stats.storeWaits.Add(1)
 	v.budget.Charge(outcome.PulledWireBytes - r.part.Len())
-	v.noteMiss(r.file, ids[0], prefetch.Miss{
-		Dir: r.dir, Waited: time.Since(started), First: r.first && r.part.Start == 0, Cold: outcome.ColdBytes > 0, Code: beginsCode(r.into, r.part.Start),
-	})
+	m := prefetch.Miss{Dir: r.dir, Waited: time.Since(started), First: r.opensFile(), Cold: outcome.ColdBytes > 0, Code: beginsCode(r.into, r.part.Start)}
+	if m.Cold {
+		v.stats.waitedCold(m.Waited)
+		v.budget.Waited(time.Now(), m.Waited)
+	}
+	v.policies.missed(r.file, ids[0], m)
 	return nil
 }
 
@@ -231,4 +206,6 @@ func (r *demand) partOf(id block.ID) (skip int, into []byte) {
 	return max(-at, 0), r.into[max(at, 0):]
 }
 
-func (r *demand) streaming() bool { return r.class == pb.Class_CLASS_AHEAD }
+func (v *View) describe(file *tree.Entry) prefetch.File {
+	return prefetch.File{Stub: file.Stub(), Holes: file.Holes, Executable: file.Mode&0o111 != 0, LookAhead: file.Size > block.Size && v.looksAhead()}
+}

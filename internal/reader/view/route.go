@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -44,20 +43,20 @@ func isShort(p *tree.Page) bool {
 
 // followLists sends the runner along each list that the view follows, until one of them has ended.
 func (g *given) followLists(ctx context.Context) {
-	f := &g.view.follow
+	f := g.follow
 	var place prefetch.Place
-	for f.Await(ctx, func() (follows bool) { place, follows = f.Place(); return follows }) && g.follow(ctx, place) == nil {
+	for f.Await(ctx, func() (follows bool) { place, follows = f.Place(); return follows }) && g.followOne(ctx, place) == nil {
 		f.AwaitFor(ctx, runnerRest, func() bool { return f.Standing(place, 0) == prefetch.Left }) // A list may grow again.
 	}
 }
 
-func (g *given) follow(ctx context.Context, place prefetch.Place) error {
+func (g *given) followOne(ctx context.Context, place prefetch.Place) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	legs := make(chan []stop, legsAhead)
 	g.view.background.Go(func() {
 		defer close(legs)
-		g.view.mapRoute(ctx, place, legs)
+		g.mapRoute(ctx, place, legs)
 	})
 	g.mu.Lock()
 	g.route = nil
@@ -72,7 +71,7 @@ func (g *given) follow(ctx context.Context, place prefetch.Place) error {
 
 // sendLeg sends the errands of each stop once that is in the view's window, and its block has come or won't.
 func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (left bool, err error) {
-	f, host := &g.view.follow, g.view.host
+	f, host := g.follow, g.view.host
 	var batch errands
 	for _, s := range leg {
 		var standing prefetch.Standing
@@ -102,13 +101,14 @@ func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (
 }
 
 // mapRoute fetches the names of a list from a place on, and sends the stops of each segment.
-func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- []stop) {
-	m := v.newMapper()
+func (u *guiding) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- []stop) {
+	v := u.view
+	m := u.newMapper()
 	for request := (&pb.FollowRequest{List: place.List, Home: place.Home, From: place.Cursor, Names: true}); ; {
 		call, cancel := context.WithTimeout(ctx, listTimeout)
 		reply, err := v.host.site.Lists().Follow(call, request)
 		cancel()
-		segments, whole := stepsOf(reply, v.runnersAuthor())
+		segments, whole := stepsOf(reply, u.runnersAuthor())
 		if err != nil || !whole {
 			return
 		}
@@ -131,7 +131,7 @@ func (v *View) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- [
 				return
 			}
 		}
-		v.background.Go(func() { v.bringChanged(mapped, reply.Newest) })
+		v.background.Go(func() { u.bringChanged(mapped, reply.Newest) })
 		if !reply.More && (!reply.Live || at <= request.From && !monitor.Sleep(ctx, windowInterval)) {
 			return
 		}
@@ -161,7 +161,8 @@ func stepsOf(reply *pb.FollowReply, author uint64) (segments [][]list.Step, whol
 }
 
 // bringChanged fetches the files that have changed since a list was made, whose packs have their old contents.
-func (v *View) bringChanged(legs [][]stop, since uint64) {
+func (u *guiding) bringChanged(legs [][]stop, since uint64) {
+	v := u.view
 	var ids []block.ID
 	for _, leg := range legs {
 		for _, s := range leg {
@@ -170,13 +171,7 @@ func (v *View) bringChanged(legs [][]stop, since uint64) {
 			}
 		}
 	}
-	b := v.newBatcher()
-	for next := range b.batches(slices.Values(ids)) {
-		if !b.bring(next) {
-			break
-		}
-	}
-	b.await(func() bool { return false })
+	u.fills.bring(ids)
 }
 
 // mapper finds a list's names in a view. That brings the pages which the runner's lookups need.
@@ -188,7 +183,8 @@ type mapper struct {
 	sought map[string]bool   // the list's directories that seekMove has asked for
 }
 
-func (v *View) newMapper() mapper {
+func (u *guiding) newMapper() mapper {
+	v := u.view
 	return mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
 }
 

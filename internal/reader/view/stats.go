@@ -111,10 +111,7 @@ func (c *counters) waitedCold(d time.Duration) {
 
 // Stats returns the view's counters.
 func (v *View) Stats() Stats {
-	v.hearRunner()
-	v.fills.Lock()
-	asked, unread := v.fills.asked, v.fills.unread
-	v.fills.Unlock()
+	asked, unread := v.policies.count()
 	return Stats{
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),

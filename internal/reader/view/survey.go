@@ -29,11 +29,11 @@ type region struct {
 }
 
 // runOver has a front's runner go over a region. The caller is about to fill that, and then calls filled.
-func (v *View) runOver(dir tree.Ino) (filled func()) {
+func (u *guiding) runOver(dir tree.Ino) (filled func()) {
 	r := region{dir, make(chan struct{})}
 	select {
-	case v.guide.regions <- r:
-		v.follow.Update(func() {})
+	case u.regions <- r:
+		u.follow.Update(func() {})
 	default:
 	}
 	return func() { close(r.filled) }
@@ -43,7 +43,7 @@ func (v *View) runOver(dir tree.Ino) (filled func()) {
 func (g *given) surveyRegions(ctx context.Context) {
 	for err := error(nil); err == nil; {
 		select {
-		case r := <-g.view.guide.regions:
+		case r := <-g.regions:
 			err = g.survey(ctx, r)
 		case <-ctx.Done():
 			return
@@ -51,31 +51,24 @@ func (g *given) surveyRegions(ctx context.Context) {
 	}
 }
 
-func (v *View) isFront() bool {
-	v.follow.Lock()
-	defer v.follow.Unlock()
-	return v.follow.Front()
-}
-
 func (g *given) survey(ctx context.Context, r region) error {
-	v := g.view
-	if !v.isFront() {
+	if !g.follow.isFront() {
 		return nil
 	}
 	var batch errands
-	for files, last := v.filesOf(ctx, r.dir), false; len(files) > 0 && !last; {
+	for files, last := g.filesOf(ctx, r.dir), false; len(files) > 0 && !last; {
 		select {
 		case <-r.filled:
 			last = true
 		case <-time.After(arrivalInterval):
 		}
-		awaited, habits := files[:0], v.trail.habits.usual()
+		awaited, habits := files[:0], g.trail.habits.usual()
 		for _, file := range files {
 			if !g.giveWhole(&batch, file, habits) {
 				awaited = append(awaited, file)
 			} else if len(batch) < batchErrands {
 				continue
-			} else if err := g.send(ctx, &batch); err != nil || !v.isFront() {
+			} else if err := g.send(ctx, &batch); err != nil || !g.follow.isFront() {
 				return err
 			}
 		}
@@ -107,7 +100,8 @@ func (g *given) giveWhole(batch *errands, file stop, habits []habit) bool {
 }
 
 // filesOf returns a stop at the first block of each file below a directory.
-func (v *View) filesOf(ctx context.Context, dir tree.Ino) (files []stop) {
+func (u *guiding) filesOf(ctx context.Context, dir tree.Ino) (files []stop) {
+	v := u.view
 	top, known := v.pathOf(tree.Link{Parent: dir}, map[tree.Ino]string{v.root.Ino: "."})
 	if !known {
 		return nil

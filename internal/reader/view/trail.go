@@ -1,9 +1,7 @@
 package view
 
 import (
-	"path"
 	"slices"
-	"strings"
 	"sync"
 
 	"farsnap/internal/model/block"
@@ -16,6 +14,7 @@ const trailNotes = 4 * list.MaxPath
 
 // trail remembers by which names the job came to the blocks that the view may have to report.
 type trail struct {
+	view   *View
 	habits habits
 
 	mu           sync.Mutex
@@ -33,12 +32,7 @@ type note struct {
 	looks []look
 }
 
-// noteLook records a lookup of the job's, or with an empty name a listing.
-func (v *View) noteLook(dir tree.Ino, name string) {
-	v.hearRunner()
-	v.trail.look(dir, name)
-}
-
+// look records a lookup of the job's, or with an empty name a listing.
 func (t *trail) look(dir tree.Ino, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -46,12 +40,6 @@ func (t *trail) look(dir tree.Ino, name string) {
 		t.looks = t.looks[:0] // The last may name the next file.
 	}
 	t.looks = append(t.looks, look{dir, name})
-}
-
-func (v *View) noteListing(dir tree.Ino, offset int64) {
-	if offset == 0 {
-		v.noteLook(dir, "")
-	}
 }
 
 // read records the first read of a block. One that is on the view's list won't be reported.
@@ -77,14 +65,15 @@ func (t *trail) noteOf(id block.ID) note {
 }
 
 // namesOf returns the names for a report's path.
-func (v *View) namesOf(packed []byte) []byte {
+func (t *trail) namesOf(packed []byte) []byte {
+	v := t.view
 	ids, _ := block.UnpackIDs(packed) // The policy has packed them.
 	steps, dirs := make([]list.Step, len(ids)), map[tree.Ino]string{v.root.Ino: v.pin.Subtrees().Top()}
 	var allowance list.Allowance
 	for i, id := range ids {
-		n, step := v.trail.noteOf(id), &steps[i]
+		n, step := t.noteOf(id), &steps[i]
 		if n.file.Name == "" {
-			n.file.Name = v.nameOf(id.Stub.Ino, n)
+			n.file.Name = t.nameOf(id.Stub.Ino, n)
 		}
 		if name, known := v.pathOf(n.file, dirs); known && n.file.Name != "" {
 			step.Path, step.Block = name, id.Index
@@ -96,12 +85,13 @@ func (v *View) namesOf(packed []byte) []byte {
 		}
 		*step = allowance.Fit(*step)
 	}
-	v.trail.habits.learn(steps)
+	t.habits.learn(steps)
 	return list.PackSteps(steps)
 }
 
 // nameOf finds a file among the names that were just looked up, or else in its directory's first pages.
-func (v *View) nameOf(ino tree.Ino, n note) string {
+func (t *trail) nameOf(ino tree.Ino, n note) string {
+	v := t.view
 	dir := dirKey{v.version, n.file.Parent}
 	for _, l := range slices.Backward(n.looks) {
 		if _, p := v.host.pages.around(dir, l.Name); p != nil {
@@ -123,21 +113,4 @@ func (v *View) nameOf(ino tree.Ino, n note) string {
 		_, p = v.host.pages.around(dir, p.Next().After+"\x00")
 	}
 	return ""
-}
-
-// pathOf returns a name's path from the tree's top. dirs has those of some directories, and gains others.
-func (v *View) pathOf(name tree.Link, dirs map[tree.Ino]string) (_ string, known bool) {
-	if _, known := dirs[name.Parent]; !known && name.Parent != 0 {
-		for _, dir := range slices.Backward(v.ancestors(name.Parent)) {
-			if _, known := dirs[dir]; !known {
-				link, _ := v.walk.linkOf(dir)
-				if above, known := dirs[link.Parent]; known {
-					dirs[dir] = path.Join(above, link.Name)
-				}
-			}
-		}
-	}
-	above, known := dirs[name.Parent]
-	whole := path.Join(above, name.Name)
-	return whole, known && len(whole) <= list.MaxPathBytes && !strings.ContainsRune(name.Name, 0)
 }

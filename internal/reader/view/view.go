@@ -21,7 +21,6 @@ import (
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/block"
-	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/disk"
 	"farsnap/internal/reader/lease"
@@ -128,11 +127,7 @@ type View struct {
 	relisted relisted
 
 	walk       walkState
-	files      readingAhead
-	fills      filling
-	follow     following
-	trail      trail
-	guide      guiding
+	policies   policies
 	scattering scattering
 	budget     prefetch.Budget
 	stats      *counters // apart, since cached blocks point to its tallies and outlast the view
@@ -202,14 +197,7 @@ func (h *Host) newView(l Lease, options Options) *View {
 	v.ctx, v.cancel = context.WithCancelCause(context.Background())
 	v.several = pin.Subtrees().Several()
 	v.walk.init()
-	v.files.Files, v.files.fetch = prefetch.NewFiles(h.memory.Capacity()), v.fetchAheadLocked
-	v.fills.Regions, v.fills.misses, v.fills.lookedAhead = prefetch.NewRegions(), make(chan prefetch.Miss, maxQueuedMisses), map[tree.Ino]lookedAhead{}
-	v.follow.Follower = prefetch.NewFollower(list.TurnOf(v.id), h.memory.Capacity())
-	v.background.Go(v.planFills)
-	v.fills.latest = make(chan missedFile, 1)
-	for range guessesOut {
-		v.background.Go(v.guess)
-	}
+	v.policies.start(v)
 	v.background.Go(func() {
 		select {
 		case <-l.Ended():
@@ -278,4 +266,8 @@ func (v *View) wait(ctx context.Context, what lease.Wait, call func(context.Cont
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+func (v *View) looksAhead() bool {
+	return v.options.LookAhead || v.host.site.Latest().GetLookAhead()
 }
