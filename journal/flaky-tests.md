@@ -152,3 +152,10 @@ A child shares its parent's `flock` between `fork` and `exec`, so a killed daemo
 `TestEveryPromiseHoldsThroughFaults` once waited 20 minutes for `slow-source` to end. `strace` 6.1 had detached from half of the source's threads, and waited for one that was inside `clone`.
 Go starts a command with `vfork`, so that thread presumably waited for a child that `strace` had stopped. Killing `strace` freed them, and the run went on. `trace` now kills one that hasn't ended 5 s after it was told to.
 No fault, limit or seed changed. The hang wasn't made to repeat.
+
+## A change that was never committed, and a port that stayed open
+
+- `TestOneChangeTakesAllRulesThatAUserMayHave` showed a fault of the product. A transaction's 1.8 s for finding a majority included its own computing. On a starved core a change of 2 MB
+  used them up before it was proposed, and each of the caller's tries did the same. Now only waits count. With four copies of the test on one core under `-race`, none ended in 100 s before, and all did in 7 s after.
+- `TestUnknownFormatIsRefusedUntouched` once found its own port in use. Its address is its own, so the listener can only have been its last one, which a child of another test has
+  between its fork and its exec. That cause is inferred. The rig now waits until the address refuses connections.

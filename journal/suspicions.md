@@ -71,8 +71,6 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Going back to one machine within a second of `pause` loses the pause | Seen in four runs of five. No time |
 | `verify` calls a store sound just after its folder was deleted; a store starts with another node's certificate | Each seen once, no time |
 | `lab start` hangs on a paused source | Seen once, no time |
-| `TestOneChangeTakesAllRulesThatAUserMayHave` runs out of time | Twice, on overloaded cores with the race detector. Alone it takes 2 to 4 s. By reading, each try of its 2 MB change has 1.8 s |
-| `TestUnknownFormatIsRefusedUntouched` finds its port in use | Once, on overloaded cores. By reading, a child that another test is starting has the closed listener for a moment |
 | A restored directory loses after a restart and 410,000 temporary files, or if the agent dies while `agent.dir` is full | The first seen once, the second by reading. Both are kinds of [an open bug](bugs/dead-agent-misses-a-restored-directory.md) |
 | With `agent.dir` full, a job is told to run `layers save` for a layer that is then saved by itself | Seen once, no time |
 | A try with a gap that leads to an expiring head keeps all of its labels; a repair of first copies waits 20 s for a silent store | By reading, no time. The first is like [an open bug](bugs/overtaken-tries-fill-the-stores.md) |

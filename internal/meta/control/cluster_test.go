@@ -119,8 +119,23 @@ func (c *cluster) eventually(check func(*assert.CollectT)) {
 	require.EventuallyWithT(c.t, check, hang, 20*time.Millisecond)
 }
 
+// awaitClosed outlasts the copies of closed listeners, which a child that another test is starting has until it execs.
+func awaitClosed(addresses ...string) {
+	end := time.Now().Add(10 * time.Second)
+	for _, address := range addresses {
+		for ; time.Now().Before(end); time.Sleep(time.Millisecond) {
+			conn, err := net.Dial("tcp", address)
+			if err != nil {
+				break
+			}
+			_ = conn.Close()
+		}
+	}
+}
+
 // serve runs a node as the daemon does, until stop is called.
 func serve(cfg *config.Config) (n *Node, stop func(), err error) {
+	awaitClosed(cfg.Node.Listen, cfg.Node.Catalog.PeerListen)
 	id, err := wire.LoadIdentity(cfg.TLS)
 	if err != nil {
 		return nil, nil, err

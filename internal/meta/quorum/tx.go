@@ -56,12 +56,25 @@ type Tx struct {
 // drops the writes. fn must be safe to run after its own writes have committed.
 // After a nil result, what fn read and wrote is on a majority of the nodes' disks.
 func (m *Member) Do(ctx context.Context, fn func(*Tx) error) error {
-	limited, cancel := context.WithTimeout(ctx, CallTimeout)
+	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
+	limit := time.AfterFunc(CallTimeout, cancel)
+	defer limit.Stop()
+	// Only waits count. A change that a starved node computes for longer than the limit would
+	// otherwise be computed again at each of the caller's tries, and never be committed.
+	deadline := time.Now().Add(CallTimeout)
+	untimed := func(tx *Tx) error {
+		limit.Stop()
+		began := time.Now()
+		err := fn(tx)
+		deadline = deadline.Add(time.Since(began))
+		limit.Reset(time.Until(deadline))
+		return err
+	}
 	for {
 		changed := m.Changed()
 		if e, phase := m.current(); phase == pb.Standing_PHASE_SERVING {
-			err := e.do(limited, fn)
+			err := e.do(limited, untimed)
 			if err == nil {
 				err = e.repeat(limited, func() error { return m.confirm(limited, e) })
 			}
