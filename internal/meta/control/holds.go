@@ -32,7 +32,7 @@ func (n *Node) BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, e
 }
 
 func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, rescue bool, route func(hold, head uint64) (next uint64, moves bool)) (moving []*pb.Pin, err error) {
-	// The source needs the room of a pin's own snapshot. An evacuated pin only follows the head.
+	// The source needs the room of a pin's own snapshot. An evacuated pin ends only if the stores lack room for it.
 	if err := n.EndOverdue(ctx, slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return pin.Hold != pin.Snapshot.GetNumber() })); err != nil {
 		return nil, err
 	}

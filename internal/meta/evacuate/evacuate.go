@@ -2,8 +2,7 @@
 // pins first claim the head as their next hold. The stores then keep every version
 // that those pins can reach and that snapshot lacks, and the old holds go.
 //
-// That must be repeated for later heads, for as long as the pin lasts: a file
-// that was unchanged at the first evacuation may be overwritten afterwards.
+// The new hold is an ordinary one: its pins move again only when the source wants it back.
 //
 // When room is short, one rule says who gets it (journal/room-for-evacuation.md). A pin whose hold is
 // gone or expiring gets one copy of everything before a second of anything. Each of those passes is

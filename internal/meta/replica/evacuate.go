@@ -63,8 +63,8 @@ type hurry struct {
 	isHead         bool
 }
 
-// evacuate works in rounds. Each moves all pins that are due to one snapshot, so evacuated
-// pins share a hold however fast the head moves. A slow move goes on beside later rounds.
+// evacuate works in rounds. Each moves all pins that are due to one snapshot, so they
+// share a hold however fast the head moves. A slow move goes on beside later rounds.
 func (r *Replica) evacuate(ctx context.Context) {
 	v := &evacuation{
 		Replica: r, ctx: ctx, began: map[string]time.Time{}, rests: map[uint64]rest{}, failed: map[uint64]map[string]bool{},
@@ -312,8 +312,22 @@ func (v *evacuation) AskSource(ctx context.Context) (reply *pb.SyncReply, err er
 	return reply, nil
 }
 
-func (r *Replica) unusedLocked(hold uint64) bool {
-	return !slices.ContainsFunc(r.state.Pins.Groups(), func(pins pinset.Group) bool { return pins.Hold == hold })
+// namedLocked returns the holds that the source wants back, with later ones in place of those that keep failing.
+func (r *Replica) namedLocked(failed map[uint64]rest) []uint64 {
+	stubborn := func(hold uint64) bool { return !failed[hold].over() && failed[hold].length >= stubbornRest }
+	used, leavable := map[uint64]bool{}, map[uint64]bool{}
+	for _, pins := range r.state.Pins.Groups() {
+		for _, hold := range []uint64{pins.Hold, pins.NextHold, pins.CopiedTo} {
+			used[hold], leavable[hold] = true, leavable[hold] || !stubborn(pins.Hold)
+		}
+	}
+	named := slices.DeleteFunc(slices.Clone(r.lastSync.reply.Evacuate), func(hold uint64) bool { return used[hold] && !leavable[hold] })
+	named = named[:min(len(named), int(r.lastSync.reply.EvacuateCount))]
+	// The source's choice counts only if it knew which of those have gone.
+	if slices.ContainsFunc(named, func(hold uint64) bool { return !used[hold] }) {
+		return nil
+	}
+	return named
 }
 
 // canEvacuateLocked is false if another source may answer, which would say that all is gone, or if there is nothing to move to.
@@ -327,14 +341,7 @@ func (r *Replica) toEvacuateLocked(failed map[uint64]rest, moving map[string]tim
 	if !r.canEvacuateLocked() {
 		return nil
 	}
-	named := slices.DeleteFunc(slices.Clone(r.lastSync.reply.Evacuate), func(hold uint64) bool {
-		return !failed[hold].over() && failed[hold].length >= stubbornRest
-	})
-	named = named[:min(len(named), int(r.lastSync.reply.EvacuateCount))]
-	// The source's choice counts only if it knew which of those have gone.
-	if slices.ContainsFunc(named, r.unusedLocked) {
-		named = nil
-	}
+	named := r.namedLocked(failed)
 	for _, group := range r.state.Pins.Groups() {
 		if !r.dueLocked(group, named) || group.Hold >= r.state.Head.Number || !failed[group.Hold].over() {
 			continue
@@ -348,9 +355,11 @@ func (r *Replica) toEvacuateLocked(failed map[uint64]rest, moving map[string]tim
 	return pins
 }
 
+// dueLocked treats an evacuated pin's hold as any other, unless it is broken: the pin then leaves it to keep its other files.
 func (r *Replica) dueLocked(pins pinset.Group, named []uint64) bool {
-	return pins.Hold > pins.Snapshot.Number || pins.NextHold != 0 ||
-		slices.Contains(named, pins.Hold) || slices.Contains(r.lastSync.reply.Rescue, pins.Hold)
+	word := r.lastSync.reply
+	spoilt := pins.Hold > pins.Snapshot.Number && slices.Contains(word.Broken, pins.Hold)
+	return pins.NextHold != 0 || spoilt || slices.Contains(named, pins.Hold) || slices.Contains(word.Rescue, pins.Hold)
 }
 
 // stuckLocked returns one of the failed evacuations that are still wanted. The source may have got room since.

@@ -109,7 +109,7 @@ func (st *Meter) grownSinceOldestHold() (grown int64) {
 	return grown
 }
 
-// ToEvacuate names a destination's pinned snapshots below its head, and says
+// ToEvacuate names the holds of a destination's pins below its head, and says
 // how many of them must go. A busy source always has a release under way, so this
 // doesn't wait for new figures: it takes the least that the holds can still cost.
 func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint32) {
@@ -127,8 +127,7 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 		if s.Meter.Last.Held < 0 {
 			excess = s.Meter.MostFree[snapshot.UUID] - space.Free - budget
 		}
-		own := slices.ContainsFunc(need.Pins, func(pin *pb.Claim) bool { return pin.Snapshot == need.Hold })
-		if own && staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
+		if staying[snapshot.UUID] && need.Hold < d.Acknowledged.GetNumber() {
 			holds = append(holds, need.Hold)
 			if over && excess > 0 {
 				count++
