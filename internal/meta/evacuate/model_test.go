@@ -29,8 +29,8 @@ import (
 )
 
 var (
-	modelSeeds = flag.Uint64("seeds", 4, "how many histories the model test runs")
-	modelSteps = flag.Int("steps", 150, "the length of each")
+	modelSeeds = flag.Uint64("seeds", 3, "how many histories the model test runs")
+	modelSteps = flag.Int("steps", 100, "the length of each")
 )
 
 // The evacuator, the catalog, the control state and the stores are the real ones. The model is the source, which

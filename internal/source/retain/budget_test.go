@@ -214,3 +214,15 @@ func TestNoPinIsEvacuatedForAHoldThatAwaitsTheCatalogsCopy(t *testing.T) {
 	assert.Zero(t, due(250*gb))
 	assert.EqualValues(t, 1, due(150*gb))
 }
+
+func TestAnEvacuatedPinsHoldIsNamedLikeAnyOther(t *testing.T) {
+	s, d := pinnedSource()
+	s.measureAs(500*gb, 100*gb)
+	s.Config.HoldBudget = 1
+	want, count := s.ToEvacuate(d)
+	d.Needs[1].Pins[0].Snapshot = d.Needs[0].Hold
+	holds, same := s.ToEvacuate(d)
+	assert.Contains(t, holds, d.Needs[1].Hold)
+	assert.Equal(t, want, holds)
+	assert.Equal(t, count, same)
+}
