@@ -105,11 +105,18 @@ func TestAnEvacuatedPinOutlivesARestore(t *testing.T) {
 
 			lose()
 			stop(c.source)
-			c.source.cfg.Source.HoldBudget = 0 // The pin must go on being evacuated without one.
+			c.source.cfg.Source.HoldBudget = 0 // The pin must be rescued without one.
 			start(c.source, c.catalogs[0])
-			for range 5 {
+			for range 6 {
 				c.snapshot()
 			}
+			c.eventually(func(t *assert.CollectT) {
+				assert.True(t, slices.ContainsFunc(c.pins().Pins, func(pin *pb.Pin) bool { return pin.Hold > pin.Snapshot.Number }))
+				assert.LessOrEqual(t, len(c.fs.held()), 2, "the head, and the pin's hold")
+			})
+			stop(c.source)
+			c.source.cfg.Source.HoldBudget = 1
+			start(c.source)
 			c.awaitHeld(c.snapshot().UUID)
 			job.readAll()
 			c.eventually(func(t *assert.CollectT) { assert.Empty(t, c.status(c.catalogs[0]).Problems) })

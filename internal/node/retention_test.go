@@ -123,9 +123,10 @@ func TestEvacuationStopsAtTheBudget(t *testing.T) {
 	t.Parallel()
 	c := up(t, options{})
 	var jobs []*job
+	var fifth uuid.UUID
 	for i := range 4 {
 		jobs = append(jobs, c.pin(fmt.Sprint("job-", i)))
-		c.snapshot()
+		fifth = c.snapshot().UUID
 	}
 	stop(c.source)
 	space, err := c.fs.Space(c.ctx)
@@ -134,12 +135,16 @@ func TestEvacuationStopsAtTheBudget(t *testing.T) {
 	c.source.cfg.Source.HoldBudget = config.Size(space.Held / 4 * 7 / 2)
 	start(c.source)
 	head := c.awaitHead(6)
-	c.awaitHeld(jobs[2].uuid, jobs[3].uuid, head.UUID)
-	c.eventually(func(t *assert.CollectT) { assert.Empty(t, c.report().Problems) })
+	fits := func(t *assert.CollectT) { // A pin that has moved before the new snapshot stays on the one before, which fits too.
+		others := slices.DeleteFunc(c.fs.held(), func(id uuid.UUID) bool { return id == fifth })
+		assert.ElementsMatch(t, []uuid.UUID{jobs[2].uuid, jobs[3].uuid, head.UUID}, others)
+		assert.Empty(t, c.report().Problems)
+	}
+	c.eventually(fits)
 	for _, j := range jobs {
 		j.readAll()
 	}
-	c.awaitHeld(jobs[2].uuid, jobs[3].uuid, head.UUID)
+	c.eventually(fits)
 }
 
 func TestTheHoldStaysIfTheStoresHaveNoRoom(t *testing.T) {
