@@ -19,6 +19,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/job"
+	"farsnap/internal/worker/layer"
 )
 
 // keepNothing is the value of a bare --writable.
@@ -72,6 +73,16 @@ func makeKept(flag, dir string) ([]byte, error) {
 	return []byte(dir), nil
 }
 
+// whyKeptWaits is for a job whose layer the agent is making.
+func whyKeptWaits(keep []byte) (whom, why string) {
+	holder, _ := layer.HolderOf(string(keep)) // The agent says what is wrong with a mark.
+	host, _ := os.Hostname()
+	if isOwn := holder.PID == os.Getpid() && holder.Worker == host; holder.Layer != "" && !isOwn {
+		return fmt.Sprintf("%q", keep), fmt.Sprint("it is in use by ", holder)
+	}
+	return fmt.Sprintf("the copy of %q", keep), "it is large or slow, or another job's copy has locked it"
+}
+
 type layerReport struct {
 	ID        string    `json:"id"`
 	UID       uint32    `json:"uid"`
@@ -112,7 +123,7 @@ func init() {
 		}
 		return report(layers, func(w io.Writer) { printLayers(w, layers) })
 	}
-	cmd.AddCommand(saveLayerCommand(), discardLayerCommand())
+	cmd.AddCommand(saveLayerCommand(), discardLayerCommand(), releaseLayerCommand())
 	root.AddCommand(cmd)
 }
 
@@ -137,7 +148,7 @@ func saveLayerCommand() *cobra.Command {
 		Example: "  farsnap layers save 3f9c01ab77d2 --to /scratch/me/trial-7",
 		Args:    cobra.ExactArgs(1),
 	}
-	to := cmd.Flags().String("to", "", "copy to this `directory` instead")
+	to := cmd.Flags().String("to", "", "copy to this new `directory` instead")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		r := &pb.LayerRequest{Id: args[0]}
 		cfg, err := loadConfig()
@@ -171,6 +182,28 @@ func discardLayerCommand() *cobra.Command {
 				_, err = agent.CallLayers(cmd.Context(), cfg, pb.LayersClient.Discard, &pb.LayerRequest{Id: args[0]})
 			}
 			return err
+		},
+	}
+}
+
+func releaseLayerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "release ID DIR",
+		Short: "Let other jobs have a directory without the writes of the layer that holds it",
+		Long: `Let other jobs have a directory without the writes of the layer that holds it, as
+when that layer's worker has crashed. This works on any machine that has DIR. If
+the layer comes back, only "layers save --to" can copy it, to a new directory.`,
+		Example: "  farsnap layers release 3f9c01ab77d2 ~/trial",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			id, dir := args[0], args[1]
+			switch holder, err := layer.Release(dir, id); {
+			case err != nil:
+				return fmt.Errorf("release %q: %w", dir, err)
+			case holder.Layer != "" && holder.Layer != id:
+				return fmt.Errorf("%q is in use by %v, and not by layer %.40q", dir, holder, id)
+			}
+			return nil
 		},
 	}
 }

@@ -79,7 +79,7 @@ func sayIfJobWaits(cmd *cobra.Command, keep []byte) (done func()) {
 					continue
 				}
 				if len(keep) > 0 && agent.IsCopyingIn(ctx, cfg, keep) {
-					whom, why = fmt.Sprintf("the copy of %q", keep), "it is large or slow, or another job's copy has locked it"
+					whom, why = whyKeptWaits(keep)
 				} else {
 					why = agent.WhyWaiting(ctx, cfg)
 				}

@@ -8,7 +8,6 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/job"
-	"farsnap/internal/worker/slurm"
 )
 
 func init() {
@@ -52,9 +51,6 @@ func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
 			if record, err = job.OpenRecord(*recordPath); err != nil {
 				return nil, err
 			}
-		}
-		if err := slurm.AwaitCompleting(cmd.Context(), string(request.Writable.GetKeep()), cmd.ErrOrStderr()); err != nil {
-			return nil, err
 		}
 		defer sayIfJobWaits(cmd, request.Writable.GetKeep())()
 		j, err := job.Prepare(cmd.Context(), cfg, request)

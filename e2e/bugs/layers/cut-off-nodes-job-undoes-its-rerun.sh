@@ -1,8 +1,6 @@
 #!/bin/bash
 # A job has written half a result, and adds to a log. Its node's slurmd hangs, so the user cancels it and runs it again on another node,
-# where it completes. Then the first node answers again. In the control the first job writes no log.
-# Promise (writable.md): "A late copy never replaces a newer result".
-# Cause: the saver in layer/save.go dates all of a job's files by its last write to any, however long after Slurm ended the job.
+# where it must wait for the first one's writes. Then the first node answers again. In the control the first job writes no log.
 . "$(dirname "$0")/slurm.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
@@ -19,10 +17,11 @@ on_exit "kill -CONT $node"
 must kill -STOP "$node"
 must ada scancel "$old"
 new=$(submit -w worker-1 "${flags[@]}" 'sleep 3; echo whole >$AT/p/result')
-must within 90 in_state "$new" COMPLETED
-sleep 2
+must within 90 in_state "$new" RUNNING
+sleep 8
 must kill -CONT "$node"
 must within 120 in_state "$old" CANCELLED
+must within 90 in_state "$new" COMPLETED
 found=$(cat "$KEPT/p/result")
 [ "$found" = whole ] || bug "the rerun is COMPLETED, and the job that was cancelled before it began has replaced its result with: $found"
 held "the rerun's result stays"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # When a job ends, even by a kill, the next job with its DIR starts with its files. Here a `farsnap run` is killed while its agent is slow, and
-# the next starts at once on another worker. It misses the count, and replaces it. In the control it starts after the copy.
-# Cause: only the first worker's agent knows that the job has ended, and DIR has no sign of a copy that has yet to begin.
+# the next starts at once on another worker. It must wait for the count. In the control it starts after the copy.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 300M
@@ -19,8 +18,11 @@ must kill -9 "$run"
 kill -9 "$script" 2>/dev/null
 wait $first
 ! control || must within 60 no_layers
-NODE=1 must job 'echo $(($(cat p/count 2>/dev/null || echo 0) + 1)) >p/count' --pin trial
+NODE=1 background job 'echo $(($(cat p/count 2>/dev/null || echo 0) + 1)) >p/count' --pin trial
+next=$!
+sleep 5
 must kill -CONT "$agent"
+must wait $next
 must within 60 no_layers
 found=$(cat "$KEPT/p/count")
 [ "$found" = 101 ] || bug "the killed job had counted to 100 and the next added one, and DIR has $found"

@@ -31,9 +31,7 @@ type Writable struct {
 	Rebase bool   `protobuf:"varint,3,opt,name=rebase,proto3" json:"rebase,omitempty"` // the directory may have been kept over another snapshot
 	// From a scheduler: the job's steps share the layer, which lasts as long as this file.
 	JobFile       string `protobuf:"bytes,4,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"`
-	Run           string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`           // tells this run of the job from all others, and is the same on all of its nodes
-	Nodes         int32  `protobuf:"varint,6,opt,name=nodes,proto3" json:"nodes,omitempty"`      // how many those are
-	Resolved      []byte `protobuf:"bytes,7,opt,name=resolved,proto3" json:"resolved,omitempty"` // keep without its links. It only tells which layers share a directory.
+	Run           string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"` // tells this run of the job from all others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,27 +101,13 @@ func (x *Writable) GetRun() string {
 	return ""
 }
 
-func (x *Writable) GetNodes() int32 {
-	if x != nil {
-		return x.Nodes
-	}
-	return 0
-}
-
-func (x *Writable) GetResolved() []byte {
-	if x != nil {
-		return x.Resolved
-	}
-	return nil
-}
-
 type LayerRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	JobFile        string                 `protobuf:"bytes,2,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"`                         // in place of the id
 	Keep           []byte                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`                                              // for Rescue: another directory, which comes with the call
-	EndedUnixNanos int64                  `protobuf:"varint,4,opt,name=ended_unix_nanos,json=endedUnixNanos,proto3" json:"ended_unix_nanos,omitempty"` // for Save and End: when the step or job ended, if not just now
-	// For those too: the call returns a failure once the copy has made no progress for so long. The copy goes on.
+	EndedUnixNanos int64                  `protobuf:"varint,4,opt,name=ended_unix_nanos,json=endedUnixNanos,proto3" json:"ended_unix_nanos,omitempty"` // for End: when the job ended, if not just now
+	// For Save and End: the call returns a failure once the copy has made no progress for so long. The copy goes on.
 	PatienceNanos int64 `protobuf:"varint,5,opt,name=patience_nanos,json=patienceNanos,proto3" json:"patience_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -359,15 +343,13 @@ var File_farsnap_v4_layers_proto protoreflect.FileDescriptor
 const file_farsnap_v4_layers_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v4/layers.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\xa9\x01\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"w\n" +
 	"\bWritable\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\fR\x04keep\x12\x16\n" +
 	"\x06rebase\x18\x03 \x01(\bR\x06rebase\x12\x19\n" +
 	"\bjob_file\x18\x04 \x01(\tR\ajobFile\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\tR\x03run\x12\x14\n" +
-	"\x05nodes\x18\x06 \x01(\x05R\x05nodes\x12\x1a\n" +
-	"\bresolved\x18\a \x01(\fR\bresolved\"\x9e\x01\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\"\x9e\x01\n" +
 	"\fLayerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bjob_file\x18\x02 \x01(\tR\ajobFile\x12\x12\n" +

@@ -31,12 +31,12 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 		return "", errors.New("a mount can't be writable; use `farsnap run` or `farsnap shell`")
 	case (w.JobFile != "") != (r.Borrower != nil) || len(caller.GIDs) == 0:
 		return "", errors.New("a scheduler, and nobody else, must name the file and groups of a writable job")
-	case max(len(w.Keep), len(w.Resolved)) >= unix.PathMax || len(w.Keep) > 0 && w.Keep[0] != '/':
+	case len(w.Keep) >= unix.PathMax || len(w.Keep) > 0 && w.Keep[0] != '/':
 		return "", errors.New("the directory that keeps the writes needs an absolute path of under 4096 bytes")
 	}
 	snapshot := m.Pin.Snapshot.Tree()
-	request := layer.Request{Nodes: int(w.Nodes), Rebase: w.Rebase, Spec: layer.Spec{
-		UID: caller.UID, GIDs: caller.GIDs, View: m.id, Size: w.Size, Since: time.Now(), Process: u.Process, JobFile: w.JobFile, Keep: w.Keep, Resolved: w.Resolved,
+	request := layer.Request{Rebase: w.Rebase, Spec: layer.Spec{
+		UID: caller.UID, GIDs: caller.GIDs, View: m.id, Size: w.Size, Since: time.Now(), Process: u.Process, JobFile: w.JobFile, Keep: w.Keep,
 		Lower: top, Guarded: u.guarded, Run: w.Run, Base: layer.Base{Snapshot: snapshot.UUID, Number: snapshot.Number, Subtree: m.Pin.Subtree},
 	}}
 	if len(w.Keep) > 0 && r.Borrower == nil {

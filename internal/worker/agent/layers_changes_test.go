@@ -55,29 +55,22 @@ func newOddWritableRig(t *testing.T) writableRig {
 
 func TestOnlyChangesAreKept(t *testing.T) {
 	r := newOddWritableRig(t)
-	// The slow job starts after the first, and ends after the quick one.
-	for name, c := range map[string]struct{ first, slow, quick, check, want string }{
-		"a copy-up":                              {"", "exec 5<>f", "echo row >f", "cat f", "row"},
-		"a copy-up of a directory":               {"", "touch old/g", "chmod 700 old", "stat -c %a old", "700"},
-		"a new ctime":                            {"echo 1 >a", "chmod u+w a; ln a b; rm b", "echo 2 >a", "cat a", "2"},
-		"a write that keeps the time":            {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "", "cat f", "SOURCE"},
-		"likewise to a kept file":                {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "", "cat a", "2"},
-		"a later removal":                        {"", "rm f", "echo edit >f", "[ -e f ] || echo gone", "gone"},
-		"a later removal of a directory":         {"", "rm -r old", "echo edit >old/f", "[ -e old ] || echo gone", "gone"},
-		"a file that the remover lacked":         {"", "rm -r old", "echo edit >old/f; touch old/new", "ls old", "new"},
-		"a later file for a directory":           {"mkdir d", "rmdir d; echo file >d", "touch d/a", "cat d", "file"},
-		"a later file in a removed one":          {"", "touch old/new", "rm -r old; touch old", "ls old", "new"},
-		"an empty directory that moves back":     {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "", "ls old", "d"},
-		"links to a file that can't be replaced": {"", "echo job >../log; ln ../log a; ln a ../team/z", "", "echo next >../log; cat a ../team/z", "next\nnext"},
-		"a link to a colleague's kept file":      {"echo job >../bob/shared", "ln ../bob/shared a", "", "echo next >a; cat ../bob/shared", "next"},
-		"a late year":                            {"", "touch -d 2300-01-01 a", "", "date -r a +%Y", "2300"},
-		"a deep path":                            {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "", "ls z; find d | wc -l", "z\n501"},
-		"a colleague's directory":                {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "", "ls ../team", ""},
-		"a link in its place":                    {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "", "readlink ../team/cache", "a"},
-		"a colleague's drop box":                 {"", "cd ../drop; rm -r inbox/in/mine; rmdir inbox/in inbox", "", "ls ../drop", ""},
-		"a directory in its place":               {"", "cd ../drop/inbox; rm -r in/mine; rmdir in; mkdir -p in/mine; touch in/mine/new", "", "ls ../drop/inbox/in/mine", "new"},
-		"one that an earlier job emptied":        {"rm -r ../drop/inbox/in/mine", "rmdir ../drop/inbox/in", "", "ls ../drop/inbox", ""},
-		"a large file that can't be made":        {"", "echo short >../log", "", "cat ../log", "short"},
+	for name, c := range map[string]struct{ first, second, check, want string }{
+		"a write that keeps the time":            {"", "cp -p f t; echo SOURCE 1<>f; touch -r t f", "cat f", "SOURCE"},
+		"likewise to a kept file":                {"echo 1 >a", "cp -p a t; echo 2 1<>a; touch -r t a", "cat a", "2"},
+		"a file for a directory":                 {"mkdir d; touch d/a", "rm -r d; echo file >d", "cat d", "file"},
+		"a colleague's directory within another": {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache; mkdir ../team/cache", "ls ../team/cache", ""},
+		"an empty directory that moves back":     {"mkdir old/d", "mv old/d .; rm -r old; mkdir old; mv d old", "ls old", "d"},
+		"links to a file that can't be replaced": {"", "echo job >../log; ln ../log a; ln a ../team/z", "echo next >../log; cat a ../team/z", "next\nnext"},
+		"a link to a colleague's kept file":      {"echo job >../bob/shared", "ln ../bob/shared a", "echo next >a; cat ../bob/shared", "next"},
+		"a late year":                            {"", "touch -d 2300-01-01 a", "date -r a +%Y", "2300"},
+		"a deep path":                            {"", "mkdir -p d$(printf '/confdir3%.0s' $(seq 500)); touch z", "ls z; find d | wc -l", "z\n501"},
+		"a colleague's directory":                {"cd ../team; touch cache/a; rm cache/a", "rm -r ../team/cache", "ls ../team", ""},
+		"a link in its place":                    {"cd ../team; touch cache/a; rm cache/a", "cd ../team; rm -r cache; ln -s a cache", "readlink ../team/cache", "a"},
+		"a colleague's drop box":                 {"", "cd ../drop; rm -r inbox/in/mine; rmdir inbox/in inbox", "ls ../drop", ""},
+		"a directory in its place":               {"", "cd ../drop/inbox; rm -r in/mine; rmdir in; mkdir -p in/mine; touch in/mine/new", "ls ../drop/inbox/in/mine", "new"},
+		"one that an earlier job emptied":        {"rm -r ../drop/inbox/in/mine", "rmdir ../drop/inbox/in", "ls ../drop/inbox", ""},
+		"a large file that can't be made":        {"", "echo short >../log", "cat ../log", "short"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keep := "--writable=" + smallDir(t, "8m")
@@ -87,12 +80,15 @@ func TestOnlyChangesAreKept(t *testing.T) {
 				}
 			}
 			run(c.first)
-			_, finish := r.gated(t, "cd alice; "+c.slow+"; GATE", keep)
-			run(c.quick)
-			finish()
+			run(c.second)
 			assert.Equal(t, c.want, ok(t, r.job("cd alice; "+c.check, keep)))
 		})
 	}
+	t.Run("a file that was only opened", func(t *testing.T) {
+		keep := emptyDir(t, alice)
+		ok(t, r.job(": <>alice/f", "--writable="+keep))
+		assert.NoFileExists(t, keep+"/alice/f")
+	})
 	t.Run("a parted name that can't be replaced", func(t *testing.T) { // An earlier release let a job write it.
 		keep := emptyDir(t, alice)
 		ok(t, r.job("true", "--writable="+keep))

@@ -78,48 +78,54 @@ func TestTheLifeOfALayer(t *testing.T) {
 		require.NoError(t, job.Wait())
 		assert.True(t, told)
 	})
-	t.Run("a late copy replaces no newer result", func(t *testing.T) {
+	t.Run("a late copy replaces no edit by hand", func(t *testing.T) {
 		keep, other := smallDir(t, "1m"), emptyDir(t, alice)
-		_, finish := r.gated(t, "echo newer >alice/z; GATE", "--writable="+keep)
-		refused(t, r.job("seq 300000 | tee alice/edited alice/y >alice/z", "--writable="+keep), "no space")
-		finish()
+		refused(t, r.job("seq 300000 | tee alice/edited >alice/y", "--writable="+keep), "no space")
 		write(t, keep+"/alice/edited", 0o644, alice, []byte("by hand\n"))
 		require.NoError(t, unix.Mount("", keep, "", unix.MS_REMOUNT, "size=16m"))
 		id := r.awaitLayer(t, "unsaved")
-		refused(t, r.farsnap(alice, "layers", "save", id), "2 of the job's files")
-		assert.Equal(t, "newer\nby hand\n300000", ok(t, r.job("cd alice; cat z edited; tail -1 y", "--writable="+keep)))
+		refused(t, r.farsnap(alice, "layers", "save", id), "1 of the job's files")
 		ok(t, r.farsnap(root, "layers", "save", id, "--to", other+"/new"))
-		assert.Equal(t, "300000", ok(t, r.job("tail -1 alice/z", "--writable="+other+"/new")))
+		assert.Equal(t, "by hand\n300000", ok(t, r.job("cd alice; cat edited; tail -1 y", "--writable="+keep)))
+		assert.Equal(t, "300000", ok(t, r.job("tail -1 alice/edited", "--writable="+other+"/new")))
 	})
-	t.Run("nor does that of a job whose end no agent saw", func(t *testing.T) {
+	t.Run("a job waits for the holder, and names it", func(t *testing.T) {
 		keep := emptyDir(t, alice)
+		holder, _ := r.gated(t, "echo first >alice/a; GATE", "--writable="+keep)
+		next := r.job("cat alice/a", "--writable="+keep)
+		stderr, err := next.StderrPipe()
+		require.NoError(t, err)
+		var output strings.Builder
+		next.Stdout = &output
+		require.NoError(t, next.Start())
+		for lines := bufio.NewScanner(stderr); lines.Scan(); {
+			if strings.Contains(lines.Text(), fmt.Sprint("in use by process ", holder.Process.Pid)) {
+				_ = holder.Process.Kill() // It may have ended.
+			}
+		}
+		require.NoError(t, next.Wait())
+		holder.wait(t)
+		assert.Equal(t, "first\n", output.String())
+	})
+	t.Run("a job that was given up is saved only elsewhere", func(t *testing.T) {
+		keep, other := emptyDir(t, alice), emptyDir(t, alice)
 		job, _ := r.gated(t, "echo older | tee alice/a >alice/b; GATE", "--writable="+keep)
+		id := r.awaitLayer(t, "running")
+		refused(t, r.farsnap(alice, "layers", "release", "0123456789ab", keep), "layer "+id)
+		refused(t, r.farsnap(bob, "layers", "release", id, keep), "permission denied")
+		ok(t, r.farsnap(alice, "layers", "release", id, keep))
 		ok(t, r.job("echo newer >alice/a", "--writable="+keep))
 		r.restart(t, func() { kill(t, job) })
-		ok(t, r.farsnap(alice, "layers", "discard", r.awaitLayer(t, "unsaved")))
-		assert.Equal(t, "newer\nolder", contentsOf(t, keep, "a", "b"))
-	})
-	t.Run("jobs that wait for their copies win in the order of their ends, and the next waits for all", func(t *testing.T) {
-		keep := emptyDir(t, alice)
-		var jobs []*background
-		for i := range 4 {
-			job, _ := r.gated(t, fmt.Sprintf("cd alice; echo %d | tee $(seq %[1]d 3); GATE", i), "--writable="+keep)
-			jobs = append(jobs, job)
-		}
-		lock := lockKept(t, keep)
-		for i, job := range jobs {
-			kill(t, job)
-			require.Eventually(t, func() bool { return r.layers(t, alice)[i].State == "ending" }, soon, tick)
-		}
-		next := start(t, r.job("cd alice; cat 0 1 2 3", "--writable="+keep))
-		lock.Close()
-		require.Zero(t, next.wait(t))
-		assert.Contains(t, next.output.String(), "0\n1\n2\n3\n")
+		refused(t, r.farsnap(alice, "layers", "save", r.awaitLayer(t, "unsaved")), "mark has gone")
+		refused(t, r.farsnap(alice, "layers", "save", id, "--to", keep), "mark has gone")
+		ok(t, r.farsnap(alice, "layers", "save", id, "--to", other))
+		assert.Equal(t, "newer", ok(t, r.job("cat alice/a; [ ! -e alice/b ]", "--writable="+keep)))
+		assert.Equal(t, "older\nolder", ok(t, r.job("cat alice/a alice/b", "--writable="+other)))
 	})
 	t.Run("a copy that hangs can be sent elsewhere", func(t *testing.T) {
 		keep, other := emptyDir(t, alice), emptyDir(t, alice)
 		job, _ := r.gated(t, "echo result >alice/a; GATE", "--writable="+keep)
-		lockKept(t, keep)
+		defer lockKept(t, keep).Close()
 		kill(t, job)
 		require.Zero(t, start(t, r.farsnap(alice, "layers", "save", r.awaitLayer(t, "ending"), "--to", other)).wait(t))
 		assert.Equal(t, "result", contentsOf(t, other, "a"))

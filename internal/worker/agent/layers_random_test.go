@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab/labtest"
@@ -57,52 +56,31 @@ func TestAKeptDirectoryIsLikeAPlainOne(t *testing.T) {
 	}
 }
 
-// Jobs overlap, and some are killed. A plain directory gets their scripts in the order of their ends. Each has
-// a directory of its own, in which the others only open files, and all replace and remove the same few files.
-func TestOverlappingJobsAreLikeAPlainDirectory(t *testing.T) {
-	testenv.NeedPrograms(t, "fallocate", "mkfs.ext4")
-	const seeds, events, lanes = 2, 24, 3
-	base := newRig(t, func(top string) {
-		for lane := range lanes {
-			for _, dir := range []string{"", "/old"} {
-				write(t, mkdir(t, fmt.Sprint(top, "/", lane, dir), 0o755, alice)+"/f", 0o644, alice, []byte("source\n"))
-			}
-			write(t, fmt.Sprint(mkdir(t, top+"/shared", 0o755, alice), "/", lane), 0o644, alice, []byte("source\n"))
-		}
-	})
-	r := writableRig{base, emptyDir(t, alice), emptyDir(t, alice)}
+// Each job is started while the last still runs. That then ends, or is killed, alone or with its agent.
+func TestAChainOfJobsIsLikeAPlainDirectory(t *testing.T) {
+	testenv.NeedPrograms(t, "fallocate")
+	const seeds, jobs = 2, 8
+	r := newWritableRig(t)
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random, plain, keep := rand.New(rand.NewPCG(seed, 1)), labtest.Dir(t)+"/plain", "--writable="+emptyDir(t, alice)
 			ok(t, exec.Command("cp", "-a", r.source, plain))
-			inPlain := func(script string) string {
-				return ok(t, as(alice, exec.Command("env", "-C", plain, "sh", "-ec", script)))
+			endLast := func() {}
+			for range jobs {
+				script, own := "cd alice; "+describeTree+randomWrites(random, random.IntN(40)), r.apart(t)
+				job := start(t, own.job("{ "+script+"} >$HOME/seen; GATE", keep))
+				endLast()
+				awaitFile(t, own.home+"/waiting")
+				want := ok(t, as(alice, exec.Command("env", "-C", plain, "sh", "-ec", script)))
+				require.Equal(t, want, ok(t, exec.Command("cat", own.home+"/seen")), script)
+				endLast = []func(){
+					func() { own.openGate(t); require.Zero(t, job.wait(t), job.output.String()) },
+					func() { kill(t, job) },
+					func() { r.restart(t, func() { kill(t, job) }) },
+				}[random.IntN(3)]
 			}
-			var ends [lanes]func()
-			for event := range events + lanes {
-				lane := random.IntN(lanes)
-				if event >= events {
-					lane = event - events
-				}
-				if end := ends[lane]; end != nil {
-					end()
-					ends[lane] = nil
-				} else if event < events {
-					script := fmt.Sprintf("echo %d >shared/%d\n", event, random.IntN(lanes+1))
-					if name := fmt.Sprint("shared/", random.IntN(lanes+1)); unix.Access(plain+"/"+name, 0) == nil {
-						script += "rm -f " + name + "\n"
-					}
-					script += fmt.Sprintf("for f in $(find . -type f); do : <>$f; done; cd %d\n%s", lane, randomWrites(random, random.IntN(40)))
-					want := inPlain(describeTree)
-					job, finish := r.gated(t, "{ "+describeTree+" } >"+r.home+"/seen\n"+script+"GATE", keep)
-					require.Equal(t, want, ok(t, exec.Command("cat", r.home+"/seen")), "event %d", event)
-					if random.IntN(3) == 0 {
-						finish = func() { kill(t, job) }
-					}
-					ends[lane] = func() { finish(); inPlain(script) }
-				}
-			}
-			require.Equal(t, inPlain(describeTree), ok(t, r.job(describeTree, keep)))
+			endLast()
+			require.Equal(t, ok(t, as(alice, exec.Command("env", "-C", plain, "sh", "-ec", describeTree))), ok(t, r.job(describeTree, keep)))
 		})
 	}
 }

@@ -159,33 +159,6 @@ func TestKeptWrites(t *testing.T) {
 		assert.Equal(t, "source\njob\nagain", ok(t, as(alice, exec.Command("cat", r.home+"/same/alice/f"))))
 		assert.Empty(t, ok(t, exec.Command("find", r.home+"/same", "!", "-uid", fmt.Sprint(alice))))
 	})
-	t.Run("jobs that share a directory add up", func(t *testing.T) {
-		keep := "--writable=" + r.home + "/shared"
-		ok(t, r.job("echo 0 | tee alice/a >alice/b", keep))
-		slow := r.startToGate(t, "echo 1 >alice/a; GATE", keep)
-		ok(t, r.job("echo 2 >alice/b", keep))
-		r.openGate(t)
-		require.Zero(t, slow.wait(t))
-		assert.Equal(t, "1\n2", ok(t, r.job("cat alice/a alice/b", keep)))
-	})
-	t.Run("an old removal takes no other job's file", func(t *testing.T) {
-		keep := "--writable=" + r.home + "/removed"
-		ok(t, r.job("rm alice/f", keep))
-		slow := r.startToGate(t, "rm alice/old/f; GATE", keep)
-		ok(t, r.job("echo result >alice/f", keep))
-		r.openGate(t)
-		require.Zero(t, slow.wait(t))
-		assert.Equal(t, "result", ok(t, r.job("cat alice/f; ls alice/old", keep)))
-	})
-	t.Run("a directory that a job left alone undoes no other job's work", func(t *testing.T) {
-		keep := "--writable=" + r.home + "/alone"
-		ok(t, r.job("cd alice; mkdir -p packed/d removed closed/d; touch closed/d/log", keep))
-		slow := r.startToGate(t, "echo slow >alice/closed/d/log; GATE", keep)
-		ok(t, r.job("cd alice; rm -r packed removed; echo result >packed; chmod 700 closed", keep))
-		r.openGate(t)
-		require.Zero(t, slow.wait(t))
-		assert.Equal(t, "result\nslow\n700", ok(t, r.job("cd alice; cat packed closed/d/log; stat -c %a closed; [ ! -e removed ]", keep)))
-	})
 	t.Run("a read-only directory stays removed", func(t *testing.T) {
 		keep := "--writable=" + r.home + "/thawed"
 		ok(t, r.job("chmod u+w alice/frozen; rm -r alice/frozen", keep))
@@ -358,12 +331,13 @@ func TestFailedReadsThroughALayer(t *testing.T) {
 	}
 	const readAll = "dd bs=64M count=1 of=/dev/null"
 	var afterUnpin, afterStop []func() (int, string)
-	for _, flag := range []string{"--writable", "--writable=" + emptyDir(t, alice)} {
+	kept := func() string { return "--writable=" + emptyDir(t, alice) }
+	for _, flag := range []func() string{func() string { return "--writable" }, kept} {
 		afterUnpin = append(afterUnpin,
-			gated("GATE; "+readAll+" <alice/big || true", flag),
-			gated("GATE; touch alice/big || true", flag),
-			gated("( (GATE; cat alice/big >/dev/null || touch $HOME/read) & ); until [ -e $HOME/read ]; do sleep 0.02; done", flag))
-		afterStop = append(afterStop, gated("GATE", flag), gated("exec <alice/big; GATE; "+readAll, flag, "--read-timeout=1h"))
+			gated("GATE; "+readAll+" <alice/big || true", flag()),
+			gated("GATE; touch alice/big || true", flag()),
+			gated("( (GATE; cat alice/big >/dev/null || touch $HOME/read) & ); until [ -e $HOME/read ]; do sleep 0.02; done", flag()))
+		afterStop = append(afterStop, gated("GATE", flag()), gated("exec <alice/big; GATE; "+readAll, flag(), "--read-timeout=1h"))
 	}
 	innocent := gated("GATE", "--writable")
 	r.link(t, lab.LinkCut)

@@ -139,13 +139,6 @@ func (e *entry) narrowTo(other entry) {
 	}
 }
 
-// hideLike is narrowTo for a directory, but leaves the right to write to those who may still enter it.
-func (e *entry) hideLike(other entry) {
-	writers := e.Mode & 0o022
-	e.narrowTo(other)
-	e.Mode |= writers & (e.Mode & 0o011 << 1)
-}
-
 // closeLike takes from a kept directory's group and others what the view's top doesn't give to everybody.
 func closeLike(dir *os.File, top entry, guarded bool) error {
 	info, err := dir.Stat()

@@ -17,12 +17,11 @@ import (
 type baseline struct {
 	origin
 	stamps map[string]stamp
-	seen   int64 // when the survey for those began
 	// unlisted has the paths that this job or an earlier one has removed from directories which its user can't list.
 	unlisted [][]byte
 }
 
-// origin is the state of a kept directory that a layer started from.
+// origin is the state of a kept directory that a layer started from, or last left.
 type origin struct {
 	Kept  uuid.UUID `json:"kept"`
 	Saves uint64    `json:"saves,omitzero"`
@@ -33,7 +32,7 @@ type due uint8
 
 const (
 	notDue due = iota
-	// incidental is a new style, a directory's time, or another name of a file that has a new one. It yields to any other layer's change.
+	// incidental is a new style, a directory's time, or another name of a file that has a new one.
 	incidental
 	// doubted may be a change or a mere copy-up, since the view wasn't there to tell.
 	doubted
@@ -48,13 +47,6 @@ type stamp struct {
 	IsDir      bool   `json:"dir,omitzero"`
 	Generation uint32 `json:"generation,omitzero"` // tells it from an earlier one with that number
 	look
-	Digest []byte `json:"digest,omitempty"`     // of a file that was copied in, or out by a step
-	Wrote  int64  `json:"wrote_nanos,omitzero"` // its ctime when a step copied those contents
-	Block  uint32 `json:"block,omitzero"`       // where they begin in the image, if that is known
-	// Between these times a file got its contents and path, a directory got its path, or the path was removed.
-	From  int64 `json:"from_nanos,omitzero"`
-	By    int64 `json:"by_nanos,omitzero"`
-	Links int   `json:"links,omitzero"` // a file's other names
 
 	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
 	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.
@@ -64,17 +56,10 @@ type stamp struct {
 	// Stripped is set for a directory that has a default ACL, or lacks an ACL which a copy in may give it, from the snapshot or from its parent.
 	Stripped bool `json:"stripped,omitzero"`
 
-	Due          due    `json:"due,omitzero"`
-	Clears       bool   `json:"clears,omitzero"`         // That it hides is a part of what is due.
-	Own          bool   `json:"own,omitzero"`            // An earlier copy has saved it as this job's change.
-	Saved        uint64 `json:"saved,omitzero"`          // the number of that copy
-	SavedInDoubt bool   `json:"saved_in_doubt,omitzero"` // That copy took it for doubted, so it isn't Own.
-
-	// Restyled is set if the job's last change was only to who may use the path. It has the style from before that.
-	Restyled     *style `json:"restyled_from,omitzero"`
-	StyledAt     int64  `json:"styled_nanos,omitzero"`        // It had its style by then.
-	StyledWithin int64  `json:"styled_within_nanos,omitzero"` // It may have got that so much earlier.
-	StyleSaved   uint64 `json:"style_saved,omitzero"`         // the copy that saved the new style
+	Due    due  `json:"due,omitzero"`
+	Clears bool `json:"clears,omitzero"` // That it hides is a part of what is due.
+	// Restyled is set if the job has changed only who may use the path. It has the style from before that.
+	Restyled *style `json:"restyled_from,omitzero"`
 }
 
 // hasInodeOf takes no generation for a match, since format 1 has none.
@@ -91,8 +76,9 @@ type style struct {
 
 // keepStyle completes the stamp of a path whose contents are as they were when it had that style.
 func (s *stamp) keepStyle(was stamp, from style) {
-	if s.Restyled, s.StyledAt, s.StyledWithin, s.StyleSaved = was.Restyled, was.StyledAt, was.StyledWithin, was.StyleSaved; s.style != from {
-		s.Due, s.Restyled, s.StyledAt, s.StyleSaved = max(s.Due, incidental), cmp.Or(was.Restyled, &from), s.Ctime, 0
+	s.Restyled = was.Restyled
+	if s.style != from {
+		s.Due, s.Restyled = max(s.Due, incidental), cmp.Or(was.Restyled, &from)
 	}
 }
 
@@ -123,7 +109,6 @@ func (l look) mayShareContents(was look) bool {
 type storedBaseline struct {
 	origin
 	Entries  []storedStamp `json:"entries"`
-	Seen     int64         `json:"seen_nanos,omitzero"`
 	Unlisted [][]byte      `json:"unlisted,omitempty"`
 }
 
@@ -135,7 +120,7 @@ type storedStamp struct {
 func loadBaseline() (baseline, error) {
 	var stored storedBaseline
 	err := durable.LoadSince(baselineFile, 1, format, &stored)
-	b := baseline{stored.origin, map[string]stamp{}, stored.Seen, stored.Unlisted}
+	b := baseline{stored.origin, map[string]stamp{}, stored.Unlisted}
 	for _, e := range stored.Entries {
 		b.stamps[string(e.Path)] = e.stamp
 	}
@@ -151,7 +136,7 @@ func (b baseline) save(disk string) error {
 }
 
 func (b baseline) write() error {
-	stored := storedBaseline{origin: b.origin, Seen: b.seen, Unlisted: b.unlisted}
+	stored := storedBaseline{origin: b.origin, Unlisted: b.unlisted}
 	for name, stamp := range b.stamps {
 		stored.Entries = append(stored.Entries, storedStamp{[]byte(name), stamp})
 	}

@@ -59,7 +59,7 @@ func (s *Set) await(l *layer, report *pb.Layer, patience time.Duration, copyOut 
 
 // Save copies a running job's writes so far to the directory that keeps them.
 func (s *Set) Save(uid uint32, r *pb.LayerRequest) *pb.Layer {
-	l, at := s.find(uid, r), endOf(r)
+	l := s.find(uid, r)
 	if l == nil {
 		return &pb.Layer{Failure: errLayerEnded.Error()}
 	}
@@ -69,7 +69,9 @@ func (s *Set) Save(uid uint32, r *pb.LayerRequest) *pb.Layer {
 		if s.hasEnded(l) {
 			return 0, errLayerEnded.Error()
 		}
-		out, err := s.save(l, target{}, at, false)
+		ctx, stop := s.interruptible(l)
+		defer stop()
+		out, err := s.save(ctx, l, target{}, false)
 		if err != nil {
 			return out.Unreadable, describe(err)
 		}
@@ -147,6 +149,9 @@ func (s *Set) Discard(uid uint32, id string) error {
 		return err
 	}
 	defer l.busy.Unlock()
-	s.update(l, func(now *state) { now.Stage, now.Failure = unsaved, "the job's layer was discarded" }) // A `run` may still wait for it.
+	s.update(l, func(now *state) { // A `run` may still wait for it.
+		now.Stage, now.Failure, now.Done = unsaved, "the job's layer was discarded", true
+	})
+	l.letGoSoon(releasePatience)
 	return s.remove(l)
 }

@@ -1,7 +1,6 @@
 package layer
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"maps"
@@ -21,7 +20,6 @@ const maxScans = 4
 type survey struct {
 	disk    string // the top of the layer's image
 	before  map[string]stamp
-	seen    int64 // when the survey for those began
 	view    *lower
 	since   time.Time // the job's start
 	loading bool      // The job has yet to start, so nothing is its change.
@@ -61,7 +59,7 @@ func (s *survey) run() error {
 	}
 	for name, was := range s.before {
 		if _, found := s.stamps[name]; !found {
-			if now := (stamp{Absent: true, Covers: was.Covers}).after(was); now.Due != notDue || now.Own {
+			if now := (stamp{Absent: true, Covers: was.Covers}).after(was); now.Due != notDue {
 				s.stamps[name] = now
 			}
 		}
@@ -112,7 +110,7 @@ func (s stamp) isOf(e entry) bool {
 
 // after completes the stamp of a path that is absent.
 func (s stamp) after(was stamp) stamp {
-	s.Due, s.Own, s.Saved, s.Clears = was.Due, was.Own, was.Saved, s.Hides && (was.Clears || !was.Hides)
+	s.Due, s.Clears = was.Due, s.Hides && (was.Clears || !was.Hides)
 	if !was.Absent || s.Clears {
 		s.Due, s.Clears = changed, s.Hides
 	}
@@ -137,7 +135,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 		under, viewErr = s.view.read(name, false)
 	}
 	isNew := isMissing(viewErr)
-	now = stamp{Ino: e.Stat.Ino, Generation: e.ask(getGeneration), Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Own: was.Own, Saved: was.Saved}
+	now = stamp{Ino: e.Stat.Ino, Generation: e.generation(), Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e)}
 	switch {
 	case !e.isCopied():
 		was.Absent = was.Absent || !known
@@ -147,7 +145,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 		err = s.judgeDir(e, under, viewErr, &now)
 	default:
 		now.Hides = under.Mode.IsDir() || was.Hides
-		err = s.judgeFile(e, under, viewErr, &now)
+		s.judgeFile(e, under, viewErr, &now)
 	}
 	now.Covers = viewErr == nil || !isNew && was.Covers
 	now.Unsure = now.Hides && !now.Covers && !isNew
@@ -199,27 +197,18 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 	return err
 }
 
-func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error) {
+// judgeFile takes a file whose ctime has moved for changed, unless it is just as in the snapshot.
+func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) {
 	if now.Ctime >= s.began || !s.loading && e.isBeingWritten() {
 		now.Ctime = 0
 	}
 	was, known := s.before[string(e.Path)]
-	now.Links = max(int(e.Stat.Nlink)-1, 0)
 	written := time.Unix(e.Stat.Mtim.Unix())
 	isPostdated := written.After(time.Unix(e.Stat.Ctim.Unix()))
-	if now.Ctime != 0 {
-		now.Block = e.ask(getFirstBlock)
-	}
-	hasMoved := was.Block != 0 && now.Block != 0 && now.Block != was.Block // Only that tells a repeated `cp -p` from a chmod.
+	isOfFormat1 := known && was.look == look{} && now.hasInodeOf(was)
 	switch now.Due = changed; {
 	case s.loading:
-		now.Digest, err = e.digest(s.buffer)
-	case was.Digest != nil && now.hasInodeOf(was) && now.mayShareContents(was.look) && !hasMoved: // A link, or a chmod to the same mode, gives a new ctime.
-		if digest, err := e.digest(s.buffer); err == nil && bytes.Equal(digest, was.Digest) { // The copy reports a failed read.
-			now.Digest, now.Wrote, now.Due = digest, was.Wrote, was.Due
-			now.keepStyle(was, was.style)
-		}
-	case known && was.look == look{} && now.hasInodeOf(was) && (written.UnixNano() <= was.Ctime || isPostdated): // Format 1 can't tell a chmod.
+	case isOfFormat1 && (written.UnixNano() <= was.Ctime || isPostdated): // That can't tell a chmod.
 		now.Due = doubted
 	case known && !was.Mirror && was.Due != doubted, isMissing(viewErr):
 	default:
@@ -239,13 +228,6 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) (err error
 	if now.Mirror && e.Stat.Nlink > 1 { // Its other name may be just as in the snapshot too.
 		now.Due = max(now.Due, incidental)
 	}
-	// This tells the next survey a write from a chmod, or from a file that was only left open.
-	if wrote := e.Stat.Ctim.Nano(); now.Due == changed && now.Digest == nil && !s.last && wrote < s.began {
-		if digest, err := e.digest(s.buffer); err == nil { // The copy reports a failed read.
-			now.Digest, now.Wrote = digest, wrote
-		}
-	}
-	return err
 }
 
 // isBeingWritten reports whether a write may be under way, which has set the ctime only at its start.
@@ -298,5 +280,5 @@ var noter = defineTask("farsnap-note", func(o noteOrder) (none struct{}, err err
 			unlisted = append(unlisted, s.view.unlisted(name, o.User)...)
 		}
 	}
-	return none, baseline{o.Origin, s.stamps, s.began, unlisted}.write()
+	return none, baseline{o.Origin, s.stamps, unlisted}.write()
 })

@@ -20,7 +20,11 @@ import (
 
 const (
 	// stopTimeout bounds Stop's copies, which a user's lock or a dead file server could hold up for ever.
-	stopTimeout  = 30 * time.Second
+	stopTimeout = 30 * time.Second
+	// releasePatience is how long a layer whose writes went elsewhere, or were given up, waits to clear its mark.
+	releasePatience = 5 * time.Second
+	// promptCopy is how long after a job's end nobody is expected to have edited its results by hand.
+	promptCopy   = 10 * time.Second
 	pollInterval = 20 * time.Millisecond
 )
 
@@ -64,14 +68,16 @@ func (s *Set) markEnded(l *layer, at time.Time) {
 	})
 }
 
-// awaitEarlier comes before a job's start. It ends the layers that the job takes the place of, and waits for the copies that are due to its directory.
+// awaitEarlier comes before a job's start. It ends the layers that the job takes the place of, and waits for
+// this worker's last copies to its directory, whose layers' room the job may need.
 func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
 	// A later step reads nothing of the directory.
-	hasLayer := spec.JobFile != "" && len(s.matching(func(l *layer) bool {
-		return l.UID == spec.UID && l.JobFile == spec.JobFile && l.Run == spec.Run && l.whole && l.Stage == running
-	})) > 0
+	hasLayer := s.ViewUnder(spec.JobFile, spec.Run) != ""
 	for _, l := range s.matching(func(l *layer) bool { return l.UID == spec.UID && l.whole }) {
-		sharesDir := !hasLayer && (l.isKeptAt(spec.Keep) || l.isKeptAt(spec.Resolved))
+		sharesDir := !hasLayer && spec.isKept() && bytes.Equal(l.Keep, spec.Keep)
+		if sharesDir {
+			s.adopt(ctx, l)
+		}
 		// A `run` asks again if the agent died before its answer.
 		replaced := l.JobFile == spec.JobFile && (l.Run != spec.Run || spec.JobFile == "" && l.Process == spec.Process)
 		if replaced {
@@ -85,12 +91,18 @@ func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
 				return fmt.Errorf("an earlier job's writes are still being copied to %q: %w", l.Keep, ctx.Err())
 			}
 		}
-		if sharesDir && len(s.matching(func(other *layer) bool { return other == l && !l.Spent })) > 0 {
-			host, _ := os.Hostname()
-			return fmt.Errorf("--writable=%q: it has none or only a part of an earlier job's writes; run `farsnap layers save %s` on the worker %q, or `farsnap layers discard %[2]s`", spec.Keep, l.id, host)
-		}
 	}
 	return nil
+}
+
+// ViewUnder returns the view under the layer that an earlier step of a scheduler's run has made, or "".
+func (s *Set) ViewUnder(jobFile, run string) string {
+	for _, l := range s.matching(func(l *layer) bool { return l.whole && l.Stage == running }) {
+		if jobFile != "" && l.JobFile == jobFile && l.Run == run {
+			return l.View
+		}
+	}
+	return ""
 }
 
 // conclude copies out and removes a layer whose job has ended. It leaves an unsaved one alone.
@@ -106,8 +118,16 @@ func (s *Set) conclude(l *layer) {
 // end needs the layer to be busy. An empty target is the layer's own directory.
 func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
 	defer s.release(l.id)
-	out, err := s.save(l, to, s.stateOf(l).Ended, true)
-	l.stopWitness()
+	ctx, stop := s.interruptible(l)
+	defer stop()
+	var out outcome
+	if !s.stateOf(l).Done || to.Path != nil {
+		out, err = s.save(ctx, l, to, true)
+	}
+	if err == nil {
+		s.update(l, func(now *state) { now.Done = true })
+		l.letGoOfAll(ctx, to)
+	}
 	if err == nil || !l.isKept() && !l.isOrphan() {
 		err = cmp.Or(s.remove(l), err)
 	} else {
@@ -115,21 +135,40 @@ func (s *Set) end(l *layer, to target) (unreadable int64, err error) {
 	}
 	if err != nil {
 		slog.Warn("a job's layer wasn't saved", "layer", l.id, "uid", l.UID, "error", err)
-		s.update(l, func(now *state) {
-			now.Stage, now.Failure, now.Spent = unsaved, describe(err), now.Spent || now.Torn || out.Overtaken > 0 && to.Path == nil
-		})
+		s.update(l, func(now *state) { now.Stage, now.Failure = unsaved, describe(err) })
 	}
 	return out.Unreadable, err
 }
 
+// letGoOfAll follows the last copy.
+func (l *layer) letGoOfAll(ctx context.Context, to target) {
+	if to.Path != nil {
+		l.letGo(ctx, to.Path)
+		l.letGoSoon(releasePatience)
+	} else if l.isKept() {
+		l.letGo(ctx, l.Keep)
+	}
+}
+
+// interruptible returns the context of a busy layer's copy, which `farsnap layers` can end.
+func (s *Set) interruptible(l *layer) (_ context.Context, stop func()) {
+	ctx, interrupt := context.WithCancelCause(s.saving)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.interrupt = interrupt
+	return ctx, func() { interrupt(nil) }
+}
+
 func describe(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
 
-// save copies a busy layer's changes out, as those of a step or job that ended at that time.
-func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, err error) {
+// save copies a busy layer's changes out.
+func (s *Set) save(ctx context.Context, l *layer, to target, last bool) (out outcome, err error) {
 	l.noteProgress()
-	order := saveOrder{Spec: l.Spec, At: at, Last: last, Elsewhere: to.Path != nil && !bytes.Equal(to.Path, l.Keep)}
-	if order.Elsewhere {
-		order.Keep = to.Path
+	now := s.stateOf(l)
+	order := saveOrder{Spec: l.Spec, Self: l.asHolder(), At: now.Ended, Last: last, Unmarked: !now.Marked, Named: to.Path != nil}
+	order.Late = last && (now.Late || now.Stage == unsaved || time.Since(now.Ended) > promptCopy)
+	if order.Named {
+		order.Keep, order.Elsewhere = to.Path, !bytes.Equal(to.Path, l.Keep)
 	}
 	if !order.isKept() {
 		if copiesOnWrite(l.dir) && isMounted(l.path(diskDir)) && syncFileSystem(l.path(diskDir)) != nil {
@@ -137,11 +176,6 @@ func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, e
 		}
 		return out, err
 	}
-	ctx, interrupt := context.WithCancelCause(s.saving)
-	defer interrupt(nil)
-	s.mu.Lock()
-	l.interrupt, order.Late = interrupt, l.Late || l.Stage == unsaved
-	s.mu.Unlock()
 	checkDisk := func() (torn bool) { return false }
 	if err = l.mountDisk(); err == nil {
 		var disk *os.File // syncfs tells of a lost write once on each descriptor that was open by then.
@@ -159,16 +193,16 @@ func (s *Set) save(l *layer, to target, at time.Time, last bool) (out outcome, e
 	}
 	torn := checkDisk()
 	host, _ := os.Hostname()
-	remedy := fmt.Sprintf("on %s, `farsnap layers save %s --to DIR` copies the job's files elsewhere, and `farsnap layers discard %[2]s` gives them up", host, l.id)
+	remedy := fmt.Sprintf("on %s, `farsnap layers save %s --to DIR` copies the job's files to a new directory, and `farsnap layers discard %[2]s` gives them up", host, l.id)
 	switch {
 	case err != nil:
-		err = fmt.Errorf("the job's writes can't be copied to %q: %w; they stay on %s, so mend that and run `farsnap layers save %s` there", order.Keep, err, host, l.id)
+		err = fmt.Errorf("the job's writes can't be copied to %q: %w; they stay on %s, so mend that and run `farsnap layers save %s` there, or add --to DIR", order.Keep, err, host, l.id)
 	case torn && order.Elsewhere:
 		err = fmt.Errorf("%w; what is left is in %q, so check it, and run `farsnap layers discard %s`", errTorn, order.Keep, l.id)
 	case torn:
 		err = fmt.Errorf("%w; %s", errTorn, remedy)
-	case out.Unordered:
-		err = fmt.Errorf("another node or job has changed %q too, and nothing tells which came later, so %d of the job's changes were left out of %q, and all else was copied; %s", out.Example, out.Overtaken, order.Keep, remedy)
+	case out.Refusal != "":
+		err = fmt.Errorf("the job's writes aren't copied to %q, since %s; %s", order.Keep, out.Refusal, remedy)
 	case out.Overtaken > 0:
 		err = fmt.Errorf("%q has changed since, so %d of the job's files, such as %q, were left out, and all else was copied; %s", order.Keep, out.Overtaken, out.Example, remedy)
 	}
@@ -204,7 +238,6 @@ func Stop(agentDir string) error {
 
 func (s *Set) remove(l *layer) error {
 	defer s.release(l.id)
-	l.stopWitness()
 	if err := s.withdraw(l); err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package layer
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,7 +9,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
@@ -151,41 +148,9 @@ func (e entry) eachExtent(visit func(start int64, data io.Reader) error) error {
 	return nil
 }
 
-const getGeneration, getFirstBlock = 0x80087601, 1 // FS_IOC_GETVERSION, FIBMAP
-
-// ask makes an ioctl of an open entry. It returns 0 if there is no answer.
-func (e entry) ask(request uint) uint32 {
-	answer, _ := unix.IoctlGetInt(int(e.file.Fd()), request)
+// generation returns 0 unless the entry is open.
+func (e entry) generation() uint32 {
+	const getVersion = 0x80087601 // FS_IOC_GETVERSION
+	answer, _ := unix.IoctlGetInt(int(e.file.Fd()), getVersion)
 	return uint32(answer)
-}
-
-// digest hashes a file's contents or a link's target. It leaves out blocks of zeros, so holes make no difference.
-func (e entry) digest(buffer []byte) (_ []byte, err error) {
-	hash, zeros := xxh3.New(), [blockSize]byte{}
-	add := func(at int64, data io.Reader) error {
-		for ; ; beat() {
-			size, err := io.ReadFull(data, buffer)
-			for block := range slices.Chunk(buffer[:size], blockSize) {
-				if at += blockSize; !bytes.Equal(block, zeros[:len(block)]) {
-					_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, uint64(at))) // A hash takes all.
-					_, _ = hash.Write(block)
-				}
-			}
-			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	switch {
-	case !e.Mode.IsRegular():
-		_, err = hash.Write(e.Target)
-	case e.Stat.Blocks*512 >= e.Stat.Size: // A seek would wait for any write that is under way.
-		err = add(0, io.NewSectionReader(e.file, 0, e.Stat.Size))
-	default:
-		err = e.eachExtent(add)
-	}
-	sum := hash.Sum128().Bytes()
-	return sum[:], err
 }

@@ -22,16 +22,13 @@ import (
 const (
 	ownDir       = ".farsnap-layer"
 	manifestFile = ownDir + "/manifest.json"
-	historyFile  = ownDir + "/history.json"
-	startsDir    = ownDir + "/starts"
+	markFile     = ownDir + "/holder.json"
 	lockFile     = ownDir + "/lock"
-	partFile     = ownDir + "/part" // a file on its way in
+	partFile     = ownDir + "/part"         // a file on its way in
+	historyFile  = ownDir + "/history.json" // of format 2
 	// savingPrefix and a layer's id name a file that is there while that layer's copy is incomplete.
 	savingPrefix = "saving-"
 )
-
-// SlurmMark is an empty file in a kept directory, once a Slurm job has had that.
-const SlurmMark = ownDir + "/slurm"
 
 // maxManifest has room for some ten million removed paths.
 const maxManifest = 1 << 30
@@ -89,7 +86,7 @@ type kept struct {
 
 // openKept locks a directory against other jobs' copies, on this machine and others. It makes a
 // missing or empty one a kept directory over base.
-func openKept(dir string, proof *os.File, base Base, how int) (k kept, err error) {
+func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
 	if proof == nil {
 		err = os.MkdirAll(dir, 0o700)
 	}
@@ -118,10 +115,10 @@ func openKept(dir string, proof *os.File, base Base, how int) (k kept, err error
 	if k.lock, err = k.root.OpenFile(lockFile, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return k, err
 	}
-	err = k.relock(how)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = k.relock(unix.LOCK_EX)
+	if err := k.flock(unix.LOCK_EX); err != nil {
+		return k, err
 	}
+	err = k.loadManifest()
 	if !errors.Is(err, fs.ErrNotExist) {
 		return k, err
 	} else if names, err := namesIn(k.root, "."); err != nil || len(names) > 1 {
@@ -131,19 +128,45 @@ func openKept(dir string, proof *os.File, base Base, how int) (k kept, err error
 	return k, k.saveManifest()
 }
 
-// relock takes or converts the lock, and reads the manifest, which may have changed meanwhile.
-func (k *kept) relock(how int) error {
-	stop := beatWhileOthersDo(k.lock)
-	// On NFS, two that convert their shared locks would wait for each other.
-	err := cmp.Or(unix.Flock(int(k.lock.Fd()), unix.LOCK_UN), unix.Flock(int(k.lock.Fd()), how))
-	if stop(); err != nil {
-		return os.NewSyscallError("flock", err)
+// lockKept is openKept for a directory that is a kept one already. It makes nothing, and doesn't read the manifest.
+func lockKept(dir string) (k kept, err error) {
+	if err := os.Chdir(dir); err != nil {
+		return k, err
 	}
-	pulse.Lock()
-	pulse.hasLock = true
-	pulse.Unlock()
+	if k.root, err = os.OpenRoot("."); err != nil {
+		return k, err
+	}
+	if k.lock, err = k.root.OpenFile(lockFile, os.O_RDWR, 0); errors.Is(err, fs.ErrNotExist) {
+		return k, fmt.Errorf("it has no %s, so it isn't the directory that keeps the writes", lockFile)
+	} else if err != nil {
+		return k, err
+	}
+	return k, k.flock(unix.LOCK_EX)
+}
+
+func (k kept) flock(how int) error {
+	noteLock(false)
+	stop := beatWhileOthersDo(k.lock)
+	err := unix.Flock(int(k.lock.Fd()), how)
+	stop()
+	noteLock(err == nil && how != unix.LOCK_UN)
+	return os.NewSyscallError("flock", err)
+}
+
+func (k *kept) loadManifest() error {
 	k.manifest = manifest{}
 	return loadOwn(manifestFile, &k.manifest)
+}
+
+// isEmpty reports whether no job has kept anything in the directory.
+func (k kept) isEmpty() (bool, error) {
+	names, err := namesIn(k.root, ".")
+	return len(names) == 1 && k.Saves == 0 && len(k.Removed) == 0, err
+}
+
+// removeOutdated removes the files with which format 2 merged the writes of jobs that ran together.
+func (k kept) removeOutdated() error {
+	return cmp.Or(k.root.RemoveAll(historyFile), k.root.RemoveAll(ownDir+"/starts"), k.root.RemoveAll(ownDir+"/slurm"))
 }
 
 // loadOwn reads one of our files, in whose place the user may have put anything.
@@ -206,7 +229,7 @@ func (k kept) checkWhole() error {
 	for _, name := range names {
 		if id, found := strings.CutPrefix(name, savingPrefix); found {
 			host, _ := k.root.ReadFile(path.Join(ownDir, name)) // A full disk leaves it empty.
-			return fmt.Errorf("it has only a part of an earlier job's writes; run `farsnap layers save %s` on the worker %.64q, or remove %s from it to use it as it is",
+			return fmt.Errorf("it has only a part of an earlier job's writes; run `farsnap layers save %s` on the worker %.64q if it is still there, or remove %s from it to use it as it is",
 				id, host, path.Join(ownDir, name))
 		}
 	}

@@ -5,10 +5,12 @@
 //
 // A user can have the writes kept in a directory. That directory is never mounted, since a
 // directory that the user planted there would lend its owner and mode to a closed one below. A process
-// with the user's ids copies it in through the overlay, and so can do only what the job could.
+// with the user's ids copies it in through the overlay, and so can do only what the job could. One run
+// at a time has that directory: see mark.go.
 package layer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +32,8 @@ import (
 )
 
 const (
-	// format is that of a layer's record and baseline, and of a kept directory's manifest and history.
-	format = 2
+	// format is that of a layer's record and baseline, and of a kept directory's manifest and mark.
+	format = 3
 
 	layersDir = "layers" // in agent.dir, with a directory for each layer
 
@@ -40,7 +42,6 @@ const (
 	spareFile    = "spare.json" // a second copy of the record
 	unusedFile   = "unused"     // there while the layer has nothing to lose
 	baselineFile = "baseline.json"
-	renamesFile  = "renames"
 	imageFile    = "image"
 	diskDir      = "disk" // the image's mount
 	upperDir     = "disk/upper"
@@ -63,32 +64,22 @@ type Spec struct {
 	// The layer ends with its Process, or when its JobFile goes.
 	Process local.Process `json:"process,omitzero"`
 	JobFile string        `json:"job_file,omitzero"`
-	// Run tells one run of a scheduler's job from all others. All of its nodes have the same. Its last word counts the job's restarts.
+	// Run tells one run of a scheduler's job from all others. Its last word counts the job's restarts.
 	Run string `json:"run,omitzero"`
 	// Guarded says that a directory above the view's top keeps some users out.
 	Guarded bool `json:"guarded,omitzero"`
-	// Keep is the directory that keeps the writes, if any.
+	// Keep is the directory that keeps the writes, if any, with the links in its path followed at the job's start.
 	Keep []byte `json:"keep,omitempty"`
-	// Resolved is where the links in Keep led when the job began. A copy goes by it only if they lead elsewhere, since a link may move with its directory.
-	Resolved []byte `json:"resolved,omitempty"`
-	Base     Base   `json:"base"`
+	Base Base   `json:"base"`
 }
 
 func (s Spec) user() access.User { return access.User{UID: s.UID, GIDs: s.GIDs} }
 
 func (s Spec) isKept() bool { return len(s.Keep) > 0 }
 
-// isKeptAt reports whether path is that of the layer's directory, with or without its links.
-func (s Spec) isKeptAt(path []byte) bool {
-	return len(path) > 0 && slices.ContainsFunc([][]byte{s.Keep, s.Resolved}, func(own []byte) bool {
-		return filepath.Clean(string(own)) == filepath.Clean(string(path))
-	})
-}
-
 // Request is what it takes to make a layer.
 type Request struct {
 	Spec
-	Nodes  int      // of the run
 	Rebase bool     // Keep may have been kept over another snapshot.
 	Proof  *os.File // Keep as the caller opened it, or nil if root vouches for the path
 	// Hold, unless nil, keeps the view until the new layer with that id is released.
@@ -106,9 +97,6 @@ type Set struct {
 	// mu guards the map and each layer's state. It is never held across a copy.
 	mu     sync.Mutex
 	layers map[string]*layer
-
-	listening sync.Mutex
-	listeners map[uint32]*listener // by user
 }
 
 type layer struct {
@@ -121,7 +109,6 @@ type layer struct {
 	unallocated bool      // Its size isn't set aside yet.
 	allocated   time.Time // when this agent set it aside
 	whole, gone bool
-	witness     atomic.Pointer[witness] // of a scheduler's job, if it is kept
 	unreadable  atomic.Int64            // of its last copy
 	interrupt   context.CancelCauseFunc // ends the copy that is under way
 
@@ -135,7 +122,6 @@ func (l *layer) path(name string) string { return filepath.Join(l.dir, name) }
 // take half of the free space. release is called when a layer needs its view no more, perhaps repeatedly.
 func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
 	s := &Set{dir: filepath.Join(agentDir, layersDir), limit: limit, opened: time.Now(), release: release, saving: context.Background(), layers: map[string]*layer{}}
-	s.listeners = map[uint32]*listener{}
 	dirs, err := os.ReadDir(s.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil
@@ -156,9 +142,7 @@ func Open(agentDir string, limit int64, release func(id string)) (*Set, error) {
 // Resume sees to it that each layer that Open found ends with its job.
 func (s *Set) Resume() {
 	for _, l := range s.matching(func(*layer) bool { return true }) {
-		if !s.hasEnded(l) {
-			s.watchChanges(l, time.Now().UnixNano())
-		}
+		go s.adopt(s.saving, l)
 		go s.watch(l)
 	}
 }
@@ -215,7 +199,7 @@ func (s *Set) admit(spec Spec, free int64, measured time.Time) (l *layer, isNew 
 		return nil, false, err
 	}
 	id := uuid.NewString()[24:]
-	l = &layer{Spec: spec, id: id, dir: filepath.Join(s.dir, id), unallocated: true}
+	l = &layer{Spec: spec, id: id, dir: filepath.Join(s.dir, id), unallocated: true, state: state{Marked: true}}
 	l.busy.Lock()
 	l.noteProgress()
 	s.layers[id] = l
@@ -238,6 +222,7 @@ func (s *Set) create(ctx context.Context, l *layer, r Request) error {
 	defer l.busy.Unlock()
 	if err := s.build(ctx, l, r); err != nil {
 		s.markEnded(l, time.Now())
+		l.letGoSoon(answerTime / 2)
 		return errors.Join(err, s.remove(l))
 	}
 	go s.watch(l)
@@ -258,14 +243,14 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 		return fmt.Errorf("--writable: %w", err)
 	}
 	if l.isKept() {
-		if err := l.load(ctx, r); err != nil {
-			return fmt.Errorf("--writable=%q: %w", l.Keep, err)
-		}
-		if err := durable.SyncDir(filepath.Dir(l.dir)); err != nil {
+		// With the record, the next agent can clear the mark of a start that this one doesn't finish.
+		if err := cmp.Or(l.write(s.stateOf(l)), durable.SyncDir(filepath.Dir(l.dir))); err != nil {
 			return err
 		}
+		if err := l.load(ctx, r, s.unsavedOf(l.UID)); err != nil {
+			return fmt.Errorf("--writable=%q: %w", l.Keep, err)
+		}
 	}
-	s.watchChanges(l, 0)
 	if r.Hold != nil {
 		if err := r.Hold(l.id); err != nil {
 			return err
@@ -285,6 +270,13 @@ func (s *Set) matching(match func(*layer) bool) (found []*layer) {
 	}
 	slices.SortFunc(found, func(a, b *layer) int { return a.Since.Compare(b.Since) })
 	return found
+}
+
+func (s *Set) unsavedOf(uid uint32) (ids []string) {
+	for _, l := range s.matching(func(l *layer) bool { return l.UID == uid && l.Stage == unsaved }) {
+		ids = append(ids, l.id)
+	}
+	return ids
 }
 
 // Unsaved counts the layers that have stayed after their jobs, or whose last copy hangs.

@@ -23,13 +23,12 @@ import (
 // answerTime is how long before its deadline a caller is told that the copy was too slow.
 const answerTime = 2 * time.Second
 
-var errSlowLoad = errors.New("it wasn't copied to this worker in the time that a job has to start; move big files out of it, or ask the operator for a longer --start-timeout")
+var errSlowLoad = errors.New("it wasn't copied to this worker in the time that a job has to start, or another job's copy had locked it; move big files out of it, or ask the operator for a longer --start-timeout")
 
 type loadOrder struct {
 	Spec
 	Rebase, HasProof bool
-	Node             string
-	Nodes            int
+	Claim            claim
 }
 
 type loaded struct {
@@ -37,8 +36,13 @@ type loaded struct {
 	HasUnlisted bool // It has removed names that its user can't list.
 }
 
-// load copies the kept directory into a new layer, and notes what that then holds.
-func (l *layer) load(ctx context.Context, r Request) error {
+// load marks the kept directory, copies it into a new layer, and notes what that then holds.
+// It waits for another run's mark for half of the time that it has.
+func (l *layer) load(ctx context.Context, r Request, unsaved []string) error {
+	c := claim{Self: l.asHolder(), Patience: markPatience, Unsaved: unsaved}
+	if deadline, ok := ctx.Deadline(); ok {
+		c.Patience = time.Until(deadline) / 2
+	}
 	// A scheduler would take silence for an outage, and requeue the job for ever. If little time is left, there was one.
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) > 5*answerTime {
 		var cancel context.CancelFunc
@@ -55,8 +59,7 @@ func (l *layer) load(ctx context.Context, r Request) error {
 		return err
 	}
 	defer pipe.Close()
-	host, _ := os.Hostname()
-	order := loadOrder{Spec: l.Spec, Rebase: r.Rebase, HasProof: r.Proof != nil, Node: host + path.Dir(l.dir), Nodes: r.Nodes}
+	order := loadOrder{Spec: l.Spec, Rebase: r.Rebase, HasProof: r.Proof != nil, Claim: c}
 	var from loaded
 	if err := loader.run(ctx, order, &from, new(l.user()), top, r.Proof, pipe); err != nil {
 		return err
@@ -67,48 +70,35 @@ func (l *layer) load(ctx context.Context, r Request) error {
 // loader runs as the user, and is given the overlay's top.
 var loader = defineTask("farsnap-load", func(o loadOrder) (from loaded, err error) {
 	pulse.pipe = os.NewFile(firstFile+2, "pulse")
-	k, err := openKept(string(o.Keep), inheritedProof(o.HasProof), o.Base, unix.LOCK_SH)
+	k, err := openKept(string(o.Keep), inheritedProof(o.HasProof), o.Base)
 	if err != nil {
 		return from, err
 	}
 	defer k.lock.Close()
-	writes := func() bool { return k.Base.Snapshot != o.Base.Snapshot || len(k.Unsure) > 0 }
-	if writes() {
-		if err := k.relock(unix.LOCK_EX); err != nil {
-			return from, err
-		}
-	}
-	start, isPast, err := k.atStartOf(o.Run)
-	if err != nil {
-		return from, err
-	} else if err := errors.Join(start.checkWhole(), start.checkBase(o.Base, o.Rebase)); err != nil {
+	if err := k.take(string(o.Keep), o.Claim); err != nil {
 		return from, err
 	}
+	if err := errors.Join(k.checkWhole(), k.checkBase(o.Base, o.Rebase)); err != nil {
+		return from, err
+	}
+	rebases, settles := k.Base.Snapshot != o.Base.Snapshot, len(k.Unsure) > 0
 	w := newWriter(os.NewFile(firstFile, "top"))
-	if err := cmp.Or(k.closeLikeTopOf(w, o.Guarded), start.settleUnsure(w, o.Base)); err != nil {
+	if err := cmp.Or(k.closeLikeTopOf(w, o.Guarded), k.settleUnsure(w, o.Base)); err != nil {
 		return from, err
 	}
-	if start.Base.Snapshot != o.Base.Snapshot { // The view's top, which gets this time, may have new names.
+	if rebases { // The view's top, which gets this time, may have new names.
 		_ = unix.Utimes(".", nil) // Not every file system has times.
 	}
-	switch err = start.replay(w); {
+	switch err = k.replay(w); {
 	case errors.Is(err, unix.ENOSPC):
 		return from, fmt.Errorf("it doesn't fit in the layer (%w); give a larger --writable-size", err)
 	case err != nil:
 		return from, fmt.Errorf("it can't be laid over snapshot %d: %w; take out what you may not write there, or give another directory", o.Base.Number, err)
-	case writes() && !isPast:
-		start.Base = o.Base
-		err = start.saveManifest()
+	case rebases || settles:
+		k.Base = o.Base
+		err = k.saveManifest()
 	}
-	if err == nil && o.Nodes > 1 {
-		err = k.noteStart(o.Run, o.Node, o.Nodes)
-	}
-	if err == nil && o.JobFile != "" { // If the user can't write there, nor can the job's copy.
-		if mark, err := k.root.OpenFile(SlurmMark, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-			mark.Close()
-		}
-	}
-	return loaded{origin{start.ID, start.Saves}, w.hasUnlisted}, err
+	return loaded{origin{k.ID, k.Saves}, w.hasUnlisted}, err
 })
 
 // closeLikeTopOf finds out before the job runs if its results couldn't be kept from other users.

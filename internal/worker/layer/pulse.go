@@ -24,6 +24,12 @@ var pulse struct {
 	hasLock bool     // The copies that wait for a kept directory watch the time of its lock.
 }
 
+func noteLock(held bool) {
+	pulse.Lock()
+	defer pulse.Unlock()
+	pulse.hasLock = held
+}
+
 func beat() {
 	pulse.Lock()
 	defer pulse.Unlock()

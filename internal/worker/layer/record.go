@@ -32,8 +32,10 @@ type state struct {
 	Ended   time.Time `json:"ended,omitzero"`
 	Late    bool      `json:"late,omitzero"`
 	Failure string    `json:"failure,omitzero"` // why it is unsaved
-	// Spent is set once its directory has all that it is ever to get of the layer.
-	Spent bool `json:"spent,omitzero"`
+	// Marked is set unless the layer is from before format 3, and has yet to get a mark in its directory.
+	Marked bool `json:"marked,omitzero"`
+	// Done is set once its writes are all saved, or given up. Only its mark is then left to clear.
+	Done bool `json:"done,omitzero"`
 	// Torn is set once the worker's disk has lost a write to the layer. The kernel tells of that only once.
 	Torn bool `json:"torn,omitzero"`
 }
@@ -41,6 +43,7 @@ type state struct {
 type record struct {
 	Spec
 	state
+	Resolved []byte `json:"resolved,omitempty"` // In format 2, Keep may have links, and this is then the path without.
 }
 
 func exists(path string) bool {
@@ -54,12 +57,15 @@ func (l *layer) recover() error {
 	var r record
 	isLost := func(err error) bool { return errors.Is(err, durable.ErrDamaged) || errors.As(err, new(*fs.PathError)) }
 	err := durable.LoadSince(l.path(recordFile), 1, format, &r)
-	if isLost(err) && durable.Load(l.path(spareFile), format, &r) == nil {
+	if isLost(err) && durable.LoadSince(l.path(spareFile), 2, format, &r) == nil {
 		err = nil
+	}
+	if len(r.Resolved) > 0 {
+		r.Keep = r.Resolved
 	}
 	switch {
 	case exists(l.path(unusedFile)), errors.Is(err, fs.ErrNotExist) && !exists(l.path(baselineFile)):
-		l.Stage = ending
+		l.Spec, l.Stage, l.Done = r.Spec, ending, true
 	case isLost(err):
 		if image, err := os.Stat(l.path(imageFile)); err == nil {
 			l.Size = image.Size()
@@ -70,7 +76,10 @@ func (l *layer) recover() error {
 		return err
 	default:
 		l.Spec, l.state, l.whole = r.Spec, r.state, true
-		if isMounted(l.path(topDir)) || l.Stage == unsaved {
+		if l.Done {
+			l.Stage, l.Failure = ending, ""
+		}
+		if isMounted(l.path(topDir)) || l.Stage == unsaved || l.Done {
 			break
 		}
 		// After a power cut its last writes may be missing, so its user decides.
@@ -94,7 +103,7 @@ func (l *layer) lastSeenRunning() time.Time {
 
 // establish records a layer that is whole, before any job has it.
 func (s *Set) establish(l *layer) error {
-	if err := cmp.Or(l.write(state{}), l.noteRun(), os.Remove(l.path(unusedFile)), durable.SyncDir(l.dir)); err != nil {
+	if err := cmp.Or(l.write(s.stateOf(l)), l.noteRun(), os.Remove(l.path(unusedFile)), durable.SyncDir(l.dir)); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -104,7 +113,8 @@ func (s *Set) establish(l *layer) error {
 }
 
 func (l *layer) write(now state) error {
-	return cmp.Or(durable.Save(l.path(recordFile), format, record{l.Spec, now}), durable.Save(l.path(spareFile), format, record{l.Spec, now}))
+	r := record{Spec: l.Spec, state: now}
+	return cmp.Or(durable.Save(l.path(recordFile), format, r), durable.Save(l.path(spareFile), format, r))
 }
 
 // update changes a layer's state, and records it. If that fails, the next agent takes the job's end for unseen, which is safe.

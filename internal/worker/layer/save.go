@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -26,20 +25,22 @@ const maxRounds = 3
 
 type saveOrder struct {
 	Spec
-	ID, Dir string
-	At      time.Time // when the job or step ended
-	// Last is set once the job has ended, and Late if other jobs can't be expected to have made way for this copy.
+	Dir  string
+	Self Holder
+	At   time.Time // when the job ended
+	// Last is set once the job has ended, and Late if its user may have edited the directory since.
 	Last, Late bool
-	// Elsewhere is set if the user has named the directory for this copy.
-	Elsewhere, HasProof bool
+	Unmarked   bool // The layer is an earlier release's.
+	// Named is set if the user has named the directory for this copy, and Elsewhere if by another path than the job's.
+	Named, Elsewhere, HasProof bool
 }
 
 // outcome counts the files that a copy has left out.
 type outcome struct {
-	Unreadable int64 // The user may not read them.
-	Overtaken  int64 // The kept directory has newer ones, or may have.
-	Example    []byte
-	Unordered  bool // Nothing tells whether the example or its rival came later.
+	Unreadable int64  // The user may not read them.
+	Overtaken  int64  // The kept directory has newer ones.
+	Example    []byte // of those
+	Refusal    string // why it has left out all
 }
 
 // packet is one path on its way out of a layer. One without a path is the last.
@@ -48,24 +49,6 @@ type packet struct {
 	Stamp stamp
 	// Unlisted marks a path below one that hides. The job has removed it by name, and the copy in must too.
 	Unlisted bool `json:",omitzero"`
-	// Was is the style of the snapshot's directory, for one that a job has made in its place.
-	Was style `json:",omitzero"`
-
-	repeated bool // The receiver takes it again, though a step has saved it.
-}
-
-// changed returns when the packet's path became what it is.
-func (p packet) changed() span {
-	switch dated := (span{p.Stamp.From, p.Stamp.By, p.Stamp.Absent}); {
-	case p.Stamp.Absent:
-		return dated
-	case string(p.Path) == ".":
-		return p.styled()
-	case p.Mode.IsDir() || dated.To == 0:
-		return moment(cmp.Or(p.Stamp.Wrote, p.Stat.Ctim.Nano())).andThen(dated)
-	default:
-		return dated
-	}
 }
 
 // copyOut copies a kept layer's changes.
@@ -75,17 +58,8 @@ func (l *layer) copyOut(ctx context.Context, order saveOrder, proof *os.File) (o
 		return out, err
 	}
 	defer pipe.Close()
-	order.ID, order.Dir, order.HasProof = l.id, l.dir, proof != nil
-	witness, began := l.witness.Load(), fileTime()
-	hearing, err := witness.hearing()
-	if err != nil {
-		return out, err
-	}
-	defer hearing.Close()
-	err = saver.run(ctx, order, &out, nil, nil, proof, pipe, hearing)
-	if err == nil && out.Overtaken == 0 {
-		witness.forget(began)
-	}
+	order.Dir, order.HasProof = l.dir, proof != nil
+	err = saver.run(ctx, order, &out, nil, nil, proof, pipe)
 	return out, err
 }
 
@@ -103,30 +77,23 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 	} else if err != nil && !lost {
 		return out, err
 	}
-	view, proof, hearing := &lower{path: o.Lower}, inheritedProof(o.HasProof), os.NewFile(firstFile+3, "hearing")
-	unix.CloseOnExec(firstFile + 3) // The receiver is the user's.
+	view, proof := &lower{path: o.Lower}, inheritedProof(o.HasProof)
 	for round := 1; ; round++ {
-		s := sender{survey: survey{disk: disk, before: b.stamps, seen: b.seen, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
-		s.remade = map[string]bool{}
+		s := sender{survey: survey{disk: disk, before: b.stamps, view: view, since: o.Since, last: o.Last}, order: o, final: o.Last && round == maxRounds}
 		if err := s.run(); err != nil {
 			return out, err
 		}
-		heard, err := askWitness(hearing)
-		if err != nil {
-			return out, err
-		}
-		s.date(heard)
 		s.joinLinks()
 		b.unlisted = s.addUnlisted(b.unlisted)
 		s.unlisted = b.unlisted
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
 		// its changes. Nothing changes after the job's end, so a full agent.dir needn't stop that copy.
-		if b.stamps, b.seen = s.stamps, s.began; s.hasDue() {
+		if b.stamps = s.stamps; s.hasDue() && !o.Elsewhere {
 			if err := b.save(disk); err != nil && !o.Last {
 				return out, err
 			}
 		}
-		if b.origin, err = s.deliver(b.origin, proof); err != nil || s.Overtaken > 0 {
+		if b.origin, err = s.deliver(b.origin, proof); err != nil || s.Overtaken > 0 || s.Refusal != "" {
 			return s.outcome, err
 		}
 		s.settle()
@@ -145,10 +112,8 @@ type sender struct {
 	order    saveOrder
 	final    bool // No later round or copy can make up for this one.
 	conn     *local.Conn
-	number   uint64 // of the copy
 	sent     []string
 	unlisted [][]byte
-	remade   map[string]bool // the directories that stand in the place of the snapshot's
 }
 
 func (s *sender) hasDue() bool {
@@ -174,10 +139,12 @@ func (s *sender) deliver(from origin, proof *os.File) (origin, error) {
 	var left failures
 	err = s.sendAll(&left)
 	s.conn.Close()
-	if theirErr := <-received; err == nil || isHangUp(err) {
+	if theirErr := <-received; got.Refusal != "" {
+		err = nil
+	} else if err == nil || isHangUp(err) {
 		err = cmp.Or(theirErr, err, left.err())
 	}
-	s.Overtaken, s.Example, s.Unordered, s.number = got.Overtaken, got.Example, got.Unordered, got.Number
+	s.Overtaken, s.Example, s.Refusal = got.Overtaken, got.Example, got.Refusal
 	return got.origin, err
 }
 
@@ -190,7 +157,7 @@ func (s *sender) sendAll(left *failures) error {
 		return err
 	}
 	defer disk.Close()
-	for _, f := range s.newLinksLast() {
+	for _, f := range s.found {
 		if s.stamps[string(f.Path)].Absent {
 			continue
 		}
@@ -228,19 +195,6 @@ func (s *sender) addUnlisted(known [][]byte) [][]byte {
 	return slices.CompactFunc(known, bytes.Equal)
 }
 
-// newLinksLast lets a file's new names lead to the copy that an old one has.
-func (s *sender) newLinksLast() (all []found) {
-	var links []found
-	for _, f := range s.found {
-		if !f.Mode.IsDir() && f.Stat.Nlink > 1 && s.stamps[string(f.Path)].Due > incidental {
-			links = append(links, f)
-		} else {
-			all = append(all, f)
-		}
-	}
-	return append(all, links...)
-}
-
 func (s *sender) sendFound(disk *os.File, f found) error {
 	if !f.Mode.IsRegular() {
 		return s.send(f.entry)
@@ -265,7 +219,7 @@ func (s *sender) sendFound(disk *os.File, f found) error {
 }
 
 func (s *sender) send(e entry) error {
-	text, err := json.Marshal(packet{entry: e, Stamp: s.stamps[string(e.Path)], Was: s.replacedStyle(e)})
+	text, err := json.Marshal(packet{entry: e, Stamp: s.stamps[string(e.Path)]})
 	if err != nil {
 		return err
 	} else if len(text) > maxPacket {
@@ -279,31 +233,11 @@ func (s *sender) send(e entry) error {
 	return err
 }
 
-// replacedStyle must see parents first. With its answer, another layer's copy needs no view to tell that its job ran no chmod.
-func (s *sender) replacedStyle(e entry) style {
-	name := string(e.Path)
-	if !e.Mode.IsDir() || !s.stamps[name].Hides && !s.remade[path.Dir(name)] {
-		return style{}
-	}
-	under, err := s.view.read(name, false)
-	if beat(); err != nil || !under.Mode.IsDir() {
-		return style{}
-	}
-	s.remade[name] = true
-	return lookOf(under).style
-}
-
 // settle notes that the kept directory has what was sent.
 func (s *sender) settle() {
 	for _, name := range s.sent {
 		now := s.stamps[name]
-		if now.Due == changed || now.Due == doubted && !now.IsDir {
-			now.Saved, now.SavedInDoubt = s.number, now.Due == doubted
-		}
-		if now.Restyled != nil {
-			now.StyleSaved = cmp.Or(now.StyleSaved, s.number)
-		}
-		now.Own, now.Due, now.Clears = now.Own || now.Due == changed, notDue, false
+		now.Due, now.Clears = notDue, false
 		s.stamps[name] = now
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -31,7 +30,7 @@ func init() { _ = os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")) 
 func emptyLayer(t *testing.T) (order saveOrder, upper, keep string) {
 	testenv.NeedRoot(t)
 	keep = t.TempDir()
-	order = saveOrder{Spec: Spec{GIDs: []uint32{0}, Keep: []byte(keep), Lower: t.TempDir()}, Dir: t.TempDir()}
+	order = saveOrder{Spec: Spec{GIDs: []uint32{0}, Keep: []byte(keep), Lower: t.TempDir()}, Dir: t.TempDir(), Self: Holder{Layer: "id"}, Named: true}
 	upper = filepath.Join(order.Dir, upperDir)
 	require.NoError(t, os.MkdirAll(upper, 0o700))
 	require.NoError(t, noter.run(t.Context(), noteOrder{Dir: order.Dir, Lower: order.Lower}, nil, nil))
@@ -176,7 +175,6 @@ func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top strin
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, l := range s.matching(func(*layer) bool { return true }) {
-			l.stopWitness()
 			s.mu.Lock()
 			l.Stage = unsaved // Or its watcher would copy it out while the test's directories are being removed.
 			s.mu.Unlock()
@@ -185,26 +183,8 @@ func plainSet(t *testing.T) (s *Set, keep string, join func(Spec) (id, top strin
 	})
 	return s, keep, func(spec Spec) (string, string, error) {
 		spec.GIDs, spec.View, spec.Lower, spec.Size, spec.Keep, spec.Since = []uint32{0}, "view", cmp.Or(spec.Lower, lower), MinSize, []byte(keep), time.Now()
-		request := Request{Spec: spec}
-		if spec.Run != "" {
-			request.Nodes = 2
-		}
-		return s.Join(t.Context(), request)
+		return s.Join(t.Context(), Request{Spec: spec})
 	}
-}
-
-func TestCopiesInAnyOrderGiveTheLaterJobsFiles(t *testing.T) {
-	s, keep, join := plainSet(t)
-	var ends []*pb.LayerRequest
-	for _, script := range []string{"mkdir d; echo earlier | tee a own d/a >e", "mkdir e; echo later | tee a d >e/a"} {
-		id, top, err := join(Spec{JobFile: t.TempDir()})
-		require.NoError(t, err)
-		shell(t, top, script)
-		ends = append(ends, &pb.LayerRequest{Id: id, EndedUnixNanos: time.Now().UnixNano()})
-	}
-	assert.Empty(t, s.End(0, ends[1]).Failure)
-	assert.Empty(t, s.End(0, ends[0]).Failure)
-	assert.Equal(t, "a:later\nd:later\ne/a:later\nown:earlier", shell(t, keep, "grep -r . *"))
 }
 
 func TestAProcessThatAsksAgainHasOneLayer(t *testing.T) {
@@ -260,51 +240,6 @@ func TestAFailedCopyRemovesNothing(t *testing.T) {
 	assert.FileExists(t, keep+"/result")
 }
 
-// The script clears the last run's results on its node, and a step then writes them on another.
-func TestAScriptsCleanUpTakesNoOtherNodesResult(t *testing.T) {
-	for first := range 2 {
-		s, keep, join := plainSet(t)
-		node := func(run, script string) *pb.LayerRequest {
-			id, top, err := join(Spec{JobFile: t.TempDir(), Run: run})
-			require.NoError(t, err)
-			shell(t, top, script)
-			return &pb.LayerRequest{Id: id}
-		}
-		require.Empty(t, s.End(0, node("1", "echo old | tee a >b")).Failure)
-		nodes := []*pb.LayerRequest{node("2", "rm a; : >b"), node("2", "echo new | tee a >b")}
-		require.Empty(t, s.End(0, nodes[first]).Failure+s.End(0, nodes[1-first]).Failure)
-		assert.Equal(t, "a:new\nb:new", shell(t, keep, "grep . * || true"))
-	}
-}
-
-func TestOlderContentsNeverComeBack(t *testing.T) {
-	s, keep, join := plainSet(t)
-	node := func(run string) (step func(string), end func()) {
-		id, top, err := join(Spec{JobFile: t.TempDir(), Run: run})
-		require.NoError(t, err)
-		r := &pb.LayerRequest{Id: id}
-		step = func(script string) {
-			shell(t, top, script+"; sleep 0.05")
-			require.Empty(t, s.Save(0, r).Failure)
-		}
-		return step, func() { require.Empty(t, s.End(0, r).Failure) }
-	}
-	step, end := node("1")
-	step("echo old >restyled")
-	end()
-	first, endFirst := node("2")
-	second, endSecond := node("2")
-	first("echo header >followed; echo early >shared")
-	second("echo final | tee shared >restyled")
-	first("chmod 600 restyled")
-	step, end = node("3")
-	step("echo row >>followed")
-	end()
-	endFirst()
-	endSecond()
-	assert.Equal(t, "header\nrow\nfinal\nfinal\n600", shell(t, keep, "cat followed shared restyled; stat -c %a restyled"))
-}
-
 // Allocations count the copy's work whatever the machine's load.
 func TestTheWorkOfRemovingDirectoriesFollowsTheirNumber(t *testing.T) {
 	allocated := func(dirs int) uint64 {
@@ -318,7 +253,7 @@ func TestTheWorkOfRemovingDirectoriesFollowsTheirNumber(t *testing.T) {
 		t.Chdir(order.Dir)
 		b, err := loadBaseline()
 		require.NoError(t, err)
-		order.ID, order.At = "id", time.Now()
+		order.At = time.Now()
 		s := sender{survey: survey{disk: diskDir, before: b.stamps, view: &lower{path: order.Lower}}, order: order}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -356,23 +291,6 @@ func TestADefaultACLStaysAsItsJobLeftIt(t *testing.T) {
 	assert.Equal(t, before, job("true"))
 }
 
-func TestJobsCopyADirectoryInTogether(t *testing.T) {
-	s, keep, join := plainSet(t)
-	job := func() {
-		id, _, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
-		require.NoError(t, err)
-		t.Cleanup(func() { assert.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure) })
-	}
-	job()
-	another, err := os.Open(filepath.Join(keep, lockFile))
-	require.NoError(t, err)
-	defer another.Close()
-	require.NoError(t, unix.Flock(int(another.Fd()), unix.LOCK_SH))
-	givesUp := time.AfterFunc(6*soon, func() { another.Close() })
-	job()
-	assert.True(t, givesUp.Stop(), "it waited for another job's copy in")
-}
-
 func TestADefaultACLOutlastsADirectoryWithoutACLs(t *testing.T) {
 	testenv.NeedPrograms(t, "setfacl", "getfacl")
 	s, keep, join := plainSet(t)
@@ -401,143 +319,6 @@ func TestOpeningAFileWithAFarTimeIsNoChange(t *testing.T) {
 	shell(t, top, ": <>early; : <>late")
 	require.Empty(t, s.End(0, &pb.LayerRequest{Id: id}).Failure)
 	assert.Empty(t, shell(t, keep, "ls"))
-}
-
-// A lease holds one copy up in the middle of its survey, and the lock another after it.
-func TestChangesDuringACopyKeepTheirOrder(t *testing.T) {
-	s, keep, join := plainSet(t)
-	node := func(script string) (top string, r *pb.LayerRequest) {
-		id, top, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
-		require.NoError(t, err)
-		shell(t, top, script)
-		s.find(0, &pb.LayerRequest{Id: id}).witness.Load().testify()
-		return top, &pb.LayerRequest{Id: id}
-	}
-	top, first := node("mkdir -p z/early; echo 1 >z/early/f; touch busy")
-	otherTop, second := node("mkdir -p z/early; echo 2 >z/early/f")
-	require.Empty(t, s.Save(0, second).Failure)
-
-	witness := s.find(0, first).witness.Load()
-	device, err := deviceAt(witness.disk)
-	require.NoError(t, err)
-	defer device.Close()
-	image := t.TempDir()
-	require.NoError(t, unix.Mount(device.Name(), image, "ext4", 0, ""))
-	defer func() { assert.NoError(t, unix.Unmount(image, unix.MNT_DETACH)) }()
-	gate, err := os.Open(image + "/upper/busy")
-	require.NoError(t, err)
-	defer gate.Close()
-	_, err = unix.FcntlInt(gate.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-	require.NoError(t, err)
-	failure := make(chan string)
-	go func() { failure <- s.Save(0, first).Failure }()
-	require.Eventually(t, func() bool {
-		lease, _ := unix.FcntlInt(gate.Fd(), unix.F_GETLEASE, 0)
-		return lease != unix.F_WRLCK
-	}, soon, tick)
-	shell(t, top, "touch z/early/log z/log")
-	gate.Close()
-	require.Empty(t, <-failure)
-	assert.Equal(t, "2", shell(t, keep, "cat z/early/f"))
-
-	release, err := os.Open(filepath.Join(keep, lockFile))
-	require.NoError(t, err)
-	defer release.Close()
-	require.NoError(t, unix.Flock(int(release.Fd()), unix.LOCK_SH))
-	go func() { failure <- s.Save(0, first).Failure }()
-	var lock unix.Stat_t
-	require.NoError(t, unix.Fstat(int(release.Fd()), &lock))
-	require.Eventually(t, func() bool {
-		locks, _ := os.ReadFile("/proc/locks")
-		return regexp.MustCompile(fmt.Sprintf("-> FLOCK.*:%d ", lock.Ino)).Match(locks)
-	}, soon, tick)
-	shell(t, top, "mkdir late; echo 1 >late/f")
-	witness.testify()
-	release.Close()
-	require.Empty(t, <-failure)
-	shell(t, otherTop, "mkdir late; echo 2 >late/f")
-	require.Empty(t, s.Save(0, second).Failure)
-	shell(t, top, "touch late/log log")
-	require.Empty(t, s.Save(0, first).Failure)
-	assert.Equal(t, "2", shell(t, keep, "cat late/f"))
-}
-
-func TestAResumedLayerHasAWitness(t *testing.T) {
-	s, _, join := plainSet(t)
-	id, top, err := join(Spec{JobFile: t.TempDir()})
-	require.NoError(t, err)
-	next, err := Open(filepath.Dir(s.dir), 0, func(string) {})
-	require.NoError(t, err)
-	next.Resume()
-	shell(t, top, "mkdir new")
-	heard := next.layers[id].witness.Load().testify()
-	assert.NotEmpty(t, heard.Events)
-	assert.NotZero(t, heard.Since)
-	assert.Empty(t, next.End(0, &pb.LayerRequest{Id: id}).Failure)
-}
-
-func TestAStalledWitnessGuessesNoOrder(t *testing.T) {
-	s, keep, join := plainSet(t)
-	id, top, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
-	require.NoError(t, err)
-	otherID, otherTop, err := join(Spec{JobFile: t.TempDir(), Run: "run"})
-	require.NoError(t, err)
-	stalled := &s.find(0, &pb.LayerRequest{Id: id}).witness.Load().mu
-	stalled.Lock()
-	shell(t, top, "echo draft >g; sleep 0.05; echo final >"+otherTop+"/g; sleep 0.05; chmod g+w g")
-	stalled.Unlock()
-	require.Empty(t, s.End(0, &pb.LayerRequest{Id: otherID}).Failure)
-	assert.Contains(t, s.End(0, &pb.LayerRequest{Id: id}).Failure, "nothing tells which came later")
-	assert.Equal(t, "final", shell(t, keep, "cat g"))
-}
-
-func TestAWitnessKeepsWhatMattersAmongNamesThatHaveGone(t *testing.T) {
-	var w witness
-	w.begin(0)
-	dir := unix.NewFileHandle(1, []byte{0})
-	require.NoError(t, w.note(notice{changes: unix.FAN_CREATE, dir: dir, name: "result"}, moment(1)))
-	for i := range maxHeard + 1 {
-		n := notice{changes: unix.FAN_CREATE | unix.FAN_MODIFY | unix.FAN_MOVED_FROM, dir: dir, name: fmt.Sprint(i), file: unix.NewFileHandle(1, fmt.Append(nil, i))}
-		if w.note(n, moment(2)) != nil || w.note(notice{changes: unix.FAN_DELETE_SELF, file: n.file}, moment(2)) != nil || !w.makeRoom() {
-			t.Fatal("it had no room after", i)
-		}
-	}
-	assert.Contains(t, w.heard, nameKey(dir, "result"))
-}
-
-func TestANeighboursCopyHoldsUpNoStepOfARunningJob(t *testing.T) {
-	s, keep, join := plainSet(t)
-	job := Spec{JobFile: t.TempDir(), Run: "run"}
-	id, _, err := join(job)
-	require.NoError(t, err)
-	neighbour, top, err := join(Spec{JobFile: t.TempDir()})
-	require.NoError(t, err)
-	shell(t, keep, "touch "+top+"/result; mv .farsnap-layer away")
-	require.NotEmpty(t, s.End(0, &pb.LayerRequest{Id: neighbour}).Failure)
-	shell(t, keep, "mv away .farsnap-layer")
-	again, _, err := join(job)
-	require.NoError(t, err)
-	assert.Equal(t, id, again)
-}
-
-func TestTwoNodesDirectoryKeepsAStyleThatItsCopyLacks(t *testing.T) {
-	testenv.NeedPrograms(t, "setfacl", "getfacl")
-	s, keep, join := plainSet(t)
-	require.NoError(t, unix.Mount("plain", keep, "ramfs", 0, ""))
-	t.Cleanup(func() { assert.NoError(t, unix.Unmount(keep, unix.MNT_DETACH)) })
-	view := t.TempDir()
-	shell(t, view, "setfacl -dm u:6:rwx,o::rx .")
-	node := func(run string) (seen string, r *pb.LayerRequest) {
-		id, top, err := join(Spec{JobFile: t.TempDir(), Lower: view, Run: run})
-		require.NoError(t, err)
-		return shell(t, top, "mkdir -p out; getfacl -n out"), &pb.LayerRequest{Id: id}
-	}
-	made, first := node("1")
-	_, second := node("1")
-	require.Empty(t, s.End(0, first).Failure+s.End(0, second).Failure)
-	found, next := node("2")
-	assert.Equal(t, made, found)
-	require.Empty(t, s.End(0, next).Failure)
 }
 
 func TestACopyAfterAKilledOneSetsTheDirectoriesTimes(t *testing.T) {

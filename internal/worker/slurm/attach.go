@@ -116,15 +116,25 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 
 // awaitView tries until it gets a view or a refusal, or time is up.
 func (s *step) awaitView(ctx context.Context, cfg *config.Config, options Options) (*pb.ViewGrant, *os.File, error) {
-	if err := s.awaitPredecessors(ctx, cfg, options.StartTimeout); err != nil {
+	marksDir, err := s.placeKept(ctx, cfg, options.StartTimeout)
+	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, options.StartTimeout)
+	timeout := options.StartTimeout
+	if marksDir { // The agent waits for another job's mark for half of the time, and the copy in may need the rest.
+		timeout *= 2
+		var stop context.CancelCauseFunc
+		ctx, stop = s.untilOver(ctx)
+		defer stop(nil)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var outage error
 	for {
 		grant, tree, err := s.borrowPastRestore(ctx, cfg, options)
-		if !errors.As(err, &outageError{}) {
+		if err != nil && errors.Is(context.Cause(ctx), errJobOver) {
+			return nil, nil, errJobOver
+		} else if !errors.As(err, &outageError{}) {
 			return grant, tree, err
 		}
 		if outage == nil || ctx.Err() == nil { // An attempt that was cut short says less.

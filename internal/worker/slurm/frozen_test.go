@@ -18,7 +18,7 @@ func TestFrozen(t *testing.T) {
 		"3": {Own: "slurm/1001/cluster/3.4"},
 		"4": {Pin: new(""), LookAhead: true, MaxAge: "30m", Submission: 1_800_000_000, Own: "slurm/1001/cluster/4"},
 		"5": {Pin: new(""), Writable: writable{Dir: []byte("/home/\xff"), Size: "1GiB", Rebase: true}, Own: "slurm/1001/cluster/5"},
-		"6": {Pin: new(""), Writable: writable{Dir: []byte("/home")}, Own: "slurm/1001/cluster/6", Run: "slurm/1001/cluster/6 6 0 1", Nodes: 2},
+		"6": {Pin: new(""), Writable: writable{Dir: []byte("/home")}, Own: "slurm/1001/cluster/6", Run: "slurm/1001/cluster/6 6 0 1"},
 	}
 	in := func(dir string) *config.Config { return &config.Config{Agent: &config.Agent{Dir: dir}} }
 	frozen.Format{

@@ -1,7 +1,6 @@
 package slurm
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,11 +18,10 @@ import (
 
 // place is where the path of a job's directory leads on this node. It is zero if the user can't get there, and the copy in then says why.
 type place struct {
-	Inode uint64 `json:"inode"`
-	Path  []byte `json:"path"` // without links
+	Path []byte `json:"path"` // without links
 }
 
-// placeFinder runs as the job's user. It makes a missing directory, as the copy in would, since a chain's first job must note its inode too.
+// placeFinder runs as the job's user. It makes a missing directory, as the copy in would.
 // The path is in its environment, which other users can't read.
 var placeFinder = helper.Define("farsnap-place", func([]string) error {
 	unix.Umask(0o077)
@@ -31,12 +29,11 @@ var placeFinder = helper.Define("farsnap-place", func([]string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	var stat unix.Stat_t
 	path, err := filepath.EvalSymlinks(dir)
-	if err = cmp.Or(err, unix.Stat(dir, &stat)); err != nil {
+	if err != nil {
 		return err
 	}
-	return json.NewEncoder(os.Stdout).Encode(place{Inode: stat.Ino, Path: []byte(path)})
+	return json.NewEncoder(os.Stdout).Encode(place{Path: []byte(path)})
 })
 
 // findPlace follows none of the path as root, and waits for no file server beyond ctx.

@@ -114,7 +114,7 @@ const endOfComment = "\x1e"
 // addComment adds NAME=NUMBER to a job's AdminComment, in place of any earlier number. With `+=`, Slurm 22.05 would replace the comment.
 func addComment(ctx context.Context, id string, job queued, mark string) error {
 	name, _, _ := strings.Cut(mark, "=")
-	earlier := regexp.MustCompile(name + `=\d+(,` + inodeNote + `\d+)?`)
+	earlier := regexp.MustCompile(name + `=\d+`)
 	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=JobID: ,admin_comment:"+endOfComment)
 	if err != nil {
 		return err

@@ -42,9 +42,8 @@ type record struct {
 	// Own names the job's own pin. The node's first step fills it in, so that later
 	// ones needn't ask the controller.
 	Own string `json:"own,omitempty"`
-	// That step also names this run of a writable job, and counts its nodes.
-	Run   string `json:"run,omitzero"`
-	Nodes int32  `json:"nodes,omitzero"`
+	// That step also names this run of a writable job.
+	Run string `json:"run,omitzero"`
 	// Keep is Writable.Dir without its links, as that step found it.
 	Keep []byte `json:"keep,omitempty"`
 }
@@ -152,7 +151,7 @@ func (s *step) identify(ctx context.Context, cfg *config.Config, r *record) erro
 	}
 	if err == nil {
 		s.retireAbandoned(ctx, cfg)
-		err = r.nameRun(ctx, job)
+		r.nameRun(job)
 	}
 	if r.Own = job.pin; err != nil || r.Pin != nil {
 		return err

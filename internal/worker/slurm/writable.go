@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -32,7 +31,7 @@ const (
 	// unsaved marks a job whose writes couldn't be copied out. The plug-in then fails its `srun`.
 	unsaved = "farsnap:unsaved"
 
-	// endCheckInterval is how soon a step that waits for a copy notices that its job was cancelled. Slurm drains a node on which that takes long.
+	// endCheckInterval is how soon a step that waits for a copy or a mark notices that its job was cancelled. Slurm drains a node on which that takes long.
 	endCheckInterval = 5 * time.Second
 	// abandonedCheckInterval is how often at most a node asks whether the jobs that have layers there still run.
 	abandonedCheckInterval = 30 * time.Second
@@ -103,8 +102,10 @@ func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) (err error) {
 	if r.Writable, err = w.request(); r.Writable == nil {
 		return err
 	}
-	r.Writable.Resolved = s.submitted.Keep
-	r.Writable.JobFile, r.Writable.Run, r.Writable.Nodes = recordPath(cfg, s.job, live), s.submitted.Run, s.submitted.Nodes
+	if len(s.submitted.Keep) > 0 {
+		r.Writable.Keep = s.submitted.Keep
+	}
+	r.Writable.JobFile, r.Writable.Run = recordPath(cfg, s.job, live), s.submitted.Run
 	r.LookAhead = s.submitted.LookAhead // A step with options of its own would get another view than the layer lies over.
 	if gids := r.Borrower.Gids; len(gids) > 0 && gids[len(gids)-1] != gids[0] {
 		r.Borrower.Gids = append(slices.Clip(gids), gids[0]) // The agent takes the last for the primary group.
@@ -112,22 +113,24 @@ func (s *step) askForLayer(cfg *config.Config, r *pb.ViewRequest) (err error) {
 	return nil
 }
 
-// nameRun gives the same name on each of a run's nodes.
-func (r *record) nameRun(ctx context.Context, job queued) error {
-	if len(r.Writable.Dir) == 0 {
-		return nil
+// nameRun tells this run of a writable job from its others.
+func (r *record) nameRun(job queued) {
+	if len(r.Writable.Dir) > 0 {
+		r.Run = fmt.Sprint(job.pin, " ", job.whole(), " ", r.Submission, " ", job.restarts)
 	}
-	whole := job.whole()
-	r.Run, r.Nodes = fmt.Sprint(job.pin, " ", whole, " ", r.Submission, " ", job.restarts), 0
-	counts, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+whole, "--Format=NumNodes: ")
-	for text := range strings.FieldsSeq(counts) {
-		count, err := strconv.ParseInt(text, 10, 24)
-		if err != nil { // Too many only keep a directory's earlier state until the job ends.
-			count = 1 << 20
-		}
-		r.Nodes += int32(count)
+}
+
+// placeKept follows the links in the path of a job's directory, once. It reports whether this is the first step of a job that has one.
+func (s *step) placeKept(ctx context.Context, cfg *config.Config, timeout time.Duration) (isFirst bool, err error) {
+	r, err := loadRecord(cfg, s.job)
+	dir := string(r.Writable.Dir)
+	if err != nil || r.Own != "" || dir == "" || dir == os.DevNull {
+		return false, nil //nolint:nilerr // The step reads the record again, and says what is wrong.
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s.place, err = findPlace(ctx, dir, s.borrower)
+	return true, err
 }
 
 // retireAbandoned makes up for the epilogs that Slurm skips on a node that was down. The agent then ends those jobs' layers.
@@ -151,29 +154,18 @@ func (s *step) retireAbandoned(ctx context.Context, cfg *config.Config) {
 	for _, id := range others {
 		info, statErr := os.Stat(recordPath(cfg, id, live))
 		isOld := statErr == nil && asked.Sub(info.ModTime()) > time.Second // No new run's prolog has come meanwhile.
-		if job, listed := queue[id]; err == nil && isOld && (!listed || job.state == "PENDING" || hasRunAgain(ctx, cfg, id, job)) {
+		if job, listed := queue[id]; err == nil && isOld && (!listed || job.state == "PENDING" || hasRunAgain(cfg, id, job)) {
 			_ = retire(cfg, id)
 		}
 	}
 }
 
-func hasRunAgain(ctx context.Context, cfg *config.Config, id string, job queued) bool {
+func hasRunAgain(cfg *config.Config, id string, job queued) bool {
 	var r record
-	switch err := durable.LoadSince(recordPath(cfg, id, live), 1, recordFormat, &r); {
-	case err != nil || job.state == "COMPLETING":
-		return false
-	case r.Run != "":
-		return !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
-	case r.Own == "" || job.restarts == 0:
+	if err := durable.LoadSince(recordPath(cfg, id, live), 1, recordFormat, &r); err != nil || job.state == "COMPLETING" {
 		return false
 	}
-	// A record of format 3 doesn't name its run, but was written after that had begun.
-	const slack = 5 // seconds, between the clocks
-	info, err := os.Stat(recordPath(cfg, id, live))
-	jobs, _ := listJobs(ctx, "--states=all", "--jobs="+id) // It then lists none.
-	return err == nil && slices.ContainsFunc(jobs, func(now listed) bool {
-		return now.id == id && (now.state == "PENDING" || now.start > info.ModTime().Unix()+slack)
-	})
+	return r.Run != "" && !strings.HasSuffix(r.Run, fmt.Sprint(" ", job.restarts))
 }
 
 // layerRequest waits for a copy only while that makes progress, so that no file server holds the node.
@@ -197,53 +189,13 @@ func (s *step) untilOver(ctx context.Context) (context.Context, context.CancelCa
 
 var errJobOver = errors.New("the job is over")
 
-// endOfRun asks the controller, since the hooks of a node that was paused or cut off come after later jobs have ended.
-// If the run isn't long over, or the controller doesn't answer, it returns the time now. It returns none if Slurm has forgotten the run.
-func (s *step) endOfRun(ctx context.Context, cfg *config.Config) (_ time.Time, over bool) {
-	const slack = 2 * time.Second // Slurm's times have whole seconds.
-	now := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	text, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--states=all", "--jobs="+s.job, "--Format=JobID: ,RestartCnt: ,State: ,EndTime: ")
-	if err != nil && strings.Contains(err.Error(), "Invalid job id") {
-		return time.Time{}, true
-	}
-	for line := range strings.Lines(text) {
-		var job queued
-		var seconds int64
-		switch fields, _ := fmt.Sscanf(line, s.job+" %d %s %d", &job.restarts, &job.state, &seconds); {
-		case fields < 2:
-		case hasRunAgain(ctx, cfg, s.job, job):
-			return time.Time{}, true
-		case seconds > 0 && now.Sub(time.Unix(seconds, 0)) > slack && job.state != "RUNNING" && job.state != "SUSPENDED":
-			return time.Unix(seconds, 0), true
-		}
-	}
-	return now, false
-}
-
-// findCommands is for the epilog, which has no PATH. Its parent is Slurm's slurmstepd.
-func findCommands() {
-	if stepd, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid())); err == nil && os.Getenv("PATH") == "" {
-		_ = os.Setenv("PATH", filepath.Join(stepd, "../../bin")+":/usr/local/bin:/usr/bin") // It fails only for a bad name.
-	}
-}
 
 // endLayer is for the epilog. It waits for the last copy, so that the job is complete only after that.
 func (s *step) endLayer(ctx context.Context, cfg *config.Config, startTimeout time.Duration) error {
 	if len(s.submitted.Writable.Dir) == 0 {
 		return nil
 	}
-	request := s.layerRequest(cfg, startTimeout)
-	if string(s.submitted.Writable.Dir) != os.DevNull {
-		findCommands()
-		ended, _ := s.endOfRun(ctx, cfg)
-		if ended.IsZero() { // Once the record has gone, the agent ends the layer as one whose end nobody saw.
-			return nil
-		}
-		request.EndedUnixNanos = ended.UnixNano()
-	}
-	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.End, request)
+	report, err := agent.CallLayers(ctx, cfg, pb.LayersClient.End, s.layerRequest(cfg, startTimeout))
 	if err == nil && report.Failure != "" {
 		err = errors.New(report.Failure)
 	}
@@ -253,12 +205,6 @@ func (s *step) endLayer(ctx context.Context, cfg *config.Config, startTimeout ti
 // saveLayer is for the end of a step's last task on this node. The epilog would be too late to fail the job.
 func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout time.Duration) error {
 	request := s.layerRequest(cfg, agentTimeout)
-	if ended, over := s.endOfRun(ctx, cfg); ended.IsZero() {
-		return retire(cfg, s.job)
-	} else if over { // The epilog makes the copy.
-		return nil
-	}
-	isLast := s.isLastWriter(ctx, cfg)
 	saving, stop := s.untilOver(ctx)
 	defer stop(nil)
 	report, err := agent.CallLayers(saving, cfg, pb.LayersClient.Save, request)
@@ -270,9 +216,6 @@ func (s *step) saveLayer(ctx context.Context, cfg *config.Config, agentTimeout t
 	} else if err != nil {
 		err = fmt.Errorf("the job's writes aren't copied out yet (%w); the agent copies them when it can, and `farsnap layers` lists them until then", err)
 	} else if err = job.JudgeLayer(io.Discard, report, ""); err == nil {
-		if isLast { // The next job needn't wait for the site's epilog. Ours can't say so: Slurm changes no note of a job that has ended.
-			markJob(ctx, s.job, keepsNote+"0")
-		}
 		return nil
 	}
 	markJob(ctx, s.job, unsaved)

@@ -32,46 +32,49 @@ func TestALayerBelongsToOneRun(t *testing.T) {
 		return
 	}
 	r, home := newWritableRig(t, "")
-	t.Run("a late epilog replaces no newer result", func(t *testing.T) {
-		keep := "--farsnap-writable=" + home + "/late"
-		j := r.submit(t, "echo older >$DATA/mine/a; echo ready; exec sleep 600", smallLayer, keep, "--nodelist=worker-0")
-		j.awaitLines("ready")
-		slurmd, err := strconv.Atoi(strings.TrimSpace(read(r.dir + "/worker-0.pid")))
-		require.NoError(t, err)
-		require.NoError(t, unix.Kill(slurmd, unix.SIGSTOP))
-		ok(t, r.as(t, alice, "scancel", j.id))
-		r.submit(t, "sleep 2; echo newer >$DATA/mine/a; touch -d 2001-01-01 $DATA/mine/a", smallLayer, keep, "--nodelist=worker-1").awaitState("COMPLETED")
-		require.NoError(t, unix.Kill(slurmd, unix.SIGCONT))
-		j.awaitState("CANCELLED")
-		require.NoError(t, unix.Kill(slurmd, unix.SIGHUP)) // It registers again. Slurm would take it for silent until its next ping.
-		r.awaitIdle(t)
-		assert.Equal(t, "newer\n", read(home+"/late/mine/a"))
-	})
-	t.Run("a job waits for the writes of a completing one with its directory", func(t *testing.T) {
+	t.Run("a job waits for the writes of one whose epilog is late", func(t *testing.T) {
 		keep := "--farsnap-writable=" + home + "/chain"
 		first := r.submit(t, "echo 100 >$DATA/mine/epoch; echo ready; exec sleep 600", smallLayer, keep, "--nodelist=worker-0")
 		first.awaitLines("ready")
-		lock, err := os.Open(home + "/chain/.farsnap-layer/lock")
+		slurmd, err := strconv.Atoi(strings.TrimSpace(read(r.dir + "/worker-0.pid")))
 		require.NoError(t, err)
-		defer lock.Close()
-		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_SH)) // That holds up a copy out, but no copy in.
+		require.NoError(t, unix.Kill(slurmd, unix.SIGSTOP))
 		ok(t, r.as(t, alice, "scancel", first.id))
-		await(t, "the script's end", func() bool {
-			return strings.Trim(ok(t, r.as(t, root, "squeue", "--noheader", "--jobs="+first.id, "--Format=exit_code")), "0:") != ""
-		})
 		next := r.submit(t, "cat $DATA/mine/epoch", smallLayer, keep, "--nodelist=worker-1")
-		next.awaitState("RUNNING")
-		r.submit(t, "true", smallLayer, keep+"-apart", "--nodelist=worker-1").awaitState("COMPLETED")
-		lock.Close()
+		await(t, "its layer", func() bool { made, _ := filepath.Glob(r.Data("worker-1") + "/layers/*"); return len(made) > 0 })
+		require.NoError(t, unix.Kill(slurmd, unix.SIGCONT))
 		next.awaitLines("100")
+		first.awaitState("CANCELLED")
+		require.NoError(t, unix.Kill(slurmd, unix.SIGHUP)) // It registers again. Slurm would take it for silent until its next ping.
+		r.awaitIdle(t)
 	})
-	t.Run("a script ends that wait only if it leaves no step", func(t *testing.T) {
-		for script, ends := range map[string]bool{"true": true, "srun sh -c 'touch gate; exec sleep 600' & GATE": false} {
-			j := r.submit(t, script, smallLayer, "--farsnap-writable="+home+"/steps", "--nodelist=worker-0")
-			j.awaitState("COMPLETED")
-			note := ok(t, r.as(t, root, "squeue", "--noheader", "--states=all", "--jobs="+j.id, "--Format=admin_comment: "))
-			assert.Equal(t, ends, note == "farsnap:keeps=0", note)
-		}
+	t.Run("a requeued job goes on from its checkpoint on another node", func(t *testing.T) {
+		j := r.submit(t, "cd $DATA/mine; echo x >>epoch; wc -l <epoch; cd - >/dev/null; GATE", smallLayer, "--farsnap-writable="+home+"/requeued", "--nodelist=worker-0")
+		j.awaitLines("1")
+		ok(t, r.as(t, root, "scontrol", "requeuehold", j.id))
+		j.awaitState("PENDING")
+		j.open()
+		ok(t, r.as(t, root, "scontrol", "update", "JobId="+j.id, "ReqNodeList=worker-1", "StartTime=now"))
+		ok(t, r.as(t, root, "scontrol", "release", j.id))
+		j.awaitState("COMPLETED")
+		r.awaitIdle(t)
+		assert.Equal(t, "x\nx\n", read(home+"/requeued/mine/epoch"))
+		assert.NoFileExists(t, home+"/requeued/.farsnap-layer/holder.json")
+	})
+	t.Run("a job is refused a directory that another keeps, and can be cancelled while it waits", func(t *testing.T) {
+		keep := "--farsnap-writable=" + home + "/busy"
+		holder := r.submit(t, "echo ready; GATE", smallLayer, keep, "--nodelist=worker-0")
+		holder.awaitLines("ready")
+		r.setTimeouts(t, time.Hour, soon)
+		waiter := r.submit(t, "true", smallLayer, keep, "--nodelist=worker-1")
+		await(t, "its layer", func() bool { made, _ := filepath.Glob(r.Data("worker-1") + "/layers/*"); return len(made) > 0 })
+		ok(t, r.as(t, alice, "scancel", waiter.id))
+		waiter.awaitState("CANCELLED")
+		r.setTimeouts(t, 10*time.Second, soon)
+		refused(t, r.as(t, alice, "srun", smallLayer, keep, "--nodelist=worker-1", "true"), "in use by Slurm job "+holder.id)
+		r.setTimeouts(t, soon, soon)
+		holder.open()
+		r.awaitIdle(t)
 	})
 	t.Run("no step gets an empty layer in place of one that has ended", func(t *testing.T) {
 		j := r.submit(t, "set -e; srun touch $DATA/mine/a; echo ready; GATE; srun true", smallLayer, "--farsnap-writable-each-node", "--nodes=2")
