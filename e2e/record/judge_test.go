@@ -122,3 +122,16 @@ func TestVerifyMayNameAnEndedPinOnlyIfARestoreCanHaveBroughtItBack(t *testing.T)
 	assert.NotEmpty(t, finds(broken, backup, fault("lose-node/restore", 70)), "one voter brings nothing back")
 	assert.NotEmpty(t, finds(broken, fault("backup", 45), restore), "the backup is older than the pin")
 }
+
+func TestARestoreExcusesAHurtPinOnlyByItsEvacuation(t *testing.T) {
+	site := slices.Concat(restoredSite, []event{
+		at(7, 8, event{Kind: "anchor", Lease: "old"}),
+		at(200, 201, event{Kind: "pins", Entries: map[string]string{"1": "old"}}),
+		at(202, 205, event{Kind: "hurt", Name: "old", Count: 1}),
+	})
+	finds := func(more ...event) []string { return judgeRecord(slices.Concat(site, more)).broken["verifies"] }
+	assert.Empty(t, finds(at(10, 10, event{Kind: "evacuated", PinID: "1"})))
+	assert.NotEmpty(t, finds(at(30, 30, event{Kind: "evacuated", PinID: "1"})), "the stores have had its files since")
+	assert.NotEmpty(t, finds(at(10, 10, event{Kind: "evacuated", PinID: "2"})), "that is another pin")
+	assert.NotEmpty(t, finds(at(203, 204, event{Kind: "read", View: 1, Path: "changed", Err: "input/output error"})), "its hold should have stayed")
+}

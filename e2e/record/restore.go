@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -87,15 +89,47 @@ func (j *judge) awaitsWord(e event) bool {
 		(j.mayBeUnclaimed(e.Lease, e) || e.Start <= j.leases[e.Lease]["pin"].End && j.restored(e.Site, 0, e.End))
 }
 
+// evacuationLine has the time and the pin's id.
+var evacuationLine = regexp.MustCompile(`(?m)^time=(\S+) .*msg="a pin was evacuated" id=(\S+)`)
+
+// recordEvacuations takes them from the nodes' logs, which no restore puts back.
+func (s *site) recordEvacuations() {
+	for _, m := range s.nodes {
+		log, err := os.ReadFile(m.path("logs", m.name+".log"))
+		must(err)
+		for _, match := range evacuationLine.FindAllStringSubmatch(string(log), -1) {
+			at, err := time.Parse(time.RFC3339, match[1])
+			must(err)
+			s.rec.add(event{Kind: "evacuated", Site: s.name, PinID: match[2], Start: at.UnixMilli(), End: at.UnixMilli()})
+		}
+	}
+}
+
+// evacuatedBeforeARestore returns the live pins whose files a restore may have taken from the stores.
+func (j *judge) evacuatedBeforeARestore(hurt event) (names []string) {
+	listed := j.lastListedPins(hurt.Site)
+	for _, e := range j.kinds["evacuated"] {
+		if name, live := listed[e.PinID]; live && e.Site == hurt.Site && j.restored(e.Site, e.Start, hurt.Start) {
+			names = append(names, cmp.Or(strings.TrimPrefix(name, unclaimed), e.PinID))
+		}
+	}
+	return names
+}
+
+// lastListedPins returns each name by its pin's id.
+func (j *judge) lastListedPins(site string) (listed map[string]string) {
+	for _, e := range j.kinds["pins"] {
+		if e.Site == site && e.Err == "" {
+			listed = e.Entries
+		}
+	}
+	return maps.Clone(listed)
+}
+
 // unreadPins names the pins in the site's last list that may have ended and come back in a restore, without their holds.
 // Those are the ones that the record has no lease for, or has ended.
 func (j *judge) unreadPins(hurt event) (names []string) {
-	var listed map[string]string
-	for _, e := range j.kinds["pins"] {
-		if e.Site == hurt.Site && e.Err == "" {
-			listed = maps.Clone(e.Entries)
-		}
-	}
+	listed := j.lastListedPins(hurt.Site)
 	for _, pin := range j.kinds["pin"] {
 		if !j.mayHaveEnded(pin.Lease, hurt.Start) || !j.restored(pin.Site, pin.Start, hurt.Start) {
 			delete(listed, pin.PinID)
