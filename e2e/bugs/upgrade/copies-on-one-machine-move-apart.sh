@@ -1,6 +1,6 @@
 #!/bin/bash
 # A site of c593eaaa has three machines of four stores, with hydrated and evacuated files. Its nodes are upgraded under a mount that
-# stays on the old agent. One machine is lost as soon as `status` says that all is well, with the source down. The control loses none.
+# the old agent made. One machine is lost as soon as `status` says that all is well, with the source down. The control loses none.
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../wrong/common.bash"
@@ -30,7 +30,7 @@ start() {
 }
 reads() {
 	n=$(good "$W/job/$1" "$W/$1" 60)
-	[ "$n" = 150 ] || bug "$2, the old agent read $n of 150 $1 files"
+	[ "$n" = 150 ] || bug "$2, the mount read $n of 150 $1 files"
 }
 well() { at cat status --json >"$W/status" 2>/dev/null && jq '.problems == [] and ([.nodes[] | select(.state == "serving")] | length) == 12' "$W/status" | grep -qx true; }
 sent() { at source status --json | jq '[.link.classes[].raw_bytes] | add // 0'; }
@@ -40,6 +40,8 @@ at cat doctor | grep -q '12 stores are on 3 machines' || bug "doctor said: $(at 
 for m in source cat m{1..3}-d{1..4}; do stop "$m"; done
 start source source
 for m in cat m{1..3}-d{1..4}; do start node "$m"; done
+stop w0 && start agent w0
+stop w1 && start agent w1
 within 120 well || bug "after the upgrade, status has: $(jq -r '.problems[].what' "$W/status")"
 mending=$(sent)
 reads cold "after the upgrade"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Five full stores of c593eaaa, with one copy of each hydrated block, are upgraded, one of them late, under a mount that
-# stays on the old agent. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
+# the old agent made. Nearly every block then belongs elsewhere. None may be evicted or cross the link again, and no read may hang.
 #   EVACUATED=1        only the run with 20 MiB of evacuated files too, and 20 MiB of cold reads before the last store. Only those may evict
 #   IDLE=1             with that, no cold reads
 #   FARSNAP_OLD=PATH   that release, already built
@@ -51,7 +51,7 @@ FARSNAP=$TESTED
 for m in {1..5}; do printf '\n[status]\nlisten = "%s"\n' "$NET.1$m:27480" >>"$W/deployment/machines/m$m-d1/farsnap.toml"; done
 upgrade source source
 for m in cat m{1..4}-d1; do upgrade node "$m"; done
-upgrade agent w1
+upgrade agent w0 && upgrade agent w1
 must within 60 mount_at new w1 --pin job
 must within 60 evictions 4 >/dev/null
 allowed=$(evictions 4)

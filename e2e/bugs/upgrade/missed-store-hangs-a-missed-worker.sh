@@ -1,6 +1,6 @@
 #!/bin/bash
-# One store of three and one agent miss the upgrade from ca881442. `status` says that the other stores serve the store's share. But that
-# worker still asks it, and the source refuses it, so the worker's cold reads wait for good. In the control the store is stopped instead.
+# One store of three and one agent miss the upgrade from ca881442. `status` must name that agent, and once it is restarted its mount must read
+# every cold file, though the store is still refused. In the control the store is stopped instead.
 #   FARSNAP_OLD=PATH   ca881442, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../operator/common.bash"
@@ -18,5 +18,8 @@ stop source && start source
 stop c1 s1 s2 && start c1 s1 s2
 ! control || stop s3
 must within 60 snapshot # The source may have yet to listen.
+names_the_agent() { problems c1 | grep -q '"w1" at .* speaks protocol v2'; }
+within 60 names_the_agent || bug "status doesn't name the agent that is refused: $(problems c1)"
+stop w1 && start w1
 timeout -s KILL 35 diff -r "$W/job/d" "$DATA/d" || bug "with the source and two stores of three serving, cold reads gave status $?; $(problems c1 | grep -o 'meanwhile the other stores serve its share')"
 held "the worker read every file"
