@@ -105,7 +105,7 @@ func (w *agentWorker) cpuSeconds() (total float64) {
 	}
 	agent := w.cluster.PID("worker-0")
 	for _, p := range must(procfs.AllProcs()) {
-		if stat, err := p.Stat(); err == nil && stat.PPID == agent { // its porter and runner
+		if stat, err := p.Stat(); err == nil && stat.PPID == agent { // its porter and loader
 			total += stat.CPUTime()
 		}
 	}

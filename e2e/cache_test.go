@@ -96,13 +96,13 @@ func TestAReturningWorkerTakesOnlyWhatHasChanged(t *testing.T) {
 	assert.Empty(t, left)
 }
 
-func TestARunnerLeadsAStreamFromTheDiskAndPassesDamage(t *testing.T) {
+func TestALoaderLeadsAStreamFromTheDiskAndPassesDamage(t *testing.T) {
 	const worker = "worker-0"
 	s := newSite(t)
 	d, source := &dataSet{names: []string{"shards/0"}, contents: [][]byte{s.write("set/shards/0", 64<<20+5)}}, s.btrfs.Config()
-	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Catalogs: 1, Stores: 2, Workers: 1, DiskCache: 128 << 20, AgentCache: 8 << 20, Runners: "always"})
+	s.Lab = labtest.Up(t, lab.Options{Btrfs: &source, Catalogs: 1, Stores: 2, Workers: 1, DiskCache: 128 << 20, AgentCache: 8 << 20})
 	pause := time.Millisecond
-	s.until("the runner has made most of the pages", func() bool {
+	s.until("the loader has made most of the pages", func() bool {
 		at := s.mount(worker, "--subtree=set")
 		defer s.Run(worker, "unmount", at)
 		file, err := os.Open(filepath.Join(at, d.names[0]))
@@ -116,8 +116,8 @@ func TestARunnerLeadsAStreamFromTheDiskAndPassesDamage(t *testing.T) {
 			time.Sleep(pause)
 		}
 		pause = min(4*pause, 100*time.Millisecond)
-		led := s.statusOf(worker).Views[0].Stats.Prefetch.Runner.FetchedBytes
-		t.Logf("the runner read %d bytes", led)
+		led := s.statusOf(worker).Views[0].Stats.Prefetch.Loader.FetchedBytes
+		t.Logf("the loader read %d bytes", led)
 		return led > 32<<20
 	})
 

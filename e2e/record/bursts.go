@@ -113,7 +113,7 @@ func (s *site) keepTraining(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-// checkDenial reports whether a call was rightly denied. Another user's runner or list must not open the way.
+// checkDenial reports whether a call was rightly denied. Another user's loader or list must not open the way.
 func (j *judge) checkDenial(e, v event, path string) bool {
 	if !v.Guest || !strings.HasPrefix(path+"/", privateDir+"/") {
 		return false

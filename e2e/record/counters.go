@@ -12,7 +12,7 @@ import (
 // counters names the metrics that show which parts a run has used, and says which of them its options must raise.
 func (r *run) counters() map[string]bool {
 	return map[string]bool{
-		"runners_started_total":                  r.crowd > 0,
+		"loaders_started_total":                  r.crowd > 0,
 		"neighbour_served_bytes_total":           false,
 		`view_supplied_bytes_total{from="site"}`: false,
 		`view_supplied_bytes_total{from="disk"}`: r.caches,

@@ -153,13 +153,10 @@ func (r *run) writeConfigs() {
 			}
 			configs[m] = text
 		}
-		for i, m := range s.workers {
+		for _, m := range s.workers {
 			memory, more := "64 MiB", ""
-			if r.crowd > 0 && i < 2 { // Each runner takes one of the host's inotify instances.
-				more = "runners = 'always'\n"
-			}
 			if m.drives != nil {
-				memory, more = "16 MiB", more+"[agent.disk]\ncapacity = '128 MiB'\npool_after = '1s'\n"+m.dirsKey("")
+				memory, more = "16 MiB", "[agent.disk]\ncapacity = '128 MiB'\npool_after = '1s'\n"+m.dirsKey("")
 			}
 			description += fmt.Sprintf("[[worker]]\nname = '%s'\n", m.name)
 			configs[m] = catalogs + fmt.Sprintf("[agent]\ndir = '%s'\nsocket = '%s'\ncache_size = '%s'\npeer_listen = '127.0.0.1:%d'\n", m.data(), m.dir()+"/socket", memory, m.port) + more

@@ -72,7 +72,7 @@ func (f *strike) cachePower() {
 	}
 }
 
-// killHelpers kills or stops each runner or porter soon after it appears, for as long as a burst takes to come. It excuses nothing.
+// killHelpers kills or stops each loader or porter soon after it appears, for as long as a burst takes to come. It excuses nothing.
 func (f *strike) killHelpers(kind string, signals ...syscall.Signal) {
 	e, hit := event{Kind: "fault", Site: f.name, Name: f.kind, Who: kind + "s", Start: now()}, map[int]bool{}
 	for end := time.Now().Add(burstGap); time.Now().Before(end); time.Sleep(upTo(f.rng, 0.2)) {

@@ -81,7 +81,7 @@ func (c *Cluster) writeConfigs() error {
 	for i, name := range numbered("worker", max(o.Workers, 1)) {
 		configs[name] = &config.Config{
 			Destination: &config.Destination{Catalogs: site.Catalogs},
-			Agent:       &config.Agent{Dir: c.Data(name), Socket: filepath.Join(c.Dir, "run", name+".sock"), CacheSize: o.AgentCache, Runners: o.Runners},
+			Agent:       &config.Agent{Dir: c.Data(name), Socket: filepath.Join(c.Dir, "run", name+".sock"), CacheSize: o.AgentCache},
 		}
 		if o.DiskCache != 0 {
 			configs[name].Agent.Disk = config.DiskCache{Dirs: []string{c.CacheDisk(name)}, Capacity: o.DiskCache, PoolAfter: o.PoolAfter}

@@ -58,7 +58,6 @@ type Options struct {
 	StoreCache       config.Size
 	CatalogCache     config.Size
 	AgentCache       config.Size
-	Runners          string
 	DiskCache        config.Size // of each agent; default: none
 
 	Interval        config.Duration

@@ -17,7 +17,7 @@ const (
 	byStream   = "streams"
 	byList     = "reading lists"
 	byFileFeed = "a popular file's feed"
-	byRunner   = "runners"
+	byLoader   = "loaders"
 	byWorkers  = "other workers"
 	byDisk     = "workers' own disks"
 	byPool     = "the disks of a pin's other workers"
@@ -48,7 +48,7 @@ func (r *recorder) usedHints(ctx context.Context, cfg *config.Config, v *viewEnt
 	if s != nil {
 		stats := statsOf(ctx, cfg, s).Prefetch
 		r.used(v, byList, stats.List.ReadBytes)
-		r.used(v, byRunner, stats.Runner.ReadBytes)
+		r.used(v, byLoader, stats.Loader.ReadBytes)
 		r.used(v, byFileFeed, stats.FileFeed.ReadBytes)
 	}
 }
@@ -71,7 +71,7 @@ func (r *rig) plannedPaths() (paths []string) {
 	for _, v := range views {
 		paths = append(paths, pathOf(byStream, v), pathOf(byList, v), pathOf(byFileFeed, v))
 		if v.Mount {
-			paths = append(paths, pathOf(byRunner, v))
+			paths = append(paths, pathOf(byLoader, v))
 		}
 	}
 	return paths

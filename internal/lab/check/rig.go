@@ -203,7 +203,7 @@ func (r *rig) createLab() (err error) {
 	o := lab.Options{
 		RTT: config.Duration(roundTrip), Rate: linkRate, Interval: config.Duration(interval), PinLifetime: config.Duration(pinLifetime),
 		Stores: r.options.Stores, Readers: r.options.Readers, Racks: racks, MaxPins: maxPins,
-		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Runners: "always", Program: r.options.Program,
+		StoreCapacity: storeCapacity, StoreCache: 8 << 20, AgentCache: 32 << 20, Program: r.options.Program,
 	}
 	if r.leftOut[mounts] == "" {
 		o.Workers, o.Neighbours = r.workers(), true

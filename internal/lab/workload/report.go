@@ -75,7 +75,7 @@ type Traffic struct {
 
 func (t *Traffic) kinds() map[string]*view.Prefetched {
 	p := &t.Prefetch
-	return map[string]*view.Prefetched{"read-ahead": &p.ReadAhead, "file feed": &p.FileFeed, "list": &p.List, "region": &p.Region, "runner": &p.Runner}
+	return map[string]*view.Prefetched{"read-ahead": &p.ReadAhead, "file feed": &p.FileFeed, "list": &p.List, "region": &p.Region, "loader": &p.Loader}
 }
 
 func (t *Traffic) add(o Traffic) {

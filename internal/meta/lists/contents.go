@@ -9,15 +9,6 @@ import (
 type read struct {
 	block.ID
 	list.Step
-	author uint64 // as in pb.FollowReply
-}
-
-// sign gives reads their authors, as far as those are known.
-func sign(reads []read, authors []uint64) []read {
-	for i := range min(len(reads), len(authors)) {
-		reads[i].author = authors[i]
-	}
-	return reads
 }
 
 // unpack takes what block.PackIDs and list.PackSteps wrote.
@@ -48,12 +39,11 @@ func packNames(reads []read) []byte {
 
 // contents is what a list has. It only grows, so a copy may be read without the lock.
 type contents struct {
-	blocks  []block.ID
-	authors []uint64
-	ends    []int    // of the segments
-	names   [][]byte // of each segment, packed as followers get them
-	newest  uint64   // as in pb.FollowReply
-	named   bool     // some of its blocks are, unlike those of format 1
+	blocks []block.ID
+	ends   []int    // of the segments
+	names  [][]byte // of each segment, packed as followers get them
+	newest uint64   // as in pb.FollowReply
+	named  bool     // some of its blocks are, unlike those of format 1
 
 	allowance list.Allowance
 }
@@ -64,7 +54,6 @@ func (c *contents) add(reads []read) {
 	bytes := 0
 	for i, r := range reads {
 		c.blocks, steps, bytes = append(c.blocks, r.ID), append(steps, c.allowance.Fit(r.Step)), bytes+r.Len()
-		c.authors = append(c.authors, r.author)
 		c.newest, c.named = max(c.newest, r.Stub.Version.Number), c.named || r.Path != ""
 		if bytes >= list.SegmentBytes || len(steps) == list.SegmentBlocks || i+1 == len(reads) {
 			c.ends, c.names = append(c.ends, len(c.blocks)), append(c.names, list.PackSteps(steps))
@@ -78,5 +67,5 @@ func (c *contents) reads() (all []read) {
 		reads, _ := withNames(c.blocks[len(all):end], c.names[i]) // add packed them.
 		all = append(all, reads...)
 	}
-	return sign(all, c.authors)
+	return all
 }

@@ -90,5 +90,5 @@ func readsOf(reply *pb.FollowReply) (all []read, err error) {
 		}
 		all, ids = append(all, reads...), ids[length:]
 	}
-	return sign(all, reply.GetAuthors()), nil
+	return all, nil
 }

@@ -34,7 +34,7 @@ type savedList struct {
 	Created time.Time `json:"created"`
 	Blocks  []byte    `json:"blocks"`            // block.PackIDs
 	Names   []byte    `json:"names,omitempty"`   // list.PackSteps
-	Authors []uint64  `json:"authors,omitempty"` // as in pb.FollowReply
+	Authors []uint64  `json:"authors,omitempty"` // ignored, since lists serve all users
 }
 
 // Run loads the lists in dir, and keeps it up to date until ctx ends. A list that can't be
@@ -90,7 +90,7 @@ func (s *Service) loadList(dir string, entry fs.DirEntry) error {
 	if s.lists.lists[id] == nil {
 		l := s.lists.add(id, saved.User, saved.Created)
 		s.lists.keep(l)
-		s.lists.extend(l, sign(blocks, saved.Authors))
+		s.lists.extend(l, blocks)
 		l.used, l.saved = info.ModTime(), len(blocks)
 		s.lists.trim()
 	}
@@ -114,7 +114,7 @@ func (s *Service) save(dir string, usedSince time.Time, last bool) (err error) {
 		switch contents := l.contents; {
 		case l.kept && l.saved < len(l.blocks) && (last || l.liveFor(now) == 0):
 			l.saved = len(l.blocks)
-			saved := savedList{User: l.user, Created: l.created, Authors: l.authors}
+			saved := savedList{User: l.user, Created: l.created}
 			writes = append(writes, func() error {
 				saved.Blocks, saved.Names = block.PackIDs(contents.blocks), packNames(contents.reads())
 				return durable.Save(path(id), format, saved)

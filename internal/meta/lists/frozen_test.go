@@ -30,9 +30,6 @@ func TestFrozen(t *testing.T) {
 			if l := s.lists.lists[id]; err == nil {
 				require.Equal(t, []any{blocks, uint32(user), created}, []any{l.blocks, l.user, l.created})
 				want := named(blocks)
-				if durable.Load(filepath.Join(dir, name), format, &savedList{}) != nil { // Earlier formats have no authors.
-					sign(want, make([]uint64, len(want)))
-				}
 				if durable.LoadSince(filepath.Join(dir, name), 2, format, &savedList{}) == nil { // Format 1 has no names.
 					require.Equal(t, want, l.reads())
 				}

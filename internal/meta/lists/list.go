@@ -258,7 +258,7 @@ func (l *readingList) segments(r *pb.FollowRequest, now time.Time) *pb.FollowRep
 		reply.Blocks = block.PackIDs(l.blocks[start:at])
 	}
 	if r.Copy || r.Names {
-		reply.Names, reply.Authors = l.names[first:first+len(reply.Lengths)], l.authors[start:at]
+		reply.Names = l.names[first : first+len(reply.Lengths)]
 		return reply
 	}
 	reply.Marks = make([]uint32, at-start)

@@ -297,7 +297,6 @@ func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
 		synctest.Wait()
 		assert.Equal(t, order, second.lists.lists[id].blocks)
 		assert.EqualValues(t, 4, second.lists.lists[id].user)
-		assert.Equal(t, slices.Repeat([]uint64{4 + 1}, len(order)), second.lists.lists[id].authors)
 
 		_, err := second.Follow(t.Context(), &pb.FollowRequest{List: 12345, Home: first.id})
 		assert.Equal(t, codes.NotFound, status.Code(err))

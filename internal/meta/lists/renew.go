@@ -143,7 +143,7 @@ func resolve(t Tree, reads []read) (found []read) {
 			}
 		}
 		if file := entry(r.Path); file.IsRegular() && r.Block < block.Count(file.Size) && len(r.Path) <= list.MaxPathBytes {
-			found = append(found, read{block.ID{Stub: file.Stub(), Index: r.Block}, r.Step, r.author})
+			found = append(found, read{block.ID{Stub: file.Stub(), Index: r.Block}, r.Step})
 		}
 	}
 	return found

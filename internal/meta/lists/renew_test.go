@@ -24,7 +24,7 @@ import (
 func named(ids []block.ID) (reads []read) {
 	for i, id := range ids {
 		path := fmt.Sprint("env/", i)
-		reads = append(reads, read{ID: id, author: 1, Step: list.Step{Path: path, Looks: []list.Look{{Path: path + ".so"}}}})
+		reads = append(reads, read{ID: id, Step: list.Step{Path: path, Looks: []list.Look{{Path: path + ".so"}}}})
 	}
 	return reads
 }

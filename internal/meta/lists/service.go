@@ -71,9 +71,6 @@ func (s *Service) Report(ctx context.Context, r *pb.PathReport) (*pb.ListPlace, 
 	if err != nil || len(path) > list.MaxPath || r.Cursor < 0 {
 		return nil, status.Errorf(codes.InvalidArgument, "a path has at most %d blocks, and starts at a position", list.MaxPath)
 	}
-	for i := range path {
-		path[i].author = uint64(r.User) + 1
-	}
 	s.renewFor(ctx, r, path)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -2,23 +2,19 @@ package list
 
 import "farsnap/internal/model/tree"
 
-// Task is what an errand does with its path.
-type Task uint8
-
-// The tasks. Each leaves its answer in the kernel.
-const (
-	LookUp Task = iota
-	List
-	Read
-)
-
-// Errand is a call that a runner makes before the job does.
+// Errand is one name for a loader to put in the kernel, with some of its file's pages.
 type Errand struct {
-	Task Task
 	Path string // from the view's top, through directories alone
-	// A read has the file's directory, and a part of the file.
-	Dir  tree.Ino
+	// File is zero for a name that the job will only look up.
+	File tree.Stub
+	// Part may be empty. It starts on a page, and lies within one block.
 	Part tree.Range
-	// ShortDir has the directory listed before its first read, which spares the lookups of its files.
-	ShortDir bool
+	// Marked leaves out the part's first page, so that the job asks for it.
+	Marked bool
+
+	// Pushed is set by the loader, to the bytes that the kernel has taken.
+	Pushed int64
 }
+
+// Hands is how many batches of errands a loader runs at once.
+const Hands = 6

@@ -10,8 +10,6 @@ const (
 	// turnCrowd is the fewest views that take turns. A smaller crowd's first reads all cross the link
 	// in half a second, so there is nothing to overlap, and early jobs' streams would delay late jobs.
 	turnCrowd = 128
-	// tellingHits are enough to show where a program's files are, and what it tries before each.
-	tellingHits = 8
 	// A view waits for its turn for turnLifetime at most.
 	turnLifetime = 20 * time.Second
 )
@@ -25,13 +23,4 @@ func (f *Follower) Turn(now time.Time) int {
 		return 0
 	}
 	return f.turn
-}
-
-// LeadsCrowd reports whether the view is a front of a crowd that takes turns.
-func (f *Follower) LeadsCrowd() bool { return f.reports.front && f.crowd >= turnCrowd }
-
-// Idles reports whether the view is in such a crowd, and waits behind a front that waits for the source.
-func (f *Follower) Idles() bool {
-	w := &f.window
-	return f.Cold() && f.crowd >= turnCrowd && w.hits >= tellingHits && w.end-w.cursor < list.Reach
 }

@@ -70,7 +70,7 @@ func (b *batcher) run(fill prefetch.Fill) bool {
 	for len(later) > 0 {
 		if b.bring(later[0]) {
 			later = later[1:]
-		} else if !b.fills.guide.awaitRunner() {
+		} else if !b.fills.guide.awaitRoom() {
 			break
 		}
 	}

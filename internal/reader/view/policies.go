@@ -19,7 +19,7 @@ type policies struct {
 	fills  filling      // whole regions
 	follow following    // a reading list, which the view leads or follows
 	trail  trail        // the names for that list
-	guide  guiding      // runners
+	guide  guiding      // loaders
 
 	loading  loading
 	forecast forecast
@@ -63,8 +63,8 @@ func (p *policies) start(v *View) {
 		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide,
 		Regions: prefetch.NewRegions(), misses: make(chan prefetch.Miss, maxQueuedMisses),
 	}
-	p.guide = guiding{view: v, follow: &p.follow, trail: &p.trail, fills: &p.fills, ahead: &p.ahead}
-	p.onRead = append(p.onRead, p.guide.reading, p.follow.reading, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
+	p.guide = guiding{view: v, follow: &p.follow, fills: &p.fills, ahead: &p.ahead, read: p.read}
+	p.onRead = append(p.onRead, p.guide.passing, p.follow.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
 
 	v.background.Go(p.fills.run)
 	for range guessesOut {
@@ -73,10 +73,7 @@ func (p *policies) start(v *View) {
 }
 
 // looked is the event of a lookup, or with an empty name of a listing.
-func (p *policies) looked(dir tree.Ino, name string) {
-	p.guide.hearRunner()
-	p.trail.look(dir, name)
-}
+func (p *policies) looked(dir tree.Ino, name string) { p.trail.look(dir, name) }
 
 // reading is the event of a read. It may wait for the view's list.
 func (p *policies) reading(ctx context.Context, e readEvent) readEvent {
@@ -125,8 +122,14 @@ func (p *policies) missed(file prefetch.File, id block.ID, m prefetch.Miss) {
 	p.ahead.missed(file, m, now)
 }
 
-// read is the event of bytes that have been read, by the job or its runner.
-func (p *policies) read(file *tree.Entry, bytes []byte, offset int64) {
+// readKept is for a read before its event. It reports whether a policy has had the bytes at hand, and has taken the event.
+func (p *policies) readKept(e *readEvent, into []byte) bool { return p.guide.readHead(e, into) }
+
+// answering is the event of a read that has its bytes. It may wait a moment for the view's loader.
+func (p *policies) answering(ctx context.Context, e *readEvent) { p.guide.gate(ctx, e) }
+
+// read is the event of bytes that have been read, by the job or its loader.
+func (p *policies) read(file tree.Stub, bytes []byte, offset int64) {
 	if file.Size > block.Size && beginsCode(bytes, offset) {
 		p.follow.code(file.Ino)
 		p.loading.code.renew(time.Now())
@@ -137,11 +140,8 @@ func (p *policies) read(file *tree.Entry, bytes []byte, offset int64) {
 // isCold reports whether some of a file that is being read has had to cross the link.
 func (p *policies) isCold(file tree.Ino) bool { return p.ahead.isCold(file) }
 
-// count brings the view's counters up to date, and returns the bytes of look-ahead.
-func (p *policies) count() (lookAhead, unread int64) {
-	p.guide.hearRunner()
-	return p.forecast.bytes()
-}
+// count returns the bytes of look-ahead.
+func (p *policies) count() (lookAhead, unread int64) { return p.forecast.bytes() }
 
 // Turn returns the view's priority on its machine, from 0 down to list.LastTurn.
 func (v *View) Turn() int { return v.policies.follow.turn() }

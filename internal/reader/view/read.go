@@ -40,7 +40,7 @@ func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset in
 		}
 		return err
 	})
-	v.policies.read(file, p[:n], offset)
+	v.policies.read(file.Stub(), p[:n], offset)
 	return n, err
 }
 
@@ -70,12 +70,15 @@ func (v *View) demandFor(file *tree.Entry, part tree.Range) demand {
 	return demand{view: v, identity: identityOf(&file.Attr), readEvent: readEvent{file: v.describe(file), dir: file.Parent, part: part, at: time.Now()}}
 }
 
-// run allocates nothing, and doesn't look at ctx, if the cache has all the blocks.
+// run allocates nothing, and doesn't look at ctx, if the cache has all the blocks and no loader is about to finish.
 func (r *demand) run(ctx context.Context) error {
 	v := r.view
 	v.stats.read.Add(int64(len(r.into)))
 	v.pool.Read(int64(len(r.into)))
 	v.budget.Earn(r.part.Len())
+	if v.policies.readKept(&r.readEvent, r.into) {
+		return nil
+	}
 	r.readEvent = v.policies.reading(ctx, r.readEvent)
 	var lacking []block.ID
 	for _, id := range r.blocks(make([]block.ID, 0, maxDemandBlocks)) {
@@ -84,8 +87,11 @@ func (r *demand) run(ctx context.Context) error {
 		}
 	}
 	if len(lacking) > 0 {
-		return r.wait(ctx, lacking)
+		if err := r.wait(ctx, lacking); err != nil {
+			return err
+		}
 	}
+	v.policies.answering(ctx, &r.readEvent)
 	return nil
 }
 

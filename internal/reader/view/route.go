@@ -2,277 +2,296 @@ package view
 
 import (
 	"context"
-	"strings"
+	"slices"
 	"time"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
-	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
-	"farsnap/internal/rpc/pb"
 )
+
+// A route is a list as it is in this view, cut into legs. A hand of the loader takes a whole leg, and leaves
+// its last block out as the mark. A job that is faster than the loader waits at a mark, which is the gate.
+// Otherwise both would ask for the same names and unpack the same blocks.
 
 const (
-	// legsAhead is how many segments of a list are looked up before the runner comes to them.
-	legsAhead = 256
-	// batchErrands are sent at once, or fewer before a wait.
-	batchErrands = 128
-	// maxRoutePages is how far into a long directory a name is looked for.
-	maxRoutePages = 8
-	// A listed entry costs the kernel about a twentieth of a lookup, and a job reads several files in most of its directories.
-	shortDirEntries = 64
-	// windowInterval is how often a route looks at a window that the job's own reads move.
-	windowInterval = 25 * time.Millisecond
+	// A leg ends at a block of up to markBytes, which the job reads in one request, once it has legBytes or legStops.
+	markBytes, legBytes, legStops = 32 << 10, 1 << 20, 40
+	// maxLegStops keeps one mark within reach of the last, for an agent that knows nothing of its predecessor's legs.
+	maxLegStops = list.Reach - 4
+	// The loader is ahead by firstLead legs, and by one more for each mark that the job has read, up to maxLegsAhead.
+	// A job that leaves its list thus wastes little.
+	firstLead, maxLegsAhead = 4, 32
+	// maxSkipped is how many marks in a row a job may leave out, and still count as having read the blocks between.
+	maxSkipped = 3
+	// gateTime is the longest that a read waits at the gate.
+	gateTime = 100 * time.Millisecond
 )
 
-// stop is a step of a list, as it is in this view. Its names may be another snapshot's, or nonsense.
+// route is guarded by the lock of following, whose waiters it wakes.
+type route struct {
+	place   prefetch.Place
+	legs    []*leg // from the job's on
+	end     int64  // the position after those
+	given   int    // of those, to the loader
+	passed  int    // legs
+	stalled bool   // the gate stays open until the loader has finished a leg
+}
+
+type leg struct {
+	stops []stop
+	done  chan struct{}
+}
+
+// stop is a step of a list, as it is in this view.
 type stop struct {
-	at       int64 // on the list
-	looks    errands
-	path     string // empty unless that names a file with such a block
-	name     tree.Link
-	id       block.ID
-	shortDir bool
+	at     int64    // on the list
+	looks  []string // paths
+	path   string   // empty unless that names a file with such a block, which the view's user may read
+	id     block.ID
+	loaded int64 // the bytes that the kernel has or is getting, until the job has passed them
 }
 
-// isShort reports whether a page is all of a directory that a runner should list before it reads there.
-func isShort(p *tree.Page) bool {
-	return p != nil && p.After == "" && !p.More && p.Len() <= shortDirEntries
+func (l *leg) end() int64 { return l.stops[len(l.stops)-1].at }
+
+func fillsLeg(stops []stop) bool {
+	bytes := 0
+	for _, s := range stops[:min(len(stops), legStops)] {
+		if s.path != "" {
+			bytes += s.id.Len()
+		}
+	}
+	return len(stops) >= legStops || bytes >= legBytes
 }
 
-// followLists sends the runner along each list that the view follows, until one of them has ended.
-func (g *given) followLists(ctx context.Context) {
-	f := g.follow
+// legsOf cuts stops into legs. The last is a mark too, so the view knows when its job has come to the end of a growing list.
+func legsOf(stops []stop) (legs []*leg) {
+	start := 0
+	for i, s := range stops {
+		cheap := s.path != "" && s.id.Stub.Size <= markBytes
+		if part := stops[start : i+1]; cheap && fillsLeg(part) || len(part) == maxLegStops || i+1 == len(stops) {
+			legs, start = append(legs, &leg{part, make(chan struct{})}), i+1
+		}
+	}
+	return legs
+}
+
+// followLists sends the loader along each list that the view follows.
+func (u *guiding) followLists() {
+	v, f := u.view, u.follow
 	var place prefetch.Place
-	for f.Await(ctx, func() (follows bool) { place, follows = f.Place(); return follows }) && g.followOne(ctx, place) == nil {
-		f.AwaitFor(ctx, runnerRest, func() bool { return f.Standing(place, 0) == prefetch.Left }) // A list may grow again.
+	hasMore := func() bool {
+		now, follows := f.Place()
+		if !follows || now.End <= place.End && f.Standing(place, 0) != prefetch.Left {
+			return false
+		}
+		place = now
+		return true
+	}
+	for f.Await(v.ctx, hasMore) {
+		u.followOne(place)
 	}
 }
 
-func (g *given) followOne(ctx context.Context, place prefetch.Place) error {
-	ctx, cancel := context.WithCancel(ctx)
+// followOne returns when the view has left a place, or the loader has been given all that is known of its list.
+func (u *guiding) followOne(place prefetch.Place) {
+	v, f, r := u.view, u.follow, &u.route
+	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
-	legs := make(chan []stop, legsAhead)
-	g.view.background.Go(func() {
-		defer close(legs)
-		g.mapRoute(ctx, place, legs)
+	f.Update(func() {
+		if f.Standing(r.place, 0) == prefetch.Left || r.place.List != place.List {
+			*r = route{}
+		}
+		place.Cursor = max(place.Cursor, r.end)
+		r.place = place
 	})
-	g.mu.Lock()
-	g.route = nil
-	g.mu.Unlock()
-	for leg := range legs {
-		if left, err := g.sendLeg(ctx, place, leg); left || err != nil {
-			return err
-		}
+	if place.Cursor >= place.End {
+		return
 	}
-	return nil
-}
-
-// sendLeg sends the errands of each stop once that is in the view's window, and its block has come or won't.
-func (g *given) sendLeg(ctx context.Context, place prefetch.Place, leg []stop) (left bool, err error) {
-	f, host := g.follow, g.view.host
-	var batch errands
-	for _, s := range leg {
-		var standing prefetch.Standing
-		ready := func() bool {
-			standing = f.Standing(place, s.at)
-			return standing > prefetch.Coming || standing == prefetch.Coming && (s.path == "" || host.hasLocal(s.id))
-		}
-		f.Lock()
-		now := ready()
-		f.Unlock()
-		if !now || len(batch) >= batchErrands {
-			err = g.send(ctx, &batch)
-		}
-		for ; !now && err == nil; err = ctx.Err() {
-			now = f.AwaitFor(ctx, windowInterval, ready)
-		}
-		if err != nil || standing == prefetch.Left {
-			return true, err
-		} else if standing == prefetch.Passed {
-			continue
-		}
-		if batch = append(batch, s.looks...); s.path != "" && host.hasLocal(s.id) {
-			g.give(&batch, s, nil, true)
-		}
-	}
-	return false, g.send(ctx, &batch)
-}
-
-// mapRoute fetches the names of a list from a place on, and sends the stops of each segment.
-func (u *guiding) mapRoute(ctx context.Context, place prefetch.Place, legs chan<- []stop) {
-	v := u.view
-	m := u.newMapper()
-	for request := (&pb.FollowRequest{List: place.List, Home: place.Home, From: place.Cursor, Names: true}); ; {
-		call, cancel := context.WithTimeout(ctx, listTimeout)
-		reply, err := v.host.site.Lists().Follow(call, request)
-		cancel()
-		segments, whole := stepsOf(reply, u.runnersAuthor())
-		if err != nil || !whole {
+	mapped := false
+	v.background.Go(func() {
+		u.mapRoute(ctx, place, func(stops []stop) bool { return u.extendRoute(ctx, legsOf(stops)) })
+		f.Update(func() { mapped = true })
+	})
+	for {
+		var next *leg
+		f.Await(ctx, func() bool {
+			if u.isDueLocked(r.given) {
+				next = r.legs[r.given]
+				r.given++
+			}
+			return next != nil || f.Standing(place, 0) == prefetch.Left || mapped && r.given == len(r.legs)
+		})
+		if next == nil || !u.spawn(func() { u.loadLeg(next) }) {
 			return
 		}
-		at := reply.From
-		var mapped [][]stop
-		for _, steps := range segments {
-			var leg []stop
-			segment := list.Segment{Feed: list.Feed{List: place.List}, From: at, To: at + int64(len(steps))}
-			for _, step := range steps {
-				if at >= request.From {
-					m.seekMove(ctx, segment, at, step)
-					leg = append(leg, m.stopOf(ctx, at, step))
+	}
+}
+
+// extendRoute waits until the route has room, and reports false if it has ended instead.
+func (u *guiding) extendRoute(ctx context.Context, legs []*leg) bool {
+	const maxLegs = 1024
+	f, r := u.follow, &u.route
+	return f.Await(ctx, func() bool {
+		if len(r.legs) >= maxLegs || ctx.Err() != nil {
+			return false
+		}
+		for _, l := range legs {
+			r.legs, r.end = append(r.legs, l), l.end()+1
+		}
+		u.dropPassedLocked()
+		f.NotifyLocked()
+		return true
+	})
+}
+
+// isDueLocked reports whether a leg of the route is near enough to the job, and its blocks have come or won't.
+func (u *guiding) isDueLocked(i int) bool {
+	r := &u.route
+	if i >= min(len(r.legs), firstLead+r.passed, maxLegsAhead) {
+		return false
+	}
+	stops, lacking := r.legs[i].stops, 0
+	for _, s := range slices.Backward(stops) {
+		standing := u.follow.Standing(r.place, s.at)
+		if standing == prefetch.Coming && s.path != "" && !u.view.host.hasLocal(s.id) { // An earlier job may have brought it.
+			lacking++
+		}
+		if standing == prefetch.Distant || standing == prefetch.Left || 8*lacking > len(stops) {
+			return false
+		}
+	}
+	return true
+}
+
+func (u *guiding) loadLeg(l *leg) {
+	f := u.follow
+	errands := make([]list.Errand, 0, 2*len(l.stops))
+	errandOf := make([]int, len(l.stops)) // by stop
+	f.Lock()
+	for i := range l.stops {
+		s := &l.stops[i]
+		if f.Standing(u.route.place, s.at) >= prefetch.Passed || s.path != "" && f.Seen(s.id) {
+			continue
+		}
+		for _, look := range s.looks {
+			errands = append(errands, list.Errand{Path: look})
+		}
+		if s.path == "" {
+			continue
+		}
+		e := list.Errand{Path: s.path, File: s.id.Stub}
+		if s.at != l.end() {
+			e.Part = wholeOf(s.id)
+		}
+		s.loaded, errandOf[i] = e.Part.Len(), len(errands)
+		errands = append(errands, e)
+	}
+	f.Unlock()
+	loaded := u.load(errands)
+	f.Lock()
+	defer f.Unlock()
+	for i := range l.stops {
+		if s := &l.stops[i]; s.loaded > 0 {
+			s.loaded = errands[errandOf[i]].Pushed
+		}
+	}
+	u.route.stalled = u.route.stalled && !loaded
+	close(l.done)
+}
+
+// legAtLocked returns the index of the first leg that doesn't end before a position.
+func (r *route) legAtLocked(at int64) int {
+	i, _ := slices.BinarySearchFunc(r.legs, at, func(l *leg, at int64) int { return int(l.end() - at) })
+	return i
+}
+
+// passing tells the policies of the loaded blocks that the job has passed on its way to a read.
+func (u *guiding) passing(_ context.Context, e readEvent) readEvent {
+	if u.start == nil {
+		return e
+	}
+	f, r := u.follow, &u.route
+	passed := make([]block.ID, 0, maxLegStops)
+	var bytes int64
+	f.Lock()
+	at, listed := f.Position(r.place, block.ID{Stub: e.file.Stub, Index: e.part.Start / block.Size})
+	if last := r.legAtLocked(at); listed && last <= maxSkipped {
+		for _, l := range r.legs[:min(last+1, r.given)] {
+			for i := range l.stops {
+				if s := &l.stops[i]; s.loaded > 0 && s.at < at {
+					if f.Pass(s.id) {
+						passed, bytes = append(passed, s.id), bytes+s.loaded
+					}
+					s.loaded = 0
 				}
-				at++
-			}
-			mapped = append(mapped, leg)
-			select {
-			case legs <- leg:
-			case <-ctx.Done():
-				return
-			}
-		}
-		v.background.Go(func() { u.bringChanged(mapped, reply.Newest) })
-		if !reply.More && (!reply.Live || at <= request.From && !monitor.Sleep(ctx, windowInterval)) {
-			return
-		}
-		request.From, request.Reading = max(at, request.From), reply.Reading
-	}
-}
-
-// stepsOf returns those of each segment in a reply with names. Other users' steps are left empty, since inotify shows what a runner opens.
-func stepsOf(reply *pb.FollowReply, author uint64) (segments [][]list.Step, whole bool) {
-	if len(reply.GetNames()) != len(reply.GetLengths()) {
-		return nil, false
-	}
-	authors := reply.GetAuthors()
-	for i, length := range reply.GetLengths() {
-		steps, err := list.UnpackSteps(reply.Names[i], int(min(max(length, 0), list.SegmentBlocks)))
-		if err != nil {
-			return nil, false
-		}
-		for at := range steps {
-			if at >= len(authors) || authors[at] != author || author == 0 {
-				steps[at] = list.Step{}
-			}
-		}
-		segments, authors = append(segments, steps), authors[min(len(steps), len(authors)):]
-	}
-	return segments, true
-}
-
-// bringChanged fetches the files that have changed since a list was made, whose packs have their old contents.
-func (u *guiding) bringChanged(legs [][]stop, since uint64) {
-	v := u.view
-	var ids []block.ID
-	for _, leg := range legs {
-		for _, s := range leg {
-			if s.id.Stub.Version.Number > since && !v.host.hasLocal(s.id) {
-				ids = append(ids, s.id)
 			}
 		}
 	}
-	u.fills.bring(ids)
-}
-
-// mapper finds a list's names in a view. That brings the pages which the runner's lookups need.
-type mapper struct {
-	view *View
-	dirs map[string]tree.Ino // by their paths in the view; zero for what is no directory
-
-	moved  map[string]string // directories' paths in the view, by those on the list
-	sought map[string]bool   // the list's directories that seekMove has asked for
-}
-
-func (u *guiding) newMapper() mapper {
-	v := u.view
-	return mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
-}
-
-func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
-	s := stop{at: at}
-	for _, look := range step.Looks {
-		if path, within := m.within(look.Path); !within {
-			continue
-		} else if !look.Listed {
-			if _, known := m.find(ctx, path); known {
-				s.looks = append(s.looks, list.Errand{Task: list.LookUp, Path: path})
-			}
-		} else if p := m.page(ctx, m.dir(ctx, path), ""); p != nil && !p.More {
-			s.looks = append(s.looks, list.Errand{Task: list.List, Path: path})
-		}
+	f.Unlock()
+	u.credit(bytes)
+	for _, id := range passed {
+		u.view.host.memory.Touch(id)
+		f.opened(id.Stub.Ino)
 	}
-	if path, within := m.within(step.Path); within && step.Path != "" {
-		if e, _ := m.find(ctx, path); e.IsRegular() && e.Holes == "" && step.Block < block.Count(e.Size) {
-			s.path, s.name, s.id = path, e.Link, block.ID{Stub: e.Stub(), Index: step.Block}
-			s.shortDir = isShort(m.page(ctx, e.Parent, ""))
-		}
-	}
-	return s
+	return e
 }
 
-// within returns the path that the view now has for one on the list.
-func (m mapper) within(path string) (string, bool) {
-	path, within := m.inView(path)
-	return m.current(path), within
+// moved lets the loader go on, once a read has moved the view's place.
+func (u *guiding) moved(_ context.Context, e readEvent) readEvent {
+	if u.start != nil && e.listed {
+		u.follow.Lock()
+		defer u.follow.Unlock()
+		u.dropPassedLocked()
+	}
+	return e
 }
 
-// inView returns the path in the view of one in the tree.
-func (m mapper) inView(path string) (string, bool) {
-	if m.view.several {
-		return path, m.view.pin.Subtrees().Contain(path)
+func (u *guiding) dropPassedLocked() {
+	f, r := u.follow, &u.route
+	for len(r.legs) > 0 && f.Standing(r.place, r.legs[0].end()) == prefetch.Passed {
+		r.legs[0] = nil
+		r.legs, r.given, r.passed = r.legs[1:], max(r.given-1, 0), r.passed+1
+		f.NotifyLocked()
 	}
-	switch top := string(m.view.pin.Subtree); top {
-	case path:
-		return ".", true
-	case "":
-		return path, true
+}
+
+// gate holds a read that has its bytes, while the loader is about to finish the leg that the job comes to next.
+func (u *guiding) gate(ctx context.Context, e *readEvent) {
+	if u.start == nil || !e.first {
+		return
+	}
+	next := u.awaitedLeg(e)
+	if next == nil {
+		return
+	}
+	select {
+	case <-next.done:
+		return // without a look at ctx, which would cost a mount another thread
 	default:
-		return strings.CutPrefix(path, top+"/")
+	}
+	select {
+	case <-next.done:
+	case <-ctx.Done():
+	case <-time.After(u.view.hintWait(gateTime)):
+		u.follow.Update(func() { u.route.stalled = true })
 	}
 }
 
-// find returns the entry at a path, which is zero if it is known not to exist.
-func (m mapper) find(ctx context.Context, path string) (e tree.Entry, known bool) {
-	above, name := ".", path
-	if slash := strings.LastIndexByte(path, '/'); slash >= 0 {
-		above, name = path[:slash], path[slash+1:]
+// awaitedLeg returns nil if the loader may be pushing what is being read: it then waits for this read, which has the pages locked.
+func (u *guiding) awaitedLeg(e *readEvent) *leg {
+	f, r := u.follow, &u.route
+	id := block.ID{Stub: e.file.Stub, Index: e.part.Start / block.Size}
+	f.Lock()
+	defer f.Unlock()
+	at, listed := f.Position(r.place, id)
+	next := r.legAtLocked(at + 1)
+	if !listed || r.stalled || next > 0 || len(r.legs) == 0 || e.part.End > wholeOf(id).End {
+		return nil
 	}
-	if name == "" || name == "." || name == ".." {
-		return e, false
+	l := r.legs[0]
+	if r.given == 0 && !u.isDueLocked(0) || slices.ContainsFunc(l.stops, func(s stop) bool { return s.id == id && s.loaded > 0 }) {
+		return nil
 	}
-	p := m.page(ctx, m.dir(ctx, above), name)
-	if p == nil {
-		return e, false
-	}
-	if i, found := p.Find(name); found {
-		e.Link = tree.Link{Parent: p.Dir, Name: name}
-		p.Attr(i, &e.Attr)
-	}
-	return e, true
-}
-
-func (m mapper) dir(ctx context.Context, path string) tree.Ino {
-	dir, known := m.dirs[path]
-	if !known {
-		if e, _ := m.find(ctx, path); e.IsDir() {
-			m.view.walk.saw(&e)
-			dir = e.Ino
-		}
-		m.dirs[path] = dir
-	}
-	return dir
-}
-
-// page returns that of a directory in which a name belongs, or nil.
-func (m mapper) page(ctx context.Context, dir tree.Ino, name string) *tree.Page {
-	for start, pages := (tree.PageStart{Dir: dir}), 0; dir != 0 && pages < maxRoutePages; pages++ {
-		p, err := m.view.page(ctx, start, tree.WithAttrs, false)
-		if err != nil {
-			break
-		} else if !p.More || name <= p.Next().After {
-			return p
-		}
-		start = p.Next()
-	}
-	return nil
+	return l
 }

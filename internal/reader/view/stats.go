@@ -49,6 +49,7 @@ type Stats struct {
 // Redact leaves out what lists have brought unasked, which would tell the sizes of other users' files.
 func Redact(s Stats) Stats {
 	s.SiteBytes, s.Prefetch.List.FetchedBytes = max(s.SiteBytes-s.listBytes, 0)+s.Prefetch.List.ReadBytes, s.Prefetch.List.ReadBytes
+	s.Prefetch.Loader.FetchedBytes = s.Prefetch.Loader.ReadBytes
 	return s
 }
 
@@ -58,8 +59,8 @@ type PrefetchStats struct {
 	FileFeed  Prefetched `json:"file_feed"`
 	List      Prefetched `json:"list"`
 	Region    Prefetched `json:"region"`
-	// Runner is what a runner has put in the kernel, from any of those.
-	Runner Prefetched `json:"runner"`
+	// Loader is what a loader has put in the kernel, from any of those.
+	Loader Prefetched `json:"loader"`
 }
 
 // Prefetched counts bytes before compression. Those fetched and not read were wasted.
@@ -96,12 +97,12 @@ func (s *supplied) add(all *atomic.Int64, bytes int64) {
 }
 
 type counters struct {
-	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos, listBytes, runnerOpened atomic.Int64
+	read, storeWaits, coldWaits, coldNanos, prefetchedWire, listNanos, listBytes atomic.Int64
 
 	site, disk, pool supplied
 	clock            waitClock
 
-	readAhead, fileFeed, list, region, runner memory.Tally
+	readAhead, fileFeed, list, region, loader memory.Tally
 }
 
 func (c *counters) waitedCold(d time.Duration) {
@@ -119,6 +120,6 @@ func (v *View) Stats() Stats {
 		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
 		Waited:   v.stats.clock.read(time.Duration(v.stats.coldNanos.Load())),
 		ListWait: time.Duration(v.stats.listNanos.Load()), listBytes: v.stats.listBytes.Load(),
-		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.runner)},
+		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.loader)},
 	}
 }

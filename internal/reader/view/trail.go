@@ -14,8 +14,7 @@ const trailNotes = 4 * list.MaxPath
 
 // trail remembers by which names the job came to the blocks that the view may have to report.
 type trail struct {
-	view   *View
-	habits habits
+	view *View
 
 	mu           sync.Mutex
 	looks        []look // since the last new block
@@ -85,7 +84,6 @@ func (t *trail) namesOf(packed []byte) []byte {
 		}
 		*step = allowance.Fit(*step)
 	}
-	t.habits.learn(steps)
 	return list.PackSteps(steps)
 }
 

@@ -349,7 +349,7 @@ type FollowRequest struct {
 	Proved        bool                   `protobuf:"varint,4,opt,name=proved,proto3" json:"proved,omitempty"`   // the view has read on along the list, which is therefore kept
 	Copy          bool                   `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`       // the caller is a catalog node, and wants blocks in place of marks
 	Reading       uint64                 `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"` // as last heard; a change ends the wait
-	Names         bool                   `protobuf:"varint,7,opt,name=names,proto3" json:"names,omitempty"`     // the caller guides a runner, and wants names in place of marks
+	Names         bool                   `protobuf:"varint,7,opt,name=names,proto3" json:"names,omitempty"`     // the caller guides a loader, and wants names in place of marks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,21 +435,20 @@ func (x *FollowRequest) GetNames() bool {
 
 type FollowReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`               // where the first segment starts; not after the request's
-	Lengths       []int32                `protobuf:"varint,2,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`  // of each segment, in blocks
-	Bytes         []int32                `protobuf:"varint,3,rep,packed,name=bytes,proto3" json:"bytes,omitempty"`      // of each segment, before compression
-	Marks         []uint32               `protobuf:"fixed32,4,rep,packed,name=marks,proto3" json:"marks,omitempty"`     // list.Mark of each block
-	Blocks        []byte                 `protobuf:"bytes,5,opt,name=blocks,proto3" json:"blocks,omitempty"`            // block.PackIDs
-	More          bool                   `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`               // further segments exist
-	Live          bool                   `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`               // a view is extending the list
-	Cold          bool                   `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`               // and has lately waited for the source
-	User          uint32                 `protobuf:"varint,9,opt,name=user,proto3" json:"user,omitempty"`               // who started the list
-	Node          uint64                 `protobuf:"fixed64,10,opt,name=node,proto3" json:"node,omitempty"`             // the process that answered
-	Crowd         int32                  `protobuf:"varint,12,opt,name=crowd,proto3" json:"crowd,omitempty"`            // views that have lately come to the list
-	Reading       uint64                 `protobuf:"varint,11,opt,name=reading,proto3" json:"reading,omitempty"`        // as in the report of a front at the end
-	Names         [][]byte               `protobuf:"bytes,13,rep,name=names,proto3" json:"names,omitempty"`             // list.PackSteps of each segment, for a copy or a runner
-	Newest        uint64                 `protobuf:"varint,14,opt,name=newest,proto3" json:"newest,omitempty"`          // the latest snapshot in which contents of the list first appeared
-	Authors       []uint64               `protobuf:"varint,15,rep,packed,name=authors,proto3" json:"authors,omitempty"` // with names: for each block, one more than the uid of the user who added it, or 0 if that isn't known
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`              // where the first segment starts; not after the request's
+	Lengths       []int32                `protobuf:"varint,2,rep,packed,name=lengths,proto3" json:"lengths,omitempty"` // of each segment, in blocks
+	Bytes         []int32                `protobuf:"varint,3,rep,packed,name=bytes,proto3" json:"bytes,omitempty"`     // of each segment, before compression
+	Marks         []uint32               `protobuf:"fixed32,4,rep,packed,name=marks,proto3" json:"marks,omitempty"`    // list.Mark of each block
+	Blocks        []byte                 `protobuf:"bytes,5,opt,name=blocks,proto3" json:"blocks,omitempty"`           // block.PackIDs
+	More          bool                   `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`              // further segments exist
+	Live          bool                   `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`              // a view is extending the list
+	Cold          bool                   `protobuf:"varint,8,opt,name=cold,proto3" json:"cold,omitempty"`              // and has lately waited for the source
+	User          uint32                 `protobuf:"varint,9,opt,name=user,proto3" json:"user,omitempty"`              // who started the list
+	Node          uint64                 `protobuf:"fixed64,10,opt,name=node,proto3" json:"node,omitempty"`            // the process that answered
+	Crowd         int32                  `protobuf:"varint,12,opt,name=crowd,proto3" json:"crowd,omitempty"`           // views that have lately come to the list
+	Reading       uint64                 `protobuf:"varint,11,opt,name=reading,proto3" json:"reading,omitempty"`       // as in the report of a front at the end
+	Names         [][]byte               `protobuf:"bytes,13,rep,name=names,proto3" json:"names,omitempty"`            // list.PackSteps of each segment, for a copy or a loader
+	Newest        uint64                 `protobuf:"varint,14,opt,name=newest,proto3" json:"newest,omitempty"`         // the latest snapshot in which contents of the list first appeared
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,13 +579,6 @@ func (x *FollowReply) GetNewest() uint64 {
 		return x.Newest
 	}
 	return 0
-}
-
-func (x *FollowReply) GetAuthors() []uint64 {
-	if x != nil {
-		return x.Authors
-	}
-	return nil
 }
 
 type SegmentBlocks struct {
@@ -1074,7 +1066,7 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\x06proved\x18\x04 \x01(\bR\x06proved\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x18\n" +
 	"\areading\x18\x06 \x01(\x04R\areading\x12\x14\n" +
-	"\x05names\x18\a \x01(\bR\x05names\"\xdb\x02\n" +
+	"\x05names\x18\a \x01(\bR\x05names\"\xc1\x02\n" +
 	"\vFollowReply\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\x05R\alengths\x12\x14\n" +
@@ -1090,8 +1082,7 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\x05crowd\x18\f \x01(\x05R\x05crowd\x12\x18\n" +
 	"\areading\x18\v \x01(\x04R\areading\x12\x14\n" +
 	"\x05names\x18\r \x03(\fR\x05names\x12\x16\n" +
-	"\x06newest\x18\x0e \x01(\x04R\x06newest\x12\x18\n" +
-	"\aauthors\x18\x0f \x03(\x04R\aauthors\"S\n" +
+	"\x06newest\x18\x0e \x01(\x04R\x06newest\"S\n" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +

@@ -84,7 +84,7 @@ type agent struct {
 	cache    *disk.Cache // nil without agent.disk.dirs
 	pool     *pool.Pool  // nil without those, or without agent.peer_listen
 	exit     context.CancelFunc
-	runners  *runners
+	loaders  *loaders
 
 	// creating lets uses that come together share one view. It is held across writes to the disk.
 	creating sync.Mutex
@@ -179,7 +179,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if err := keeper.CheckStranded(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err
 	}
-	a.entrance.dir, a.disk.dir, a.runners = dir, dir, newRunners(cfg.Agent.Runners)
+	a.entrance.dir, a.disk.dir, a.loaders = dir, dir, newLoaders(cfg.Agent.Runners)
 	if err := removeEntrance(dir); err != nil {
 		return nil, err
 	}

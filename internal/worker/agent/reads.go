@@ -23,7 +23,7 @@ import (
 	"farsnap/internal/worker/local"
 )
 
-// This file serves `run --record`. Such a job has a view of its own and no runner, so the kernel
+// This file serves `run --record`. Such a job has a view of its own and no loader, so the kernel
 // has nothing cached, and each file that it reads reaches the agent.
 
 const (

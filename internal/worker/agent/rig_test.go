@@ -57,7 +57,7 @@ func newRig(t *testing.T, fill func(top string)) *rig {
 	require.NoError(t, lab.FinishCopy(source))
 	return &rig{source: source, Lab: labtest.Up(t, lab.Options{
 		Directory: &config.Directory{Follow: filepath.Join(filepath.Dir(source), "snapshot-*")},
-		RTT:       config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 1, Runners: "always",
+		RTT:       config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 1,
 	})}
 }
 

@@ -129,7 +129,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
 	a.guardLocked(m)
-	a.runners.guide(m)
+	a.loaders.guide(m, device)
 	for _, way := range m.Ways {
 		if dir, err := way.Tree(); err == nil {
 			m.fs.Know(dir)

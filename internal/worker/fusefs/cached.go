@@ -53,22 +53,29 @@ func (c *cached) close() {
 	c.file.Close()
 }
 
-// noteCached comes before a read is answered.
-func (f *FS) noteCached(node uint64) {
+// noteCached comes before a read is answered, or pages are pushed.
+func (f *FS) noteCached(nodes ...uint64) {
 	c := &f.cached
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	word, bit := node/64, uint64(1)<<(node%64)
-	if c.recent[word]&bit != 0 {
-		return
-	} else if c.recent == nil || len(c.recent) == maxRecentWords {
-		c.recent = map[uint64]uint64{}
+	var notes []byte
+	for _, node := range nodes {
+		word, bit := node/64, uint64(1)<<(node%64)
+		if c.recent[word]&bit != 0 {
+			continue
+		} else if c.recent == nil || len(c.recent) == maxRecentWords {
+			c.recent = map[uint64]uint64{}
+		}
+		c.recent[word] |= bit
+		notes = binary.NativeEndian.AppendUint64(notes, node)
 	}
-	c.recent[word] |= bit
-	if _, err := c.file.WriteAt(binary.NativeEndian.AppendUint64(nil, node), c.end); err == nil {
-		c.end += nodeBytes
+	if len(notes) == 0 {
+		return
+	}
+	if _, err := c.file.WriteAt(notes, c.end); err == nil {
+		c.end += int64(len(notes))
 	} else {
-		c.unsaved = append(c.unsaved, node)
+		c.unsaved = append(c.unsaved, nodes...)
 	}
 	if !c.pruning && c.countLocked() >= 2*c.kept+pruneAfter {
 		c.pruning = true

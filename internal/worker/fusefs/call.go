@@ -46,7 +46,7 @@ type call struct {
 	in          fuse.ReadIn // only the header, but for reads, listings, attributes and seeks
 	entry       tree.Entry  // here to spare an allocation
 	interrupted atomic.Bool
-	ahead       View // set for a runner's request
+	ahead       bool // it is a loader's
 
 	mu      sync.Mutex
 	running bool

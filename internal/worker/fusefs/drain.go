@@ -35,6 +35,7 @@ const (
 func (f *FS) Drain(survey *Survey, public bool) error {
 	waited, asked := f.waiting.any(), f.Activity()
 	f.end()
+	f.endLoader()
 	users := f.users(survey, public)
 	f.closeDirectories(users)
 	nodes, err := f.cached.nodes()

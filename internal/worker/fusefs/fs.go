@@ -104,8 +104,8 @@ type FS struct {
 	report    func(Failure)
 
 	requests, uses atomic.Int64
-	runner         atomic.Pointer[admitted]
-	reader         atomic.Uint32 // the thread of the latest read, other than a runner's
+	loader         atomic.Pointer[Loader]
+	reader         atomic.Uint32 // the thread of the latest read
 
 	live context.Context // ends with the mount
 	end  context.CancelFunc
@@ -234,7 +234,7 @@ func (f *FS) lookup(c *call, name string, out []byte) (n int, err error) {
 }
 
 func (f *FS) child(c *call, name tree.Link) (tree.Entry, error) {
-	e, err := f.viewOf(c).Lookup(c, name.Parent, name.Name)
+	e, err := f.view.Lookup(c.lookupContext(), name.Parent, name.Name)
 	if err != nil {
 		if known, found := f.known.Load(name); found {
 			return known.(tree.Entry), nil

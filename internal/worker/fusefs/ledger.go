@@ -34,7 +34,7 @@ type Ledger struct {
 	mu     sync.Mutex
 	pages  [][]byte
 	free   [][]byte
-	runner [][]byte // the lines that name its threads
+	loader [][]byte // the lines that name its threads
 }
 
 // OpenLedger adds to the file at path, which should be in memory. Aborted returns what jobOf has said of a thread.
@@ -158,8 +158,8 @@ func Aborted(path string) (jobs []int, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for runner := runnerThreads(text); len(text) >= lineSize; text = text[lineSize:] {
-		if reachesProgram(text) && !slices.Contains(runner, as[fuse.InHeader](text).Pid) {
+	for loader := loaderThreads(text); len(text) >= lineSize; text = text[lineSize:] {
+		if reachesProgram(text) && !slices.Contains(loader, as[fuse.InHeader](text).Pid) {
 			jobs = append(jobs, int(*as[int64](text[jobAt:])))
 		}
 	}

@@ -67,7 +67,7 @@ func (f *FS) readAll(ctx context.Context, c *call, out []byte) (int, error) {
 	if int64(c.in.Offset)+int64(want) == file.Size {
 		out = out[:cap(out)] // A decoder is faster with room to spare.
 	}
-	n, err := f.viewOf(c).ReadAt(ctx, file, out, int64(c.in.Offset))
+	n, err := f.view.ReadAt(ctx, file, out, int64(c.in.Offset))
 	if err == nil && n != want {
 		// The kernel would take a short reply for the end of the file.
 		err = fmt.Errorf("got %d of %d bytes of inode %d", n, want, file.Ino)

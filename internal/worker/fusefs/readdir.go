@@ -57,11 +57,8 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 			out.AddDirLookupEntry(dot)
 		}
 	}
-	var bare, probe bool
-	if c.ahead == nil { // A runner lists files for the job to open.
-		bare, probe = f.beginListing(in)
-	}
-	list, files := f.viewOf(c).ReadDir, 0
+	bare, probe := f.beginListing(in)
+	list, files := f.view.ReadDir, 0
 	if bare {
 		list = f.view.ReadNames
 	}
@@ -80,9 +77,7 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 		}
 		return true
 	})
-	if c.ahead == nil {
-		f.browsing.listed(files, probe)
-	}
+	f.browsing.listed(files, probe)
 	return len(out.Bytes()), err
 }
 

@@ -102,13 +102,16 @@ func MayRaise() bool { return capabilities()[0].Permitted&sysAdmin != 0 }
 // Raised runs fn with CAP_SYS_ADMIN effective on this thread, and from then on no other
 // process of the user can trace this one. fn must write to no descriptor that the user
 // chose, such as the standard error: some files obey a writer who has the capability.
-func Raised(fn func() error) (err error) {
+func Raised(fn func() error) error { return RaisedTo(sysAdmin, fn) }
+
+// RaisedTo is Raised for any set of the first 32 capabilities.
+func RaisedTo(set uint32, fn func() error) (err error) {
 	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
 	before := capabilities()
 	raised := before
-	raised[0].Effective |= sysAdmin
+	raised[0].Effective |= set
 	if err := setCapabilities(raised); err != nil {
 		return err
 	}

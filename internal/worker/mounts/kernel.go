@@ -1,6 +1,7 @@
 package mounts
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
@@ -39,7 +40,9 @@ func Clone(device *os.File) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.IoctlSetPointerInt(fd, iocClone, int(device.Fd())); err != nil {
+	raw, _ := device.SyscallConn() // It fails only for a nil file.
+	closed := raw.Control(func(original uintptr) { err = unix.IoctlSetPointerInt(fd, iocClone, int(original)) })
+	if err = cmp.Or(closed, err); err != nil {
 		unix.Close(fd)
 		return nil, fmt.Errorf("clone %s: %w", devicePath, err)
 	}

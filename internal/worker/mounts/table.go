@@ -69,17 +69,6 @@ func tableOf(list []*mountinfo.Info, err error) (Table, error) {
 	return table, err
 }
 
-// CountViews returns the number of different views that are mounted.
-func (t Table) CountViews() int {
-	views := map[string]bool{}
-	for id := range t {
-		if view := t.View(id); view != "" {
-			views[view] = true
-		}
-	}
-	return len(views)
-}
-
 // View returns the id of the view that a mount shows, or "".
 func (t Table) View(id uint64) string {
 	if mount := t[id]; mount != nil && mount.FSType == fsType {

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,26 +94,20 @@ func (r *rig) end(t *testing.T, p *program) {
 }
 
 // savedSteps returns those of the longest list that has been kept.
-func (r *rig) savedSteps() []list.Step {
-	steps, _ := r.savedList()
-	return steps
-}
-
-func (r *rig) savedList() (longest []list.Step, blocks []byte) {
+func (r *rig) savedSteps() (longest []list.Step) {
 	files, _ := filepath.Glob(r.Data("catalog-0") + "/lists/*.json")
 	for _, file := range files {
 		var saved struct {
 			User          uint32
 			Created       time.Time
 			Blocks, Names []byte
-			Authors       []uint64
 		}
 		_ = durable.Load(file, 3, &saved)
 		if steps, _ := list.UnpackSteps(saved.Names, len(saved.Blocks)/block.IDSize); len(steps) > len(longest) {
-			longest, blocks = steps, saved.Blocks
+			longest = steps
 		}
 	}
-	return longest, blocks
+	return longest
 }
 
 // keepList has other jobs follow a program's front, which must live until it has reported, and then ends that.
@@ -137,55 +133,67 @@ func (r *rig) learn(t *testing.T, order []string) {
 
 func (r *rig) stats(t *testing.T) view.Stats { return r.views(t)[0].Stats }
 
-// readUntilAhead has a program read, ever more slowly, until a runner has put the rest of its modules in the kernel.
+// readUntilAhead has a program read, ever more slowly, until a loader has put many of the next modules in the kernel.
 func (r *rig) readUntilAhead(t *testing.T, p *program, order []string) (rest []string) {
 	for read := range len(order) / 2 {
 		p.read(t, order[read])
 		time.Sleep(time.Duration(read) * tick / 2)
-		if rest = order[read+1:]; r.unreadModules(t) >= len(rest) {
+		if rest = order[read+1:]; r.unreadModules(t) >= modules/4 && len(r.loaders()) > 0 {
 			return rest
 		}
 	}
-	require.FailNow(t, "no runner got ahead", "%+v", r.stats(t))
+	require.FailNow(t, "no loader got ahead", "%+v", r.stats(t))
 	return nil
 }
 
 func (r *rig) unreadModules(t *testing.T) int {
-	ran := r.stats(t).Prefetch.Runner
+	ran := r.stats(t).Prefetch.Loader
 	return int((ran.FetchedBytes - ran.ReadBytes) / moduleBytes)
 }
 
-func (r *rig) counter(t *testing.T, name string) float64 {
-	var metrics map[string]float64
+func (r *rig) counter(t *testing.T, name string) float64 { return r.counters(t)[name] }
+
+func (r *rig) jobsRequests(t *testing.T) float64 {
+	counters := r.counters(t)
+	return counters["farsnap_fuse_requests_total"] - counters["farsnap_fuse_loader_requests_total"]
+}
+
+func (r *rig) counters(t *testing.T) (metrics map[string]float64) {
 	require.Eventually(t, func() bool {
 		var err error
 		metrics, err = r.Metrics(t.Context(), worker)
 		return err == nil
 	}, soon, tick)
-	return metrics[name]
+	return metrics
 }
 
-func (r *rig) runners() (pids []int) {
-	return slices.DeleteFunc(local.Descendants(r.PID(worker)), func(pid int) bool { return !isRunner(pid) })
+func (r *rig) loaders() (pids []int) {
+	return slices.DeleteFunc(local.Descendants(r.PID(worker)), func(pid int) bool { return !isLoader(pid) })
 }
 
-func isRunner(pid int) bool {
+func isLoader(pid int) bool {
 	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return strings.HasPrefix(string(command), "farsnap-runner")
+	return strings.HasPrefix(string(command), "farsnap-loader")
 }
 
-// readBehindRunner has a program start on its list, and then read the rest without asking the agent.
-func (r *rig) readBehindRunner(t *testing.T, p *program, order []string) {
+// readBehindLoader has a program start on its list, and then read the rest without asking the agent.
+func (r *rig) readBehindLoader(t *testing.T, p *program, order []string) {
 	rest := r.readUntilAhead(t, p, order)
-	before := r.counter(t, "farsnap_fuse_requests_total")
-	p.read(t, rest...)
-	assert.Less(t, r.counter(t, "farsnap_fuse_requests_total")-before, float64(2*len(rest)), "each file would cost four, and an overlay adds one")
-	if r.counter(t, "farsnap_runners_started_total") == 1 { // On a machine that stalls, one gives up.
+	before := r.jobsRequests(t)
+	for read, path := range rest {
+		// On a machine that stalls, the gate opens before the loader is done.
+		for deadline := time.Now().Add(soon); read%20 == 0 && len(rest)-read > modules/4 && r.unreadModules(t) < modules/5; time.Sleep(tick) {
+			require.False(t, time.Now().After(deadline), "the loader doesn't keep ahead")
+		}
+		p.read(t, path)
+	}
+	assert.Less(t, r.jobsRequests(t)-before, float64(len(rest)/2), "each file would cost four, and an overlay adds one")
+	if r.counter(t, "farsnap_loaders_started_total") == 1 { // On a machine that stalls, one gives up.
 		assert.Equal(t, int64(len(order))*moduleBytes, r.stats(t).ReadBytes)
 	}
 }
 
-func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
+func TestALoaderGoesAheadOfAJobOnAList(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, fill)
 	r.learn(t, order)
@@ -197,9 +205,9 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 				strip = "env/"
 			}
 			p := r.runProgram(t, strip, flag)
-			r.readBehindRunner(t, p, order)
+			r.readBehindLoader(t, p, order)
 			r.end(t, p)
-			assert.Eventually(t, func() bool { return len(r.runners()) == 0 }, soon, tick)
+			assert.Eventually(t, func() bool { return len(r.loaders()) == 0 }, soon, tick)
 		})
 	}
 	t.Run("across a restart, on a kernel that fails an agent's last requests", func(t *testing.T) {
@@ -207,9 +215,9 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 		r.restart(t)
 		p := r.runProgram(t, "")
 		rest := r.readUntilAhead(t, p, order)
-		old := r.runners()
+		old := r.loaders()
 		r.restart(t)
-		assert.Eventually(t, func() bool { return !slices.ContainsFunc(old, isRunner) }, soon, tick)
+		assert.Eventually(t, func() bool { return !slices.ContainsFunc(old, isLoader) }, soon, tick)
 		masters, _ := filepath.Glob(r.config(t).Agent.Dir + "/views/*.json")
 		ok(t, exec.Command("find", strings.TrimSuffix(masters[0], ".json")+"/top", "-type", "f", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"))
 		p.read(t, r.readUntilAhead(t, p, rest)...)
@@ -217,72 +225,94 @@ func TestARunnerGoesAheadOfAJobOnAList(t *testing.T) {
 	})
 }
 
-// privateMount makes one of alice's, in a directory that only she may enter.
-func (r *rig) privateMount(t *testing.T, flags ...string) string {
-	dir := emptyDir(t, alice)
-	require.NoError(t, errors.Join(os.Chown(filepath.Dir(dir), alice, alice), os.Chmod(filepath.Dir(dir), 0o700)))
-	ok(t, r.farsnap(alice, append([]string{"mount", dir}, flags...)...))
-	return dir
+// watchAll returns a function that names the files which inotify has reported in the environment so far.
+func watchAll(t *testing.T, top string) (told func() []string) {
+	watches, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	require.NoError(t, err)
+	t.Cleanup(func() { unix.Close(watches) })
+	for dir := range 20 {
+		_, err := unix.InotifyAddWatch(watches, fmt.Sprintf("%s/env/p%02d", top, dir), unix.IN_ALL_EVENTS)
+		require.NoError(t, err)
+	}
+	return func() []string {
+		events := make([]byte, 1<<20)
+		n, _ := unix.Read(watches, events) // It fails if there is none.
+		return regexp.MustCompile(`m\d\d\d`).FindAllString(string(events[:max(n, 0)]), -1)
+	}
 }
 
-func TestARunnerKeepsNoMountBusy(t *testing.T) {
-	order, fill := environment(t)
-	r := newRig(t, fill)
-	dir := r.privateMount(t, "--look-ahead")
-	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
-	p.read(t, r.readUntilAhead(t, p, order)...)
-	p.in.Close()
-	require.NoError(t, p.Wait())
-	require.NoError(t, unix.Unmount(dir, 0))
-	r.awaitNothing(t)
-}
-
-func TestEvenAPrivateMountsRunnerGetsNoListsNames(t *testing.T) {
+func TestALoaderFollowsAnothersListInAMountUnseen(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, fill)
 	r.learn(t, order)
 	r.restart(t)
-	dir := r.privateMount(t)
-	p := startProgram(t, as(alice, exec.Command("sh", "-c", importer, dir, "")))
-	for _, path := range order[:len(order)/2] {
-		p.read(t, path)
-		time.Sleep(tick)
+	dir := r.mount(t, bob)
+	told := watchAll(t, dir)
+	p := startProgram(t, as(bob, exec.Command("sh", "-c", importer, dir, "")))
+	rest := r.readUntilAhead(t, p, order)
+	names := told()
+	assert.Contains(t, names, filepath.Base(order[0]))
+	for _, path := range rest {
+		require.NotContains(t, names, filepath.Base(path))
 	}
-	assert.Zero(t, r.stats(t).Prefetch.Runner.FetchedBytes)
+	p.in.Close()
+	require.NoError(t, p.Wait())
+	require.NoError(t, unix.Unmount(dir, 0), "the loader keeps no mount busy")
+	r.awaitNothing(t)
 }
 
-func TestAFrontsOrderIsLearnedThoughTheKernelAnswersIt(t *testing.T) {
+func TestAFrontsOrderIsLearnedThoughItsFilesArePushed(t *testing.T) {
 	order, fill := environment(t)
-	r := newRig(t, fill)
+	const padding = 20 << 10
+	r := newRig(t, func(top string) {
+		fill(top)
+		for _, path := range order {
+			require.NoError(t, os.WriteFile(filepath.Join(top, path), append([]byte(path+"\n"), bytes.Repeat([]byte("#"), padding)...), 0))
+		}
+	})
+	order = order[:modules*3/4]
 	front := r.runProgram(t, "", "--look-ahead")
-	front.read(t, r.readUntilAhead(t, front, order)...)
+	front.read(t, order[0])
+	read := 1
+	for ; r.stats(t).Prefetch.Loader.FetchedBytes < modules/4*padding; read++ {
+		require.Less(t, read, len(order)/2, "no loader has gone over the region")
+		front.read(t, order[read])
+		time.Sleep(time.Duration(read) * tick / 2)
+	}
+	front.read(t, order[read:]...)
+	assert.Positive(t, r.stats(t).Prefetch.Loader.ReadBytes)
 	r.keepList(t, front, order)
+	require.Len(t, r.savedSteps(), len(order), "the list has only what the job has read")
 	for i, step := range r.savedSteps() {
 		require.Equal(t, order[i], step.Path)
 		require.Contains(t, step.Looks, list.Look{Path: order[i] + ".so"})
 	}
 }
 
-func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
+func TestALoaderHasOnlyItsJobsRights(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, func(top string) {
 		fill(top)
 		require.NoError(t, os.Chown(mkdir(t, top+"/env/p18", 0o750, root), root, staff))
-		require.NoError(t, os.Chown(mkdir(t, top+"/env/p19", 0o751, root), root, staff))
+		for _, path := range order {
+			if path >= "env/p19" {
+				require.NoError(t, errors.Join(os.Chown(top+"/"+path, root, staff), os.Chmod(top+"/"+path, 0o640)))
+			}
+		}
 	})
 	closed := func(path string) bool { return path >= "env/p18" }
 	order = append(slices.DeleteFunc(slices.Clone(order[:40]), closed), order[40:]...)
 	r.learn(t, order)
 	open := slices.DeleteFunc(order, closed)
-	// On a machine that stalls, a runner gives up. Such a job shows nothing, so another is run.
+	// On a machine that stalls, a loader gives up. Such a job shows nothing, so another is run.
 	for tries, seen := 0, false; !seen; tries++ {
-		require.Less(t, tries, 5, "no runner has outlived its checks")
+		require.Less(t, tries, 5, "no loader has outlived its checks")
 		r.restart(t)
 		p := r.runProgram(t, "")
 		rest := r.readUntilAhead(t, p, open)
 		p.read(t, rest[:len(rest)-10]...)
-		assert.LessOrEqual(t, r.unreadModules(t), 10)
-		for _, pid := range r.runners() {
+		assert.LessOrEqual(t, r.stats(t).Prefetch.Loader.FetchedBytes, int64(len(open))*moduleBytes)
+		for _, pid := range r.loaders() {
 			seen = checkRights(t, pid) || seen
 			_ = unix.Kill(pid, unix.SIGKILL)
 		}
@@ -291,12 +321,12 @@ func TestARunnerHasOnlyItsJobsRights(t *testing.T) {
 	}
 }
 
-// checkRights checks those of alice's runner, and reports whether it was still there afterwards.
+// checkRights checks those of alice's loader, and reports whether it was still there afterwards.
 func checkRights(t *testing.T, pid int) bool {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	look := as(alice, exec.Command("cat", fmt.Sprintf("/proc/%d/maps", pid))).Run()
 	stop := as(alice, exec.Command("kill", "-STOP", fmt.Sprint(pid))).Run()
-	if !isRunner(pid) {
+	if !isLoader(pid) {
 		return false
 	}
 	require.NoError(t, err)
@@ -307,7 +337,7 @@ func checkRights(t *testing.T, pid int) bool {
 	return true
 }
 
-func TestARunnerFollowsDirectoriesThatHaveMoved(t *testing.T) {
+func TestALoaderFollowsDirectoriesThatHaveMoved(t *testing.T) {
 	order, fill := environment(t)
 	r := newRig(t, fill)
 	r.learn(t, order)
@@ -320,7 +350,7 @@ func TestARunnerFollowsDirectoriesThatHaveMoved(t *testing.T) {
 	ok(t, r.Command("source", "snapshot", "--wait"))
 	r.restart(t)
 	p := r.runProgram(t, "")
-	r.readBehindRunner(t, p, order)
+	r.readBehindLoader(t, p, order)
 	assert.Greater(t, r.stats(t).Prefetch.List.ReadBytes, modules/2*moduleBytes)
 	r.end(t, p)
 }

@@ -1,0 +1,129 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/model/access"
+	"farsnap/internal/reader/view"
+)
+
+// opLoader is no operation. A line of a ledger that has it names a loader's thread.
+const opLoader = 1 << 31
+
+// lastPush is how long Drain waits for a loader that it has killed. Its pushes end once their pages' reads have failed.
+const lastPush = time.Second
+
+var loaderRequests = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "farsnap_fuse_loader_requests_total", Help: "Requests that loaders have made, and so no job has waited for.",
+})
+
+// Loader is what a mount needs of a loader.Loader.
+type Loader interface {
+	Threads() []uint32
+	Owns(thread uint32) bool
+	Kill(wait time.Duration) (gone bool)
+}
+
+// Admit has the requests of a loader answered without a wait, in place of any earlier one's. Its failures are no job's.
+// The caller calls dismiss once it has ended the loader.
+func (f *FS) Admit(l Loader) (dismiss func()) {
+	f.loader.Store(&l) // It stays, for the requests that the loader leaves behind.
+	if f.ledger == nil {
+		return func() {}
+	}
+	f.ledger.exempt(l.Threads())
+	return func() {
+		if f.loader.Load() == &l {
+			f.ledger.exempt(nil)
+		}
+	}
+}
+
+// Push calls push, which has the admitted loader put pages of those nodes in the kernel. It fails once the mount is ending.
+func (f *FS) Push(nodes []uint64, push func() error) error {
+	f.noteCached(nodes...)
+	if err := f.live.Err(); err != nil {
+		return err
+	}
+	return push()
+}
+
+// endLoader keeps more pages from coming.
+func (f *FS) endLoader() {
+	if l := f.loader.Load(); l != nil {
+		(*l).Kill(lastPush)
+	}
+}
+
+// Reader returns a thread that has lately read from the mount, and its user, if that still lives.
+func (f *FS) Reader() (id int, user access.User, known bool) {
+	t := thread(f.reader.Load())
+	user, known = t.user()
+	return int(t), user, known
+}
+
+// TopHandle returns what a file handle of the view's top has.
+func (f *FS) TopHandle() (node, generation uint64) { return topNode, f.root.Gen }
+
+// lookupContext returns the one with which the view is asked for a name.
+func (c *call) lookupContext() context.Context {
+	if c.ahead {
+		return view.Ahead
+	}
+	return c
+}
+
+// dispatchAny is dispatch for a request that may be a loader's.
+func (f *FS) dispatchAny(c *call, request, out []byte) (int, error) {
+	if c.in.Opcode == opRead { // A loader reads nothing.
+		f.reader.Store(c.in.Pid)
+	} else if l := f.loader.Load(); l != nil && slices.Contains((*l).Threads(), c.in.Pid) {
+		loaderRequests.Inc()
+		c.ahead = true
+		n, err := f.dispatch(c, request, out)
+		c.ahead = false
+		if _, refused := errors.AsType[refusal](err); err == nil || refused {
+			return n, err
+		} else if (*l).Owns(c.in.Pid) {
+			return 0, refusal(unix.EINTR) // With any other error, the kernel may forget a name that it has.
+		}
+	}
+	return f.dispatch(c, request, out)
+}
+
+// exempt lists the threads of a loader in place of the last one's. Aborted leaves out their requests.
+func (l *Ledger) exempt(threads []uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pages == nil {
+		return // It has been closed.
+	}
+	for _, text := range l.loader {
+		clear(text)
+	}
+	l.free, l.loader = append(l.free, l.loader...), nil
+	for _, t := range threads {
+		if len(l.free) > 0 || l.grow() == nil {
+			put(l.free[0], fuse.InHeader{Opcode: opLoader, Caller: fuse.Caller{Pid: t}})
+			l.loader, l.free = append(l.loader, l.free[0]), l.free[1:]
+		}
+	}
+}
+
+// loaderThreads returns those that a ledger lists.
+func loaderThreads(ledger []byte) (threads []uint32) {
+	for ; len(ledger) >= lineSize; ledger = ledger[lineSize:] {
+		if in := as[fuse.InHeader](ledger); in.Opcode == opLoader {
+			threads = append(threads, in.Pid)
+		}
+	}
+	return threads
+}
