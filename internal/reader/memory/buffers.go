@@ -3,7 +3,6 @@ package memory
 import (
 	"sync"
 
-	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/block"
 )
 
@@ -19,7 +18,7 @@ func takeBuffer(length int) *[]byte {
 	if buffer, ok := buffers[steps].Get().(*[]byte); ok {
 		return buffer
 	}
-	return new(goruntime.Bulk(steps * bufferStep))
+	return new(make([]byte, steps*bufferStep))
 }
 
 func giveBuffer(buffer *[]byte) { buffers[len(*buffer)/bufferStep].Put(buffer) }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"farsnap/internal/base/goruntime"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/site"
@@ -88,7 +87,7 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	defer lent.Release()
 	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
-			pack = goruntime.Bulk(int(rest.Length))[:0]
+			pack = make([]byte, 0, rest.Length)
 		}
 		if len(lent.Bytes) > cap(pack)-len(pack) {
 			return nil, errBadPack

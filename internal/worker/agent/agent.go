@@ -113,7 +113,6 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 	debug.SetGCPercent(gcPercent)
 	debug.SetMaxThreads(maxViews + otherThreads)
-	goruntime.UseHugePages()
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	a, err := start(cfg)
 	if err != nil {
