@@ -2,23 +2,29 @@ package feed
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/rpc/wire"
 )
 
-// A list's pack is made once for all of its followers, so their number decides what is done to it. Either
-// change costs a store about 8 CPU-seconds for a program of 700 MB. journal/joints.md has the figures.
+// A pack is made once for all of its followers, in the codec that suits their network. Recoding costs the stores
+// 5 to 9 CPU-seconds for a program of 700 MB. journal/compress-once.md has the figures.
 const (
-	// From quickCrowd on, frames are sealed ForMany: a quarter more bytes, and 0.6 s less CPU for each follower.
+	// quickCrowd is how many followers on a fast network repay that, at 0.3 to 0.7 CPU-seconds each.
 	quickCrowd = 20
-	// From smallCrowd on, nearly every worker also passes packs on, and networks fill before cores do.
-	// Fast frames have a seventh fewer bytes than those, for 0.6 s more CPU.
-	smallCrowd = 128
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
 	recodeWait = heartbeatInterval
+
+	// fastRate, in bytes a second, brings packs about as fast as idle cores can load them.
+	fastRate = 400e6
+	// timedBytes must have gone to a worker before TCP knows the rate. Less shows only the round trip.
+	timedBytes = 1 << 20
+	// maxLead is how many packs in a row overturn a settled judgement of the network.
+	maxLead = 16
 )
 
 // codec is what has been done to a pack's frames.
@@ -26,9 +32,50 @@ type codec int
 
 const (
 	stored codec = iota
-	quick
+	quick        // to unpack
 	small
 )
+
+// gauge judges the workers' network by the packs that a store has lately sent over it. It takes the rate from
+// TCP, since by the clock a worker that is short of cores looks like a slow network. It is safe for concurrent use.
+type gauge struct {
+	mu   sync.Mutex
+	lead int // of the fast packs over the slow
+}
+
+func (g *gauge) note(sent wire.Sent) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case sent.All < timedBytes:
+	case sent.Rate >= fastRate:
+		g.lead = min(g.lead+1, maxLead)
+	default:
+		g.lead = max(g.lead-1, -maxLead)
+	}
+}
+
+func (g *gauge) slow() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lead < 0
+}
+
+// codecFor returns the codec for a crowd on the workers' network.
+func (g *gauge) codecFor(crowd int) codec {
+	switch {
+	case g.slow():
+		return small
+	case crowd >= quickCrowd:
+		return quick
+	}
+	return stored
+}
+
+// changes reports whether a frame must be sealed anew.
+func (c codec) changes(frame block.Frame) bool {
+	return c == quick && frame.Compressed() || c == small && frame.Light()
+}
 
 // recipe is what a pack was made of, and how.
 type recipe struct {
@@ -36,32 +83,33 @@ type recipe struct {
 	frames uint64 // the sum of their checksums as they are stored
 }
 
-func recipeFor(frames []block.Frame, crowd int) (r recipe) {
+func recipeFor(frames []block.Frame, c codec) recipe {
+	r := recipe{codec: c}
 	for _, frame := range frames {
 		r.frames += frame.Checksum()
-	}
-	if crowd >= smallCrowd {
-		r.codec = small
-	} else if crowd >= quickCrowd {
-		r.codec = quick
 	}
 	return r
 }
 
-// pack makes a list's pack to suit its crowd. It takes the frames.
+// serves reports whether a recoded pack will do for one that is wanted.
+func (r recipe) serves(wanted recipe) bool {
+	return r.codec != stored && r.frames == wanted.frames && (r.codec == wanted.codec || wanted.codec == stored)
+}
+
+// pack makes a segment's pack for a crowd. It takes the frames.
 func (r *root) pack(ctx context.Context, segment list.Segment, frames []block.Frame, crowd int) (*Pack, error) {
-	made := Pack{Frames: frames}
-	wanted := recipeFor(frames, crowd)
+	var used recipe
+	wanted := recipeFor(frames, r.packs.gauge.codecFor(crowd))
 	if earlier := r.packs.made(segment, wanted); earlier != nil {
-		made = *earlier
-	} else if wanted.codec != stored && r.takeCore(ctx) {
-		recode(frames, wanted.codec)
-		made.recipe = wanted
+		frames, used = earlier.Frames, earlier.recipe
+	} else if slices.ContainsFunc(frames, wanted.codec.changes) && r.takeCore(ctx) {
+		wanted.codec.recode(frames)
 		r.resealing.Release(1)
+		used = wanted
 	}
-	pack, err := seal(r.network, segment, made.Frames)
+	pack, err := seal(r.network, segment, frames)
 	if err == nil {
-		pack.recipe = made.recipe
+		pack.recipe = used
 	}
 	return pack, err
 }
@@ -72,23 +120,18 @@ func (r *root) takeCore(ctx context.Context) bool {
 	return r.resealing.TryAcquire(1) || r.resealing.Acquire(ctx, 1) == nil
 }
 
-// recode changes frames. A large file's readers are short of network, not of cores, so its frames stay as they are.
-func recode(frames []block.Frame, to codec) {
-	for i, frame := range frames {
-		if to == quick && frame.Compressed() {
-			frames[i] = reseal(frame, block.ForMany)
-		} else if to == small && frame.Light() {
-			frames[i] = reseal(frame, block.Fast)
-		}
-	}
-}
-
-func reseal(frame block.Frame, effort block.Effort) block.Frame {
+func (c codec) recode(frames []block.Frame) {
+	effort := map[codec]block.Effort{quick: block.ForMany, small: block.Fast}[c]
 	scratch := wire.Buffers().Get(block.ScratchSize)
 	defer wire.Buffers().Put(scratch)
-	contents, err := frame.Contents(*scratch)
-	if err != nil {
-		return frame // Its reader will meet the error.
+	room := wire.Buffers().Get(block.SealRoom(block.Size))
+	defer wire.Buffers().Put(room)
+	for i, frame := range frames {
+		if !c.changes(frame) {
+			continue
+		}
+		if contents, err := frame.Contents(*scratch); err == nil { // Otherwise its reader will meet the error.
+			frames[i] = slices.Clone(block.Seal((*room)[:0], frame.ID(), contents, effort))
+		}
 	}
-	return block.Seal(nil, frame.ID(), contents, effort)
 }

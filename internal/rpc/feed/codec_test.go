@@ -19,6 +19,7 @@ import (
 	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/memory"
+	"farsnap/internal/rpc/wire"
 )
 
 // packer returns a store whose every segment has the frames that gather returns.
@@ -28,7 +29,33 @@ func packer(t *testing.T, w *world, gather func() ([]block.Frame, int)) *root {
 		frames, crowd := gather()
 		return r.pack(ctx, segment, frames, crowd)
 	})
+	r.packs.gauge = &gauge{}
 	return r
+}
+
+var slowPack, fastPack = wire.Sent{All: timedBytes, Rate: 115e6}, wire.Sent{All: timedBytes, Rate: 1250e6}
+
+func TestTheNetworkChoosesTheCodec(t *testing.T) {
+	var g gauge
+	codecs := func() []codec { return []codec{g.codecFor(1), g.codecFor(10_000)} }
+	g.note(wire.Sent{All: 2000, Rate: 1e6})
+	assert.Equal(t, []codec{stored, quick}, codecs(), "a new connection says nothing")
+	for range 1000 {
+		g.note(slowPack)
+	}
+	g.note(fastPack)
+	assert.Equal(t, []codec{small, small}, codecs())
+	for range maxLead {
+		g.note(fastPack)
+	}
+	assert.Equal(t, []codec{stored, quick}, codecs())
+}
+
+func TestARecodedPackServesAnyCrowdButNotAnotherNetwork(t *testing.T) {
+	assert.True(t, recipe{quick, 7}.serves(recipe{stored, 7}))
+	assert.True(t, recipe{small, 7}.serves(recipe{small, 7}))
+	assert.False(t, recipe{quick, 7}.serves(recipe{small, 7}))
+	assert.False(t, recipe{small, 7}.serves(recipe{quick, 7}))
 }
 
 func TestAStoreRecodesAPackAgainOnlyIfItsFramesHaveChanged(t *testing.T) {
@@ -54,7 +81,7 @@ func TestAStoreRecodesAPackAgainOnlyIfItsFramesHaveChanged(t *testing.T) {
 	})
 }
 
-func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
+func TestEachCodecGivesTheSameBytesAndASlowNetworkTheFewest(t *testing.T) {
 	noise, contents := make([]byte, 2000), map[block.ID][]byte{}
 	_, _ = rand.Read(noise)
 	files := [][]byte{noise, make([]byte, 5000)}
@@ -66,18 +93,24 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 		id := block.ID{Stub: tree.Stub{Ino: tree.Ino(10 + i), Size: int64(len(file))}}
 		ids, contents[id] = append(ids, id), file
 	}
-	sizes := map[int]int{}
-	for _, crowd := range []int{1, quickCrowd, smallCrowd} {
+	sizes := map[codec]int{}
+	for want, c := range map[codec]struct {
+		network wire.Sent
+		crowd   int
+	}{stored: {fastPack, 1}, quick: {fastPack, quickCrowd}, small: {slowPack, 1}} {
 		var frames []block.Frame
 		for _, id := range ids {
 			frames = append(frames, block.Seal(nil, id, contents[id], block.Light))
 		}
 		w, segment := &world{}, list.Segment{Feed: list.Feed{List: 1}, To: int64(len(ids))}
-		sent, err := packer(t, w, nil).pack(t.Context(), segment, frames, crowd)
+		r := packer(t, w, nil)
+		r.packs.gauge.note(c.network)
+		sent, err := r.pack(t.Context(), segment, frames, c.crowd)
 		require.NoError(t, err)
+		assert.Equal(t, want, sent.recipe.codec)
 		pack, err := open(w, segment, sent.bytes)
 		require.NoError(t, err)
-		sizes[crowd] = len(pack.bytes)
+		sizes[want] = len(pack.bytes)
 
 		cache := memory.New(64 << 20)
 		cache.Put(memory.Arrival{Frames: pack.Frames, Size: pack.Size()}, nil, false)
@@ -92,5 +125,5 @@ func TestEachCrowdsPackGivesTheSameBytesAndTheLargestsIsSmallest(t *testing.T) {
 			assert.ErrorIs(t, err, errBadPack)
 		}
 	}
-	assert.Less(t, sizes[smallCrowd], min(sizes[1], sizes[quickCrowd]))
+	assert.Less(t, sizes[small], min(sizes[stored], sizes[quick]))
 }

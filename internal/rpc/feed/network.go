@@ -131,5 +131,8 @@ func (s service) Get(request *pb.PackRequest, stream pb.Feed_GetServer) error {
 			err = stream.SendMsg(piece{part, len(bytes)})
 		}
 	}
+	if ctx := stream.Context(); err == nil && s.packs.gauge != nil && pki.HasRole(wire.Caller(ctx), pki.Worker) {
+		s.packs.gauge.note(wire.SentOn(ctx))
+	}
 	return err
 }

@@ -55,6 +55,7 @@ type Packs struct {
 	// maySend, if set, says whether a child may have a pack that has been sent so many times.
 	maySend func(segment list.Segment, rank int64, sends int) bool
 	sent    func(bytes int)
+	gauge   *gauge // nil on a worker
 
 	mu      sync.Mutex
 	flights map[list.Segment]*flight
@@ -128,12 +129,11 @@ func (p *Packs) fly(segment list.Segment, job string, f *flight) {
 	})
 }
 
-// made returns the pack that this store last made of a segment, if that was of the same frames, and for
-// as large a crowd or a larger.
-func (p *Packs) made(segment list.Segment, by recipe) *Pack {
+// made returns the pack that this store last recoded of a segment, if that will do.
+func (p *Packs) made(segment list.Segment, wanted recipe) *Pack {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if f, found := p.held.Peek(segment); found && f.pack.recipe.frames == by.frames && f.pack.recipe.codec >= max(by.codec, quick) {
+	if f, found := p.held.Peek(segment); found && f.pack.recipe.serves(wanted) {
 		return f.pack
 	}
 	return nil

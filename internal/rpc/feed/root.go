@@ -42,7 +42,7 @@ type root struct {
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
 	r := &root{site: s, network: network, address: address, parents: newParents(network, s.Stretch), resealing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}
 	r.packs = newPacks(ctx, s, capacity, r.fetch)
-	r.packs.sent = sent
+	r.packs.sent, r.packs.gauge = sent, &gauge{}
 	return r.packs
 }
 
@@ -98,7 +98,7 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		if err := r.readFile(ctx, segment, job, add); err != nil {
 			return nil, err
 		}
-		return seal(r.network, segment, frames)
+		return r.pack(ctx, segment, frames, 0) // Its readers are short of network, if of anything.
 	}
 	reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
 	if err != nil {

@@ -9,7 +9,11 @@ import (
 )
 
 // Sent is what TCP has sent on a connection, in bytes.
-type Sent struct{ All, Again int64 }
+type Sent struct {
+	All, Again int64
+	// Rate is how many a second the network lately delivered, while there were more to send.
+	Rate int64
+}
 
 // socketAddr carries the socket through gRPC, which shows a call only its addresses.
 type socketAddr struct {
@@ -27,7 +31,7 @@ func SentOn(ctx context.Context) (sent Sent) {
 	if addr, ok := p.LocalAddr.(socketAddr); ok {
 		_ = addr.socket.raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				sent = Sent{All: int64(info.Bytes_sent), Again: int64(info.Bytes_retrans)}
+				sent = Sent{All: int64(info.Bytes_sent), Again: int64(info.Bytes_retrans), Rate: int64(info.Delivery_rate)}
 			}
 		})
 	}
