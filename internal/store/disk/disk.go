@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/pace"
 	"farsnap/internal/model/block"
 )
 
@@ -68,6 +69,8 @@ type Options struct {
 	Owns func(block.ID) bool
 	// Doubled, unless nil, returns those of some blocks that their owners, which are other stores, have. Eviction waits for it.
 	Doubled func([]block.ID) []block.ID
+	// OtherStores, unless nil, returns what their Set.Pace has just been.
+	OtherStores func() []pace.Pace
 	// Scrub is how often every frame is checked. Zero is never.
 	Scrub time.Duration
 
@@ -126,6 +129,11 @@ type Disk struct {
 	lateBatches     atomic.Int64
 	unreadable      atomic.Pointer[unreadable]
 
+	gauge   gauge
+	verdict pace.Judge            // Set.watchPaces' own
+	lag     atomic.Pointer[error] // how it lags its peers, if it does
+	probed  atomic.Int64          // its last probe's pace.Pace.Cost, while it lags
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -136,7 +144,7 @@ func Open(dir string, opts Options) (*Disk, error) {
 	if opts.Capacity < MinCapacity {
 		return nil, fmt.Errorf("node.store.capacity is %d bytes; set it to 8 MiB or more", opts.Capacity)
 	}
-	d := &Disk{dir: dir, opts: opts, reviewDue: make(chan struct{}, 1)}
+	d := &Disk{dir: dir, opts: opts, reviewDue: make(chan struct{}, 1), verdict: pace.Judge{Harmless: harmlessWait}}
 	d.reads.init()
 	d.claims.init()
 	if err := d.claimDir(); err != nil {

@@ -1,13 +1,18 @@
 package disk
 
 import (
+	"crypto/rand"
 	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 )
 
-const firstProbe, longestProbe = 100 * time.Millisecond, 5 * time.Second
+// The rests between probes.
+const (
+	firstProbe, longestProbe = 100 * time.Millisecond, 5 * time.Second
+	lagProbe                 = 3 * time.Second
+)
 
 // WriteFailure says why a frame can't be written just now, if it can't. Whoever heeds
 // that needn't try, since the Disk finds out by itself when it is over.
@@ -20,36 +25,48 @@ func (d *Disk) WriteFailure() error {
 	return nil
 }
 
-// probeWrites takes a frame's way while writes fail, with a page of padding.
+// probeWrites takes the frames' way while they go elsewhere. Writes that fail are tried with
+// a page of padding, and a disk that lags is timed with a batch of it.
 func (d *Disk) probeWrites(w *writer) {
 	for rest := firstProbe; monitor.Sleep(d.ctx, rest); {
-		failure := d.failure.Load()
-		if failure == nil {
+		switch failure := d.failure.Load(); {
+		case failure != nil:
+			rest = min(2*rest, longestProbe)
+			if _, err := w.probe(alignment); err == nil {
+				d.failure.CompareAndSwap(failure, nil)
+			}
+		case d.lags():
+			rest = lagProbe
+			size := alignUp(d.batchLimit())
+			if took, err := w.probe(size); err == nil {
+				d.probed.Store(int64(took) * maxBatchBytes / int64(size))
+			}
+		default:
 			rest = firstProbe
-			continue
 		}
-		rest = min(2*rest, longestProbe)
-		if d.space.reserve(block.MaxFrameSize) != nil {
-			continue
-		}
-		if w.pad() == nil {
-			d.failure.CompareAndSwap(failure, nil)
-		}
-		d.space.unreserve(block.MaxFrameSize)
 	}
 }
 
-// pad writes and syncs a segment without records, and deletes it.
-func (w *writer) pad() error {
+// probe writes and syncs a segment without records, and deletes it. It returns how long the write and sync took.
+func (w *writer) probe(size int) (time.Duration, error) {
+	room := int64(max(size, block.MaxFrameSize))
+	if err := w.d.space.reserve(room); err != nil {
+		return 0, err
+	}
+	defer w.d.space.unreserve(room)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := w.createLocked(); err != nil {
-		return err
+		return 0, err
 	}
-	err := w.writeLocked(alignedBuffer(alignment)[:alignment])
+	padding := alignedBuffer(size)[:size]
+	_, _ = rand.Read(padding) // Zeros would cost nothing where the file system compresses.
+	began := time.Now()
+	err := w.writeLocked(padding)
+	took := time.Since(began)
 	w.offset = 0
 	w.sealLocked(false)
-	return err
+	return took, err
 }
 
 // probeReads has the kept frames of a store's only disk checked once that seems to have failed. An idle one wouldn't show it.

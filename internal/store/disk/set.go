@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/pace"
 	"farsnap/internal/base/timedfs"
 )
 
@@ -17,14 +18,15 @@ const Subdir = "store"
 
 // Set is a store's disks. Its methods are those of one Disk that has all their blocks.
 //
-// A group's new blocks go to the first disk in its order that takes writes. They are looked for on
-// each disk that has some of the group, so nothing has to move when disks fail, return or are added.
+// A group's new blocks go to the first disk in its order that takes writes and keeps up. They are looked
+// for on each disk that has some of the group, so nothing has to move when disks fail, return or are added.
 type Set struct {
 	bays        []*bay
 	changes     atomic.Int64 // see Stats.Changes
 	alone       bool         // see OpenAlone
 	thinning    atomic.Int64 // the bay that Thin is going through
 	marksMissed atomic.Int64
+	pace        atomic.Pointer[pace.Pace]
 
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -44,6 +46,7 @@ func OpenAlone(nodeDir string, opts Options) (*Set, error) {
 	s := alone(d)
 	s.bays[0].files.Store(&bayFS{FS: files})
 	d.running.Go(func() { s.bays[0].watch(d.ctx) })
+	d.running.Go(func() { s.watchPaces(d.ctx, opts.OtherStores) })
 	d.running.Go(d.probeReads)
 	return s, nil
 }
@@ -74,6 +77,7 @@ func OpenSet(nodeDir string, dirs []string, opts Options) (*Set, error) {
 		s.running.Go(func() { b.watch(ctx) })
 		go b.tend(ctx)
 	}
+	s.running.Go(func() { s.watchPaces(ctx, opts.OtherStores) })
 	var failures error
 	usable, misused := false, false
 	for _, b := range s.bays {
@@ -139,6 +143,7 @@ type Part struct {
 	Dir        string // as configured; empty for node.dir
 	Capacity   int64
 	Out        error // why it isn't in use
+	Lag        error // how it lags its peers, if it does
 	CameFilled bool  // it had segments when it was opened
 }
 
@@ -150,6 +155,9 @@ func (s *Set) Parts() []Part {
 		p := Part{Dir: b.dir, Capacity: b.opts.Capacity}
 		if st.disk != nil {
 			p.Stats, p.Capacity, p.CameFilled = st.disk.Stats(), st.disk.opts.Capacity, st.disk.space.found > 0
+			if why := st.disk.lag.Load(); why != nil {
+				p.Lag = *why
+			}
 		}
 		if p.Failure = cmp.Or(p.Failure, st.why); st.fit == unfit && !s.alone {
 			p.Stats, p.Out = p.counts(), st.why

@@ -134,13 +134,22 @@ func (s *Set) first(id block.ID, usable func(*Disk) bool) (best *Disk) {
 	return best
 }
 
+// takers passes the untried disks that keep up or, if there is none, all that take writes.
+func (s *Set) takers(tried []*Disk) func(*Disk) bool {
+	keepsUp := func(d *Disk) bool { return d != nil && d.keepsUp() && !slices.Contains(tried, d) }
+	if slices.ContainsFunc(s.bays, func(b *bay) bool { return keepsUp(b.disk(forWrites)) }) {
+		return keepsUp
+	}
+	return func(d *Disk) bool { return d.WriteFailure() == nil && !slices.Contains(tried, d) }
+}
+
 // Put is Disk.Put. It evicts nothing while some disk is far from full, and goes on to the next if a write fails.
 func (s *Set) Put(frame block.Frame, job uint32, p Priority, done func(error)) {
 	s.put(frame, job, p, nil, nil, done)
 }
 
 func (s *Set) put(frame block.Frame, job uint32, p Priority, tried []*Disk, failure error, done func(error)) {
-	id, sound := frame.ID(), func(d *Disk) bool { return d.WriteFailure() == nil && !slices.Contains(tried, d) }
+	id, sound := frame.ID(), s.takers(tried)
 	d := s.first(id, sound)
 	if d != nil && len(s.bays) > 1 && !d.space.roomy() {
 		d = cmp.Or(s.first(id, func(d *Disk) bool { return sound(d) && d.space.roomy() }), d)
@@ -177,8 +186,9 @@ func (s *Set) putIfRoom(frame block.Frame, job uint32, p Priority, over func(*Di
 		done(err)
 		return true
 	}
+	sound := s.takers(nil)
 	d := s.first(frame.ID(), func(d *Disk) bool {
-		return d.WriteFailure() == nil && d.space.hasSpare(saltSize+int64(len(frame))-over(d))
+		return sound(d) && d.space.hasSpare(saltSize+int64(len(frame))-over(d))
 	})
 	return d != nil && !slices.ContainsFunc(s.bays, (*bay).needsAllLent) && d.putIfRoom(frame, job, p, over(d), done)
 }

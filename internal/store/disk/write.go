@@ -54,8 +54,9 @@ type write struct {
 	frame block.Frame
 	use   Use
 	done  func(error)
-	fits  bool  // its room is reserved already
-	start int64 // its place among the bulk writes
+	fits  bool      // its room is reserved already
+	start int64     // its place among the bulk writes
+	since time.Time // when it was queued
 }
 
 // Put stores a frame, and calls done once it is synced and can be found, or has
@@ -88,6 +89,7 @@ func (d *Disk) putIfRoom(frame block.Frame, job uint32, p Priority, over int64, 
 }
 
 func (d *Disk) queue(w write, p Priority, passing bool) {
+	w.since = time.Now()
 	lane := bulkLane
 	if passing {
 		lane = passingLane
@@ -150,17 +152,23 @@ func (w *writer) serve(l *lane) {
 			if staging != nil {
 				return staging
 			}
-			err := w.admit(batch)
-			for try := 0; full(err) && try < fullRetries; try++ {
-				w.d.survey(true)
-				w.d.space.poke()
-				time.Sleep(pollInterval)
-				err = w.admit(batch)
-			}
-			return err
+			oldest := slices.MinFunc(batch, func(a, b write) int { return a.since.Compare(b.since) })
+			return w.d.gauge.time(oldest.since, batchSize(batch), len(batch), func() error { return w.admitOrEvict(batch) })
 		})
 		l.finish(batchSize(batch), time.Since(started))
 	}
+}
+
+// admitOrEvict is admit on a file system that others may have filled.
+func (w *writer) admitOrEvict(batch []write) error {
+	err := w.admit(batch)
+	for try := 0; full(err) && try < fullRetries; try++ {
+		w.d.survey(true)
+		w.d.space.poke()
+		time.Sleep(pollInterval)
+		err = w.admit(batch)
+	}
+	return err
 }
 
 // admit commits a staged batch of new frames once there is room for it.
