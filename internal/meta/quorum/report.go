@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
+	"farsnap/internal/rpc/wire"
 )
 
 // KnowSlow gives Report the addresses that answer, though maybe not in time for it.
@@ -17,10 +20,28 @@ func (m *Member) isSlow(address string) bool {
 	return slow != nil && slices.Contains((*slow)(), address)
 }
 
-// Report asks every catalog node how it is. It needs no majority, and takes up to
-// a second.
+// Report asks every catalog node how it is. It needs no majority, and takes little more than a second.
 func (m *Member) Report(ctx context.Context) *pb.ControlReport {
-	return m.reportOn(m.survey(ctx, false))
+	s := m.survey(ctx, false)
+	s.late = m.pingable(ctx, s.late)
+	return m.reportOn(s)
+}
+
+// pingable returns those of the nodes that answer a call which needs no disk.
+func (m *Member) pingable(ctx context.Context, addresses []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout/4)
+	defer cancel()
+	answered := make([]string, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() {
+			if conn, err := m.connect(route{address, pki.Catalog}); err == nil && wire.Ping(ctx, conn) == nil {
+				answered[i] = address
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(answered, func(address string) bool { return address == "" })
 }
 
 func (m *Member) reportOn(s *survey) *pb.ControlReport {
@@ -52,9 +73,9 @@ func (m *Member) reportOn(s *survey) *pb.ControlReport {
 		case slices.Contains(s.strange, seat.Address):
 			problem(fmt.Sprintf("the daemon at %s should be a catalog node that votes, but has another release or role", seat.Address),
 				"upgrade it, or give it its [node.catalog] section back, and restart it; to drop the role, `farsnap retire` the node first")
-		case m.isSlow(seat.Address):
+		case m.isSlow(seat.Address) || slices.Contains(s.late, seat.Address):
 			node.State = "slow"
-			problem(fmt.Sprintf("catalog node %q at %s answers, but slowly", seat.Name, seat.Address), "check its load and its network")
+			problem(fmt.Sprintf("catalog node %q at %s answers, but slowly", seat.Name, seat.Address), "check its load, its disk and its network")
 		case seat.Name == "":
 			problem(fmt.Sprintf("no catalog node answers at %s, and the others can't start afresh without it", seat.Address),
 				"start it, or remove the address from destination.catalogs on the catalog nodes")

@@ -35,6 +35,7 @@ type survey struct {
 	answers map[string]*pb.Standing // by address, self included; nil for no answer
 	// strange are the addresses of daemons that have another release, or are no longer voters.
 	strange []string
+	late    []string // gave no answer in time
 }
 
 func (m *Member) standing() *pb.Standing {
@@ -66,9 +67,9 @@ func (m *Member) standing() *pb.Standing {
 // survey asks the listed nodes, and every node that an answer names. With
 // leaderSuffices it doesn't wait for the rest once a leader has answered.
 func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
+	self := m.standing() // It may wait for the disk, which mustn't use up the others' time.
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	self := m.standing()
 	s := &survey{self: self, listed: m.listed, answers: map[string]*pb.Standing{m.seat.Address: self}}
 	type answer struct {
 		address  string
@@ -111,6 +112,8 @@ func (m *Member) survey(ctx context.Context, leaderSuffices bool) *survey {
 		s.answers[a.address] = heard
 		if status.Code(a.err) == codes.Unimplemented {
 			s.strange = append(s.strange, a.address)
+		} else if status.Code(a.err) == codes.DeadlineExceeded {
+			s.late = append(s.late, a.address)
 		}
 		if leaderSuffices && heard.GetLeading() {
 			cancel()
@@ -123,6 +126,14 @@ func (m *Member) client(address string) (pb.QuorumClient, error) {
 }
 
 func (m *Member) dial(to route) (pb.QuorumClient, error) {
+	conn, err := m.connect(to)
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewQuorumClient(conn), nil
+}
+
+func (m *Member) connect(to route) (*grpc.ClientConn, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	conn := m.conns[to]
@@ -133,7 +144,7 @@ func (m *Member) dial(to route) (pb.QuorumClient, error) {
 		}
 		m.conns[to] = conn
 	}
-	return pb.NewQuorumClient(conn), nil
+	return conn, nil
 }
 
 // heard returns each node that answered, the newest log first.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/pace"
 )
 
 // Only the leader takes offers from the source, so one that can't gives the lead to a node
@@ -21,9 +22,8 @@ const (
 	diskDoubt = 5 * time.Minute
 	// A disk hangs once a single operation has taken hangLimit.
 	hangLimit = 8 * time.Second
-	// See patience for these.
+	// longestPatience is the most that giveWayAfter grows to.
 	longestPatience = 5 * time.Minute
-	calm            = 30 * time.Minute
 )
 
 // canLeadLocked reports whether the node has all that publishing a snapshot takes.
@@ -76,51 +76,45 @@ func (r *Replica) noteDisk(stuck time.Duration) {
 }
 
 // successorsLocked returns the voters that should lead in this node's place, if any should.
-func (r *Replica) successorsLocked() (names []string) {
-	if !r.leading || r.canLeadLocked() {
+// One with a slow disk is better only than one that can't lead at all.
+func (r *Replica) successorsLocked() []string {
+	able := r.canLeadLocked()
+	if !r.leading || able && r.slowDisk == nil {
 		return nil
 	}
+	var sound, slow []string
 	live, _ := r.liveLocked()
 	for _, n := range live {
-		if n.canLead {
-			names = append(names, n.name)
+		if n.canLead && n.slowDisk {
+			slow = append(slow, n.name)
+		} else if n.canLead {
+			sound = append(sound, n.name)
 		}
 	}
-	return names
-}
-
-// patience is how long a leader bears a fault before it gives way. That doubles each time, until the node has
-// been calm for long. Otherwise a fault that comes of leading, such as overload, would pass the lead round and round.
-type patience struct {
-	next time.Duration
-	gave time.Time
-}
-
-func (p *patience) at(now time.Time) time.Duration {
-	if now.Sub(p.gave) >= calm {
-		return giveWayAfter
+	if able || len(sound) > 0 {
+		return sound
 	}
-	return p.next
+	return slow
 }
 
-func (p *patience) gaveWay(now time.Time) { p.next, p.gave = min(2*p.at(now), longestPatience), now }
-
+// giveWay bears a fault for longer each time. Otherwise one that comes of leading, such as overload, would
+// pass the lead round and round. The verdict on a slow disk has a patience of its own, and needs no more.
 func (r *Replica) giveWay(ctx context.Context) {
-	var patience patience
+	var patience pace.Patience
 	for turn, content := 0, time.Now(); monitor.Sleep(ctx, heartbeat); {
 		r.mu.Lock()
-		successors := r.successorsLocked()
+		successors, slow := r.successorsLocked(), r.slowDisk != nil
 		r.mu.Unlock()
 		if len(successors) == 0 {
 			content = time.Now()
-		} else if time.Since(content) > patience.at(time.Now()) {
+		} else if slow || time.Since(content) > patience.At(time.Now(), giveWayAfter) {
 			to := successors[turn%len(successors)]
 			turn++
 			err := r.control.HandOver(ctx, to)
-			slog.Warn("this catalog node can't publish snapshots, and gives up the lead", "to", to, "error", err)
+			slog.Warn("this catalog node can't publish snapshots as well as another, and gives up the lead", "to", to, "slow_disk", slow, "error", err)
 			if err == nil {
 				content = time.Now()
-				patience.gaveWay(content)
+				patience.Double(content, giveWayAfter, longestPatience)
 			}
 		}
 	}

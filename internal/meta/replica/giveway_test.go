@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/base/pace"
 )
 
 func TestALeaderWhoseDiskHangsGivesWayOnlyToANodeThatCanLead(t *testing.T) {
@@ -24,17 +26,30 @@ func TestALeaderWhoseDiskHangsGivesWayOnlyToANodeThatCanLead(t *testing.T) {
 	assert.Empty(t, r.failures.List())
 }
 
-func TestANodeThatKeepsGivingWayWaitsLongerEachTime(t *testing.T) {
-	var p patience
-	now, times := time.Now(), 0
-	assert.Equal(t, giveWayAfter, p.at(now))
-	for end := now.Add(time.Hour); now.Before(end); times++ {
-		now = now.Add(p.at(now))
-		p.gaveWay(now)
+func TestALeaderWithSlowSyncsGivesWayOnlyToAFasterNode(t *testing.T) {
+	r, judge := leader("1", "1", "1", "1"), &pace.Judge{Harmless: harmlessSync}
+	r.leading, r.reachesSource, r.reachesStores, r.askedAt = true, true, true, time.Now().Add(time.Hour)
+	b, c := r.neighbours["b"], r.neighbours["c"]
+	b.canLead, c.canLead = true, true
+	sync := func(own, others time.Duration) {
+		b.syncTime, c.syncTime = others, others
+		for range 40 {
+			r.noteSync(judge, own)
+		}
 	}
-	assert.Less(t, times, 20)
-	assert.Equal(t, longestPatience, p.at(now))
-	assert.Equal(t, giveWayAfter, p.at(now.Add(calm)))
+	sync(200*time.Millisecond, 150*time.Millisecond)
+	assert.Empty(t, r.successorsLocked(), "all are slow")
+	sync(200*time.Millisecond, time.Millisecond)
+	assert.Equal(t, []string{"b", "c"}, r.successorsLocked())
+	assert.Contains(t, r.slowDisk.GetWhat(), "has a slow disk")
+	b.slowDisk, c.canLead = true, false
+	assert.Empty(t, r.successorsLocked(), "the other is no better")
+	r.reachesSource = false
+	assert.Equal(t, []string{"b"}, r.successorsLocked(), "a slow leader is better than none")
+	r.reachesSource, c.canLead = true, true
+	sync(2*time.Millisecond, time.Millisecond)
+	assert.Empty(t, r.successorsLocked())
+	assert.Nil(t, r.slowDisk)
 }
 
 func TestALeaderWhoseSnapshotsReachNobodyGivesWay(t *testing.T) {

@@ -44,6 +44,8 @@ type holdings struct {
 	receiving tree.Snapshot
 	fetching  tree.Snapshot
 	canLead   bool
+	slowDisk  bool
+	syncTime  time.Duration
 	starvedBy string
 	stalled   []*pb.SegmentRequest
 }
@@ -52,6 +54,7 @@ func (h *holdings) hear(now *pb.NodeHoldings) {
 	*h = holdings{
 		name: h.name, snapshots: pb.History(now.Snapshots), wanted: pb.History(now.Wanted), restoring: now.Restoring,
 		receiving: now.Receiving.Tree(), fetching: now.Fetching.Tree(), canLead: now.CanLead, stalled: now.Stalled, starvedBy: now.StarvedBy,
+		slowDisk: now.SlowDisk, syncTime: time.Duration(now.SyncNanos),
 	}
 	if now.Damaged {
 		h.snapshots, h.doubtful = nil, h.snapshots
@@ -68,7 +71,7 @@ func (r *Replica) Holdings(ctx context.Context, last *pb.NodeHoldings) (*pb.Node
 		now = &pb.NodeHoldings{
 			Snapshots: pb.FromHistory(r.history), Receiving: pb.FromSnapshot(r.transfers.fromSource), Fetching: pb.FromSnapshot(r.unfinishedLocked()),
 			Damaged: r.catalog.Damage() != nil, CanLead: r.canLeadLocked(), Problems: r.ownProblemsLocked(), Stalled: r.stalled,
-			Hung: r.hung, StarvedBy: r.starvedBy,
+			Hung: r.hung, StarvedBy: r.starvedBy, SlowDisk: r.slowDisk != nil, SyncNanos: int64(r.syncTime),
 		}
 		if r.leading {
 			now.Wanted, now.Restoring = pb.FromHistory(r.ownWantsLocked()), r.state == nil || !r.state.Complete

@@ -81,6 +81,8 @@ type Replica struct {
 	diskFailures   int            // transfers in a row that failed at this end
 	diskFailed     time.Time      // when the last did
 	hung           bool           // see watchDisk
+	syncTime       time.Duration  // see watchSyncs
+	slowDisk       *pb.Problem    // likewise
 	reachesSource  bool
 	askedSource    tree.Snapshot        // of the last transfer, if that was from the source
 	stalled        []*pb.SegmentRequest // see pb.NodeHoldings
@@ -174,7 +176,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.giveWay, r.tryStalled,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.watchSyncs, r.giveWay, r.tryStalled,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) }, func(ctx context.Context) { r.control.Lead(ctx, r.tellWays) })
 }
 

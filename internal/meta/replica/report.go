@@ -180,6 +180,9 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 // ownProblemsLocked are those that neighbours repeat.
 func (r *Replica) ownProblemsLocked() []*pb.Problem {
 	problems := append(r.failures.List(), r.id.Problems()...)
+	if r.slowDisk != nil {
+		problems = append(problems, r.slowDisk)
+	}
 	for _, more := range r.others {
 		problems = append(problems, more()...)
 	}

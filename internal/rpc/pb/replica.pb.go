@@ -77,8 +77,10 @@ type NodeHoldings struct {
 	Restoring bool                   `protobuf:"varint,8,opt,name=restoring,proto3" json:"restoring,omitempty"`            // the leader's only: `wanted` may lack pins that were lost
 	// The leader's only: what it has long asked the source for in vain. Meanwhile, only a node that gets these can lead.
 	Stalled       []*SegmentRequest `protobuf:"bytes,9,rep,name=stalled,proto3" json:"stalled,omitempty"`
-	Hung          bool              `protobuf:"varint,12,opt,name=hung,proto3" json:"hung,omitempty"`                           // its disk hangs, so only `problems` counts
-	StarvedBy     string            `protobuf:"bytes,13,opt,name=starved_by,json=starvedBy,proto3" json:"starved_by,omitempty"` // a node that has the snapshot which this one asks it for, and from which nothing arrives
+	Hung          bool              `protobuf:"varint,12,opt,name=hung,proto3" json:"hung,omitempty"`                            // its disk hangs, so only `problems` counts
+	StarvedBy     string            `protobuf:"bytes,13,opt,name=starved_by,json=starvedBy,proto3" json:"starved_by,omitempty"`  // a node that has the snapshot which this one asks it for, and from which nothing arrives
+	SyncNanos     int64             `protobuf:"varint,14,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"` // what its disk has just taken for a sync
+	SlowDisk      bool              `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`    // it lags the other voters'
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,20 @@ func (x *NodeHoldings) GetStarvedBy() string {
 		return x.StarvedBy
 	}
 	return ""
+}
+
+func (x *NodeHoldings) GetSyncNanos() int64 {
+	if x != nil {
+		return x.SyncNanos
+	}
+	return 0
+}
+
+func (x *NodeHoldings) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -567,7 +583,7 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\x18farsnap/v4/replica.proto\x12\n" +
 	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
-	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\xcf\x03\n" +
+	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\x8b\x04\n" +
 	"\fNodeHoldings\x122\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x14.farsnap.v4.SnapshotR\tsnapshots\x12,\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x14.farsnap.v4.SnapshotR\x06wanted\x122\n" +
@@ -580,7 +596,10 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\astalled\x18\t \x03(\v2\x1a.farsnap.v4.SegmentRequestR\astalled\x12\x12\n" +
 	"\x04hung\x18\f \x01(\bR\x04hung\x12\x1d\n" +
 	"\n" +
-	"starved_by\x18\r \x01(\tR\tstarvedByJ\x04\b\n" +
+	"starved_by\x18\r \x01(\tR\tstarvedBy\x12\x1d\n" +
+	"\n" +
+	"sync_nanos\x18\x0e \x01(\x03R\tsyncNanos\x12\x1b\n" +
+	"\tslow_disk\x18\x0f \x01(\bR\bslowDiskJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xf9\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/pace"
+	"farsnap/internal/rpc/pb"
+)
+
+// Each pin and each head waits for several of the leader's syncs, but for none of a slow follower's.
+const (
+	syncInterval = heartbeat / 2
+	harmlessSync = 50 * time.Millisecond
+)
+
+// watchSyncs compares this node's disk with the other voters'. It times syncs of its own, which are alike on all of them, and go on in a node that is idle.
+func (r *Replica) watchSyncs(ctx context.Context) {
+	judge, probe := pace.Judge{Harmless: harmlessSync}, syncProbe{dir: r.cfg.Node.Dir}
+	defer probe.close()
+	for monitor.Sleep(ctx, syncInterval) {
+		if took, err := probe.time(); err == nil { // A disk that fails shows in the node's own work.
+			r.noteSync(&judge, took)
+		}
+	}
+}
+
+func (r *Replica) noteSync(judge *pace.Judge, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var others []pace.Pace
+	live, _ := r.liveLocked()
+	for _, n := range live {
+		others = append(others, pace.Pace{Cost: n.syncTime, Wait: n.syncTime})
+	}
+	peers := pace.Typical(others)
+	r.syncTime = max(took, r.syncTime/2) // The others' syncs come at other moments.
+	switch lagging := judge.Observe(pace.Pace{Cost: took, Wait: took}, peers, syncInterval, time.Now()); {
+	case !lagging:
+		r.slowDisk = nil
+	case r.slowDisk == nil:
+		r.slowDisk = &pb.Problem{
+			What: fmt.Sprintf("catalog node %q has a slow disk, so it leads only if no other can: a sync took %v, against %v on the others",
+				r.cfg.Node.Name, took.Round(time.Millisecond), peers.Wait.Round(10*time.Microsecond)),
+			Remedy: "take other load off the disk of its node.dir, or stop the node, replace the disk with an empty one and start it",
+		}
+	}
+}
+
+// syncProbe overwrites one page of a file that has no name.
+type syncProbe struct {
+	dir  string
+	file *os.File
+}
+
+func (p *syncProbe) time() (_ time.Duration, err error) {
+	if p.file == nil {
+		if p.file, err = os.CreateTemp(p.dir, ".probe-"); err != nil {
+			return 0, err
+		}
+		_ = os.Remove(p.file.Name())
+	}
+	began := time.Now()
+	if _, err := p.file.WriteAt([]byte{1}, 0); err != nil {
+		return 0, err
+	}
+	err = unix.Fdatasync(int(p.file.Fd()))
+	return time.Since(began), err
+}
+
+func (p *syncProbe) close() {
+	if p.file != nil {
+		_ = p.file.Close()
+	}
+}
