@@ -71,7 +71,7 @@ func Size(ctx context.Context, cfg config.ZFS) (int64, error) {
 
 // room returns the space that snapshots may yet take, and what the tree has used.
 func (d *Driver) room(ctx context.Context) (free, used int64, err error) {
-	const properties = "name,used,available,referenced,quota,refquota,usedbyrefreservation"
+	const properties = "name,used,available,referenced,quota,refquota,usedbyrefreservation,reservation"
 	rows, err := list(ctx, properties, d.config.Dataset)
 	if err == nil && rows[0].atRefquota() {
 		rows, err = list(ctx, properties, append([]string{"-t", "filesystem", "-d", "1"}, slices.Collect(above(d.config.Dataset+"/"))...)...)
@@ -87,6 +87,16 @@ func (r row) atRefquota() bool {
 	return r.number("refquota") > 0 && r.number("available")+r.number("referenced") >= r.number("refquota")
 }
 
+// keptFrom returns the part of what the dataset has available that snapshots of top can't take. A
+// refreservation is only for live files, and a reservation only for the dataset and those below it.
+func (r row) keptFrom(top string) int64 {
+	kept := int64(r.number("usedbyrefreservation"))
+	if !atOrBelow(top, r["name"]) {
+		kept += max(int64(r.number("reservation"))-int64(r.number("used")), 0)
+	}
+	return kept
+}
+
 // roomOf takes the most that any of those datasets has available, within the quotas of the top and those above it.
 func roomOf(top string, rows []row) (free, used int64, err error) {
 	if !slices.ContainsFunc(rows, func(r row) bool { return !r.atRefquota() && (r.number("quota") == 0 || atOrBelow(top, r["name"])) }) {
@@ -94,8 +104,7 @@ func roomOf(top string, rows []row) (free, used int64, err error) {
 	}
 	limit := int64(math.MaxInt64)
 	for _, r := range rows {
-		// What a refreservation keeps is available only to live files.
-		free = max(free, int64(r.number("available"))-int64(r.number("usedbyrefreservation")))
+		free = max(free, int64(r.number("available"))-r.keptFrom(top))
 		if quota := int64(r.number("quota")); quota > 0 && atOrBelow(top, r["name"]) {
 			limit = min(limit, max(quota-int64(r.number("used")), 0))
 		}

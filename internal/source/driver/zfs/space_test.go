@@ -25,6 +25,10 @@ func TestARefquotaIsNoShortageOfRoom(t *testing.T) {
 	}
 	require.EqualValues(t, 900, free(top, pool))
 	require.Equal(t, driver.ErrUnmeasured, free(top, row{"name": "p/other", "available": "1", "quota": "1"}))
+	for _, name := range []string{"p/other", "p/t/child"} {
+		require.EqualValues(t, 900, free(top, pool, row{"name": name, "available": "1300", "reservation": "500", "used": "100"}), name)
+	}
+	require.EqualValues(t, 1300, free(top, row{"name": "p", "available": "1300", "reservation": "500", "used": "100"}))
 	top["quota"] = "400"
 	require.EqualValues(t, 100, free(top, pool))
 }
