@@ -38,9 +38,20 @@ import (
 func (s *daemon) retentionLocked() retain.State {
 	return retain.State{
 		Held: s.held, History: s.history, Listed: s.files.Holds().Snapshots, Ledger: s.ledger,
-		Doubted: s.doubted, Folding: s.loop.folding, Audited: s.audited, Unsure: s.unsure, UnknownHolds: s.unknownHolds, Afresh: s.loop.afresh > 0,
+		Doubted: s.doubted, Restored: s.restoredLocked(), Folding: s.loop.folding, Audited: s.audited, Unsure: s.unsure, UnknownHolds: s.unknownHolds, Afresh: s.loop.afresh > 0,
 		Backup: s.backup.Snapshots, AwaitsBackup: s.awaitsBackupLocked(), Costs: s.space.Last.Snapshots,
 	}
+}
+
+// restoredLocked returns the destinations whose last word was incomplete, unless the source needs their evacuated pins' room.
+func (s *daemon) restoredLocked() map[string]bool {
+	restored := map[string]bool{}
+	if !s.space.IsShort(int64(s.cfg.FreeFloor)) {
+		for name, c := range s.contacts {
+			restored[name] = c.incomplete
+		}
+	}
+	return restored
 }
 
 // maxStranded bounds the holds that restarts can add during an outage.

@@ -88,7 +88,8 @@ func (n *Node) Report(ctx context.Context) *pb.ControlReport {
 		problem(fmt.Sprintf("the destination is back at snapshot %d, and %s has seen %d; new pins wait", head.GetNumber(), restore.Witness, restore.Seen),
 			remedy)
 	} else if restore.UntilUptimeNanos != 0 {
-		problem(fmt.Sprintf("the destination may have lost pins, so the source keeps every held snapshot for another %s",
+		problem(fmt.Sprintf("the destination may have lost pins, so the source keeps every held snapshot for another %s, "+
+			"except new ones that no pin shows, and evacuated ones if it runs short of room",
 			max(0, time.Duration(restore.UntilUptimeNanos)-now).Round(time.Second)),
 			"start every worker that has a view, so that its agent hands its pins back")
 	}

@@ -118,8 +118,7 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 	if !over && len(s.Meter.Last.Quotas) == 0 && s.keptFor() == 0 {
 		return nil, 0
 	}
-	// A hold that only awaits the catalog's copy has been evacuated already.
-	staying := s.allBut(func(h *pb.Hold) bool { return Unwanted(h) || slices.Equal(h.Reasons, []string{ReasonBackup}) })
+	staying := s.allBut(s.isEvacuated)
 	space := s.Meter.Last.Only(staying)
 	excess := space.Held - budget
 	for _, need := range d.GetNeeds() {
@@ -139,6 +138,13 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 		return nil, 0
 	}
 	return holds, count
+}
+
+// isEvacuated reports whether a hold is unwanted, or only a precaution that no further evacuation would end.
+func (s State) isEvacuated(h *pb.Hold) bool {
+	return !slices.ContainsFunc(h.Reasons, func(reason string) bool {
+		return reason != ReasonBackup && (reason != ReasonUnconfirmed || s.Doubted[uuid.MustParse(h.Uuid)])
+	})
 }
 
 // allBut returns the holds that aren't leaving.

@@ -39,8 +39,11 @@ type State struct {
 	Costs   map[uuid.UUID]driver.SnapshotSpace
 
 	Doubted map[uuid.UUID]bool // held until every destination gives its word
-	Folding uuid.UUID          // taken, and not yet in the catalog
-	Audited uuid.UUID          // being listed by `farsnap verify`
+	// Restored are the destinations whose evacuated pins keep their own snapshots too. One that may have lost pins may
+	// be restored again, from before the evacuation, which would then have lost their files.
+	Restored map[string]bool
+	Folding  uuid.UUID // taken, and not yet in the catalog
+	Audited  uuid.UUID // being listed by `farsnap verify`
 
 	Unsure       bool // the driver may have forgotten holds, which a recovery would find
 	UnknownHolds bool // some holds in doubt are unknown to the catalog
@@ -88,6 +91,11 @@ func (s State) Holds() []*pb.Hold {
 		claim(d.Acknowledged.Tree().UUID, ReasonHead, name)
 		for _, need := range d.Needs {
 			claim(s.HoldOf(need), ReasonPinned, name, need.Pins...)
+			if s.Restored[name] {
+				for _, e := range s.evacuationsTo(tree.Snapshot{Number: need.Hold}, need) {
+					claim(e.Shown.UUID, ReasonUnconfirmed, name)
+				}
+			}
 		}
 		_, toRescue := s.Unheld(d)
 		for _, need := range toRescue {
