@@ -22,6 +22,10 @@ func (s *Store) reportDisks(report *pb.StoreReport, problem func(remedy, format 
 		case d.Failure != nil:
 			state = "read-only"
 			problem("free space on its file system, or replace the disk", "can't use %s: %v", name, d.Failure)
+		case d.Lag != nil:
+			state = "slow"
+			problem("take other load off that disk and its machine, or stop the store, replace the disk with an empty one and start it; the store takes a disk back by itself once it keeps up",
+				"sends new blocks round %s, which lags the others: %v", name, d.Lag)
 		case d.Indexing:
 			state = "indexing"
 		}

@@ -34,7 +34,7 @@ type freshBlock struct {
 // or a holder's last was. The store then reports a repair.
 func (s *Store) queueCopy(id block.ID, patience time.Duration, answer func()) {
 	r := s.roster.Load()
-	holders := r.holders(id, s.timing.copiesLost)
+	holders := r.freshHolders(id, s.timing.copiesLost)
 	if r.site.GetCopies() <= 1 && len(holders) == 0 {
 		answer()
 		return
@@ -76,10 +76,15 @@ func (s *Store) queueCopy(id block.ID, patience time.Duration, answer func()) {
 	select {
 	case s.copies <- fresh:
 	default:
-		for _, p := range holders {
-			p.owed.Store(true)
-		}
+		r.owe([]block.ID{id}, s.timing.copiesLost)
 		fresh.offered()
+	}
+}
+
+// owe leaves the blocks' copies to a repair pass, which takes them to their usual holders.
+func (r *roster) owe(ids []block.ID, lostAfter time.Duration) {
+	for p := range r.byHolder(ids, lostAfter) {
+		p.owed.Store(true)
 	}
 }
 
@@ -111,20 +116,21 @@ func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
 // pullCopies did so before the fetch.
 func (s *Store) copyFresh(ctx context.Context) {
 	for batch := s.nextCopies(ctx); batch != nil; batch = s.nextCopies(ctx) {
-		ids := make([]block.ID, len(batch))
-		for i, fresh := range batch {
-			ids[i] = fresh.id
+		r, shares := s.roster.Load(), map[*peer][]block.ID{}
+		for _, fresh := range batch {
+			for _, p := range r.freshHolders(fresh.id, s.timing.copiesLost) {
+				shares[p] = append(shares[p], fresh.id)
+			}
 		}
-		r := s.roster.Load()
 		// In an outage, what a full store would evict for them can't be fetched again.
 		terms := func() *pb.StoreFrames {
 			return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring, Fresh: true}
 		}
 		var offers sync.WaitGroup
-		for p, share := range r.byHolder(ids, s.timing.copiesLost) {
+		for p, share := range shares {
 			offers.Go(func() {
 				if err := s.copier.give(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
-					p.owed.Store(true)
+					r.owe(share, s.timing.copiesLost)
 				}
 			})
 		}

@@ -41,8 +41,13 @@ type news struct {
 	run      uint64
 	yourRun  uint64 // A store that has restarted needs the rest again.
 	offered  bool   // that run has been offered all that it should have
-	unlinked bool
+	condition
 }
+
+// condition is why a store leaves its cold blocks to others, if it does.
+type condition struct{ unlinked, lagging bool }
+
+func (s *Store) condition() condition { return condition{s.unlinked.Load(), s.disk.Lags()} }
 
 // run is never zero, and changes whenever this store may have lost blocks that it
 // didn't mean to: at a restart, and on damage. The others then offer theirs again.
@@ -85,9 +90,9 @@ func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns c
 	rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
 	for i, p := range up {
 		chosen := i == 0 && !busy
-		told, now := p.told.Load(), p.news(run, s.unlinked.Load())
+		told, now := p.told.Load(), p.news(run, s.condition())
 		switch {
-		case chosen || told == nil || told.run != run || told.unlinked != now.unlinked:
+		case chosen || told == nil || told.run != run || told.condition != now.condition:
 		case *told == now:
 			continue
 		case !p.called.Load():
@@ -107,8 +112,8 @@ func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns c
 	}
 }
 
-func (p *peer) news(run uint64, unlinked bool) news {
-	n := news{run: run, yourRun: p.run.Load(), unlinked: unlinked}
+func (p *peer) news(run uint64, c condition) news {
+	n := news{run: run, yourRun: p.run.Load(), condition: c}
 	n.offered = p.offered.Load() == n.yourRun && !p.owed.Load()
 	return n
 }
@@ -118,7 +123,7 @@ func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 	run := s.run()
 	p.order.Lock()
 	defer p.order.Unlock()
-	n := p.news(run, s.unlinked.Load())
+	n := p.news(run, s.condition())
 	heartbeat := &pb.StoreHeartbeat{Name: s.name, Run: n.run, Sequence: s.heartbeats.Add(1), Store: p.name, Unlinked: n.unlinked}
 	// This is no news, or all would tell all of each new store. The heartbeats at random spread it.
 	if r := s.roster.Load(); s.knowsAll.Load() && len(r.unlisted) == 0 {
@@ -128,6 +133,8 @@ func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 		heartbeat.OfferedRun = n.yourRun
 	}
 	heartbeat.Groups, heartbeat.Regrouped = true, s.disk.Grouped()
+	writes := s.disk.Pace()
+	heartbeat.WriteCostNanos, heartbeat.WriteWaitNanos, heartbeat.Lagging = int64(writes.Cost), int64(writes.Wait), n.lagging
 	stats := s.disk.Stats()
 	heartbeat.Failing = stats.Failure != nil || stats.ReadFailure != nil
 	return heartbeat, &n
@@ -144,6 +151,7 @@ func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
 	p.heard = heartbeat.Sequence
 	p.unlinked.Store(heartbeat.Unlinked)
 	p.failing.Store(heartbeat.Failing)
+	p.hearPace(heartbeat)
 	p.groups.Store(heartbeat.Groups)
 	p.regrouped.Store(heartbeat.Regrouped)
 	p.run.Store(heartbeat.Run)

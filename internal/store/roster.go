@@ -63,6 +63,7 @@ type peer struct {
 	displaced atomic.Pointer[time.Time]
 
 	talk
+	writing
 }
 
 func (r *roster) known() bool { return r.site != nil }

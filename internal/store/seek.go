@@ -40,7 +40,7 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 	r := s.roster.Load()
 	byOwner := map[*peer][]*flight{}
 	for _, f := range all {
-		owner := r.above(f.id)
+		owner := r.fetcherAbove(f.id)
 		byOwner[owner] = append(byOwner[owner], f)
 	}
 	for owner, flights := range byOwner {

@@ -140,6 +140,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.knowsAll.Store(s.known.exists)
 	options := disk.Options{Capacity: s.capacity, FS: fs, Displaced: s.hot.forget, Forgotten: s.hot.forgetAll, Covered: s.covered, Owns: s.owns, Doubled: s.doubled, Scrub: scrubAllEvery * t.scrub}
+	options.OtherStores = s.otherPaces
 	if len(node.Store.Dirs) == 0 {
 		s.disk, err = disk.OpenAlone(node.Dir, options)
 	} else {

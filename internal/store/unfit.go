@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,6 +28,9 @@ func (c *call) unfit() error {
 	}
 	if !c.own && c.s.unlinked.Load() && slices.ContainsFunc(c.s.roster.Load().others(), (*peer).fetches) {
 		return status.Errorf(codes.Unavailable, "store %q can't reach the source", c.s.name)
+	}
+	if !c.own && c.s.givesWay() {
+		return status.Errorf(codes.Unavailable, "the disk of store %q lags the others", c.s.name)
 	}
 	return nil
 }
@@ -71,8 +75,12 @@ func (s *Store) followSource(ctx context.Context) {
 func (s *Store) delegate(flights []*flight) {
 	r, shares := s.roster.Load(), map[*peer][]*flight{}
 	for _, f := range flights {
-		if p := r.first(f.id, func(m member) bool { return m.peer != nil && m.fetches() }); p != nil {
-			shares[p] = append(shares[p], f)
+		fetcher := r.first(f.id, func(m member) bool { return m.peer != nil && m.fetches() })
+		if fetcher != nil && fetcher.lagging.Load() {
+			fetcher = cmp.Or(r.first(f.id, member.standsIn), fetcher)
+		}
+		if fetcher != nil {
+			shares[fetcher] = append(shares[fetcher], f)
 		}
 	}
 	for p, share := range shares {

@@ -821,17 +821,21 @@ type StoreHeartbeat struct {
 	// New at each start, since the disk may then be empty or old, and after damage.
 	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The run of the called store that has been offered all that it should have, or 0.
-	OfferedRun    uint64   `protobuf:"fixed64,3,opt,name=offered_run,json=offeredRun,proto3" json:"offered_run,omitempty"`
-	Down          []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"`                       // the stores that the caller finds down
-	Store         string   `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                     // the one that is meant
-	Unlinked      bool     `protobuf:"varint,6,opt,name=unlinked,proto3" json:"unlinked,omitempty"`              // the caller can't reach the source
-	WholeAt       int64    `protobuf:"varint,7,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"` // a revision of the site that the caller knows to list every store, or 0
-	Address       string   `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                 // the caller's, if it is calling the store that is listed under its own name
-	Groups        bool     `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                 // the caller places blocks by groups
-	Regrouped     bool     `protobuf:"varint,46,opt,name=regrouped,proto3" json:"regrouped,omitempty"`           // it has handed on all that it had from before that
-	Failing       bool     `protobuf:"varint,80,opt,name=failing,proto3" json:"failing,omitempty"`               // one of its disks gives errors
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OfferedRun uint64   `protobuf:"fixed64,3,opt,name=offered_run,json=offeredRun,proto3" json:"offered_run,omitempty"`
+	Down       []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"`                       // the stores that the caller finds down
+	Store      string   `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                     // the one that is meant
+	Unlinked   bool     `protobuf:"varint,6,opt,name=unlinked,proto3" json:"unlinked,omitempty"`              // the caller can't reach the source
+	WholeAt    int64    `protobuf:"varint,7,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"` // a revision of the site that the caller knows to list every store, or 0
+	Address    string   `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                 // the caller's, if it is calling the store that is listed under its own name
+	Groups     bool     `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                 // the caller places blocks by groups
+	Regrouped  bool     `protobuf:"varint,46,opt,name=regrouped,proto3" json:"regrouped,omitempty"`           // it has handed on all that it had from before that
+	Failing    bool     `protobuf:"varint,80,opt,name=failing,proto3" json:"failing,omitempty"`               // one of its disks gives errors
+	// The pace of its typical disk's writes, or 0 if it has had none just now: the time for 2 MiB, and with the queue.
+	WriteCostNanos int64 `protobuf:"varint,81,opt,name=write_cost_nanos,json=writeCostNanos,proto3" json:"write_cost_nanos,omitempty"`
+	WriteWaitNanos int64 `protobuf:"varint,82,opt,name=write_wait_nanos,json=writeWaitNanos,proto3" json:"write_wait_nanos,omitempty"`
+	Lagging        bool  `protobuf:"varint,83,opt,name=lagging,proto3" json:"lagging,omitempty"` // no disk of its keeps up with the other stores'
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
@@ -944,6 +948,27 @@ func (x *StoreHeartbeat) GetRegrouped() bool {
 func (x *StoreHeartbeat) GetFailing() bool {
 	if x != nil {
 		return x.Failing
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetWriteCostNanos() int64 {
+	if x != nil {
+		return x.WriteCostNanos
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetWriteWaitNanos() int64 {
+	if x != nil {
+		return x.WriteWaitNanos
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
 	}
 	return false
 }
@@ -1325,7 +1350,7 @@ func (x *StoreReport) GetKeptUnchecked() bool {
 type DiskReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           []byte                 `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // serving, indexing, read-only or failed
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // serving, indexing, slow, read-only or failed
 	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	CapacityBytes int64                  `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1468,7 +1493,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\x04jobs\x18P \x03(\aR\x04jobs\x12\x16\n" +
 	"\x06shared\x18Q \x03(\bR\x06shared\x12\x1c\n" +
 	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x14\n" +
-	"\x05fresh\x18S \x01(\bR\x05fresh\"\xbe\x02\n" +
+	"\x05fresh\x18S \x01(\bR\x05fresh\"\xac\x03\n" +
 	"\x0eStoreHeartbeat\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1482,7 +1507,10 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\aaddress\x18\b \x01(\tR\aaddress\x12\x16\n" +
 	"\x06groups\x18- \x01(\bR\x06groups\x12\x1c\n" +
 	"\tregrouped\x18. \x01(\bR\tregrouped\x12\x18\n" +
-	"\afailing\x18P \x01(\bR\afailing\"/\n" +
+	"\afailing\x18P \x01(\bR\afailing\x12(\n" +
+	"\x10write_cost_nanos\x18Q \x01(\x03R\x0ewriteCostNanos\x12(\n" +
+	"\x10write_wait_nanos\x18R \x01(\x03R\x0ewriteWaitNanos\x12\x18\n" +
+	"\alagging\x18S \x01(\bR\alagging\"/\n" +
 	"\x11StoreAuditRequest\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\bR\bcontents\"\x8a\x02\n" +
 	"\n" +

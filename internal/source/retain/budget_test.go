@@ -226,3 +226,16 @@ func TestAnEvacuatedPinsHoldIsNamedLikeAnyOther(t *testing.T) {
 	assert.Equal(t, want, holds)
 	assert.Equal(t, count, same)
 }
+
+func TestAnEvacuatedPinKeepsItsSnapshotAfterARestoreAndMovesNoOther(t *testing.T) {
+	s, d := pinnedSource()
+	d.Needs[0].Hold = 4
+	d.Needs = append(d.Needs[1:], d.Needs[0])
+	require.Empty(t, s.Holds()[0].Reasons)
+	s.Restored = map[string]bool{"there": true}
+	require.Equal(t, []string{ReasonUnconfirmed}, s.Holds()[0].Reasons)
+	s.measureAs(500*gb, 100*gb)
+	s.Config.HoldBudget = 250 * gb
+	_, count := s.ToEvacuate(d)
+	assert.Zero(t, count)
+}
