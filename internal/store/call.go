@@ -30,6 +30,7 @@ type call struct {
 	forwarded    bool                  // another store is asking
 	ungrouped    bool                  // that one doesn't place by groups
 	shared       bool                  // several jobs have read the blocks on that one
+	needed       bool                  // they are wanted on that one's disk
 	own          bool                  // the blocks are wanted on this disk
 	ifRoom       bool                  // but those that another store has are worth no eviction
 	send         func(*pb.Reply) error // may not keep the reply itself

@@ -38,9 +38,9 @@ type talk struct {
 
 // news is what one store must know of another.
 type news struct {
-	run      uint64
-	yourRun  uint64 // A store that has restarted needs the rest again.
-	offered  bool   // that run has been offered all that it should have
+	run     uint64
+	yourRun uint64 // A store that has restarted needs the rest again.
+	offered bool   // that run has been offered all that it should have
 	condition
 }
 

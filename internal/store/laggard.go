@@ -2,10 +2,13 @@ package store
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/pace"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -56,13 +59,19 @@ func (s *Store) givesWay() bool {
 	return s.disk.Lags() && slices.ContainsFunc(s.roster.Load().members, member.standsIn)
 }
 
-// fetcherAbove is above, without the laggards, which would refuse.
-func (r *roster) fetcherAbove(id block.ID) *peer {
-	owner := r.above(id)
+// fetcherOf is above, without the laggards, which would refuse. A block that must be on
+// this disk must probably be on theirs too, so they are asked for that, or both would fetch it.
+func (s *Store) fetcherOf(r *roster, f *flight) *peer {
+	owner := r.above(f.id)
 	if owner == nil || !owner.lagging.Load() {
 		return owner
 	}
-	return r.first(id, func(m member) bool { return m.peer == nil || m.active() && !m.lagging.Load() })
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	if f.needed {
+		return owner
+	}
+	return r.first(f.id, func(m member) bool { return m.peer == nil || m.active() && !m.lagging.Load() })
 }
 
 // freshHolders is holders for a block that this store has just fetched.
@@ -94,4 +103,22 @@ func (r *roster) insteadOf(laggard *peer, id block.ID) *peer {
 		return nil
 	}
 	return r.members[other].peer
+}
+
+// laggardsTurn is how long a repair pass spends on a laggard, before it goes on to the stores that are waiting.
+const laggardsTurn = 10 * time.Second
+
+var errTurnOver = errors.New("its turn is over")
+
+// whileItsTurn returns a context that ends with errTurnOver if the store lags at the end of a turn.
+func (p *peer) whileItsTurn(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for monitor.Sleep(ctx, laggardsTurn) {
+			if p.lagging.Load() {
+				cancel(errTurnOver)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }

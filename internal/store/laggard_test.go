@@ -33,14 +33,17 @@ func limping(t *testing.T, stores int) (r *rig, laggard *node, mend func()) {
 	}
 	r.settle()
 	slow.Store(true)
+	mend = func() { slow.Store(false) }
+	t.Cleanup(mend)
 	r.eventually("all to know that it lags", func() bool {
 		r.read("job", files(10*stores, 100))
 		return !slices.ContainsFunc(r.nodes[:stores-1], func(n *node) bool {
 			return !slices.ContainsFunc(n.roster.Load().others(), func(p *peer) bool { return p.lagging.Load() })
 		})
 	})
+	r.eventually("the last fetches to end", func() bool { return r.total((*pb.StoreReport).GetFetches) == 0 })
 	assert.Contains(t, fmt.Sprint(laggard.Report().Problems), "which lags the others")
-	return r, laggard, func() { slow.Store(false) }
+	return r, laggard, mend
 }
 
 func (n *node) countOf(ids []block.ID) int {
@@ -50,7 +53,6 @@ func (n *node) countOf(ids []block.ID) int {
 func TestColdBlocksGoRoundALaggardAndCrossOnceWithTwoCopies(t *testing.T) {
 	t.Parallel()
 	r, laggard, mend := limping(t, 3)
-	r.eventually("the last fetches to end", func() bool { return r.total((*pb.StoreReport).GetFetches) == 0 })
 	before, ids := r.reads.Load(), files(100, 100)
 	r.read("job", ids)
 	r.read("other", ids)
@@ -58,11 +60,8 @@ func TestColdBlocksGoRoundALaggardAndCrossOnceWithTwoCopies(t *testing.T) {
 	assert.Zero(t, laggard.countOf(ids))
 	assert.EqualValues(t, len(ids), r.reads.Load()-before)
 
-	kept := files(30, 100)
-	r.evacuate(kept, r.pin())
-	assert.EqualValues(t, len(ids)+len(kept), r.reads.Load()-before, "evacuated blocks cross once too")
-
 	mend()
+	r.eventually("it to be taken back", func() bool { return !laggard.disk.Lags() })
 	owned := r.ordered(ids, laggard)
 	r.eventually("it to get what it has missed", func() bool { return laggard.countOf(owned) == len(owned) })
 	assert.Empty(t, laggard.Report().Problems)
@@ -75,6 +74,10 @@ func TestALaggardThatNoOtherCanReplaceStillTakesCopiesAndFetches(t *testing.T) {
 	ids := files(20, 100)
 	r.read("job", ids)
 	r.awaitTwoCopies(ids)
+
+	before, kept := r.reads.Load(), files(20, 100)
+	r.evacuate(kept, r.pin())
+	assert.EqualValues(t, len(kept), r.reads.Load()-before, "evacuated blocks cross once")
 
 	r.nodes[0].kill()
 	r.read("job", files(20, 100))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,18 +136,32 @@ func (rep *repair) offerAll(ctx context.Context, l *layout) (failures error) {
 		}
 	}
 	for p, run := range runs {
-		var err error
-		if len(shares[p]) > 0 && p.groups.Load() { // One of an earlier release has its turn once it is upgraded.
-			err = rep.differences(ctx, p, shares[p], func(ids []block.ID) error {
-				rep.counts.add(offeredBlocks, len(ids))
-				return rep.copier.offer(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
-			})
-		}
-		if err == nil || status.Code(err) == codes.ResourceExhausted {
+		switch err := rep.offerGroups(ctx, p, shares[p]); {
+		case err == nil || status.Code(err) == codes.ResourceExhausted:
 			p.offered.Store(run)
-		} else if failures == nil || !errors.Is(err, disk.ErrIndexing) {
+		case errors.Is(err, errTurnOver) && !l.retiring: // It is still behind, so the next pass goes on.
+		case failures == nil || !errors.Is(err, disk.ErrIndexing):
 			failures = fmt.Errorf("store %q: %w", p.name, err)
 		}
 	}
 	return failures
+}
+
+func (rep *repair) offerGroups(ctx context.Context, p *peer, groups []place.Group) error {
+	if len(groups) == 0 || !p.groups.Load() { // One of an earlier release has its turn once it is upgraded.
+		return nil
+	}
+	if rep.staying.Err() == nil {
+		var done func()
+		ctx, done = p.whileItsTurn(ctx)
+		defer done()
+	}
+	err := rep.differences(ctx, p, groups, func(ids []block.ID) error {
+		rep.counts.add(offeredBlocks, len(ids))
+		return rep.copier.offer(ctx, p, ids, repairRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }

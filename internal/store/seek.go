@@ -40,7 +40,7 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 	r := s.roster.Load()
 	byOwner := map[*peer][]*flight{}
 	for _, f := range all {
-		owner := r.fetcherAbove(f.id)
+		owner := s.fetcherOf(r, f)
 		byOwner[owner] = append(byOwner[owner], f)
 	}
 	for owner, flights := range byOwner {
@@ -133,6 +133,7 @@ func (s *Store) pull(p *peer, flights []*flight, request *pb.BlockRequest, timeo
 	flights = undecided(flights)
 	for _, f := range flights {
 		f.pulls = append(f.pulls, call)
+		request.Needed = request.Needed || f.needed
 		if !request.HydratedOnly && f.class > request.Class {
 			request.Class, request.Job = f.class, f.job
 		}
@@ -163,7 +164,7 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 	for _, f := range flights {
 		byID[f.id], ids = f, f.id.Append(ids)
 	}
-	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly, Store: p.name, Groups: true})
+	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly, Needed: request.Needed, Store: p.name, Groups: true})
 	if err != nil {
 		return err
 	}

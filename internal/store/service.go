@@ -96,6 +96,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	c.forwarded = forwarded
 	c.shared = c.forwarded && request.Shared
+	c.needed = c.forwarded && request.Needed
 	c.ungrouped = c.forwarded && request.Store != "" && !request.Groups
 	return c.run(stream.Context(), ids)
 }

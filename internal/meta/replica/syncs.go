@@ -17,20 +17,24 @@ import (
 const (
 	syncInterval = heartbeat / 2
 	harmlessSync = 50 * time.Millisecond
+	// A disk that is known to be slow rests for probeRest times as long as a probe takes.
+	probeRest, longestSyncRest = 10, 5 * time.Second
 )
 
 // watchSyncs compares this node's disk with the other voters'. It times syncs of its own, which are alike on all of them, and go on in a node that is idle.
 func (r *Replica) watchSyncs(ctx context.Context) {
 	judge, probe := pace.Judge{Harmless: harmlessSync}, syncProbe{dir: r.cfg.Node.Dir}
 	defer probe.close()
-	for monitor.Sleep(ctx, syncInterval) {
+	for rest := syncInterval; monitor.Sleep(ctx, rest); {
 		if took, err := probe.time(); err == nil { // A disk that fails shows in the node's own work.
-			r.noteSync(&judge, took)
+			usual := r.noteSync(&judge, took)
+			rest = min(max(probeRest*usual, syncInterval), longestSyncRest)
 		}
 	}
 }
 
-func (r *Replica) noteSync(judge *pace.Judge, took time.Duration) {
+// noteSync returns what the next is expected to take.
+func (r *Replica) noteSync(judge *pace.Judge, took time.Duration) (usual time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var others []pace.Pace
@@ -43,6 +47,7 @@ func (r *Replica) noteSync(judge *pace.Judge, took time.Duration) {
 	switch lagging := judge.Observe(pace.Pace{Cost: took, Wait: took}, peers, syncInterval, time.Now()); {
 	case !lagging:
 		r.slowDisk = nil
+		return peers.Wait
 	case r.slowDisk == nil:
 		r.slowDisk = &pb.Problem{
 			What: fmt.Sprintf("catalog node %q has a slow disk, so it leads only if no other can: a sync took %v, against %v on the others",
@@ -50,6 +55,7 @@ func (r *Replica) noteSync(judge *pace.Judge, took time.Duration) {
 			Remedy: "take other load off the disk of its node.dir, or stop the node, replace the disk with an empty one and start it",
 		}
 	}
+	return took
 }
 
 // syncProbe overwrites one page of a file that has no name.
