@@ -46,10 +46,8 @@ func (s *daemon) retentionLocked() retain.State {
 // restoredLocked returns the destinations whose last word was incomplete, unless the source needs their evacuated pins' room.
 func (s *daemon) restoredLocked() map[string]bool {
 	restored := map[string]bool{}
-	if !s.space.IsShort(int64(s.cfg.FreeFloor)) {
-		for name, c := range s.contacts {
-			restored[name] = c.incomplete
-		}
+	for name, c := range s.contacts {
+		restored[name] = c.incomplete && !s.space.IsShort(int64(s.cfg.FreeFloor))
 	}
 	return restored
 }
