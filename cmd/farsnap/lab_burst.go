@@ -37,6 +37,7 @@ status 1.`,
 	flags.BoolVar(&options.Keep, "keep", false, "keep the shared set beforehand")
 	flags.BoolVar(&options.Warm, "warm", false, "warm the shared set beforehand")
 	flags.IntVar(&options.Mounts, "mounts", 0, "workers that are kernel mounts, each with its own agent; the rest are library clients")
+	burstJobFlags(flags, &options.Jobs)
 	flags.IntVar(&options.Processes, "processes", 0, "to spread the library clients over (default: one for every two cores)")
 	flags.Var(&options.CacheSize, "cache", "of each worker (default: an equal part of a quarter of the free memory, 256 MiB at most)")
 	flags.Var(&options.Lab.DiskCache, "disk-cache", "that each mount's agent keeps on disk (default: none)")
@@ -59,9 +60,10 @@ status 1.`,
 	flags.BoolVar(&options.Guarded, "guarded", false, "put the tree below a directory that only one group may enter")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
 	cmd.MarkFlagsOneRequired("files", "cluster", "env")
-	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "pool-after", "btrfs", "zfs", "guarded"} {
+	for _, ownLab := range []string{"files", "seed", "rtt", "rate", "catalogs", "stores", "copies", "neighbours", "store-capacity", "disk-cache", "pool-after", "btrfs", "zfs", "guarded", "users"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ownLab)
 	}
+	cmd.MarkFlagsMutuallyExclusive("guarded", "users")
 	cmd.MarkFlagsMutuallyExclusive("keep", "warm")
 	cmd.MarkFlagsMutuallyExclusive("keep", "cluster")
 	cmd.MarkFlagsMutuallyExclusive("btrfs", "zfs", "guarded")
@@ -156,6 +158,11 @@ func variantFlags(flags *pflag.FlagSet, plan *workload.Plan) (setDiff func()) {
 			plan.Diff = max(plan.Files*6/100, 1)
 		}
 	}
+}
+
+func burstJobFlags(flags *pflag.FlagSet, jobs *burst.Jobs) {
+	flags.BoolVar(&jobs.Run, "run", false, "take the mounts' views from the run verb")
+	flags.IntVar(&jobs.Users, "users", 0, "deal the jobs to this many ordinary users, who must be able to reach the directory and the program (default: all are root's)")
 }
 
 func programFlag(flags *pflag.FlagSet) *string {

@@ -22,7 +22,7 @@ func newBurstMachine() *cobra.Command {
 		Long: `Play one machine's part in a burst on separate machines. Run it on all of them at
 once, as root, with the same flags but for --index. The first run seeds the tree, and
 later ones start from a copy of those disks. The source's machine prints and saves
-the report.`,
+the report. A machine without a role waits until the run is over.`,
 		Example: `  farsnap lab burst machine --index 17 --prefix host --authority ca --dir /var/tmp/burst \
     --catalogs 1-3 --stores 4-17 --worker-machines 18-64 --files 50M --seed 7 --look-ahead`,
 		Args: cobra.NoArgs,
@@ -41,6 +41,7 @@ the report.`,
 	flags.IntVar(&o.Plan.Workers, "workers", 0, "in the whole burst, five to a job (default: every mount or client)")
 	namespaceFlags(flags, &o.Plan)
 	paceFlags(flags, &o.Plan)
+	burstJobFlags(flags, &o.Jobs)
 	setDiff := variantFlags(flags, &o.Plan)
 	flags.BoolVar(&o.LookAhead, "look-ahead", false, "have every job ask for look-ahead")
 	flags.BoolVar(&o.Peers, "peer-listen", true, "give the agents peer_listen")
@@ -55,7 +56,7 @@ the report.`,
 	flags.BoolVar(&o.Reseed, "reseed", false, "seed the tree even if its disks are saved")
 	flags.BoolVar(&o.SeedOnly, "seed-only", false, "only seed the tree, which needs no stores or workers")
 	flags.DurationVar(&o.Touch, "touch", 20*time.Second, "spend at most this long on filling the page cache beforehand")
-	flags.BoolVar(&o.Floor, "floor", false, "measure the network again; the first run on these machines always does")
+	flags.BoolVar(&o.Floor, "floor", true, "measure the network after the burst; if false, take an earlier run's figures")
 	flags.BoolVar(&o.Profile, "profile", false, "profile each role's first machine with perf")
 	flags.DurationVar(&o.Wait, "wait", 30*time.Second, "for a machine that is absent or silent")
 	flags.IntVar(&o.Tolerate, "tolerate", 0, "start even if this many stores' or workers' machines are missing")

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"farsnap/internal/base/monitor"
 )
@@ -34,11 +35,18 @@ func FindProgram(name string) (Program, error) {
 
 // Run runs a verb with a config. It decodes the verb's report into result, unless nil.
 func (p Program) Run(ctx context.Context, config string, result any, args ...string) error {
+	return p.RunAs(ctx, nil, config, result, args...)
+}
+
+// RunAs is Run as a user, unless that is nil.
+func (p Program) RunAs(ctx context.Context, user *syscall.Credential, config string, result any, args ...string) error {
 	args = append(args, "--config", config)
 	if result != nil {
 		args = append(args, "--json")
 	}
-	out, err := exec.CommandContext(ctx, string(p), args...).Output()
+	cmd := exec.CommandContext(ctx, string(p), args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: user}
+	out, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return fmt.Errorf("%s: %w: %s", args[0], err, bytes.TrimSpace(exit.Stderr))
 	} else if err != nil || result == nil {

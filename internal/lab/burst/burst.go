@@ -26,8 +26,9 @@ import (
 // Options describe a burst on one machine.
 type Options struct {
 	// Plan needs no DiffSnapshot or MaxSize. A Diff of zero ships none.
-	Plan       workload.Plan
-	Mounts     int // the first workers; the rest are library clients
+	Plan   workload.Plan
+	Mounts int // the first workers; the rest are library clients
+	Jobs
 	LookAhead  bool
 	Keep, Warm bool        // that verb hydrates the shared set beforehand
 	Processes  int         // for library clients; zero: one for every two cores
@@ -84,7 +85,12 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	if r.scratch, err = os.MkdirTemp(r.Dir, "farsnap-burst-"); err != nil {
 		return nil, err
 	}
-	err = r.run(ctx)
+	if r.Users > 0 {
+		err = os.Chmod(r.scratch, 0o755)
+	}
+	if err == nil {
+		err = r.run(ctx)
+	}
 	if ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
@@ -125,6 +131,9 @@ func (r *run) check() (err error) {
 		r.Plan.MaxSize = writtenSize
 	}
 	if r.model, err = r.Plan.Model(); err != nil {
+		return err
+	}
+	if err := r.Check(r.Plan.Workers - r.Mounts); err != nil {
 		return err
 	}
 	switch variant := r.Plan.Variant; {
@@ -232,7 +241,8 @@ func (r *run) round(ctx context.Context, plan workload.Plan) (err error) {
 	defer cancel()
 	shipped := make(chan error, 1)
 	go func() { shipped <- r.shipDiff(limited, plan, start) }()
-	if err := r.watch(limited, workers, start); err != nil {
+	samples, err := r.watchAndSample(limited, workers, start)
+	if err != nil {
 		return err
 	}
 	used := r.usage()
@@ -243,6 +253,7 @@ func (r *run) round(ctx context.Context, plan workload.Plan) (err error) {
 	if r.report.Report, err = workload.Merge(results); err != nil {
 		return err
 	}
+	r.report.Breakdown, r.report.Timeline = r.breakDown(samples), samples
 	if r.report.Err() != nil {
 		cancel() // The diff may be what went wrong.
 	}
@@ -257,7 +268,7 @@ func (r *run) teams(plan workload.Plan) (teams []Team) {
 	team := Team{Plan: plan, Program: r.cluster.Program(), SiteConfig: r.nodeConfig(), LookAhead: r.LookAhead, CacheSize: r.CacheSize}
 	if r.Mounts > 0 {
 		mounts := team
-		mounts.Count, mounts.MountDir = r.Mounts, r.mountDir()
+		mounts.Count, mounts.MountDir, mounts.Jobs = r.Mounts, r.mountDir(), r.Jobs
 		for n := range r.Mounts {
 			mounts.Configs = append(mounts.Configs, r.cluster.WorkerConfig(n))
 		}

@@ -68,6 +68,8 @@ func TestBurstWithMountsAndKilledNodes(t *testing.T) {
 	require.Equal(t, []int{3, 9, 3}, []int{r.Mounts, r.Clients, r.Jobs})
 	require.NotZero(t, r.JobsBySnapshot[2])
 	require.Len(t, r.Killed.Nodes, 2)
+	require.ElementsMatch(t, r.Killed.Nodes, r.Asked.Missing)
+	require.Positive(t, r.Breakdown.Roles[0].Kinds["store"])
 	require.InEpsilon(t, 1200, r.DiffFiles, 0.1)
 	require.Positive(t, *r.SeedSeconds)
 	require.Positive(t, r.SharedDistinct)

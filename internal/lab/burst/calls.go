@@ -2,7 +2,9 @@ package burst
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,18 +18,21 @@ import (
 type Asked struct {
 	Calls       map[string]int64 `json:"calls"` // by method
 	Connections int64            `json:"connections"`
+	// Missing names the nodes that didn't say.
+	Missing []string `json:"nodes_without_counters,omitempty"`
 }
 
-// asked returns each node's totals. It leaves out a node that doesn't answer.
-func (r *run) asked(ctx context.Context) map[string]Asked {
+// asked returns each node's totals, or nil for one that doesn't answer.
+func (r *run) asked(ctx context.Context) map[string]*Asked {
 	names, _ := r.cluster.Names(lab.All)
-	all := map[string]Asked{}
+	all := map[string]*Asked{}
 	for _, name := range names {
 		if kind := lab.KindOf(name); kind != "catalog" && kind != "store" {
 			continue
 		}
+		all[name] = nil
 		if a, err := ReadAsked(ctx, r.cluster.StatusURL(name)+"metrics"); err == nil {
-			all[name] = a
+			all[name] = &a
 		}
 	}
 	return all
@@ -59,13 +64,24 @@ func ReadAsked(ctx context.Context, url string) (Asked, error) {
 	return a, err
 }
 
-// askedBetween sums over the nodes that answered the second time.
-func askedBetween(before, after map[string]Asked) Asked {
-	var sum Asked
-	for name, a := range after {
-		sum.AddGrowth(before[name], a)
+// askedBetween sums over the nodes that answered both times, and names the others.
+func askedBetween(before, after map[string]*Asked) (sum Asked) {
+	for _, name := range slices.Sorted(maps.Keys(after)) {
+		if before[name] == nil || after[name] == nil {
+			sum.Missing = append(sum.Missing, name)
+		} else {
+			sum.AddGrowth(*before[name], *after[name])
+		}
 	}
 	return sum
+}
+
+// Caveat says whose counts are missing, if any are.
+func (a *Asked) Caveat() string {
+	if len(a.Missing) == 0 {
+		return ""
+	}
+	return "; the calls leave out " + strings.Join(a.Missing, ", ") + ", whose counters are missing"
 }
 
 // AddGrowth adds what one node was asked between two readings.

@@ -67,6 +67,7 @@ func Child(ctx context.Context, in io.Reader, out io.Writer) error {
 // child is the parent's end.
 type child struct {
 	team     Team
+	pid      int
 	input    io.WriteCloser
 	prepared chan struct{} // closed at the first news
 	reported chan struct{} // closed at the last
@@ -95,6 +96,7 @@ func startChild(team Team, stderr io.Writer) (*child, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.pid = cmd.Process.Pid
 	go func() {
 		defer close(c.ended)
 		c.listen(output)

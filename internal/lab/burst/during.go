@@ -3,12 +3,29 @@ package burst
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/breakdown"
 	"farsnap/internal/lab/workload"
 )
+
+// watchAndSample has no samples if the machine's counters are missing.
+func (r *run) watchAndSample(ctx context.Context, workers children, start time.Time) (samples []breakdown.Sample, err error) {
+	during, stop := context.WithCancel(ctx)
+	var sampling sync.WaitGroup
+	var missing error
+	sampling.Go(func() { samples, missing = r.sample(during, start, workers) })
+	err = r.watch(ctx, workers, start)
+	stop()
+	sampling.Wait()
+	if missing != nil {
+		r.say("This machine's counters are missing: %v.", missing)
+	}
+	return samples, err
+}
 
 // watch shows progress until every worker is ready or never will be, or ctx ends.
 func (r *run) watch(ctx context.Context, workers children, start time.Time) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/breakdown"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/workload"
 )
@@ -42,6 +43,10 @@ type Report struct {
 
 	// Asked is what the catalog nodes and stores were, during the burst.
 	Asked Asked `json:"nodes_were_asked"`
+
+	Breakdown *breakdown.Table   `json:"breakdown"`
+	Timeline  []breakdown.Sample `json:"samples"`
+	Views     Jobs               `json:"views"`
 
 	Killed *Killed `json:"killed,omitempty"`
 	// Earlier has the rounds before this one.
@@ -82,7 +87,7 @@ func since(start time.Time) *workload.Seconds {
 type counts struct {
 	toDestination, toSource, tree, changes, referred int64
 	shared                                           synthetic.Traffic
-	asked                                            map[string]Asked
+	asked                                            map[string]*Asked
 }
 
 func (r *run) count(ctx context.Context) (c counts, err error) {
@@ -125,6 +130,7 @@ func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 	} else if r.Lab.ZFS != nil {
 		out.Source = "zfs"
 	}
+	out.Views = r.Jobs
 	used.AddTo(out.Usage)
 	out.WorkerCPU = WorkerCPU(out.Report)
 
@@ -154,7 +160,9 @@ func (r *run) usage() Usages {
 
 // Print writes the report as text.
 func (r *Report) Print(w io.Writer) {
+	r.Breakdown.Print(w)
 	r.Report.Print(w)
+	r.Views.Print(w)
 	row, size := workload.Row, workload.Bytes
 	row(w, "Lab", "%s source; %.0f ms, %.3g Gb/s; %d stores of %s; caches of %s",
 		r.Source, r.RTTSeconds*1e3, float64(r.Rate)*8/1e9, r.Stores, size(r.StoreCapacity), size(r.CacheSize))
@@ -165,8 +173,8 @@ func (r *Report) Print(w io.Writer) {
 		row(w, "Diff", "%d files in %s, applied after %v", r.DiffFiles, size(r.DiffBytes), r.DiffSeconds)
 	}
 	row(w, "WAN", "%s to the destination, %s back", size(r.ToDestination), size(r.ToSource))
-	if r.Asked.Connections > 0 {
-		row(w, "The nodes served", "%d calls, on %d new connections", r.Asked.AllCalls(), r.Asked.Connections)
+	if r.Asked.Connections > 0 || r.Asked.Missing != nil {
+		row(w, "The nodes served", "%d calls, on %d new connections%s", r.Asked.AllCalls(), r.Asked.Connections, r.Asked.Caveat())
 	}
 	if r.SharedDistinct > 0 {
 		row(w, "Shared set", "%s sent, %.3f times the distinct bytes", size(r.SharedBytes), r.SharedRatio)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/google/uuid"
 
@@ -30,6 +31,7 @@ type Team struct {
 	Configs  []string
 	Program  lab.Program // for commands
 	MountDir string
+	Jobs
 	// SiteConfig reaches the site without an agent, which a fault may hit. Without
 	// it, this process calls the site itself, so Program must be of the same release.
 	SiteConfig string
@@ -87,7 +89,7 @@ func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View
 	case workload.Paths:
 		return &workload.View{FS: workload.Dir(own(t.Paths)), UUID: t.Snapshot}, nil
 	case workload.Mounts:
-		return t.mount(ctx, own(t.Configs), filepath.Join(t.MountDir, strconv.Itoa(worker)), pin)
+		return t.attach(ctx, own(t.Configs), worker, pin)
 	}
 	fsys, err := client.Open(ctx, own(t.Configs), client.Options{Pin: pin, LookAhead: t.lookAhead(), CacheSize: int64(t.CacheSize)})
 	if err != nil {
@@ -100,24 +102,40 @@ func (t *Team) Join(ctx context.Context, worker int, pin string) (*workload.View
 	}, nil
 }
 
-// mount runs `farsnap mount`, as a job's script would.
-func (t *Team) mount(ctx context.Context, configPath, at, pin string) (*workload.View, error) {
-	if err := os.MkdirAll(at, 0o700); err != nil {
+// attach gets a view from an agent, as a job's script would.
+func (t *Team) attach(ctx context.Context, configPath string, worker int, pin string) (*workload.View, error) {
+	at, user := filepath.Join(t.MountDir, strconv.Itoa(worker)), t.userOf(worker)
+	err := os.MkdirAll(at, 0o755)
+	if err == nil && user != nil {
+		err = os.Chown(at, int(user.Uid), int(user.Gid))
+	}
+	if err != nil {
 		return nil, err
 	}
-	var pinned agent.PinReport
-	args := []string{"mount", at, "--look-ahead=" + strconv.FormatBool(t.lookAhead())}
+	flags := []string{"--look-ahead=" + strconv.FormatBool(t.lookAhead())}
 	if pin != "" {
-		args = append(args, "--pin", pin)
+		flags = append(flags, "--pin", pin)
 	}
-	if err := t.Program.Run(ctx, configPath, &pinned, args...); err != nil {
+	if t.Run {
+		return t.run(ctx, configPath, at, user, flags)
+	}
+	return t.mount(ctx, configPath, at, user, flags)
+}
+
+func (t *Team) mount(ctx context.Context, configPath, at string, user *syscall.Credential, flags []string) (*workload.View, error) {
+	var pinned agent.PinReport
+	if err := t.Program.RunAs(ctx, user, configPath, &pinned, append([]string{"mount", at}, flags...)...); err != nil {
 		return nil, err
 	}
-	return &workload.View{
+	v := &workload.View{
 		FS: workload.Dir(at), Number: pinned.Snapshot.Number, UUID: pinned.Snapshot.UUID,
 		Stats: func(ctx context.Context) (view.Stats, error) { return t.stats(ctx, configPath, pinned.ID) },
 		Close: func(ctx context.Context) (view.Stats, error) { return t.unmount(ctx, configPath, at, pinned.ID) },
-	}, nil
+	}
+	if user != nil {
+		v.Enter = func() error { return become(user) }
+	}
+	return v, nil
 }
 
 func (t *Team) stats(ctx context.Context, configPath, pinID string) (stats view.Stats, err error) {

@@ -48,7 +48,8 @@ func (u Usages) Update(processes Processes) {
 		stat, _ := p.Stat()
 		status, _ := p.NewStatus()
 		io, _ := p.IO()
-		fresh[name] = fresh[name].Add(workload.Usage{PeakBytes: int64(status.VmHWM), CPUSeconds: stat.CPUTime(), InputBytes: int64(io.RChar)})
+		ended := float64(stat.CUTime+stat.CSTime) / 100 // its children's
+		fresh[name] = fresh[name].Add(workload.Usage{PeakBytes: int64(status.VmHWM), CPUSeconds: stat.CPUTime() + ended, InputBytes: int64(io.RChar)})
 	}
 	for name, usage := range fresh {
 		usage.Processes = 1

@@ -37,6 +37,9 @@ const (
 	measured   step = "measuring the network"
 )
 
+// standing is sent in place of arrived, by a machine without a role.
+const standing step = "standing by"
+
 // arrival is what a machine sends. Without a Step or an Error it is a heartbeat.
 type arrival struct {
 	Step  step   `json:",omitempty"`
@@ -70,6 +73,8 @@ type release struct {
 	Floor      bool      `json:",omitempty"` // down
 
 	Victims *burst.Victims `json:",omitempty"`
+	// Over is the last word. Every machine waits for it, so that none goes on to a next run too early.
+	Over bool `json:",omitempty"`
 }
 
 // conn carries JSON values, and fails when the other end has been silent for too long.
@@ -145,7 +150,9 @@ func listenBarrier(o *Options) (*barrier, error) {
 func (b *barrier) serve(c *conn) {
 	defer c.Close()
 	var first arrival
-	if c.decoder.Decode(&first) != nil || first.Step != arrived {
+	if c.decoder.Decode(&first) != nil || first.Step != arrived && first.Step != standing {
+		return
+	} else if first.Step == standing && first.Options != b.hash() { // Its own run has ended, and this is the next.
 		return
 	}
 	ctx, stop := context.WithCancel(b.closed)
@@ -154,6 +161,7 @@ func (b *barrier) serve(c *conn) {
 		for monitor.Sleep(ctx, b.Wait/4) {
 			c.send(release{})
 		}
+		c.send(release{Over: true})
 	}()
 	// It reads to the end even after the barrier has closed. Closing with bytes unread
 	// would reset the connection, and the machine could miss the last word.
@@ -272,6 +280,8 @@ func (b *barrier) close(err error) {
 type member struct {
 	*conn
 	releases chan release
+	left     chan struct{}   // is closed once nothing takes those
+	over     context.Context // ends with the run, or the connection
 
 	mu       sync.Mutex
 	progress func() workload.Progress
@@ -293,31 +303,44 @@ func join(ctx context.Context, o *Options, hello arrival, fail func(error)) (*me
 		}
 	}
 	// The coordinator sends at most the faults and one release unasked.
-	m := &member{conn: newConn(raw, o.Wait), releases: make(chan release, 2)}
+	m := &member{conn: newConn(raw, o.Wait), releases: make(chan release, 2), left: make(chan struct{})}
+	over, end := context.WithCancel(ctx)
+	m.over = over
 	m.send(hello)
 	go func() {
-		for monitor.Sleep(ctx, heartbeat) {
+		for monitor.Sleep(over, heartbeat) {
 			m.send(m.heartbeat())
 		}
 	}()
 	go func() {
-		for {
+		defer end()
+		for failed := false; ; {
 			var r release
 			if err := m.decoder.Decode(&r); err != nil {
 				fail(fmt.Errorf("lost the source's machine: %w", err))
 				return
+			} else if r.Over {
+				fail(errors.New("the run is over"))
+				return
 			} else if r.Error != "" {
 				fail(errors.New(r.Error))
-				return
-			} else if r.Step != "" || r.Victims != nil {
+				failed = true
+			} else if !failed && (r.Step != "" || r.Victims != nil) {
 				select {
 				case m.releases <- r:
-				case <-ctx.Done():
+				case <-m.left:
 				}
 			}
 		}
 	}()
 	return m, nil
+}
+
+// leave returns when the run is over for all machines.
+func (m *member) leave() {
+	close(m.left)
+	<-m.over.Done()
+	m.Close()
 }
 
 func (m *member) heartbeat() (a arrival) {

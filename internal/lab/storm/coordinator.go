@@ -64,6 +64,7 @@ func (c *coordinator) run(ctx context.Context) (report *Report, err error) {
 			return nil, err
 		}
 		report.Earlier, report.Phases = earlier, c.phases
+		c.breakDown(report)
 		// It is saved at once, since the rest can fail.
 		if err := report.save(c.Options); err != nil {
 			return report, err
@@ -75,6 +76,7 @@ func (c *coordinator) run(ctx context.Context) (report *Report, err error) {
 	}
 	err = c.finish(ctx, report)
 	report.Phases = c.phases
+	c.breakDown(report)
 	return report, errors.Join(err, report.save(c.Options))
 }
 

@@ -33,6 +33,8 @@ type Floor struct {
 	WorkerP50      float64   `json:"worker_to_worker_p50_bytes_per_second"`
 	WorkerMin      float64   `json:"worker_to_worker_min_bytes_per_second"`
 	SlowestWorker  string    `json:"slowest_receiver"`
+	// Received has each worker machine's rate, by its name.
+	Received map[string]float64 `json:"worker_machines_bytes_per_second"`
 }
 
 // serveFloor sends bytes to whoever connects, until it hangs up.
@@ -103,12 +105,15 @@ func (c *coordinator) savedFloor() (floor *Floor) {
 }
 
 func (c *coordinator) saveFloor(arrivals map[int]arrival) (*Floor, error) {
-	floor := &Floor{Measured: time.Now().UTC()}
+	floor := &Floor{Measured: time.Now().UTC(), Received: map[string]float64{}}
 	for _, machine := range c.Stores {
 		floor.SourceToStores += arrivals[machine].Rate
 	}
 	ring := slices.DeleteFunc(slices.Clone(c.Workers), func(machine int) bool { return arrivals[machine].Step == "" })
 	slices.SortFunc(ring, func(a, b int) int { return int(arrivals[a].Rate - arrivals[b].Rate) })
+	for _, machine := range ring {
+		floor.Received[c.host(machine)] = arrivals[machine].Rate
+	}
 	if len(ring) > 0 {
 		floor.WorkerP50, floor.WorkerMin, floor.SlowestWorker = arrivals[ring[len(ring)/2]].Rate, arrivals[ring[0]].Rate, c.host(ring[0])
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/breakdown"
 	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/synthetic"
 	"farsnap/internal/lab/wan"
@@ -44,8 +46,9 @@ type machine struct {
 type result struct {
 	Workers *workload.Result `json:",omitempty"`
 	Usage   burst.Usages
-	Asked   burst.Asked `json:",omitzero"` // a node's
-	Samples []Sample
+	Asked   *burst.Asked `json:",omitempty"` // a node's, unless it didn't say
+	Samples []breakdown.Sample
+	Cores   int
 	Touched float64
 	// Problems spoil the run, and Notes don't.
 	Problems, Notes []string `json:",omitempty"`
@@ -62,21 +65,29 @@ func (o *Options) hash() string {
 }
 
 func (m *machine) play(ctx context.Context) (err error) {
-	ctx, fail := context.WithCancelCause(ctx)
+	part, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	hello := arrival{Step: arrived, Machine: m.Index, Options: m.hash(), SavedID: m.savedID()}
 	if m.member, err = join(ctx, m.Options, hello, fail); err != nil {
 		return err
 	}
-	defer m.member.Close()
-	if err = m.steps(ctx); err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
+	defer m.member.leave()
+	if err = m.steps(part); err != nil {
+		err = cmp.Or(context.Cause(part), err)
 		m.member.send(arrival{Error: err.Error()})
 		if m.cluster != nil {
 			err = errors.Join(err, m.cluster.Stop(lab.All))
 		}
 	}
 	return err
+}
+
+// standBy is the part of a machine without a role. A run that it can't find is over already.
+func standBy(ctx context.Context, o *Options) error {
+	if m, err := join(ctx, o, arrival{Step: standing, Options: o.hash()}, func(error) {}); err == nil {
+		m.leave()
+	}
+	return ctx.Err()
 }
 
 func (m *machine) steps(ctx context.Context) error {
@@ -234,7 +245,7 @@ func (m *machine) start(ctx context.Context) error {
 }
 
 func (m *machine) group(plan workload.Plan) (*workload.Group, error) {
-	team := &burst.Team{Plan: plan, Program: m.Program, MountDir: filepath.Join(m.Dir, "mounts"), KeepMounts: true, LookAhead: m.LookAhead}
+	team := &burst.Team{Plan: plan, Program: m.Program, MountDir: filepath.Join(m.Dir, "mounts"), Jobs: m.Jobs, KeepMounts: true, LookAhead: m.LookAhead}
 	team.SiteConfig = m.cluster.Config(siteConfig)
 	team.First, team.Count = m.workersOn(m.Index)
 	for _, name := range m.names() {
@@ -255,7 +266,7 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 		m.head++
 		plan.DiffSnapshot = m.head
 	}
-	var r result
+	r := result{Cores: runtime.NumCPU()}
 	if r.Touched, err = m.touched(); err != nil {
 		return err
 	}
@@ -289,8 +300,8 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 	during, stop := context.WithCancel(ctx)
 	defer stop()
 	var working sync.WaitGroup
-	var workErr, profileErr error
-	working.Go(func() { r.Samples, r.Usage = meter.run(during, start) })
+	var workErr, meterErr, profileErr error
+	working.Go(func() { r.Samples, r.Usage, meterErr = meter.run(during, start) })
 	if m.Profile && m.rank == 0 {
 		working.Go(func() { profileErr = m.profile(during, start) })
 	}
@@ -314,12 +325,15 @@ func (m *machine) round(ctx context.Context, plan workload.Plan) (err error) {
 		return err
 	}
 	after, countErr := m.count(ctx)
-	r.LinkBytes, r.Shared = after.since(before)
-	r.Asked.AddGrowth(before.asked, after.asked)
+	if countErr == nil {
+		r.LinkBytes, r.Shared = after.since(before)
+		r.Asked = new(burst.Asked)
+		r.Asked.AddGrowth(before.asked, after.asked)
+	}
 	if m.role == source && workErr != nil {
 		r.Problems, workErr = append(r.Problems, workErr.Error()), nil
 	}
-	if err := errors.Join(workErr, profileErr, countErr); err != nil {
+	if err := errors.Join(workErr, meterErr, profileErr, countErr); err != nil {
 		r.Notes = append(r.Notes, fmt.Sprintf("%.300s", err))
 	}
 	m.troubled = m.troubled || len(r.Problems) > 0 || r.Workers != nil && r.Workers.Err() != nil
@@ -371,9 +385,7 @@ func (m *machine) count(ctx context.Context) (s counts, err error) {
 	case worker:
 		return s, nil
 	case catalog, store:
-		if m.cluster.PID(m.names()[0]) != 0 {
-			s.asked, err = burst.ReadAsked(ctx, "http://"+m.statusAddress()+"/metrics")
-		}
+		s.asked, err = burst.ReadAsked(ctx, "http://"+m.statusAddress()+"/metrics")
 		return s, err
 	}
 	if s.status, err = m.Program.Status(ctx, m.ownConfig()); err != nil {

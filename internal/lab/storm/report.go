@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"farsnap/internal/lab/breakdown"
 	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/workload"
 )
@@ -41,6 +42,9 @@ type Report struct {
 	Floor       *Floor             `json:"floor"`
 	Phases      []Phase            `json:"phases"`
 
+	Breakdown *breakdown.Table `json:"breakdown"`
+	Views     burst.Jobs       `json:"views"`
+
 	Timeline []Second  `json:"timeline"`
 	Machines []Machine `json:"machines"`
 	// Slowest has all workers that weren't lost, the slowest first.
@@ -54,6 +58,8 @@ type Work struct {
 	ByMethod    map[string]float64 `json:"calls_by_method"`
 	Connections float64            `json:"connections"` // that they accepted
 	SentBytes   int64              `json:"sent_bytes"`  // by their machines
+	// Missing names the machines whose calls and connections aren't counted.
+	Missing []string `json:"machines_without_counters,omitempty"`
 }
 
 // Phase is a step of the run itself.
@@ -66,18 +72,17 @@ type Phase struct {
 type Second struct {
 	// Workers counts, at its end, those that are joining, listing, reading the shared
 	// files, starting a stream, and ready.
-	Workers [5]int            `json:"workers"`
-	Roles   map[string]Sample `json:"roles"` // added up over the machines
+	Workers [5]int                      `json:"workers"`
+	Roles   map[string]breakdown.Sample `json:"roles"` // added up over the machines
 }
 
 // Machine is one machine's burst.
 type Machine struct {
-	Host string `json:"host"`
-	Role string `json:"role"`
+	breakdown.Machine
+	Cores int `json:"cores"`
 	// Touched is the share of its free memory that it filled with page cache beforehand.
-	Touched float64  `json:"memory_touched"`
-	Total   Sample   `json:"total"`
-	Samples []Sample `json:"seconds"`
+	Touched float64          `json:"memory_touched"`
+	Total   breakdown.Sample `json:"total"`
 }
 
 // Worker is one worker's burst.
@@ -96,13 +101,17 @@ func (w Worker) took() float64 {
 
 // merge makes the report of a round. The workers of a machine that is gone are lost.
 func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[int]arrival) (_ *Report, err error) {
-	r := &Report{Program: string(c.Program), Peers: c.Peers}
+	r := &Report{Program: string(c.Program), Peers: c.Peers, Views: c.Jobs}
 	var results []workload.Result
 	used, asked := burst.Usages{}, map[string]*burst.Asked{source: {}, catalog: {}, store: {}}
 	for _, machine := range c.all() {
 		host, own := c.host(machine), arrivals[machine].Result
 		role, _ := c.roleOf(machine)
+		if role != worker && (own == nil || own.Asked == nil) {
+			asked[role].Missing = append(asked[role].Missing, host)
+		}
 		if own == nil {
+			r.Machines = append(r.Machines, Machine{Machine: breakdown.Machine{Host: host, Role: role}})
 			r.Problems = append(r.Problems, fmt.Sprintf("%s, a %s, is missing: %s", host, role, c.barrier.gone[machine]))
 			lost := workload.Result{Plan: plan, Start: start, Kind: workload.Mounts, Stopped: math.Inf(1)}
 			if c.Clients > 0 {
@@ -119,8 +128,8 @@ func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[in
 			results = append(results, *own.Workers)
 		}
 		maps.Copy(used, own.Usage)
-		if role != worker {
-			asked[role].AddGrowth(burst.Asked{}, own.Asked)
+		if role != worker && own.Asked != nil {
+			asked[role].AddGrowth(burst.Asked{}, *own.Asked)
 		}
 		r.add(host, role, own)
 	}
@@ -144,11 +153,36 @@ func (c *coordinator) merge(plan workload.Plan, start time.Time, arrivals map[in
 	return r, nil
 }
 
+// opening is the least time in which a worker of a crowd has joined, listed and earned a fill, with a round trip of 60 ms.
+const opening = 0.9
+
+// breakDown adds the table, which has a limit once the network has been measured.
+func (c *coordinator) breakDown(r *Report) {
+	run := breakdown.Run{Report: r.Report, HostOf: c.hostOf}
+	h := breakdown.Hardware{Opening: opening, Each: c.workersEach()}
+	if f := r.Floor; f != nil && f.SourceToStores > 0 && f.WorkerP50 > 0 {
+		h.Link, h.Worker, run.Hardware = f.SourceToStores, f.WorkerP50, &h
+		if c.Rate != 0 { // The measurement passes the emulated link by.
+			h.Link = min(h.Link, float64(c.Rate))
+		}
+		for i, m := range r.Machines {
+			r.Machines[i].Received = f.Received[m.Host]
+		}
+	}
+	for _, m := range r.Machines {
+		run.Machines = append(run.Machines, m.Machine)
+		if m.Role == worker {
+			h.Cores = max(h.Cores, m.Cores)
+		}
+	}
+	r.Breakdown = breakdown.Make(run)
+}
+
 func (r *Report) workOf(role string, asked *burst.Asked) Work {
 	workers := float64(r.Workers)
 	w := Work{
 		CPUSeconds: r.Usage[role].CPUSeconds / workers, Calls: float64(asked.AllCalls()) / workers,
-		ByMethod: map[string]float64{}, Connections: float64(asked.Connections) / workers,
+		ByMethod: map[string]float64{}, Connections: float64(asked.Connections) / workers, Missing: asked.Missing,
 	}
 	for method, n := range asked.Calls {
 		w.ByMethod[method] = float64(n) / workers
@@ -176,13 +210,13 @@ func (w Work) String() string {
 }
 
 func (r *Report) add(host, role string, own *result) {
-	machine := Machine{Host: host, Role: role, Touched: own.Touched, Samples: own.Samples}
+	machine := Machine{Machine: breakdown.Machine{Host: host, Role: role, Samples: own.Samples}, Cores: own.Cores, Touched: own.Touched}
 	for i, sample := range own.Samples {
 		if i == len(r.Timeline) {
-			r.Timeline = append(r.Timeline, Second{Roles: map[string]Sample{}})
+			r.Timeline = append(r.Timeline, Second{Roles: map[string]breakdown.Sample{}})
 		}
-		r.Timeline[i].Roles[role] = r.Timeline[i].Roles[role].plus(1, sample)
-		machine.Total = machine.Total.plus(1, sample)
+		r.Timeline[i].Roles[role] = r.Timeline[i].Roles[role].Plus(1, sample)
+		machine.Total = machine.Total.Plus(1, sample)
 	}
 	r.Machines = append(r.Machines, machine)
 	for _, problem := range own.Problems {
@@ -231,20 +265,26 @@ func writeJSON(path string, value any) error {
 func (r *Report) Print(w io.Writer) {
 	r.printTimeline(w)
 	r.printSlowest(w)
+	r.Breakdown.Print(w)
 	r.Report.Print(w)
+	r.Views.Print(w)
 	row, rate := workload.Row, func(n float64) string { return workload.Bytes(int64(n)) + "/s" }
 	row(w, "Program", "%s; peer_listen: %v", r.Program, r.Peers)
 	if r.Mounts > 0 {
 		row(w, "An agent and reader", "%.2f CPU seconds", r.WorkerCPU)
 	}
 	for _, role := range []string{source, catalog, store} {
-		row(w, "A worker costs "+role, "%v", r.EachWorker[role])
+		row(w, "A worker costs "+role, "%v%s", r.EachWorker[role], (&burst.Asked{Missing: r.EachWorker[role].Missing}).Caveat())
 	}
 	var classes []string
 	for _, name := range slices.Sorted(maps.Keys(r.LinkBytes)) {
 		classes = append(classes, name+" "+workload.Bytes(r.LinkBytes[name]))
 	}
-	row(w, "Link", "%s; the shared set %.3f times", strings.Join(classes, ", "), r.SharedRatio)
+	if len(classes) == 0 {
+		row(w, "Link", "the source's counters are missing")
+	} else {
+		row(w, "Link", "%s; the shared set %.3f times", strings.Join(classes, ", "), r.SharedRatio)
+	}
 	if f := r.Floor; f != nil {
 		row(w, "Network, at "+f.Measured.Format("15:04"), "source to stores %s; worker to worker p50 %s, and %s to %s",
 			rate(f.SourceToStores), rate(f.WorkerP50), rate(f.WorkerMin), f.SlowestWorker)
@@ -293,7 +333,7 @@ func (r *Report) printTimeline(w io.Writer) {
 		}
 		for _, role := range roles {
 			s := second.Roles[role]
-			fmt.Fprintf(w, " |%3d%4d%4d%4d%4d%6d%6d", s.percent(s.User), s.percent(s.System), s.percent(s.Idle), s.percent(s.Steal), s.percent(s.Daemons), s.In/1e6, s.Out/1e6)
+			fmt.Fprintf(w, " |%3d%4d%4d%4d%4d%6d%6d", s.Percent(s.User), s.Percent(s.System), s.Percent(s.Idle), s.Percent(s.Steal), s.Percent(s.Daemons), s.In/1e6, s.Out/1e6)
 		}
 		fmt.Fprintln(w)
 	}
@@ -305,10 +345,14 @@ func (r *Report) printSlowest(w io.Writer) {
 	load := map[string]string{}
 	busiest := map[string]Machine{}
 	for _, m := range r.Machines {
+		if len(m.Samples) == 0 {
+			load[m.Host] = m.Host + ": its counters are missing"
+			continue
+		}
 		s := m.Total
 		load[m.Host] = fmt.Sprintf("%s: %d%% busy, %d%% stolen, %s in, %s out, %.0f%% of memory filled",
-			m.Host, s.percent(s.User+s.System), s.percent(s.Steal), workload.Bytes(s.In), workload.Bytes(s.Out), 100*m.Touched)
-		if most, ok := busiest[m.Role]; !ok || s.percent(s.Idle) < most.Total.percent(most.Total.Idle) {
+			m.Host, s.Percent(s.User+s.System), s.Percent(s.Steal), workload.Bytes(s.In), workload.Bytes(s.Out), 100*m.Touched)
+		if most, ok := busiest[m.Role]; !ok || s.Percent(s.Idle) < most.Total.Percent(most.Total.Idle) {
 			busiest[m.Role] = m
 		}
 	}

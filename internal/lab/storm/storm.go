@@ -3,7 +3,7 @@
 // same fixed steps, with a barrier after each. The source's machine also coordinates:
 // it holds the barriers, sets the start time and writes the report.
 //
-// The first run seeds the catalogs and saves their disks, and ends by measuring the network.
+// The first run seeds the catalogs and saves their disks. A run ends by measuring the network.
 // Every run starts from a copy of those disks, read into the page cache. Each machine first
 // fills its free memory with page cache, since a virtual machine gets fresh memory slowly.
 // A machine that is missing at the start is an error, unless --tolerate allows it. One that
@@ -24,6 +24,7 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/workload"
 )
 
@@ -38,7 +39,8 @@ type Options struct {
 	Clients                   int // library clients on each, in place of the mounts
 
 	// Plan needs no DiffSnapshot. Zero Workers means all the mounts.
-	Plan          workload.Plan
+	Plan workload.Plan
+	burst.Jobs
 	LookAhead     bool
 	Peers         bool // agents have peer_listen
 	CacheSize     config.Size
@@ -165,6 +167,9 @@ func (o *Options) workersOn(machine int) (first, count int) {
 	return i * each, min(each, o.Plan.Workers-i*each)
 }
 
+// hostOf names a worker's machine.
+func (o *Options) hostOf(worker int) string { return o.host(o.Workers[worker/o.workersEach()]) }
+
 func (o *Options) workersEach() int { return cmp.Or(o.Clients, o.Mounts) }
 
 func (o *Options) host(machine int) string { return o.Prefix + strconv.Itoa(machine) }
@@ -214,6 +219,9 @@ func (o *Options) check() error {
 	case o.Plan.Variant.HasFaults() && (len(o.Catalogs) < 3 || len(o.Stores) < 2):
 		return errors.New("the faults would leave no site; have at least 3 catalog nodes and 2 stores")
 	}
+	if err := o.Check(o.Clients); err != nil {
+		return err
+	}
 	if _, err := o.Plan.Model(); err != nil {
 		return err
 	}
@@ -223,15 +231,15 @@ func (o *Options) check() error {
 }
 
 // Play plays this machine's part in one run, and ends its processes. Only the source's
-// machine gets a report, which may come with an error. A machine without a role
-// returns at once.
+// machine gets a report, which may come with an error. Every machine, also one without
+// a role, returns only when the run is over, so that a script can go on to the next.
 func Play(ctx context.Context, o Options) (*Report, error) {
 	if err := o.check(); err != nil {
 		return nil, err
 	}
 	role, rank := o.roleOf(o.Index)
 	if role == "" {
-		return nil, nil
+		return nil, standBy(ctx, &o)
 	}
 	m := &machine{Options: &o, role: role, rank: rank, head: 1}
 	if role != source {

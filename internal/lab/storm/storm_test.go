@@ -2,6 +2,7 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +20,7 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
+	"farsnap/internal/lab/burst"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/lab/workload"
 	"farsnap/internal/rpc/pki"
@@ -104,10 +106,21 @@ func TestEachRunStartsAlikeWithoutASecondSeed(t *testing.T) {
 	for _, name := range []string{"run.json", "run.txt", "run/source.log"} {
 		require.FileExists(t, filepath.Join(o.Out, name))
 	}
+	require.Len(t, first.Breakdown.Roles, 4)
+	require.Empty(t, first.Breakdown.Missing)
+	require.Positive(t, first.Breakdown.Limit.Seconds)
 
-	o.Peers = false
+	o.Name, o.Peers, o.Jobs = "second", false, burst.Jobs{Run: true, Users: 2}
+	idle, stoodBy := o, make(chan error, 1)
+	idle.Index = 9
+	go func() {
+		_, err := Play(t.Context(), idle)
+		_, missing := os.Stat(filepath.Join(o.Out, "second.json"))
+		stoodBy <- errors.Join(err, missing)
+	}()
 	second, errs := play(t, o, nil)
 	require.Empty(t, errs)
+	require.NoError(t, <-stoodBy, "a machine without a role waits for the run")
 	require.False(t, seeds(second))
 	requireFirstDiff(t, second)
 	require.Equal(t, first.Floor, second.Floor)
@@ -137,6 +150,7 @@ func TestFaults(t *testing.T) {
 	require.Empty(t, errs)
 	require.Len(t, r.Killed.Nodes, 2)
 	require.Equal(t, 4, r.Lost)
+	require.Equal(t, []string{o.host(5)}, r.EachWorker[store].Missing)
 	require.Less(t, r.LostJobs, r.Jobs)
 }
 
@@ -196,6 +210,7 @@ func TestAMachineThatDiesLeavesAnIncompleteReport(t *testing.T) {
 	})
 	require.ErrorContains(t, errs[1], "incomplete: "+o.host(8))
 	require.Equal(t, []int{5, 1, 0}, []int{r.Lost, r.LostJobs, r.Failed})
+	require.Equal(t, []string{o.host(8)}, r.Breakdown.Missing)
 	require.Less(t, float64(r.ReadyP99), o.Timeout.Seconds())
 	text, err := os.ReadFile(filepath.Join(o.Out, "run.txt"))
 	require.NoError(t, err)

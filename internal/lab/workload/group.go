@@ -52,6 +52,8 @@ type View struct {
 	// ListsAttributes says that a listing's attributes come at no further cost, so
 	// they are checked too.
 	ListsAttributes bool
+	// Enter, unless nil, makes the calling thread one that may use FS. It can't be undone.
+	Enter func() error
 	// Stats, unless nil, returns its counters so far.
 	Stats func(context.Context) (view.Stats, error)
 	// Close, unless nil, ends the view and returns its counters.
@@ -192,6 +194,9 @@ func (c *Group) Run(ctx context.Context, start time.Time) (Result, error) {
 		closing.Go(func() { result.Workers[i], errs[i] = w.finish(ctx) })
 	}
 	closing.Wait()
+	for _, w := range c.workers {
+		w.update(func(*WorkerResult) { result.Requests.Add(w.requests) })
+	}
 	return result, errors.Join(errs...)
 }
 
@@ -237,6 +242,7 @@ func (w *worker) finish(ctx context.Context) (result WorkerResult, err error) {
 		var stats view.Stats
 		stats, err = v.Close(ctx)
 		result.LookAhead, result.LookAheadBytes, result.UnreadBytes = stats.LookAhead, stats.LookAheadBytes, stats.LookAheadUnreadBytes
+		result.ListingWait = Seconds(stats.Waited.Listings.Seconds())
 		result.Traffic = Traffic{SiteBytes: stats.SiteBytes, Prefetch: stats.Prefetch}
 	}
 	return result, err

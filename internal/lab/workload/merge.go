@@ -19,13 +19,14 @@ const (
 
 // Result is what one process did.
 type Result struct {
-	Format  int            `json:"format"`
-	Plan    Plan           `json:"plan"`
-	Start   time.Time      `json:"start"`
-	Stopped float64        `json:"stopped_seconds"` // after the start
-	Kind    string         `json:"kind"`
-	Usage   Usage          `json:"usage"`
-	Workers []WorkerResult `json:"workers"`
+	Format   int            `json:"format"`
+	Plan     Plan           `json:"plan"`
+	Start    time.Time      `json:"start"`
+	Stopped  float64        `json:"stopped_seconds"` // after the start
+	Kind     string         `json:"kind"`
+	Usage    Usage          `json:"usage"`
+	Workers  []WorkerResult `json:"workers"`
+	Requests Requests       `json:"requests,omitzero"`
 	// LocalSeconds is what the Real variant's script takes on the local disk.
 	LocalSeconds float64 `json:"local_disk_seconds,omitempty"`
 }
@@ -51,7 +52,10 @@ type WorkerResult struct {
 	Lost bool `json:"lost,omitempty"`
 	// Longest is its slowest read of a shared file, with the failed lookup before it.
 	Longest Wait `json:"longest_shared_read,omitzero"`
+	// ListingWait is how long its view waited for listings, in all steps.
+	ListingWait Seconds `json:"view_waited_for_listings_seconds,omitzero"`
 
+	SharedBytes    int64   `json:"shared_bytes,omitzero"` // once it has read them all
 	Listed         int64   `json:"listed_entries"`
 	ReadBytes      int64   `json:"read_bytes"`
 	LookAhead      bool    `json:"look_ahead,omitempty"`
@@ -117,6 +121,11 @@ func Merge(results []Result) (*Report, error) {
 			return nil, errors.New("the results are of different runs; give every machine the same flags but for its workers")
 		}
 		r.Usage[result.Kind] = r.Usage[result.Kind].Add(result.Usage)
+		r.Requests.Add(result.Requests)
+		r.Each = append(r.Each, result.Workers...)
+		if !math.IsInf(result.Stopped, 1) {
+			r.Stopped = max(r.Stopped, result.Stopped)
+		}
 		r.LocalSeconds = max(r.LocalSeconds, Seconds(result.LocalSeconds))
 		for i, w := range result.Workers {
 			if w.Worker < 0 || w.Worker >= len(workers) || workers[w.Worker] != nil {
@@ -166,6 +175,7 @@ func (r *Report) count(kind string, w *WorkerResult) {
 	} else if w.Longest.Seconds > r.Longest.Seconds {
 		r.Longest = w.Longest
 	}
+	r.SharedSetBytes = max(r.SharedSetBytes, w.SharedBytes)
 	r.Listed += w.Listed
 	r.ReadBytes += w.ReadBytes
 	r.LookAhead = r.LookAhead || w.LookAhead

@@ -105,6 +105,9 @@ func (p Plan) Model() (*synthetic.Model, error) {
 // Jobs returns the number of jobs.
 func (p Plan) Jobs() int { return (p.Workers + jobWorkers - 1) / jobWorkers }
 
+// JobOf returns a worker's job.
+func JobOf(worker int) int { return worker / jobWorkers }
+
 // PinName returns the name of a job's pin in the run that starts at start.
 func PinName(start time.Time, job int) string {
 	return fmt.Sprintf("burst-%d-%d", start.UnixMilli(), job)

@@ -64,6 +64,12 @@ type Report struct {
 	Epochs    []Epoch `json:"epochs,omitempty"`
 	// Usage is by kind of process.
 	Usage map[string]Usage `json:"processes"`
+
+	// The rest is for a breakdown.
+	Each           []WorkerResult `json:"-"`
+	Requests       Requests       `json:"-"`
+	SharedSetBytes int64          `json:"-"`
+	Stopped        float64        `json:"-"` // seconds after the start
 }
 
 // Traffic is what views took in. A program that doesn't count it leaves zeros.

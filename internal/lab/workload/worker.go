@@ -45,9 +45,10 @@ type worker struct {
 	shared atomic.Int64 // files
 	listed atomic.Int64 // entries
 
-	mu     sync.Mutex
-	result WorkerResult
-	view   *View
+	mu       sync.Mutex
+	result   WorkerResult
+	view     *View
+	requests Requests
 }
 
 func (w *worker) update(change func(*WorkerResult)) {
@@ -97,6 +98,12 @@ func (w *worker) work(ctx context.Context) error {
 	}
 	w.update(func(r *WorkerResult) { w.view, r.Snapshot = view, view.Number })
 	w.mark()
+	return view.inside(func() error { return w.use(ctx, view) })
+}
+
+// use takes the steps after joining.
+func (w *worker) use(ctx context.Context, view *View) error {
+	c, job := w.group, JobOf(w.number)
 	if c.plan.Variant == Real {
 		return w.instead(func() error { return w.runScript(ctx, view) })
 	}
@@ -134,6 +141,8 @@ func (w *worker) work(ctx context.Context) error {
 		return err
 	}
 	w.mark()
+	shared := w.read.Load()
+	w.update(func(r *WorkerResult) { r.SharedBytes = shared })
 	if shard != nil {
 		return w.load(ctx, check, large[0], shard.shuffled())
 	}
@@ -160,6 +169,7 @@ func (w *worker) list(ctx context.Context, check *checker, share string, shard *
 	for todo := []file{{share, top}}; len(todo) > 0; {
 		dir, entries := todo[len(todo)-1], int64(0)
 		todo = todo[:len(todo)-1]
+		began := time.Now()
 		err := check.list(dir.path, &dir.want, func(e *synthetic.Entry) {
 			entries++
 			if e.IsDir() {
@@ -174,6 +184,7 @@ func (w *worker) list(ctx context.Context, check *checker, share string, shard *
 			return nil, err
 		}
 		w.listed.Add(entries)
+		w.update(func(*WorkerResult) { w.requests.Listings.note(time.Since(began)) })
 	}
 	if len(large.files) == 0 {
 		return nil, fmt.Errorf("the model has no large file in %s", share)
@@ -230,9 +241,10 @@ func (w *worker) readShared(ctx context.Context, view *View, reads []synthetic.S
 }
 
 func (w *worker) noteWait(path string, began time.Time) {
-	took := Seconds(time.Since(began).Seconds())
+	waited := time.Since(began)
 	w.update(func(r *WorkerResult) {
-		if took > r.Longest.Seconds {
+		w.requests.SharedFiles.note(waited)
+		if took := Seconds(waited.Seconds()); took > r.Longest.Seconds {
 			r.Longest = Wait{w.number, path, Seconds(began.Sub(w.group.start).Seconds()), took}
 		}
 	})
@@ -242,16 +254,17 @@ func (w *worker) noteWait(path string, began time.Time) {
 func (w *worker) inOrder(ctx context.Context, view *View, threads, n int, read func(context.Context, *checker, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	for range threads {
-		group.Go(func() error {
-			check := &checker{view: view, read: &w.read}
-			for i := next.Add(1); i <= int64(n); i = next.Add(1) {
-				if err := read(ctx, check, int(i-1)); err != nil {
-					return err
-				}
+	thread := func() error {
+		check := &checker{view: view, read: &w.read}
+		for i := next.Add(1); i <= int64(n); i = next.Add(1) {
+			if err := read(ctx, check, int(i-1)); err != nil {
+				return err
 			}
-			return nil
-		})
+		}
+		return nil
+	}
+	for range threads {
+		group.Go(func() error { return view.inside(thread) })
 	}
 	return group.Wait()
 }
