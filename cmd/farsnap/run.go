@@ -37,6 +37,8 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 // jobFlags gives cmd the flags of `run` and `shell` that `mount` lacks, and returns what gets a job its view.
 func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
 	writable := writableFlags(cmd)
+	results := cmd.Flags().StringArray("results", nil,
+		"`PATH=DIR` shows DIR, on the site's shared file system, at PATH in the view; without =DIR, your part of the site's default place (may be repeated)")
 	recordPath := cmd.Flags().String("record", "", "at the end, list the files that were read in this `file`, for warm --from")
 	return func(request *pb.ViewRequest) (*job.Job, error) {
 		if err := writable(request); err != nil {
@@ -53,7 +55,7 @@ func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
 			}
 		}
 		defer sayIfJobWaits(cmd, request.Writable.GetKeep())()
-		j, err := job.Prepare(cmd.Context(), cfg, request)
+		j, err := job.Prepare(cmd.Context(), cfg, request, *results)
 		if err == nil {
 			j.Record = record
 		}

@@ -9,9 +9,11 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <grp.h>
 #include <limits.h>
 #include <mntent.h>
 #include <pthread.h>
+#include <pwd.h>
 #include <sched.h>
 #include <signal.h>
 #include <spawn.h>
@@ -46,7 +48,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define ADVICE_FD 4
 #define WATCH_FD 5
 
-enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, EACH_NODE, WARM, FLAGS };
+enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, EACH_NODE, WARM, RESULTS, FLAGS };
 
 static const char keep_nothing[] = "/dev/null"; /* the value of a bare --farsnap-writable */
 
@@ -55,6 +57,7 @@ extern slurm_conf_t slurm_conf;
 /* SPANK has no way to read sbatch's own options, but sbatch exports what cli_filter plug-ins use for that. They are weak, since no installed header promises them. */
 extern struct slurm_opt opt __attribute__((weak));
 extern bool slurm_option_isset(struct slurm_opt *, const char *name) __attribute__((weak));
+extern int slurm_option_set(struct slurm_opt *, const char *name, const char *value, bool early) __attribute__((weak));
 extern char *slurm_option_get(struct slurm_opt *, const char *name) __attribute__((weak));
 
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
@@ -70,12 +73,12 @@ static uint32_t launched[MAX_COMPONENTS]; /* in srun, the job of each component 
 static _Atomic unsigned launches;
 static int several; /* at submission: the job asks for more than one node */
 static int keeps_writes; /* the job has a directory for its writes */
-static char warnings[1024]; /* what the command said when it succeeded */
+static char warnings[8192]; /* what the command said when it succeeded */
 
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE",
 	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE", "SLURM_FARSNAP_WRITABLE_EACH_NODE",
-	"SLURM_FARSNAP_WARM" };
+	"SLURM_FARSNAP_WARM", "SLURM_FARSNAP_RESULTS" };
 
 /*
  * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
@@ -85,7 +88,7 @@ static void forget_replayed_flags(void)
 {
 	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
 	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase",
-		"writable_each_node", "warm" };
+		"writable_each_node", "warm", "results" };
 	char name[128];
 
 	for (int i = 0; i < 2 * FLAGS; i++) {
@@ -195,7 +198,7 @@ static int take_flag(int which, const char *value, int remote)
 		slurm_error("farsnap: --farsnap-warm is only for sbatch; run `farsnap warm` first");
 		return -1;
 	}
-	if (which == SUBTREE || which == WARM)
+	if (which == SUBTREE || which == WARM || which == RESULTS)
 		return take_path(which, value);
 	if (which == WRITABLE)
 		return take_writable(value ?: keep_nothing);
@@ -216,7 +219,41 @@ static struct spank_option flags[FLAGS] = {
 	{ "farsnap-writable-rebase", NULL, "Lay DIR over this snapshot though it was kept over another.", 0, WRITABLE_REBASE, take_flag },
 	{ "farsnap-writable-each-node", NULL, "Give each of the job's nodes a layer of its own, which nothing keeps.", 0, EACH_NODE, take_flag },
 	{ "farsnap-warm", "PATH", "Fetch this while the job is queued, and then lift its --hold. May be given several times.", 1, WARM, take_flag },
+	{ "farsnap-results", "PATH=DIR", "Show DIR, on the shared file system, at PATH in the tree. May be given several times.", 1, RESULTS, take_flag },
 };
+
+static int has_options(void)
+{
+	return &opt && slurm_option_isset && slurm_option_get && slurm_option_set;
+}
+
+/* Slurm's own default would lie in the view, and fail the job. */
+static void log_in(const char *dir)
+{
+	char *path;
+
+	if (strstr(program_invocation_short_name, "sbatch") && has_options() && !slurm_option_isset(&opt, "output") &&
+	    asprintf(&path, "%s/slurm-%s.out", dir, slurm_option_isset(&opt, "array") ? "%A_%a" : "%j") > 0)
+		slurm_option_set(&opt, "output", path, false);
+}
+
+/* Slurm tells a prolog or an epilog only the user's primary group. */
+static void describe_user(spank_t sp, int fd)
+{
+	static gid_t groups[NGROUPS_MAX];
+	int count = NGROUPS_MAX;
+	uid_t uid = -1;
+	gid_t gid = -1;
+
+	if (spank_get_item(sp, S_JOB_UID, &uid) || spank_get_item(sp, S_JOB_GID, &gid))
+		return;
+	struct passwd *user = getpwuid(uid);
+
+	dprintf(fd, "uid=%u%cgid=%u%c", uid, 0, gid, 0);
+	if (user && getgrouplist(user->pw_name, gid, groups, &count) > 0)
+		while (count--)
+			dprintf(fd, "gid=%u%c", groups[count], 0);
+}
 
 static void describe(spank_t sp, const char *hook, int fd)
 {
@@ -230,7 +267,7 @@ static void describe(spank_t sp, const char *hook, int fd)
 	spank_get_item(sp, S_JOB_ID, &job);
 	dprintf(fd, "hook=%s%cjob=%u%c", hook, 0, job, 0);
 	if (!strcmp(hook, "submit")) {
-		dprintf(fd, "several=%d%c", several, 0);
+		dprintf(fd, "several=%d%cchdir=%s%c", several, 0, (has_options() ? slurm_option_get(&opt, "chdir") : NULL) ?: "", 0);
 		for (int i = 0; i < FLAGS; i++)
 			dprintf(fd, "%s=%s%c", variables[i], getenv(variables[i]) ?: "", 0);
 		return;
@@ -241,6 +278,8 @@ static void describe(spank_t sp, const char *hook, int fd)
 		dprintf(fd, "subtree=%s%c", getenv("SPANK_FARSNAP_SUBTREE") ?: "", 0);
 		dprintf(fd, "look_ahead=%s%c", getenv("SPANK_FARSNAP_LOOK_AHEAD") ?: "", 0);
 		dprintf(fd, "max_age=%s%c", getenv("SPANK_FARSNAP_MAX_AGE") ?: "", 0);
+		if (*(getenv("SPANK_FARSNAP_RESULTS") ?: ""))
+			describe_user(sp, fd);
 		return;
 	}
 	spank_get_item(sp, S_JOB_STEPID, &step);
@@ -267,7 +306,7 @@ static void describe(spank_t sp, const char *hook, int fd)
 /* Leaves the reason in `failure` if the command fails. */
 static void run(spank_t sp, const char *hook, int argc, char **argv)
 {
-	static char reply[16384];
+	static char reply[256 << 10];
 	char *command[argc + 1];
 	int fds[3], status = -1;
 	posix_spawn_file_actions_t files;
@@ -299,7 +338,11 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 	ssize_t size = status ? 0 : pread(fds[1], reply, sizeof(reply) - 1, 0);
 	for (char *name = reply, *value; name < reply + size && (value = strchr(name, '=')); name = strchr(value, 0) + 1) {
 		*value++ = 0;
-		if (!strcmp(hook, "submit"))
+		if (!strcmp(name, "log_directory"))
+			log_in(value);
+		else if (!strcmp(name, "no_new_privs")) /* The step's tasks, prologs and epilogs all inherit it. */
+			prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+		else if (!strcmp(hook, "submit"))
 			setenv(name, value, 1);
 		else
 			spank_setenv(sp, name, value, 1);
@@ -453,7 +496,7 @@ static int note_hold(void)
 	static int components;
 	int first = !components++;
 
-	if (!getenv(variables[WARM]) || !&opt || !slurm_option_isset)
+	if (!getenv(variables[WARM]) || !has_options())
 		return unsetenv(UNHELD);
 	if (slurm_option_isset(&opt, "export-file")) {
 		slurm_error("farsnap: --export-file hides --farsnap-warm from the sweep; use --export, or run `farsnap warm` first");
@@ -502,16 +545,21 @@ static int submit_flags(spank_t sp)
 	return spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
 }
 
+static int is_step(void)
+{
+	return spank_context() == S_CTX_LOCAL && getenv("SLURM_JOB_ID");
+}
+
 /* The nodes that Slurm chooses for a number of tasks are known only when the job starts. A step asks for none. */
 static int asks_for_several_nodes(void)
 {
 	static int components;
 
-	if (spank_context() == S_CTX_LOCAL && getenv("SLURM_JOB_ID"))
+	if (is_step())
 		return 0;
 	if (components++)
 		return 1;
-	if (!&opt || !slurm_option_isset || !slurm_option_get || !slurm_option_isset(&opt, "nodes"))
+	if (!has_options() || !slurm_option_isset(&opt, "nodes"))
 		return 0;
 	const char *range = slurm_option_get(&opt, "nodes") ?: "", *most = strrchr(range, '-');
 
@@ -522,7 +570,7 @@ static int asks_for_several_nodes(void)
 static int refuse_bad_flags(spank_t sp, int argc, char **argv)
 {
 	several = asks_for_several_nodes();
-	int any = several && getenv(variables[WRITABLE]);
+	int any = (several && getenv(variables[WRITABLE])) || (!is_step() && getenv(variables[RESULTS])); /* though inherited */
 
 	for (int i = 0; i < FLAGS; i++)
 		any |= is_given(i);
@@ -532,6 +580,7 @@ static int refuse_bad_flags(spank_t sp, int argc, char **argv)
 
 	run(sp, "submit", argc, argv);
 	signal(SIGCHLD, inherited);
+	dprintf(STDERR_FILENO, "%s", warnings);
 	log_failure();
 	return *failure ? -1 : 0;
 }

@@ -94,6 +94,20 @@ func TestClocksKernelsAndRoutesAreJudged(t *testing.T) {
 	assertFinds(t, r, OK, "6.12.3")
 }
 
+func TestThePlaceForResultsIsChecked(t *testing.T) {
+	r, place := &Report{}, t.TempDir()
+	r.results(place, "5.10.0-33-amd64")
+	r.results(place+"/unmounted", "6.1.0")
+	for _, mode := range []os.FileMode{0o777, os.ModeSticky | 0o777} {
+		require.NoError(t, os.Chmod(place, mode))
+		r.results(place, "6.1.0")
+	}
+	assertFinds(t, r, Warning, "refused --results")
+	assertFinds(t, r, Failure, "unmounted")
+	assertFinds(t, r, Failure, "sticky")
+	assertFinds(t, r, OK, "go to "+place)
+}
+
 func TestNestedSubvolumesAreReportedBesideARunningSource(t *testing.T) {
 	fs := btrfstest.New(t, 256<<20)
 	fs.Btrfs("subvolume", "create", filepath.Join(fs.Subvolume, "inner"))

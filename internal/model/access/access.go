@@ -11,9 +11,10 @@ import (
 // Bit is one permission, as in the last digit of a mode.
 type Bit uint32
 
-// The permissions that matter in a tree that is read-only.
+// The permissions. A tree is read-only, so Write says what a user could do at the source.
 const (
 	Search Bit = 1
+	Write  Bit = 2
 	Read   Bit = 4
 )
 

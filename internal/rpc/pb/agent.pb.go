@@ -33,6 +33,7 @@ type ViewRequest struct {
 	Use              string                 `protobuf:"bytes,8,opt,name=use,proto3" json:"use,omitempty"`                                               // for Mount: a UUID by which a repeated call finds the mount that it has made
 	Writable         *Writable              `protobuf:"bytes,15,opt,name=writable,proto3" json:"writable,omitempty"`                                    // for Borrow
 	Record           bool                   `protobuf:"varint,16,opt,name=record,proto3" json:"record,omitempty"`                                       // for Borrow: note which files are read
+	Results          [][]byte               `protobuf:"bytes,17,rep,name=results,proto3" json:"results,omitempty"`                                      // for Borrow: absolute paths in the job, below path, at which it will bind directories
 	Sharing          Sharing                `protobuf:"varint,20,opt,name=sharing,proto3,enum=farsnap.v4.Sharing" json:"sharing,omitempty"`             // for Pin
 	LifetimeNanos    int64                  `protobuf:"varint,24,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"`    // for Pin, as in PinRequest
 	Like             string                 `protobuf:"bytes,25,opt,name=like,proto3" json:"like,omitempty"`                                            // likewise
@@ -142,6 +143,13 @@ func (x *ViewRequest) GetRecord() bool {
 		return x.Record
 	}
 	return false
+}
+
+func (x *ViewRequest) GetResults() [][]byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
 }
 
 func (x *ViewRequest) GetSharing() Sharing {
@@ -269,12 +277,13 @@ type ViewGrant struct {
 	Use             string                 `protobuf:"bytes,2,opt,name=use,proto3" json:"use,omitempty"` // the id of the caller's use of it
 	IdleLimitMillis int64                  `protobuf:"varint,3,opt,name=idle_limit_millis,json=idleLimitMillis,proto3" json:"idle_limit_millis,omitempty"`
 	// For Borrow by an ordinary user: a program that may make a mount namespace.
-	Entrance      string   `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
-	Layer         string   `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`                              // the id of the writable layer, if one was asked for
-	LayerNanos    int64    `protobuf:"varint,30,opt,name=layer_nanos,json=layerNanos,proto3" json:"layer_nanos,omitempty"` // how long that took to make
-	Outcome       string   `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // for Pin: "made", "joined" or "afresh"
-	Records       bool     `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`                         // as was asked
-	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                        // for the user
+	Entrance      string          `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
+	Layer         string          `protobuf:"bytes,15,opt,name=layer,proto3" json:"layer,omitempty"`                              // the id of the writable layer, if one was asked for
+	LayerNanos    int64           `protobuf:"varint,30,opt,name=layer_nanos,json=layerNanos,proto3" json:"layer_nanos,omitempty"` // how long that took to make
+	Outcome       string          `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // for Pin: "made", "joined" or "afresh"
+	Records       bool            `protobuf:"varint,16,opt,name=records,proto3" json:"records,omitempty"`                         // as was asked
+	Warnings      []string        `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                        // for the user
+	Results       []*ResultsPlace `protobuf:"bytes,21,rep,name=results,proto3" json:"results,omitempty"`                          // one for each that was asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +381,74 @@ func (x *ViewGrant) GetWarnings() []string {
 	return nil
 }
 
+func (x *ViewGrant) GetResults() []*ResultsPlace {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// ResultsPlace is a directory of a view on which a job can bind its results.
+type ResultsPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`        // from ViewRequest.path, without links
+	Hides         bool                   `protobuf:"varint,2,opt,name=hides,proto3" json:"hides,omitempty"`     // the snapshot has something there
+	Foreign       bool                   `protobuf:"varint,3,opt,name=foreign,proto3" json:"foreign,omitempty"` // at the source, the user couldn't have put their own files there
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultsPlace) Reset() {
+	*x = ResultsPlace{}
+	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultsPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultsPlace) ProtoMessage() {}
+
+func (x *ResultsPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultsPlace.ProtoReflect.Descriptor instead.
+func (*ResultsPlace) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResultsPlace) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ResultsPlace) GetHides() bool {
+	if x != nil {
+		return x.Hides
+	}
+	return false
+}
+
+func (x *ResultsPlace) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
+}
+
 type ReturnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
@@ -381,7 +458,7 @@ type ReturnRequest struct {
 
 func (x *ReturnRequest) Reset() {
 	*x = ReturnRequest{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +470,7 @@ func (x *ReturnRequest) String() string {
 func (*ReturnRequest) ProtoMessage() {}
 
 func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +483,7 @@ func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnRequest.ProtoReflect.Descriptor instead.
 func (*ReturnRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReturnRequest) GetUse() string {
@@ -426,7 +503,7 @@ type ReadsReply struct {
 
 func (x *ReadsReply) Reset() {
 	*x = ReadsReply{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +515,7 @@ func (x *ReadsReply) String() string {
 func (*ReadsReply) ProtoMessage() {}
 
 func (x *ReadsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +528,7 @@ func (x *ReadsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadsReply.ProtoReflect.Descriptor instead.
 func (*ReadsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadsReply) GetPaths() [][]byte {
@@ -481,7 +558,7 @@ type FailedReadRequest struct {
 
 func (x *FailedReadRequest) Reset() {
 	*x = FailedReadRequest{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +570,7 @@ func (x *FailedReadRequest) String() string {
 func (*FailedReadRequest) ProtoMessage() {}
 
 func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +583,7 @@ func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadRequest.ProtoReflect.Descriptor instead.
 func (*FailedReadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FailedReadRequest) GetUse() string {
@@ -555,7 +632,7 @@ type FailedReadReply struct {
 
 func (x *FailedReadReply) Reset() {
 	*x = FailedReadReply{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +644,7 @@ func (x *FailedReadReply) String() string {
 func (*FailedReadReply) ProtoMessage() {}
 
 func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +657,7 @@ func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadReply.ProtoReflect.Descriptor instead.
 func (*FailedReadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FailedReadReply) GetWhat() string {
@@ -620,7 +697,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +709,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +722,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -717,7 +794,7 @@ type DiskCache struct {
 
 func (x *DiskCache) Reset() {
 	*x = DiskCache{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +806,7 @@ func (x *DiskCache) String() string {
 func (*DiskCache) ProtoMessage() {}
 
 func (x *DiskCache) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +819,7 @@ func (x *DiskCache) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCache.ProtoReflect.Descriptor instead.
 func (*DiskCache) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskCache) GetUsedBytes() int64 {
@@ -788,7 +865,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +877,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +890,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -871,7 +948,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +960,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +973,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -932,7 +1009,7 @@ var File_farsnap_v4_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v4/agent.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/layers.proto\"\xb1\x04\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/layers.proto\"\xcb\x04\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -944,7 +1021,8 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\bborrower\x18\a \x01(\v2\x14.farsnap.v4.BorrowerR\bborrower\x12\x10\n" +
 	"\x03use\x18\b \x01(\tR\x03use\x120\n" +
 	"\bwritable\x18\x0f \x01(\v2\x14.farsnap.v4.WritableR\bwritable\x12\x16\n" +
-	"\x06record\x18\x10 \x01(\bR\x06record\x12-\n" +
+	"\x06record\x18\x10 \x01(\bR\x06record\x12\x18\n" +
+	"\aresults\x18\x11 \x03(\fR\aresults\x12-\n" +
 	"\asharing\x18\x14 \x01(\x0e2\x13.farsnap.v4.SharingR\asharing\x12%\n" +
 	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
 	"\x04like\x18\x19 \x01(\tR\x04like\x12\"\n" +
@@ -956,7 +1034,7 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
-	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\x97\x02\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xcb\x02\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v4.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
@@ -967,7 +1045,12 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"layerNanos\x12\x18\n" +
 	"\aoutcome\x18\x11 \x01(\tR\aoutcome\x12\x18\n" +
 	"\arecords\x18\x10 \x01(\bR\arecords\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"!\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x122\n" +
+	"\aresults\x18\x15 \x03(\v2\x18.farsnap.v4.ResultsPlaceR\aresults\"R\n" +
+	"\fResultsPlace\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
+	"\x05hides\x18\x02 \x01(\bR\x05hides\x12\x18\n" +
+	"\aforeign\x18\x03 \x01(\bR\aforeign\"!\n" +
 	"\rReturnRequest\x12\x10\n" +
 	"\x03use\x18\x01 \x01(\tR\x03use\">\n" +
 	"\n" +
@@ -1040,66 +1123,68 @@ func file_farsnap_v4_agent_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_agent_proto_rawDescData
 }
 
-var file_farsnap_v4_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v4_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_farsnap_v4_agent_proto_goTypes = []any{
 	(*ViewRequest)(nil),       // 0: farsnap.v4.ViewRequest
 	(*Borrower)(nil),          // 1: farsnap.v4.Borrower
 	(*ViewGrant)(nil),         // 2: farsnap.v4.ViewGrant
-	(*ReturnRequest)(nil),     // 3: farsnap.v4.ReturnRequest
-	(*ReadsReply)(nil),        // 4: farsnap.v4.ReadsReply
-	(*FailedReadRequest)(nil), // 5: farsnap.v4.FailedReadRequest
-	(*FailedReadReply)(nil),   // 6: farsnap.v4.FailedReadReply
-	(*AgentStatus)(nil),       // 7: farsnap.v4.AgentStatus
-	(*DiskCache)(nil),         // 8: farsnap.v4.DiskCache
-	(*AgentView)(nil),         // 9: farsnap.v4.AgentView
-	(*ViewUse)(nil),           // 10: farsnap.v4.ViewUse
-	(*Writable)(nil),          // 11: farsnap.v4.Writable
-	(Sharing)(0),              // 12: farsnap.v4.Sharing
-	(*Problem)(nil),           // 13: farsnap.v4.Problem
-	(*Pin)(nil),               // 14: farsnap.v4.Pin
-	(*Owner)(nil),             // 15: farsnap.v4.Owner
-	(*Empty)(nil),             // 16: farsnap.v4.Empty
+	(*ResultsPlace)(nil),      // 3: farsnap.v4.ResultsPlace
+	(*ReturnRequest)(nil),     // 4: farsnap.v4.ReturnRequest
+	(*ReadsReply)(nil),        // 5: farsnap.v4.ReadsReply
+	(*FailedReadRequest)(nil), // 6: farsnap.v4.FailedReadRequest
+	(*FailedReadReply)(nil),   // 7: farsnap.v4.FailedReadReply
+	(*AgentStatus)(nil),       // 8: farsnap.v4.AgentStatus
+	(*DiskCache)(nil),         // 9: farsnap.v4.DiskCache
+	(*AgentView)(nil),         // 10: farsnap.v4.AgentView
+	(*ViewUse)(nil),           // 11: farsnap.v4.ViewUse
+	(*Writable)(nil),          // 12: farsnap.v4.Writable
+	(Sharing)(0),              // 13: farsnap.v4.Sharing
+	(*Problem)(nil),           // 14: farsnap.v4.Problem
+	(*Pin)(nil),               // 15: farsnap.v4.Pin
+	(*Owner)(nil),             // 16: farsnap.v4.Owner
+	(*Empty)(nil),             // 17: farsnap.v4.Empty
 }
 var file_farsnap_v4_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v4.ViewRequest.borrower:type_name -> farsnap.v4.Borrower
-	11, // 1: farsnap.v4.ViewRequest.writable:type_name -> farsnap.v4.Writable
-	12, // 2: farsnap.v4.ViewRequest.sharing:type_name -> farsnap.v4.Sharing
-	9,  // 3: farsnap.v4.ViewGrant.view:type_name -> farsnap.v4.AgentView
-	9,  // 4: farsnap.v4.AgentStatus.views:type_name -> farsnap.v4.AgentView
-	13, // 5: farsnap.v4.AgentStatus.disk:type_name -> farsnap.v4.Problem
-	13, // 6: farsnap.v4.AgentStatus.waiting:type_name -> farsnap.v4.Problem
-	8,  // 7: farsnap.v4.AgentStatus.disk_cache:type_name -> farsnap.v4.DiskCache
-	13, // 8: farsnap.v4.DiskCache.problems:type_name -> farsnap.v4.Problem
-	14, // 9: farsnap.v4.AgentView.pin:type_name -> farsnap.v4.Pin
-	10, // 10: farsnap.v4.AgentView.uses:type_name -> farsnap.v4.ViewUse
-	13, // 11: farsnap.v4.AgentView.stall:type_name -> farsnap.v4.Problem
-	13, // 12: farsnap.v4.AgentView.failed_reads:type_name -> farsnap.v4.Problem
-	15, // 13: farsnap.v4.ViewUse.owner:type_name -> farsnap.v4.Owner
-	0,  // 14: farsnap.v4.Agent.Mount:input_type -> farsnap.v4.ViewRequest
-	16, // 15: farsnap.v4.Agent.Unmount:input_type -> farsnap.v4.Empty
-	0,  // 16: farsnap.v4.Agent.Borrow:input_type -> farsnap.v4.ViewRequest
-	3,  // 17: farsnap.v4.Agent.Return:input_type -> farsnap.v4.ReturnRequest
-	3,  // 18: farsnap.v4.Agent.Inspect:input_type -> farsnap.v4.ReturnRequest
-	5,  // 19: farsnap.v4.Agent.FailedRead:input_type -> farsnap.v4.FailedReadRequest
-	3,  // 20: farsnap.v4.Agent.Reads:input_type -> farsnap.v4.ReturnRequest
-	0,  // 21: farsnap.v4.Agent.Pin:input_type -> farsnap.v4.ViewRequest
-	16, // 22: farsnap.v4.Agent.Status:input_type -> farsnap.v4.Empty
-	16, // 23: farsnap.v4.Agent.Stop:input_type -> farsnap.v4.Empty
-	2,  // 24: farsnap.v4.Agent.Mount:output_type -> farsnap.v4.ViewGrant
-	16, // 25: farsnap.v4.Agent.Unmount:output_type -> farsnap.v4.Empty
-	2,  // 26: farsnap.v4.Agent.Borrow:output_type -> farsnap.v4.ViewGrant
-	9,  // 27: farsnap.v4.Agent.Return:output_type -> farsnap.v4.AgentView
-	9,  // 28: farsnap.v4.Agent.Inspect:output_type -> farsnap.v4.AgentView
-	6,  // 29: farsnap.v4.Agent.FailedRead:output_type -> farsnap.v4.FailedReadReply
-	4,  // 30: farsnap.v4.Agent.Reads:output_type -> farsnap.v4.ReadsReply
-	2,  // 31: farsnap.v4.Agent.Pin:output_type -> farsnap.v4.ViewGrant
-	7,  // 32: farsnap.v4.Agent.Status:output_type -> farsnap.v4.AgentStatus
-	16, // 33: farsnap.v4.Agent.Stop:output_type -> farsnap.v4.Empty
-	24, // [24:34] is the sub-list for method output_type
-	14, // [14:24] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 1: farsnap.v4.ViewRequest.writable:type_name -> farsnap.v4.Writable
+	13, // 2: farsnap.v4.ViewRequest.sharing:type_name -> farsnap.v4.Sharing
+	10, // 3: farsnap.v4.ViewGrant.view:type_name -> farsnap.v4.AgentView
+	3,  // 4: farsnap.v4.ViewGrant.results:type_name -> farsnap.v4.ResultsPlace
+	10, // 5: farsnap.v4.AgentStatus.views:type_name -> farsnap.v4.AgentView
+	14, // 6: farsnap.v4.AgentStatus.disk:type_name -> farsnap.v4.Problem
+	14, // 7: farsnap.v4.AgentStatus.waiting:type_name -> farsnap.v4.Problem
+	9,  // 8: farsnap.v4.AgentStatus.disk_cache:type_name -> farsnap.v4.DiskCache
+	14, // 9: farsnap.v4.DiskCache.problems:type_name -> farsnap.v4.Problem
+	15, // 10: farsnap.v4.AgentView.pin:type_name -> farsnap.v4.Pin
+	11, // 11: farsnap.v4.AgentView.uses:type_name -> farsnap.v4.ViewUse
+	14, // 12: farsnap.v4.AgentView.stall:type_name -> farsnap.v4.Problem
+	14, // 13: farsnap.v4.AgentView.failed_reads:type_name -> farsnap.v4.Problem
+	16, // 14: farsnap.v4.ViewUse.owner:type_name -> farsnap.v4.Owner
+	0,  // 15: farsnap.v4.Agent.Mount:input_type -> farsnap.v4.ViewRequest
+	17, // 16: farsnap.v4.Agent.Unmount:input_type -> farsnap.v4.Empty
+	0,  // 17: farsnap.v4.Agent.Borrow:input_type -> farsnap.v4.ViewRequest
+	4,  // 18: farsnap.v4.Agent.Return:input_type -> farsnap.v4.ReturnRequest
+	4,  // 19: farsnap.v4.Agent.Inspect:input_type -> farsnap.v4.ReturnRequest
+	6,  // 20: farsnap.v4.Agent.FailedRead:input_type -> farsnap.v4.FailedReadRequest
+	4,  // 21: farsnap.v4.Agent.Reads:input_type -> farsnap.v4.ReturnRequest
+	0,  // 22: farsnap.v4.Agent.Pin:input_type -> farsnap.v4.ViewRequest
+	17, // 23: farsnap.v4.Agent.Status:input_type -> farsnap.v4.Empty
+	17, // 24: farsnap.v4.Agent.Stop:input_type -> farsnap.v4.Empty
+	2,  // 25: farsnap.v4.Agent.Mount:output_type -> farsnap.v4.ViewGrant
+	17, // 26: farsnap.v4.Agent.Unmount:output_type -> farsnap.v4.Empty
+	2,  // 27: farsnap.v4.Agent.Borrow:output_type -> farsnap.v4.ViewGrant
+	10, // 28: farsnap.v4.Agent.Return:output_type -> farsnap.v4.AgentView
+	10, // 29: farsnap.v4.Agent.Inspect:output_type -> farsnap.v4.AgentView
+	7,  // 30: farsnap.v4.Agent.FailedRead:output_type -> farsnap.v4.FailedReadReply
+	5,  // 31: farsnap.v4.Agent.Reads:output_type -> farsnap.v4.ReadsReply
+	2,  // 32: farsnap.v4.Agent.Pin:output_type -> farsnap.v4.ViewGrant
+	8,  // 33: farsnap.v4.Agent.Status:output_type -> farsnap.v4.AgentStatus
+	17, // 34: farsnap.v4.Agent.Stop:output_type -> farsnap.v4.Empty
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_agent_proto_init() }
@@ -1116,7 +1201,7 @@ func file_farsnap_v4_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_agent_proto_rawDesc), len(file_farsnap_v4_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,10 +32,14 @@ func TestFrozen(t *testing.T) {
 		}
 	}
 	guarded := &guard{Mounter: 1001, Above: []*pb.EntryReply{{Found: true, Parent: 1, Name: []byte("projects"), Attr: []byte{0, 5}}}}
+	made := madeDirs{
+		Added:    []*pb.EntryReply{{Found: true, Parent: 3, Name: []byte("out"), Attr: []byte{0, 6}}},
+		Covering: []*pb.EntryReply{{Found: true, Parent: 3, Name: []byte("runs"), Attr: []byte{0, 7}}},
+	}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			m := &mounted{master: filepath.Join(dir, "view-id"), record: sample()}
-			m.Guard = guarded
+			m.Guard, m.Made = guarded, made
 			require.NoError(t, os.Mkdir(m.master, 0o700))
 			require.NoError(t, (&agent{views: map[string]*mounted{m.id: m}}).save(m))
 		},
@@ -45,6 +49,9 @@ func TestFrozen(t *testing.T) {
 				want := sample()
 				if !strings.HasSuffix(t.Name(), "/1.zip") {
 					want.Guard = guarded
+				}
+				if !strings.HasSuffix(t.Name(), "/1.zip") && !strings.HasSuffix(t.Name(), "/2.zip") {
+					want.Made = made
 				}
 				require.Equal(t, map[string]*record{"view-id": &want}, records)
 			}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	recordFormat = 2
+	recordFormat = 3
 	recordSuffix = ".json"
 )
 
@@ -27,7 +27,8 @@ const (
 type record struct {
 	Pin   *pb.Pin          `json:"pin"`
 	Root  *pb.EntryReply   `json:"root"`
-	Ways  []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories
+	Ways  []*pb.EntryReply `json:"ways,omitempty"` // to the scratch directories, and to the places of results
+	Made  madeDirs         `json:"made,omitzero"`
 	Guard *guard           `json:"guard,omitempty"`
 	// AboveChecked says that a missing Guard isn't needed.
 	AboveChecked bool          `json:"above_checked,omitzero"`

@@ -60,6 +60,8 @@ type use struct {
 	layerTook time.Duration
 	lacking   []string // the scratch directories that the snapshot has no place for
 	guarded   bool     // a directory above the view's top keeps some users out
+	results   []*pb.ResultsPlace
+	made      madeDirs // that those need
 	hearing   hearing
 	// unwatch is set once the use is complete, and is being watched for its end.
 	unwatch context.CancelFunc
@@ -108,7 +110,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	}
 	a.watchLocked(m, u)
 	go a.reapUnmounted()
-	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, LayerNanos: int64(u.layerTook), Records: u.records}
+	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, LayerNanos: int64(u.layerTook), Records: u.records, Results: u.results}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
 	}
@@ -130,14 +132,17 @@ func (a *agent) join(ctx context.Context, caller *local.Caller, r *pb.ViewReques
 	}
 	l, v := o.lease, o.view
 	var m *mounted
-	var ways []tree.Entry
+	var ways, waysToResults []tree.Entry
 	u.behind, u.guarded = l.Behind(), len(o.above) > 0
 	subtrees := l.Pin().Subtrees()
 	if err = checkOutsideScratch(a.scratch, subtrees); err == nil {
 		ways, u.lacking, err = waysTo(ctx, v, scratchWithin(a.scratch, subtrees))
 	}
 	if err == nil {
-		m, err = a.addUse(u, o, options, ways)
+		waysToResults, err = u.planResults(ctx, caller, r, o)
+	}
+	if err == nil {
+		m, err = a.addUse(u, o, options, append(ways, waysToResults...))
 	}
 	switch {
 	case err != nil:

@@ -42,7 +42,7 @@ type mounted struct {
 func (a *agent) findLocked(pin *pb.Pin, options view.Options, added *use) *mounted {
 	apart := func(u *use) bool { return u.isMount() || added.records || u.Owner.Uid != added.Owner.Uid }
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.recorder == nil && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
+		if m.Pin.Id == pin.Id && m.Made.equal(added.made) && m.recorder == nil && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
 			return m
 		}
 	}
@@ -77,6 +77,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 	root := o.view.Root()
 	m = a.newMounted(uuid.NewString(), record{
 		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u}, Socket: a.socket,
+		Made: u.made,
 	})
 	if u.isMount() && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
 		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
@@ -118,7 +119,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	if m.recorder != nil {
 		m.recorder.View, served = m.view, m.recorder
 	}
-	m.fs = fusefs.New(served, m.Pin.Snapshot.Tree(), a.entries)
+	m.fs = fusefs.New(m.Made.addTo(served), m.Pin.Snapshot.Tree(), a.entries)
 	m.fs.Share(a.load)
 	if m.recorder != nil {
 		m.fs.LookUpLinks()

@@ -119,6 +119,13 @@ func RaisedTo(set uint32, fn func() error) (err error) {
 	return fn()
 }
 
+// Lower leaves this thread's CAP_SYS_ADMIN, if it has that, to Raised.
+func Lower() error {
+	sets := capabilities()
+	sets[0].Effective &^= sysAdmin
+	return setCapabilities(sets)
+}
+
 // Renounce takes every capability from this thread, and keeps the programs that it
 // runs from gaining any right by their setuid bits or file capabilities.
 func Renounce() error {

@@ -21,6 +21,7 @@ import (
 
 	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/mounts"
+	"farsnap/internal/worker/results"
 )
 
 // The statuses that shells give for these cases.
@@ -37,6 +38,7 @@ type entry struct {
 	gate    *os.File // a pipe that is closed once the command may start, or nil
 	report  *os.File // a socket for sendPlace, or nil
 	at, dir string
+	results []results.Bind
 	command []string
 
 	// What the start of a privileged program resets: in the kernel, the loader or Go's runtime.
@@ -47,9 +49,9 @@ type entry struct {
 
 const (
 	// entryVersion is the first argument. The helper may be of another release.
-	entryVersion = "v2"
+	entryVersion = "v3"
 	// entryFields is the number of arguments before the command.
-	entryFields = 6
+	entryFields = 7
 	// carried comes before each of the command's variables in the helper's environment.
 	carried = "_"
 )
@@ -68,7 +70,7 @@ func (e entry) helperCommand(program string) *exec.Cmd {
 		fds = append(fds, fmt.Sprint(file.Fd()))
 	}
 	args := []string{
-		entryVersion, strings.Join(fds, ","), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10),
+		entryVersion, strings.Join(fds, ","), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10), results.Encode(e.results),
 	}
 	cmd := helper.Helper(helper.Entrance).Command(append(args, e.command...)...)
 	cmd.Path, cmd.Env = program, []string{}
@@ -90,10 +92,11 @@ func parseEntry(args []string) (e entry, err error) {
 		}
 	}
 	e.tree, e.gate, e.report = files[0], files[1], files[2]
-	var parentErr, stackErr error
+	var parentErr, stackErr, resultsErr error
+	e.results, resultsErr = results.Decode(args[6])
 	e.parent, parentErr = strconv.Atoi(args[4])
 	e.stackLimit, stackErr = strconv.ParseUint(args[5], 10, 64)
-	if err := cmp.Or(parentErr, stackErr); err != nil {
+	if err := cmp.Or(parentErr, stackErr, resultsErr); err != nil {
 		return e, err
 	}
 	for _, setting := range os.Environ() {
@@ -135,11 +138,14 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 	} else {
 		return e.retryInUserNamespace()
 	}
-	e.tree.Close()
-	e.report.Close()
 	if err != nil {
 		return fmt.Errorf("show the view at %q: %w", e.at, err)
 	}
+	if err := results.Attach(e.tree, e.at, e.results); err != nil {
+		return err
+	}
+	e.tree.Close()
+	e.report.Close()
 	// The user chose what the view hides, such as /etc, so no program may trust it.
 	// This is the protection, and not the check of the mount's type, which a user can imitate.
 	if os.Geteuid() != 0 {
@@ -168,8 +174,11 @@ func (e entry) restore() error {
 }
 
 // shown returns the top of this very view if that is in place, as it is for a job that joins
-// the pin of the shell that it is started from.
+// the pin of the shell that it is started from. A job with results needs a namespace of its own all the same.
 func (e entry) shown() *os.File {
+	if len(e.results) > 0 {
+		return nil
+	}
 	top, _ := mounts.OpenDir(e.at) // Stat fails for nil.
 	wanted, treeErr := e.tree.Stat()
 	found, atErr := top.Stat()

@@ -29,6 +29,7 @@ import (
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/mounts"
+	"farsnap/internal/worker/results"
 )
 
 const (
@@ -50,6 +51,7 @@ type Job struct {
 	grant *pb.ViewGrant
 	tree  *os.File
 	keep  []byte // the directory that keeps its writes, if any
+	binds []results.Bind
 	// signals has those that came since Prepare began, and that the program would otherwise forget.
 	signals   chan os.Signal
 	family    family
@@ -58,9 +60,9 @@ type Job struct {
 	shell     bool
 }
 
-// Prepare gets the view that r asks for, to be shown at r.Path. It must be followed
-// by Run. The view ends with this process at the latest.
-func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, error) {
+// Prepare gets the view that r asks for, to be shown at r.Path with the results that the user has typed.
+// It must be followed by Run. The view ends with this process at the latest.
+func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest, typedResults []string) (*Job, error) {
 	signals := make(chan os.Signal, signalRoom)
 	signal.Notify(signals, unix.SIGTERM, unix.SIGINT)
 	ignoreAsAtStart()
@@ -85,15 +87,31 @@ func Prepare(ctx context.Context, cfg *config.Config, r *pb.ViewRequest) (*Job, 
 	if resolved, _ := filepath.EvalSymlinks(at); resolved == "/" {
 		return nil, fmt.Errorf("--at: a view can't replace the root directory; give one below it")
 	}
-	r.Path = []byte(at)
+	specs, err := results.Resolve(typedResults, at)
+	if err == nil {
+		err = results.CheckDefault(cfg, specs)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--results: %w", err)
+	}
+	r.Path, r.Results = []byte(at), results.Paths(specs)
 	j := &Job{asked: time.Now(), cfg: cfg, at: at, keep: r.Writable.GetKeep(), signals: signals, shell: r.Shell}
 	// A view whose grant was lost ends with this process too.
-	return j, agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
+	err = agent.CallPastRestart(ctx, cfg, func(c *agent.Client) (err error) {
 		if err = c.GiveKept(j.keep); err == nil {
 			j.grant, j.tree, err = c.Borrow(ctx, r)
 		}
 		return err
 	})
+	if err != nil || len(specs) == 0 {
+		return j, err
+	}
+	site := results.Site{Place: cfg.Agent.Results, UID: uint32(os.Geteuid()), At: at, Subtree: j.grant.View.Pin.Subtrees().Top()}
+	if j.binds, err = results.Binds(site.Dirs(specs), j.grant.Results); err != nil {
+		return nil, fmt.Errorf("--results: %w", err)
+	}
+	results.WarnOfHidden(os.Stderr, j.binds, at)
+	return j, nil
 }
 
 // Grant describes the view.
@@ -121,7 +139,7 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	if unix.Access(program, unix.X_OK) != nil { // as in a container that was given only the socket
 		program = helper.Path
 	}
-	e := entry{tree: j.tree, report: report, at: j.at, dir: dir, command: command, env: j.environment()}
+	e := entry{tree: j.tree, report: report, at: j.at, dir: dir, results: j.binds, command: command, env: j.environment()}
 	// A word to a stderr that nobody reads any more mustn't end the job.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	watcher := advice.NewWatcher(os.Stderr, "--look-ahead", j.grant.View)
@@ -234,6 +252,7 @@ func Variables(cfg *config.Config, at string, granted *pb.Pin, uid uint32) map[s
 
 func (j *Job) environment() []string {
 	ours := Variables(j.cfg, j.at, j.grant.View.Pin, uint32(os.Getuid()))
+	ours[results.Variable] = results.Describe(j.binds, j.at)
 	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
 		_, replaced := ours[name]

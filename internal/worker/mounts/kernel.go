@@ -12,6 +12,8 @@ import (
 const (
 	// OldestKernel tells which mount a file is in.
 	OldestKernel = 5_008
+	// ResultsKernel can restrict a tree of mounts before it is attached.
+	ResultsKernel = 5_012
 	// ResendingKernel can queue again the requests that a dead agent had read.
 	ResendingKernel = 6_009
 )

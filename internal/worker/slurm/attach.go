@@ -23,6 +23,7 @@ import (
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/job"
 	"farsnap/internal/worker/mounts"
+	"farsnap/internal/worker/results"
 )
 
 const (
@@ -58,7 +59,7 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return err
 	}
 	if s.hook == "submit" {
-		return s.submit(options.At, variables)
+		return cmp.Or(s.submit(options.At, variables), s.resolveResults(loadConfig, options.At, variables))
 	}
 	cfg, err := loadConfig()
 	if err != nil {
@@ -68,8 +69,10 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 	}
 	switch s.hook {
 	case "prolog":
-		return s.submitted.begin(cfg, s.job)
+		unsigned := s.signRoll(ctx, cfg, options)
+		return cmp.Or(s.submitted.begin(cfg, s.job), unsigned)
 	case "epilog":
+		s.leaveRoll(ctx, cfg, options.At)
 		return errors.Join(s.endLayer(ctx, cfg, options.StartTimeout), retire(cfg, s.job))
 	case "unwatched":
 		markJob(ctx, s.job, lostView)
@@ -77,7 +80,7 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 	case "save":
 		return s.saveLayer(ctx, cfg, options.StartTimeout)
 	}
-	grant, tree, err := s.awaitView(ctx, cfg, options)
+	given, err := s.start(ctx, cfg, options)
 	if errors.As(err, &outageError{}) {
 		next := "try again when `farsnap status` shows no problem"
 		if s.batch {
@@ -87,25 +90,42 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		}
 		return fmt.Errorf("no view after %v: %w; %s", options.StartTimeout, err, next)
 	} else if err != nil {
+		s.noteRefusal(ctx, err)
 		return err
+	}
+	return writeVariables(variables, given)
+}
+
+// start gives a step its view, and returns its variables.
+func (s *step) start(ctx context.Context, cfg *config.Config, options Options) (map[string]string, error) {
+	grant, tree, err := s.awaitView(ctx, cfg, options)
+	if err != nil {
+		return nil, err
 	}
 	defer tree.Close()
 	pin := grant.View.Pin
 	top := filepath.Join(options.At, pin.Subtrees().Top())
-	if err := show(tree, options.At, top); err != nil {
-		return fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
+	if err := show(tree, options.At, top, grant.Results); err != nil {
+		return nil, fmt.Errorf("show the view: %w; the administrator should check that %q is a directory on this node", err, options.At)
+	}
+	given := job.Variables(cfg, top, pin, s.borrower.Uid)
+	if err := s.showResults(ctx, cfg, options, grant.Results, given); err != nil {
+		return nil, err
 	}
 	if err := s.startWatcher(cfg, grant, tree, top); err != nil {
-		return fmt.Errorf("watch the view: %w", err)
+		return nil, fmt.Errorf("watch the view: %w", err)
 	}
 	s.warnIfCold(ctx)
-	given := job.Variables(cfg, top, pin, s.borrower.Uid)
 	if dir := s.submitted.Writable.Dir; len(dir) > 0 { // The plug-in learns from this that it must save.
 		given[writableVariable] = string(dir)
 	}
 	if s.batch { // `sbatch --export-file` has dropped them.
 		maps.Copy(given, s.submitted.variables())
 	}
+	return given, nil
+}
+
+func writeVariables(variables io.Writer, given map[string]string) error {
 	for name, value := range given {
 		if _, err := fmt.Fprintf(variables, "%s=%s\x00", name, value); err != nil {
 			return err
@@ -170,6 +190,10 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 	if err != nil {
 		return nil, nil, err
 	}
+	specs, err := s.specs(cfg, options.At)
+	if err != nil {
+		return nil, nil, err
+	}
 	stepd, err := s.openStepd()
 	if err != nil {
 		return nil, nil, err
@@ -182,6 +206,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 		Pin: r.pinName(), Subtree: []byte(subtreesOf(string(r.Subtree), options.At)), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
 		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge), FirstUseUnix: firstUse,
+		Results: results.Paths(specs),
 	}
 	if err := s.askForLayer(cfg, request); err != nil {
 		stepd.Close()
@@ -263,8 +288,8 @@ func (s *step) requeue(ctx context.Context) error {
 	return err
 }
 
-// show mounts tree at top. If that is below at, a read-only tmpfs gives it a way there.
-func show(tree *os.File, at, top string) error {
+// show mounts tree at top. If that is below at, a read-only tmpfs gives it a way there, and to the places of the job's results.
+func show(tree *os.File, at, top string, places []*pb.ResultsPlace) error {
 	if err := mounts.Shelter(at); err != nil {
 		return err
 	}
@@ -274,7 +299,11 @@ func show(tree *os.File, at, top string) error {
 		if err := unix.Mount("farsnap", at, "tmpfs", flags, "mode=755"); err != nil {
 			return os.NewSyscallError("mount", err)
 		}
-		if err := os.MkdirAll(top, 0o755); err != nil {
+		err := os.MkdirAll(top, 0o755)
+		for _, place := range places {
+			err = cmp.Or(err, os.MkdirAll(filepath.Join(at, string(place.Path)), 0o755))
+		}
+		if err != nil {
 			return err
 		}
 		if err := unix.Mount("", at, "", flags|unix.MS_REMOUNT|unix.MS_RDONLY, ""); err != nil {

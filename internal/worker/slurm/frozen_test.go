@@ -19,6 +19,9 @@ func TestFrozen(t *testing.T) {
 		"4": {Pin: new(""), LookAhead: true, MaxAge: "30m", Submission: 1_800_000_000, Own: "slurm/1001/cluster/4"},
 		"5": {Pin: new(""), Writable: writable{Dir: []byte("/home/\xff"), Size: "1GiB", Rebase: true}, Own: "slurm/1001/cluster/5"},
 		"6": {Pin: new(""), Writable: writable{Dir: []byte("/home")}, Own: "slurm/1001/cluster/6", Run: "slurm/1001/cluster/6 6 0 1"},
+		"7": {Pin: new(""), Writable: writable{Dir: []byte("/dev/null"), EachNode: true}, Own: "slurm/1001/cluster/7", Results: jobResults{
+			Lines: []byte("/data/out=/\xff\n/data/logs"), Roll: "7-1800000000", Node: "w1", Inodes: []uint64{1 << 63, 0}, Shown: true,
+		}},
 	}
 	in := func(dir string) *config.Config { return &config.Config{Agent: &config.Agent{Dir: dir}} }
 	frozen.Format{
@@ -31,8 +34,9 @@ func TestFrozen(t *testing.T) {
 			formatOne := durable.Load(recordPath(in(dir), "1", live), 1, &record{}) == nil
 			beforeThree := durable.LoadSince(recordPath(in(dir), "1", live), 1, 2, &record{}) == nil
 			beforeFour := durable.LoadSince(recordPath(in(dir), "1", live), 1, 3, &record{}) == nil
+			beforeFive := durable.LoadSince(recordPath(in(dir), "1", live), 1, 4, &record{}) == nil
 			for job, want := range sample {
-				if formatOne && want.Submission != 0 || beforeThree && want.Writable.Rebase || beforeFour && want.Run != "" {
+				if formatOne && want.Submission != 0 || beforeThree && want.Writable.Rebase || beforeFour && want.Run != "" || beforeFive && want.Writable.EachNode {
 					continue
 				}
 				got, err := (&step{job: job, alloc: true}).record(t.Context(), in(dir))

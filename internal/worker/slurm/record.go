@@ -35,7 +35,8 @@ type record struct {
 	LookAhead bool    `json:"look_ahead,omitzero"`
 	MaxAge    string  `json:"max_age,omitzero"`
 	// Writable is absent before format 3.
-	Writable writable `json:"writable"`
+	Writable writable   `json:"writable"`
+	Results  jobResults `json:"results,omitzero"`
 	// Submission is when the job was submitted, in Unix seconds, or 0 if that isn't known.
 	// If the plug-in didn't see that, the node's first step fills it in.
 	Submission uint64 `json:"submission,omitzero"`
@@ -61,7 +62,7 @@ func (r record) pinName() string {
 
 // variables returns the flags as the jobs that this one submits inherit them.
 func (r record) variables() map[string]string {
-	flags := map[string]string{subtreeVariable: string(r.Subtree), maxAgeVariable: r.MaxAge}
+	flags := map[string]string{subtreeVariable: string(r.Subtree), maxAgeVariable: r.MaxAge, resultsVariable: string(r.Results.Lines)}
 	if r.Pin != nil {
 		flags[pinVariable] = *r.Pin
 	}
@@ -118,6 +119,7 @@ func loadRecord(cfg *config.Config, job string) (r record, err error) {
 	if err = durable.LoadSince(recordPath(cfg, job, live), 1, recordFormat, &r); errors.Is(err, fs.ErrNotExist) {
 		err = durable.LoadSince(recordPath(cfg, job, retired), 1, recordFormat, &r)
 		r.Own = "" // It may have been that of a scrontab entry's last run.
+		r.Results.Inodes, r.Results.Shown = nil, false
 	}
 	return r, err
 }

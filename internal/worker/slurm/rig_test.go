@@ -107,6 +107,9 @@ type rig struct {
 // that its agent isn't in.
 const ownPIDNamespace = "#ownPIDNamespace\n"
 
+// ownDisks, as a setting, gives each node a file system of its own at the rig's directory "local".
+const ownDisks = "#ownDisks\n"
+
 // newRig adds settings to slurm.conf.
 func newRig(t *testing.T, settings string) *rig { return newRigWithLifetime(t, settings, pinLifetime) }
 
@@ -132,7 +135,8 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	for _, node := range nodes {
 		cfg, err := os.ReadFile(r.Config(node))
 		require.NoError(t, err)
-		write(t, r.Config(node), fmt.Sprintf("%s\n[[agent.scratch]]\npath = 'project/out'\nfrom = %q\n", cfg, r.scratch))
+		write(t, r.Config(node), fmt.Sprintf("%s\n[[agent.scratch]]\npath = 'project/out'\nfrom = %q\n",
+			strings.Replace(string(cfg), "[agent]\n", fmt.Sprintf("[agent]\nresults = '%s/results'\n", r.dir), 1), r.scratch))
 		require.NoError(t, r.Kill(node))
 		require.NoError(t, r.Start(t.Context(), node))
 		write(t, filepath.Join(r.dir, node, "slurm.conf"), strings.ReplaceAll(slurmConf+settings, "DIR", r.dir))
@@ -144,6 +148,9 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 		slurmd := []string{"slurmd", "-D", "-N", node, "-f", filepath.Join(r.dir, node, "slurm.conf")}
 		if strings.Contains(settings, ownPIDNamespace) {
 			slurmd = append([]string{"unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit $?`, "sh"}, slurmd...)
+		}
+		if strings.Contains(settings, ownDisks) {
+			slurmd = append([]string{"unshare", "--mount", "sh", "-c", `mount --mkdir -t tmpfs local "$0" && exec "$@"`, r.dir + "/local"}, slurmd...)
 		}
 		r.daemon(t, node, slurmd[0], slurmd[1:]...)
 	}

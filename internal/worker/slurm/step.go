@@ -33,16 +33,17 @@ const submissionVariable = "SPANK_FARSNAP_SUBMISSION"
 const maxDescription = 2 << 20
 
 // step is one job step on this node. For the job's prolog or epilog, it has only
-// the first three fields.
+// the first three fields, and its user if it has results.
 type step struct {
-	hook      string // "submit", "prolog", "step", "unwatched", "save" or "epilog"
-	job       string
-	submitted record       // without Own
-	alloc     bool         // PrologFlags has Alloc
-	batch     bool         // it runs the job's script
-	first     bool         // it is the job's step 0
-	several   bool         // in a submission: the job asks for more than one node
-	borrower  *pb.Borrower // the job's user
+	hook       string // "submit", "prolog", "step", "unwatched", "save" or "epilog"
+	job        string
+	submitted  record       // without Own
+	alloc      bool         // PrologFlags has Alloc
+	batch      bool         // it runs the job's script
+	first      bool         // it is the job's step 0
+	several    bool         // in a submission: the job asks for more than one node
+	workingDir string       // in a submission: where the job will start
+	borrower   *pb.Borrower // the job's user
 	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
 	pid, pidfd int
 	adviceFD   int // a pipe to the step's stderr, if not 0
@@ -75,6 +76,8 @@ func readStep(r io.Reader) (*step, error) {
 			s.submitted.Subtree = []byte(value)
 		case name == "look_ahead":
 			s.submitted.LookAhead = value == "1"
+		case name == "chdir":
+			s.workingDir = value
 		case name == "max_age":
 			s.submitted.MaxAge = value[:min(len(value), maxNameBytes)]
 		case err == nil && name == "gid":
@@ -91,6 +94,7 @@ func readStep(r io.Reader) (*step, error) {
 	if s.hook == "prolog" || s.hook == "epilog" {
 		needed, s.submitted.Writable = needed[:1], submittedWritable()
 		s.submitted.Submission, _ = strconv.ParseUint(os.Getenv(submissionVariable), 10, 64)
+		s.submitted.Results = submittedResults(fmt.Sprint(numbers["job"]), s.submitted.Submission)
 	}
 	for _, name := range needed {
 		if _, given := numbers[name]; !given {

@@ -189,7 +189,6 @@ func (s *step) untilOver(ctx context.Context) (context.Context, context.CancelCa
 
 var errJobOver = errors.New("the job is over")
 
-
 // endLayer is for the epilog. It waits for the last copy, so that the job is complete only after that.
 func (s *step) endLayer(ctx context.Context, cfg *config.Config, startTimeout time.Duration) error {
 	if len(s.submitted.Writable.Dir) == 0 {
