@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
+
+	"farsnap/internal/lab/workload"
 )
 
 // The source and the catalog nodes save their disks right after the seed, and every
@@ -17,7 +19,7 @@ import (
 
 // savedDir names the saved disk after all that determines it.
 func (m *machine) savedDir() string {
-	key := fmt.Sprint(m.Seeder, " ", m.Plan.Files, m.Plan.Seed, " ", m.Prefix, " ", m.Port, m.Source, m.Catalogs)
+	key := fmt.Sprint(m.Seeder, " ", m.Plan.Files, m.Plan.Seed, m.Plan.Variant == workload.Similar, " ", m.Prefix, " ", m.Port, m.Source, m.Catalogs)
 	return filepath.Join(m.Dir, "saved", fmt.Sprintf("%016x", xxh3.HashString(key)))
 }
 
