@@ -152,6 +152,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, serve.HungProblems(s.link)...)
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.budgetLocked().ExpiryProblems()...)
+	problems = append(problems, s.growth.Problems("the source", "source.dir")...)
 	problems = append(problems, s.pauseProblemsLocked()...)
 	problems = append(problems, s.behindProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {

@@ -25,6 +25,7 @@ import (
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/audit"
+	"farsnap/internal/catalog/forecast"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -51,6 +52,7 @@ type daemon struct {
 	id        *wire.Identity
 	driver    driver.Driver
 	catalog   *catalog.Catalog
+	growth    forecast.Watch
 	link      *link.Server
 	shareDisk func() (done func()) // the link's
 	files     serve.Files
@@ -226,6 +228,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	defer tasks.Wait()
 	defer stop(nil)
 	s.goSheltered(func() { s.roomLoop(ctx) })
+	go s.growth.Run(ctx, s.catalog, s.cfg.Dir)
 	tasks.Go(func() { s.link.Run(ctx) })
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })

@@ -97,6 +97,7 @@ func (r *Report) addCatalogs(answers []*pb.CatalogAnswer, best *pb.ReplicaReport
 		node := Node{Name: cmp.Or(a.Report.GetNode(), a.Member.Name), Role: "catalog", Address: a.Member.Address, State: Unreachable}
 		if own := a.Report.GetCatalogs(); len(own) > 0 {
 			node.Newest, node.State = own[0].Newest, cmp.Or(stateOf(a.Report, node), "joining")
+			node.Catalog = describeDisk(own[0].Disk)
 			// Without a majority, the best has said what the nodes wait for.
 			if (node.State == "joining" || node.State == "waiting") && best.GetControl().GetAvailable() {
 				r.problem("wait for it before stopping another catalog node; if this lasts, see its log",
@@ -119,6 +120,7 @@ func (r *Report) addMirrors(answers []*pb.CatalogAnswer) {
 		node := Node{Name: a.Member.Name, Role: "catalog", Address: a.Member.Address, State: Unreachable}
 		if own := a.Report.GetCatalogs(); len(own) > 0 {
 			node.Newest, node.State = own[0].Newest, "mirror"
+			node.Catalog = describeDisk(own[0].Disk)
 			if control := a.Report.Control; len(control.GetCatalogs()) > 0 { // It has been restarted as a voter.
 				node.State = "joining"
 				r.addProblems(slices.DeleteFunc(slices.Clone(control.Problems), func(p *pb.Problem) bool {
@@ -137,6 +139,13 @@ func (r *Report) addMirrors(answers []*pb.CatalogAnswer) {
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
+}
+
+func describeDisk(d *pb.CatalogDisk) *CatalogDisk {
+	if d == nil {
+		return nil
+	}
+	return &CatalogDisk{d.Bytes, d.FreeBytes, d.SecondsUntilFull}
 }
 
 // runsAsAnother reports that a call has failed at a daemon of another release, or at one whose config or certificate lacks the role.

@@ -144,9 +144,18 @@ type Node struct {
 	CapacityBytes int64  `json:"capacity_bytes,omitzero"`
 	Witness       bool   `json:"witness,omitzero"`
 	Disks         []Disk `json:"disks,omitempty"` // of a store that has node.store.dirs
+
+	Catalog *CatalogDisk `json:"catalog,omitempty"`
 }
 
-// Disk is one of a store's. Its State is serving, indexing, read-only or failed.
+// CatalogDisk is the space that a node's catalog takes, and has left.
+type CatalogDisk struct {
+	Bytes            int64 `json:"bytes"`
+	FreeBytes        int64 `json:"free_bytes"`
+	SecondsUntilFull int64 `json:"seconds_until_full"` // -1 if it isn't growing
+}
+
+// Disk is one of a store's. Its State is serving, indexing, slow, read-only or failed.
 type Disk struct {
 	Dir           string `json:"dir"`
 	State         string `json:"state"`

@@ -205,9 +205,20 @@ func (n Node) contents() string {
 	case n.CapacityBytes > 0:
 		return size(n.UsedBytes) + " of " + size(n.CapacityBytes)
 	case n.Newest > 0:
-		return "snapshot " + number(n.Newest)
+		return "snapshot " + number(n.Newest) + n.Catalog.text()
 	}
 	return "-"
+}
+
+func (d *CatalogDisk) text() string {
+	if d == nil {
+		return ""
+	}
+	text := "; " + size(d.Bytes) + ", " + size(d.FreeBytes) + " free"
+	if d.SecondsUntilFull >= 0 {
+		text += ", full in " + Span(float64(d.SecondsUntilFull))
+	}
+	return text
 }
 
 func places(v agent.View) string {

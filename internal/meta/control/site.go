@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type siteCopy struct {
 	read    time.Time // when a majority last confirmed it
 	waiting bool      // for the stores
 	changed chan struct{}
+
+	slowDisks func() []string // unless nil
 }
 
 func openSiteCopy(path string) (*siteCopy, error) {
@@ -70,6 +73,23 @@ func (c *siteCopy) confirmed(toStore bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return time.Since(c.read) < siteTrust && (toStore || !c.waiting)
+}
+
+// KnowSlowDisks has those who watch the site told which voters' disks lag.
+func (n *Node) KnowSlowDisks(addresses func() []string) {
+	n.site.mu.Lock()
+	defer n.site.mu.Unlock()
+	n.site.slowDisks = addresses
+}
+
+func (c *siteCopy) slow() []string {
+	c.mu.Lock()
+	addresses := c.slowDisks
+	c.mu.Unlock()
+	if addresses == nil {
+		return nil
+	}
+	return addresses()
 }
 
 // keep saves each change. It runs by itself, since the disk may hang.
@@ -129,18 +149,20 @@ func (s service) ReadSite(ctx context.Context, _ *pb.Empty) (site *pb.Site, err 
 func (s service) WatchSite(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.Site]) error {
 	defer s.n.workers.add(stream.Context())()
 	var sent *pb.Site
+	var wereSlow []string
 	for waited, doubted := false, false; ; waited = true {
 		doubt := !s.n.site.confirmed(pki.HasRole(wire.Caller(stream.Context()), pki.Store))
+		slow := s.n.site.slow()
 		switch site, changed := s.n.site.get(); {
 		case s.n.member.Retired() || site == nil && waited:
 			return quorum.ErrUnavailable // another node knows better
-		case site != sent || site != nil && doubt != doubted:
+		case site != sent || site != nil && (doubt != doubted || !slices.Equal(slow, wereSlow)):
 			message := proto.CloneOf(site)
-			message.Unconfirmed = doubt
+			message.Unconfirmed, message.SlowDisks = doubt, slow
 			if err := stream.Send(message); err != nil {
 				return err
 			}
-			sent, doubted = site, doubt
+			sent, doubted, wereSlow = site, doubt, slow
 		case !pause(stream.Context(), changed, time.Second):
 			return stream.Context().Err()
 		}

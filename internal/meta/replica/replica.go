@@ -18,6 +18,7 @@ import (
 	"farsnap/internal/base/timedfs"
 	"farsnap/internal/base/trouble"
 	"farsnap/internal/catalog"
+	"farsnap/internal/catalog/forecast"
 	"farsnap/internal/catalog/transfer"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/meta/evacuate"
@@ -56,6 +57,7 @@ type Replica struct {
 	finder   *sources.Finder
 	treePath treePath
 	echoes   echoes
+	growth   forecast.Watch
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, readerFailure, stuck trouble.Log
@@ -149,6 +151,7 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	r.finder, r.machines = finder, finder.Machines()
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)
+	node.KnowSlowDisks(r.slowDisks)
 	return r, r.treePath.open(cfg.Node.Dir)
 }
 
@@ -171,6 +174,7 @@ func (r *Replica) register(server *wire.Server) {
 
 // Run replicates until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
+	go r.growth.Run(ctx, r.catalog, r.cfg.Node.Dir)
 	if r.mirrored != nil {
 		together(ctx, r.watchSite, r.watchMembers, r.follow, r.reclaim, r.watchDisk)
 		return

@@ -174,12 +174,13 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	}
 	slices.SortFunc(report.Catalogs, func(a, b *pb.CatalogNodeReport) int { return cmp.Compare(a.Name, b.Name) })
 	report.Catalogs = slices.Insert(report.Catalogs, 0, describeNode(holdings{name: r.cfg.Node.Name, snapshots: r.history}, r.cfg.Node.Advertise, true))
+	report.Catalogs[0].Disk = r.growth.Latest()
 	return report, nil
 }
 
 // ownProblemsLocked are those that neighbours repeat.
 func (r *Replica) ownProblemsLocked() []*pb.Problem {
-	problems := append(r.failures.List(), r.id.Problems()...)
+	problems := slices.Concat(r.failures.List(), r.id.Problems(), r.growth.Problems(fmt.Sprintf("node %q", r.cfg.Node.Name), "node.dir"))
 	if r.slowDisk != nil {
 		problems = append(problems, r.slowDisk)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,7 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// Each pin and each head waits for several of the leader's syncs, but for none of a slow follower's.
+// Each pin waits for several syncs of the leader, and of the node that it was asked of. So a node with a slow disk is neither, if another can be.
 const (
 	syncInterval = heartbeat / 2
 	harmlessSync = 50 * time.Millisecond
@@ -56,6 +57,22 @@ func (r *Replica) noteSync(judge *pace.Judge, took time.Duration) (usual time.Du
 		}
 	}
 	return took
+}
+
+// slowDisks returns the addresses of the voters that have one.
+func (r *Replica) slowDisks() (addresses []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.slowDisk != nil {
+		addresses = append(addresses, r.cfg.Node.Advertise)
+	}
+	for _, n := range r.neighbours {
+		if n.up && n.slowDisk {
+			addresses = append(addresses, n.address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
 // syncProbe overwrites one page of a file that has no name.

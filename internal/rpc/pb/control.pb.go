@@ -1789,6 +1789,7 @@ type Site struct {
 	Epoch             int64                  `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"` // changes when the catalog nodes have all restarted, perhaps from old disks
 	// Set only by WatchSite: no majority has answered that node lately, so another may know better.
 	Unconfirmed   bool     `protobuf:"varint,41,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	SlowDisks     []string `protobuf:"bytes,44,rep,name=slow_disks,json=slowDisks,proto3" json:"slow_disks,omitempty"`                // Likewise: the addresses of the catalog nodes whose disks lag the others'
 	Retired       []string `protobuf:"bytes,42,rep,name=retired,proto3" json:"retired,omitempty"`                                     // the last stores to be, oldest first, unless they have enrolled again
 	Move          *Move    `protobuf:"bytes,43,opt,name=move,proto3" json:"move,omitempty"`                                           // absent unless the catalog nodes have replaced others
 	AcceptOneCopy bool     `protobuf:"varint,50,opt,name=accept_one_copy,json=acceptOneCopy,proto3" json:"accept_one_copy,omitempty"` // of evacuated data, if there is only one store
@@ -1895,6 +1896,13 @@ func (x *Site) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *Site) GetSlowDisks() []string {
+	if x != nil {
+		return x.SlowDisks
+	}
+	return nil
 }
 
 func (x *Site) GetRetired() []string {
@@ -2946,7 +2954,7 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\"I\n" +
 	"\x04News\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
-	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\awaiting\"\xf7\x03\n" +
+	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\awaiting\"\x96\x04\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v4.MemberR\bcatalogs\x12,\n" +
@@ -2958,7 +2966,9 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\x13pin_lifetime_millis\x18\x06 \x01(\x03R\x11pinLifetimeMillis\x12*\n" +
 	"\x11idle_limit_millis\x18\a \x01(\x03R\x0fidleLimitMillis\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x03R\x05epoch\x12 \n" +
-	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x18\n" +
+	"\vunconfirmed\x18) \x01(\bR\vunconfirmed\x12\x1d\n" +
+	"\n" +
+	"slow_disks\x18, \x03(\tR\tslowDisks\x12\x18\n" +
 	"\aretired\x18* \x03(\tR\aretired\x12$\n" +
 	"\x04move\x18+ \x01(\v2\x10.farsnap.v4.MoveR\x04move\x12&\n" +
 	"\x0faccept_one_copy\x182 \x01(\bR\racceptOneCopy\x12\x16\n" +

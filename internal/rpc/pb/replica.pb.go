@@ -407,6 +407,7 @@ type CatalogNodeReport struct {
 	Reachable     bool                   `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Newest        uint64                 `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	Snapshots     int64                  `protobuf:"varint,5,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Disk          *CatalogDisk           `protobuf:"bytes,6,opt,name=disk,proto3" json:"disk,omitempty"` // only in a node's report of itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +477,73 @@ func (x *CatalogNodeReport) GetSnapshots() int64 {
 	return 0
 }
 
+func (x *CatalogNodeReport) GetDisk() *CatalogDisk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+type CatalogDisk struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Bytes            int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"` // that the catalog takes
+	FreeBytes        int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	SecondsUntilFull int64                  `protobuf:"varint,3,opt,name=seconds_until_full,json=secondsUntilFull,proto3" json:"seconds_until_full,omitempty"` // at the catalog's own rate of growth; -1 if it isn't growing
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CatalogDisk) Reset() {
+	*x = CatalogDisk{}
+	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogDisk) ProtoMessage() {}
+
+func (x *CatalogDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogDisk.ProtoReflect.Descriptor instead.
+func (*CatalogDisk) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CatalogDisk) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *CatalogDisk) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *CatalogDisk) GetSecondsUntilFull() int64 {
+	if x != nil {
+		return x.SecondsUntilFull
+	}
+	return 0
+}
+
 type TransferReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -492,7 +560,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +572,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +585,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferReport) GetFrom() uint64 {
@@ -619,13 +687,19 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v4.TreePathR\btreePath\x12\x12\n" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\"\x1e\n" +
 	"\bTreePath\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\fR\x04path\"\x95\x01\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\"\xc2\x01\n" +
 	"\x11CatalogNodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x04R\x06newest\x12\x1c\n" +
-	"\tsnapshots\x18\x05 \x01(\x03R\tsnapshots\"\xe0\x01\n" +
+	"\tsnapshots\x18\x05 \x01(\x03R\tsnapshots\x12+\n" +
+	"\x04disk\x18\x06 \x01(\v2\x17.farsnap.v4.CatalogDiskR\x04disk\"p\n" +
+	"\vCatalogDisk\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12,\n" +
+	"\x12seconds_until_full\x18\x03 \x01(\x03R\x10secondsUntilFull\"\xe0\x01\n" +
 	"\x0eTransferReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
@@ -653,52 +727,54 @@ func file_farsnap_v4_replica_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_replica_proto_rawDescData
 }
 
-var file_farsnap_v4_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_farsnap_v4_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_farsnap_v4_replica_proto_goTypes = []any{
 	(*PinAudit)(nil),          // 0: farsnap.v4.PinAudit
 	(*NodeHoldings)(nil),      // 1: farsnap.v4.NodeHoldings
 	(*ReplicaReport)(nil),     // 2: farsnap.v4.ReplicaReport
 	(*TreePath)(nil),          // 3: farsnap.v4.TreePath
 	(*CatalogNodeReport)(nil), // 4: farsnap.v4.CatalogNodeReport
-	(*TransferReport)(nil),    // 5: farsnap.v4.TransferReport
-	(*Snapshot)(nil),          // 6: farsnap.v4.Snapshot
-	(*Problem)(nil),           // 7: farsnap.v4.Problem
-	(*SegmentRequest)(nil),    // 8: farsnap.v4.SegmentRequest
-	(*SourceReport)(nil),      // 9: farsnap.v4.SourceReport
-	(*ControlReport)(nil),     // 10: farsnap.v4.ControlReport
-	(*Empty)(nil),             // 11: farsnap.v4.Empty
-	(*HeadRequest)(nil),       // 12: farsnap.v4.HeadRequest
-	(*HeadReply)(nil),         // 13: farsnap.v4.HeadReply
+	(*CatalogDisk)(nil),       // 5: farsnap.v4.CatalogDisk
+	(*TransferReport)(nil),    // 6: farsnap.v4.TransferReport
+	(*Snapshot)(nil),          // 7: farsnap.v4.Snapshot
+	(*Problem)(nil),           // 8: farsnap.v4.Problem
+	(*SegmentRequest)(nil),    // 9: farsnap.v4.SegmentRequest
+	(*SourceReport)(nil),      // 10: farsnap.v4.SourceReport
+	(*ControlReport)(nil),     // 11: farsnap.v4.ControlReport
+	(*Empty)(nil),             // 12: farsnap.v4.Empty
+	(*HeadRequest)(nil),       // 13: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),         // 14: farsnap.v4.HeadReply
 }
 var file_farsnap_v4_replica_proto_depIdxs = []int32{
-	6,  // 0: farsnap.v4.NodeHoldings.snapshots:type_name -> farsnap.v4.Snapshot
-	6,  // 1: farsnap.v4.NodeHoldings.wanted:type_name -> farsnap.v4.Snapshot
-	6,  // 2: farsnap.v4.NodeHoldings.receiving:type_name -> farsnap.v4.Snapshot
-	7,  // 3: farsnap.v4.NodeHoldings.problems:type_name -> farsnap.v4.Problem
-	6,  // 4: farsnap.v4.NodeHoldings.fetching:type_name -> farsnap.v4.Snapshot
-	8,  // 5: farsnap.v4.NodeHoldings.stalled:type_name -> farsnap.v4.SegmentRequest
-	6,  // 6: farsnap.v4.ReplicaReport.head:type_name -> farsnap.v4.Snapshot
+	7,  // 0: farsnap.v4.NodeHoldings.snapshots:type_name -> farsnap.v4.Snapshot
+	7,  // 1: farsnap.v4.NodeHoldings.wanted:type_name -> farsnap.v4.Snapshot
+	7,  // 2: farsnap.v4.NodeHoldings.receiving:type_name -> farsnap.v4.Snapshot
+	8,  // 3: farsnap.v4.NodeHoldings.problems:type_name -> farsnap.v4.Problem
+	7,  // 4: farsnap.v4.NodeHoldings.fetching:type_name -> farsnap.v4.Snapshot
+	9,  // 5: farsnap.v4.NodeHoldings.stalled:type_name -> farsnap.v4.SegmentRequest
+	7,  // 6: farsnap.v4.ReplicaReport.head:type_name -> farsnap.v4.Snapshot
 	4,  // 7: farsnap.v4.ReplicaReport.catalogs:type_name -> farsnap.v4.CatalogNodeReport
-	5,  // 8: farsnap.v4.ReplicaReport.transfer:type_name -> farsnap.v4.TransferReport
-	5,  // 9: farsnap.v4.ReplicaReport.last_transfer:type_name -> farsnap.v4.TransferReport
-	5,  // 10: farsnap.v4.ReplicaReport.seed:type_name -> farsnap.v4.TransferReport
-	9,  // 11: farsnap.v4.ReplicaReport.source:type_name -> farsnap.v4.SourceReport
-	7,  // 12: farsnap.v4.ReplicaReport.problems:type_name -> farsnap.v4.Problem
-	10, // 13: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
+	6,  // 8: farsnap.v4.ReplicaReport.transfer:type_name -> farsnap.v4.TransferReport
+	6,  // 9: farsnap.v4.ReplicaReport.last_transfer:type_name -> farsnap.v4.TransferReport
+	6,  // 10: farsnap.v4.ReplicaReport.seed:type_name -> farsnap.v4.TransferReport
+	10, // 11: farsnap.v4.ReplicaReport.source:type_name -> farsnap.v4.SourceReport
+	8,  // 12: farsnap.v4.ReplicaReport.problems:type_name -> farsnap.v4.Problem
+	11, // 13: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
 	3,  // 14: farsnap.v4.ReplicaReport.tree_path:type_name -> farsnap.v4.TreePath
-	1,  // 15: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
-	11, // 16: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
-	12, // 17: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
-	11, // 18: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
-	1,  // 19: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
-	2,  // 20: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
-	13, // 21: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
-	0,  // 22: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 15: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
+	1,  // 16: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
+	12, // 17: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
+	13, // 18: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
+	12, // 19: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
+	1,  // 20: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
+	2,  // 21: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
+	14, // 22: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
+	0,  // 23: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_replica_proto_init() }
@@ -716,7 +792,7 @@ func file_farsnap_v4_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_replica_proto_rawDesc), len(file_farsnap_v4_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -127,7 +127,7 @@ func (f firstCatalog) hedged(ctx context.Context, method string, request any, re
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
 	began, allowed, crowded := time.Now(), catalogTimeout, false
 	for {
-		timeouts, strangers, nodes := 0, 0, s.layout.Load().preferred(spread, method)
+		timeouts, strangers, nodes := 0, 0, s.slowLast(s.layout.Load().preferred(spread, method), method)
 		for _, p := range nodes {
 			started, wasUp := time.Now(), p.up()
 			attempt, cancel := WithTimeout(ctx, allowed, s.Stretch)
@@ -183,6 +183,23 @@ func (s *Site) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 		}
 	}
 	return stream, err
+}
+
+// slowLast puts the nodes whose disks lag after the others that are up, if the call waits for their syncs.
+func (s *Site) slowLast(nodes []*Peer, method string) []*Peer {
+	slow := s.slowDisks.Load()
+	if slow == nil || len(*slow) == 0 || !strings.HasPrefix(method, "/"+pb.Control_ServiceDesc.ServiceName+"/") {
+		return nodes
+	}
+	var sound, rest []*Peer
+	for _, p := range nodes {
+		if p.up() && !slices.Contains(*slow, p.address) {
+			sound = append(sound, p)
+		} else {
+			rest = append(rest, p)
+		}
+	}
+	return append(sound, rest...)
 }
 
 // preferred returns the catalog nodes that serve a method, in the order in which to try them.

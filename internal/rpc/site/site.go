@@ -44,7 +44,8 @@ type Site struct {
 	cancel context.CancelFunc
 	layout atomic.Pointer[layout]
 	// trouble is why the last attempt on a catalog node failed, until one succeeds.
-	trouble atomic.Pointer[error]
+	trouble   atomic.Pointer[error]
+	slowDisks atomic.Pointer[[]string] // see pb.Site
 	// unanswered is how long calls have waited for catalog nodes since one last answered.
 	unanswered atomic.Int64
 
@@ -282,6 +283,8 @@ func (s *Site) follow(p *Peer, follower string, heard *time.Time) error {
 		}
 		silence.Stop()
 		s.trouble.Store(nil)
+		s.slowDisks.Store(new(site.SlowDisks))
+		site.SlowDisks = nil
 		confirmed = !site.Unconfirmed
 		if unconfirmed, site.Unconfirmed = site.Unconfirmed, false; unconfirmed {
 			silence.Reset(patience())

@@ -7,6 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/trend"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -84,7 +85,7 @@ func (s Budget) RateToProbe() float64 {
 	held, room := s.heldAndRoom()
 	left := st.SecondsLeft
 	if left < 0 { // A probe takes seconds, so it begins on less evidence.
-		left = extendFall(st.trend, minTrend/4)
+		left = trend.ExtendFall(st.trend, trend.Shortest/4)
 	}
 	fits := func(rate float64) bool {
 		return held <= defaultBudget(room, left, s.lead(), min(rate, maxEvacuationRate))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"farsnap/internal/base/trend"
 	"farsnap/internal/source/driver"
 )
 
@@ -35,10 +36,10 @@ type Meter struct {
 	// When the last hold went, and when free space was last seen above the floor.
 	lastRelease, lastAbove time.Time
 
-	trend               []freeSample // one for each MeasureInterval of the trendWindow at most
-	SecondsLeft         int64        // until the file system is full, or -1
-	LeastRate, MostRate float64      // see link.Server.EvacuationRate
-	probeBegan          time.Time    // zero unless the budget depends on a rate that the link has yet to show
+	trend               []trend.Sample // one for each MeasureInterval of the trend.Window at most
+	SecondsLeft         int64          // until the file system is full, or -1
+	LeastRate, MostRate float64        // see link.Server.EvacuationRate
+	probeBegan          time.Time      // zero unless the budget depends on a rate that the link has yet to show
 	// MostFree is the most free space that has been seen while each snapshot was held. It is
 	// replaced, never changed.
 	MostFree map[uuid.UUID]int64
@@ -87,11 +88,11 @@ func (st *Meter) Note(space driver.Space, held []driver.Snapshot, began time.Tim
 	if space.Held >= 0 {
 		st.accounted, st.Accounts = now, true
 	}
-	st.trend = slices.DeleteFunc(st.trend, func(old freeSample) bool { return now.Sub(old.at) > trendWindow })
-	if n := len(st.trend); space.Doubt == nil && (n == 0 || now.Sub(st.trend[n-1].at) >= MeasureInterval) {
-		st.trend = append(st.trend, freeSample{now, space.Free})
+	st.trend = slices.DeleteFunc(st.trend, func(old trend.Sample) bool { return now.Sub(old.At) > trend.Window })
+	if n := len(st.trend); space.Doubt == nil && (n == 0 || now.Sub(st.trend[n-1].At) >= MeasureInterval) {
+		st.trend = append(st.trend, trend.Sample{At: now, Free: space.Free})
 	}
-	st.SecondsLeft = secondsUntilFull(st.trend)
+	st.SecondsLeft = trend.SecondsUntilFull(st.trend)
 
 	mostFree := make(map[uuid.UUID]int64, len(held))
 	for _, h := range held {

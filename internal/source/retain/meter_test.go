@@ -9,20 +9,6 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-func TestSecondsUntilFull(t *testing.T) {
-	start := time.Now()
-	trend := func(span time.Duration, from, to int64) (samples []freeSample) {
-		for i := range int64(101) {
-			samples = append(samples, freeSample{start.Add(span / 100 * time.Duration(i)), (from + (to-from)*i/100) << 20})
-		}
-		return samples
-	}
-	assert.InDelta(t, 5400, secondsUntilFull(trend(10*time.Minute, 1000, 900)), 1)
-	assert.EqualValues(t, -1, secondsUntilFull(trend(10*time.Minute, 900, 1000)))
-	assert.EqualValues(t, -1, secondsUntilFull(trend(time.Second, 1000, 900)))
-	assert.EqualValues(t, -1, secondsUntilFull(nil))
-}
-
 func TestTheFloorWaitsForReleasesButNotForEver(t *testing.T) {
 	const floor = 100
 	st := Meter{Last: driver.Space{Free: 40, Held: 500}}
