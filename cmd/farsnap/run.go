@@ -38,7 +38,7 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
 	writable := writableFlags(cmd)
 	results := cmd.Flags().StringArray("results", nil,
-		"`PATH=DIR` shows DIR, on the site's shared file system, at PATH in the view; without =DIR, your part of the site's default place (may be repeated)")
+		"show a directory of the site's shared file system in the view, as `PATH=DIR`; without =DIR, yours in the site's default place (may be repeated)")
 	recordPath := cmd.Flags().String("record", "", "at the end, list the files that were read in this `file`, for warm --from")
 	return func(request *pb.ViewRequest) (*job.Job, error) {
 		if err := writable(request); err != nil {
