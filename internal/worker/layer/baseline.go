@@ -55,6 +55,7 @@ type stamp struct {
 	Unsure bool `json:"unsure,omitzero"` // It hides, but the snapshot may have nothing there.
 	// Stripped is set for a directory that has a default ACL, or lacks an ACL which a copy in may give it, from the snapshot or from its parent.
 	Stripped bool `json:"stripped,omitzero"`
+	Thinned  bool `json:"thinned,omitzero"` // It is a directory that lacks one of the snapshot's xattrs.
 
 	Due    due  `json:"due,omitzero"`
 	Clears bool `json:"clears,omitzero"` // That it hides is a part of what is due.
@@ -74,19 +75,23 @@ type style struct {
 	ACL  uint64 `json:"acl,omitzero"`
 }
 
-// keepStyle completes the stamp of a path whose contents are as they were when it had that style.
-func (s *stamp) keepStyle(was stamp, from style) {
+// keepStyle completes the stamp of a path whose contents are as they were when it had that look.
+func (s *stamp) keepStyle(was stamp, from look) {
 	s.Restyled = was.Restyled
-	if s.style != from {
-		s.Due, s.Restyled = max(s.Due, incidental), cmp.Or(was.Restyled, &from)
+	if s.style != from.style {
+		s.Due, s.Restyled = max(s.Due, incidental), cmp.Or(was.Restyled, &from.style)
+	}
+	if s.Xattrs != from.Xattrs {
+		s.Due = max(s.Due, incidental)
 	}
 }
 
 // look is what a copy keeps of an entry, but for its contents. Format 1 has none.
 type look struct {
 	style
-	Size  int64    `json:"size,omitzero"`
-	Mtime [2]int64 `json:"mtime,omitzero"`
+	Size   int64    `json:"size,omitzero"`
+	Mtime  [2]int64 `json:"mtime,omitzero"`
+	Xattrs uint64   `json:"xattrs,omitzero"` // a hash of the user's
 }
 
 func lookOf(e entry) look {
@@ -96,6 +101,9 @@ func lookOf(e entry) look {
 	}
 	if e.ACL != nil || e.Default != nil {
 		l.ACL = xxh3.Hash(slices.Concat(e.ACL, e.Default))
+	}
+	for _, p := range e.xattrs {
+		l.Xattrs = xxh3.HashSeed(slices.Concat(p.Name, []byte{0}, p.Value), l.Xattrs)
 	}
 	return l
 }

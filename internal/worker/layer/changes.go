@@ -169,7 +169,7 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 			now.Due = max(now.Due, incidental)
 		}
 		if name != "." {
-			now.keepStyle(was, from.style)
+			now.keepStyle(was, from)
 		} else if now.style != from.style {
 			now.Due = changed
 		}
@@ -191,6 +191,7 @@ func (s *survey) judgeDir(e, under entry, viewErr error, now *stamp) error {
 	s.bequests[name] = e.Default != nil
 	mayGetBoth := s.bequests[path.Dir(name)] || viewErr != nil && !isNew && (was.Stripped || now.Due > incidental || now.Restyled != nil)
 	now.Stripped = mayGetBoth || e.Default != nil || under.Default != nil || e.ACL == nil && under.ACL != nil
+	now.Thinned = e.lacksAny(under) || viewErr != nil && !isNew && (was.Thinned || now.Xattrs != was.Xattrs)
 	if now.Stripped && !was.Stripped {
 		now.Due = max(now.Due, incidental)
 	}
@@ -217,10 +218,10 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) {
 		}
 		if now.Mirror && was.Mirror {
 			now.Due = was.Due
-			now.keepStyle(was, was.style)
+			now.keepStyle(was, was.look)
 		} else if now.Mirror {
 			now.Due = notDue
-			now.keepStyle(was, lookOf(under).style)
+			now.keepStyle(was, lookOf(under))
 		} else if viewErr != nil && (written.Before(s.since) || isPostdated) {
 			now.Due = doubted
 		}

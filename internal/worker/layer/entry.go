@@ -26,6 +26,8 @@ type entry struct {
 	ACL     []byte
 	Default []byte // the ACL that a directory gives its new files
 
+	xattrs   []pair
+	listed   bool     // The manifest has those, and it has no others.
 	file     *os.File // open, for a regular file or a directory
 	stripped bool     // The kept directory's manifest vouches that it has no other ACL.
 	restored bool     // The manifest has its original style.
@@ -100,7 +102,10 @@ func readEntry(name string, open bool) (e entry, err error) {
 		}
 		fallthrough
 	case 0:
-		if e.ACL, err = xattr(handle, access.ACLXattr); err != nil || !open {
+		if e.ACL, err = xattr(handle, access.ACLXattr); err != nil {
+			return e, err
+		}
+		if e.xattrs, err = readXattrs(handle); err != nil || !open {
 			return e, err
 		}
 		if fd, err = unix.Open(local.PathOf(handle), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
@@ -112,15 +117,21 @@ func readEntry(name string, open bool) (e entry, err error) {
 
 // xattr returns nil for one that the file lacks, and only then.
 func xattr(file *os.File, name string) ([]byte, error) {
-	for size := 256; ; size *= 16 {
-		value := make([]byte, size)
-		switch size, err := unix.Getxattr(local.PathOf(file), name, value); {
-		case err == nil:
-			return value[:size], nil
-		case errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP):
-			return nil, nil
-		case !errors.Is(err, unix.ERANGE) || len(value) >= maxXattr:
-			return nil, os.NewSyscallError("getxattr", err)
+	value, err := readGrowing(func(value []byte) (int, error) { return unix.Getxattr(local.PathOf(file), name, value) })
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
+		return nil, nil
+	}
+	return value, os.NewSyscallError("getxattr", err)
+}
+
+// readGrowing gives a call more room until that is enough.
+func readGrowing(read func([]byte) (int, error)) ([]byte, error) {
+	for room := 256; ; room *= 16 {
+		buffer := make([]byte, room)
+		if size, err := read(buffer); err == nil {
+			return buffer[:size], nil
+		} else if !errors.Is(err, unix.ERANGE) || room >= maxXattr {
+			return nil, err
 		}
 	}
 }

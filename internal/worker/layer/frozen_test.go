@@ -35,7 +35,7 @@ func TestFrozen(t *testing.T) {
 	second.record.Lower, second.record.Run = "/agent/views/view/top", "run"
 	second.record.state = state{Stage: unsaved, Ended: spec.Since.Add(time.Hour), Late: true, Failure: "full", Torn: true}
 	second.baseline = baseline{origin{uuid.UUID{2}, 3}, map[string]stamp{
-		"a": {Ino: 11, Ctime: 12, look: look{style{0o100640, 50, 5}, 6, [2]int64{7, 8}}, Mirror: true, Covers: true, Due: doubted},
+		"a": {Ino: 11, Ctime: 12, look: look{style{0o100640, 50, 5}, 6, [2]int64{7, 8}, 0}, Mirror: true, Covers: true, Due: doubted},
 		"b": {Absent: true, Hides: true, Unsure: true, Due: changed, Clears: true},
 	}, nil}
 	second.manifest.Unsure, second.manifest.TopMode, second.manifest.Saves = [][]byte{[]byte("b")}, new(uint32(0o750)), 4
@@ -54,6 +54,8 @@ func TestFrozen(t *testing.T) {
 	seventh.record.Run, seventh.record.Keep = "kinds", []byte("/disk/home/\xff")
 	latest := seventh
 	latest.record.Run, latest.record.Marked = "marked", true
+	latest.baseline.stamps = map[string]stamp{"d": {Ino: 11, IsDir: true, look: look{Xattrs: 12}, Thinned: true}}
+	latest.manifest.Xattrs = []listedXattrs{{[]byte("d"), []pair{{[]byte("user.\xff"), []byte{0}}}}}
 	latest.holder = Holder{Layer: "id", Worker: "worker-0", Job: "4", PID: 2, Since: spec.Since}
 	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": fifth, "unlisted": sixth, "kinds": seventh, "marked": latest}
 	start, err := os.Getwd()

@@ -51,8 +51,9 @@ type manifest struct {
 	// Unsure has paths that count as removed only if the base has them, which their copy had no view to ask.
 	Unsure [][]byte `json:"unsure,omitempty"`
 	// Stripped has directories whose ACLs are just those that are kept. An earlier release kept none, and let its copies inherit some.
-	Stripped  [][]byte   `json:"stripped,omitempty"`
-	Originals []original `json:"originals,omitempty"` // in the order of their paths
+	Stripped  [][]byte       `json:"stripped,omitempty"`
+	Originals []original     `json:"originals,omitempty"` // in the order of their paths
+	Xattrs    []listedXattrs `json:"xattrs,omitempty"`    // likewise
 	// TopMode is the mode that a job has given the view's top. The group and ACLs go with it.
 	TopMode    *uint32 `json:"top_mode,omitempty"`
 	TopGroup   *uint32 `json:"top_group,omitempty"`
@@ -202,6 +203,7 @@ func (k kept) walkJobs(visit func(entry) error) error {
 		name, isJobs := viewPath(string(e.Path))
 		if isJobs && e.isCopied() {
 			e.Path = []byte(name)
+			k.restoreXattrs(&e)
 			return visit(e)
 		} else if name != ownDir {
 			return fs.SkipDir

@@ -172,6 +172,11 @@ func (k kept) replayTopTime(w *writer, before entry) error {
 }
 
 func (k kept) replayBelow(w *writer) error {
+	top := entry{Path: []byte("."), Mode: fs.ModeDir}
+	k.restoreXattrs(&top)
+	if err := w.setXattrs(".", top, top.listed); err != nil {
+		return err
+	}
 	removed := map[string][]string{}
 	for _, name := range k.Removed {
 		parent := path.Dir(string(name))

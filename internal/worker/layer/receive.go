@@ -50,7 +50,7 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	defer top.Close()
 	a := applier{kept: k, order: o.Save, from: o.Origin, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves}
 	a.passed, a.entered, a.stripped = map[string]entry{}, map[string]bool{}, map[string]bool{}
-	a.originals = map[string]*original{}
+	a.originals, a.listed = map[string]*original{}, map[string]*listedXattrs{}
 	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
 	err = a.receive(conn)
 	if got.origin, got.outcome = o.Origin, a.outcome; a.begun {
@@ -77,14 +77,15 @@ type applier struct {
 	order     saveOrder
 	from      origin
 	w         *writer
-	current   bool                 // The directory has all that isn't due.
-	begun     bool                 // It has this copy's marker.
-	resumed   bool                 // It had that already, from a copy that didn't end.
-	passed    map[string]entry     // the layer's directories that it hasn't copied
-	entered   map[string]bool      // those that were needed all the same
-	stripped  map[string]bool      // of each directory that it has written
-	originals map[string]*original // of those too, or nil if the copy shows all
-	cleared   []string             // the snapshot's directories that the job has removed
+	current   bool                     // The directory has all that isn't due.
+	begun     bool                     // It has this copy's marker.
+	resumed   bool                     // It had that already, from a copy that didn't end.
+	passed    map[string]entry         // the layer's directories that it hasn't copied
+	entered   map[string]bool          // those that were needed all the same
+	stripped  map[string]bool          // of each directory that it has written
+	originals map[string]*original     // of those too, or nil if the copy shows all
+	listed    map[string]*listedXattrs // likewise, of each path that it has written
+	cleared   []string                 // the snapshot's directories that the job has removed
 	failed    failures
 }
 
@@ -92,13 +93,17 @@ func (a *applier) marker() string { return path.Join(ownDir, savingPrefix+a.orde
 
 // receive takes packets up to the last.
 func (a *applier) receive(conn *local.Conn) error {
+	var xattrs []pair
 	for text := make([]byte, maxPacket); ; beat() {
 		var p packet
 		size, err := conn.Read(text)
-		if err = cmp.Or(err, json.Unmarshal(text[:size], &p)); err != nil || len(p.Path) == 0 {
+		if err = cmp.Or(err, json.Unmarshal(text[:size], &p)); err == nil && p.Xattr != nil {
+			xattrs = append(xattrs, *p.Xattr)
+			continue
+		} else if err != nil || len(p.Path) == 0 {
 			return cmp.Or(err, a.finish(err == nil && p.Stamp.Due == notDue))
 		}
-		p.file = conn.Take()
+		p.file, p.xattrs, xattrs = conn.Take(), xattrs, nil
 		err = a.take(p)
 		p.file.Close()
 		if err != nil || a.Refusal != "" {
@@ -131,6 +136,7 @@ func (a *applier) take(p packet) error {
 		a.Example = p.Path[:min(len(p.Path), 300)]
 	default:
 		a.failed.add(p.Path, a.apply(p))
+		a.noteXattrs(string(p.Path), p.entry, p.Stamp.Thinned)
 	}
 	if p.Stamp.Hides && (p.Stamp.Due > incidental || !a.current) {
 		a.hide(p)
@@ -344,6 +350,9 @@ func (a *applier) finish(gotAll bool) error {
 		a.listOriginals()
 		// syncfs reports the failed writes since its descriptor was opened.
 		err := cmp.Or(a.w.finish(), os.NewSyscallError("syncfs", unix.Syncfs(int(a.w.top.Fd()))))
+		if tooMany := a.listXattrs(); tooMany != nil {
+			return tooMany
+		}
 		if err = cmp.Or(a.failed.err(), err, a.saveManifest()); err != nil {
 			return err
 		}

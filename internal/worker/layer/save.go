@@ -49,6 +49,8 @@ type packet struct {
 	Stamp stamp
 	// Unlisted marks a path below one that hides. The job has removed it by name, and the copy in must too.
 	Unlisted bool `json:",omitzero"`
+	// Xattr makes the packet one of the next entry's, which together may be too large for one.
+	Xattr *pair `json:",omitzero"`
 }
 
 // copyOut copies a kept layer's changes.
@@ -200,7 +202,7 @@ func (s *sender) sendFound(disk *os.File, f found) error {
 		return s.send(f.entry)
 	}
 	// A file that the user may write but not read has come into the layer whole.
-	if f.Stat.Uid != s.order.UID && !s.order.user().May(f.attr(), access.Read) {
+	if !s.mayRead(f.entry) {
 		if s.stamps[string(f.Path)].Due > incidental {
 			s.Unreadable++
 		}
@@ -225,12 +227,29 @@ func (s *sender) send(e entry) error {
 	} else if len(text) > maxPacket {
 		return unix.ENAMETOOLONG
 	}
+	for _, p := range s.xattrsFor(e) {
+		if err := json.NewEncoder(s.conn).Encode(packet{Xattr: &p}); err != nil {
+			return err
+		}
+	}
 	if e.file != nil {
 		s.conn.Give(e.file)
 	}
 	s.sent = append(s.sent, string(e.Path))
 	_, err = s.conn.Write(text)
 	return err
+}
+
+// xattrsFor leaves out those of a directory that the user may only pass through.
+func (s *sender) xattrsFor(e entry) []pair {
+	if !s.mayRead(e) {
+		return nil
+	}
+	return e.xattrs
+}
+
+func (s *sender) mayRead(e entry) bool {
+	return e.Stat.Uid == s.order.UID || s.order.user().May(e.attr(), access.Read)
 }
 
 // settle notes that the kept directory has what was sent.

@@ -77,7 +77,7 @@ func (w *writer) fill(name string, flags int, e entry) error {
 		return err
 	}
 	err = e.eachExtent(func(start int64, data io.Reader) error { return w.copyData(to, start, data) })
-	return cmp.Or(err, to.Truncate(e.Stat.Size), w.close(to), w.setAttributes(name, e))
+	return cmp.Or(err, to.Truncate(e.Stat.Size), w.setXattrs(name, e, flags&os.O_CREATE == 0), w.close(to), w.setAttributes(name, e))
 }
 
 func (w *writer) copyData(to *os.File, start int64, data io.Reader) error {
@@ -118,7 +118,7 @@ func (w *writer) mkdir(e entry) error {
 		}
 		return setACL(path, access.ACLXattr, nil) // Its parent may have got a default ACL only later.
 	})
-	return cmp.Or(err, w.setAttributes(name, e))
+	return cmp.Or(err, w.setAttributes(name, e), w.setXattrs(name, e, e.listed || w.isOut))
 }
 
 // keepTime comes before a change in a directory that is there already.
