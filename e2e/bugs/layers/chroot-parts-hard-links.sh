@@ -1,8 +1,6 @@
 #!/bin/bash
-# A job works in a root file system that lies in its view, with chroot, and appends to a hard-linked file there. The write is
-# taken, and the file's other name keeps the old bytes. In the control the same program runs without chroot, and is refused.
-# Promise (writable.md): "A hard-linked file of the snapshot can only be removed or replaced ... Writes and ln give Too many links".
-# Cause: judgeCopyUp in fusefs/copyup.go looks for the layer in the thread's mountinfo, which lists no mount whose top is above its root.
+# A job works in a root file system that lies in its view, with chroot, and appends to a hard-linked file there.
+# The file's other name must show that. In the control the same program runs without chroot.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source 300M
@@ -24,5 +22,5 @@ except OSError:
 print(*open("b", "rb").read().decode().split())
 END
 got=$(job "unshare -r python3 $W/work.py '${CONTROL:-}'") || broken "the job failed"
-[ "$got" = "old new" ] || [ "$got" = refused ] || bug "the job appended \"new\" to a, and its other name b reads \"$got\"; DIR has only: $(ls "$KEPT/rootfs")"
+[ "$got" = "old new" ] || bug "the job appended \"new\" to a, and its other name b reads \"$got\"; DIR has only: $(ls "$KEPT/rootfs")"
 held "the job got: $got"

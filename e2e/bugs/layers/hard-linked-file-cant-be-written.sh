@@ -1,6 +1,6 @@
 #!/bin/bash
 # A job can write just where its user could at the source (LAYER1). With --writable, it appends to a file of hers that has a second
-# name, and gets "Too many links". In the control the second name is a copy.
+# name. In the control the second name is a copy.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/users.bash"
 btrfs_source

@@ -101,12 +101,34 @@ func (s *Service) Lookup(_ context.Context, req *pb.LookupRequest) (*pb.EntryRep
 
 // Stat implements pb.CatalogServer.
 func (s *Service) Stat(_ context.Context, req *pb.StatRequest) (*pb.EntryReply, error) {
+	if req.GetLinks() {
+		return s.links(req)
+	}
 	return s.entry(req.GetSnapshot(), func(r *catalog.Reader) (tree.Entry, error) {
 		if req.GetWithin() != 0 {
 			return r.StatWithin(tree.Ino(req.GetIno()), tree.Ino(req.GetWithin()))
 		}
 		return r.Stat(tree.Ino(req.GetIno()))
 	})
+}
+
+func (s *Service) links(req *pb.StatRequest) (*pb.EntryReply, error) {
+	const maxLinks = 1000
+	var links []tree.Link
+	reply, err := s.entry(req.GetSnapshot(), func(r *catalog.Reader) (_ tree.Entry, err error) {
+		if links, err = r.Links(tree.Ino(req.GetIno())); err != nil {
+			return tree.Entry{}, err
+		}
+		return r.Stat(tree.Ino(req.GetIno()))
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply.MoreLinks = len(links) > maxLinks
+	for _, link := range links[:min(len(links), maxLinks)] {
+		reply.Links = append(reply.Links, &pb.EntryLink{Parent: uint64(link.Parent), Name: []byte(link.Name)})
+	}
+	return reply, nil
 }
 
 func (s *Service) entry(snapshot *pb.Version, find func(*catalog.Reader) (tree.Entry, error)) (*pb.EntryReply, error) {

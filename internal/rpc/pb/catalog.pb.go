@@ -279,6 +279,7 @@ type StatRequest struct {
 	Snapshot      *Version               `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Within        uint64                 `protobuf:"varint,3,opt,name=within,proto3" json:"within,omitempty"` // unless zero, a directory that the entry must lie below
+	Links         bool                   `protobuf:"varint,4,opt,name=links,proto3" json:"links,omitempty"`   // the reply also has the inode's names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,12 +335,21 @@ func (x *StatRequest) GetWithin() uint64 {
 	return 0
 }
 
+func (x *StatRequest) GetLinks() bool {
+	if x != nil {
+		return x.Links
+	}
+	return false
+}
+
 type EntryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	Parent        uint64                 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Attr          []byte                 `protobuf:"bytes,4,opt,name=attr,proto3" json:"attr,omitempty"` // tree.AppendAttr against tree.Usual
+	Attr          []byte                 `protobuf:"bytes,4,opt,name=attr,proto3" json:"attr,omitempty"`   // tree.AppendAttr against tree.Usual
+	Links         []*EntryLink           `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"` // on request, up to 1,000 of the inode's names
+	MoreLinks     bool                   `protobuf:"varint,6,opt,name=more_links,json=moreLinks,proto3" json:"more_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +412,72 @@ func (x *EntryReply) GetAttr() []byte {
 	return nil
 }
 
+func (x *EntryReply) GetLinks() []*EntryLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *EntryReply) GetMoreLinks() bool {
+	if x != nil {
+		return x.MoreLinks
+	}
+	return false
+}
+
+type EntryLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryLink) Reset() {
+	*x = EntryLink{}
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryLink) ProtoMessage() {}
+
+func (x *EntryLink) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryLink.ProtoReflect.Descriptor instead.
+func (*EntryLink) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EntryLink) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *EntryLink) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // MeasureRequest asks how large the subtree under `dir` is. The node gives up
 // past 262,144 entries. Many workers ask the same at once, and share one walk.
 type MeasureRequest struct {
@@ -414,7 +490,7 @@ type MeasureRequest struct {
 
 func (x *MeasureRequest) Reset() {
 	*x = MeasureRequest{}
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[6]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +502,7 @@ func (x *MeasureRequest) String() string {
 func (*MeasureRequest) ProtoMessage() {}
 
 func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[6]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +515,7 @@ func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeasureRequest) GetSnapshot() *Version {
@@ -469,7 +545,7 @@ type MeasureReply struct {
 
 func (x *MeasureReply) Reset() {
 	*x = MeasureReply{}
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[7]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +557,7 @@ func (x *MeasureReply) String() string {
 func (*MeasureReply) ProtoMessage() {}
 
 func (x *MeasureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[7]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +570,7 @@ func (x *MeasureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureReply.ProtoReflect.Descriptor instead.
 func (*MeasureReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeasureReply) GetTooLarge() bool {
@@ -537,7 +613,7 @@ type DeadRequest struct {
 
 func (x *DeadRequest) Reset() {
 	*x = DeadRequest{}
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[8]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +625,7 @@ func (x *DeadRequest) String() string {
 func (*DeadRequest) ProtoMessage() {}
 
 func (x *DeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[8]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +638,7 @@ func (x *DeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadRequest.ProtoReflect.Descriptor instead.
 func (*DeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeadRequest) GetStubs() []byte {
@@ -590,7 +666,7 @@ type DeathMark struct {
 
 func (x *DeathMark) Reset() {
 	*x = DeathMark{}
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +678,7 @@ func (x *DeathMark) String() string {
 func (*DeathMark) ProtoMessage() {}
 
 func (x *DeathMark) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[9]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +691,7 @@ func (x *DeathMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeathMark.ProtoReflect.Descriptor instead.
 func (*DeathMark) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeathMark) GetList() uint64 {
@@ -649,7 +725,7 @@ type DeadReply struct {
 
 func (x *DeadReply) Reset() {
 	*x = DeadReply{}
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[10]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +737,7 @@ func (x *DeadReply) String() string {
 func (*DeadReply) ProtoMessage() {}
 
 func (x *DeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_catalog_proto_msgTypes[10]
+	mi := &file_farsnap_v4_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +750,7 @@ func (x *DeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadReply.ProtoReflect.Descriptor instead.
 func (*DeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeadReply) GetStubs() []byte {
@@ -741,17 +817,24 @@ const file_farsnap_v4_catalog_proto_rawDesc = "" +
 	"\rLookupRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"h\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"~\n" +
 	"\vStatRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
-	"\x06within\x18\x03 \x01(\x04R\x06within\"b\n" +
+	"\x06within\x18\x03 \x01(\x04R\x06within\x12\x14\n" +
+	"\x05links\x18\x04 \x01(\bR\x05links\"\xae\x01\n" +
 	"\n" +
 	"EntryReply\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x12\n" +
-	"\x04attr\x18\x04 \x01(\fR\x04attr\"S\n" +
+	"\x04attr\x18\x04 \x01(\fR\x04attr\x12+\n" +
+	"\x05links\x18\x05 \x03(\v2\x15.farsnap.v4.EntryLinkR\x05links\x12\x1d\n" +
+	"\n" +
+	"more_links\x18\x06 \x01(\bR\tmoreLinks\"7\n" +
+	"\tEntryLink\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"S\n" +
 	"\x0eMeasureRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\"q\n" +
@@ -797,7 +880,7 @@ func file_farsnap_v4_catalog_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_catalog_proto_rawDescData
 }
 
-var file_farsnap_v4_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_farsnap_v4_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_farsnap_v4_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: farsnap.v4.ListRequest
 	(*PageStart)(nil),      // 1: farsnap.v4.PageStart
@@ -805,40 +888,42 @@ var file_farsnap_v4_catalog_proto_goTypes = []any{
 	(*LookupRequest)(nil),  // 3: farsnap.v4.LookupRequest
 	(*StatRequest)(nil),    // 4: farsnap.v4.StatRequest
 	(*EntryReply)(nil),     // 5: farsnap.v4.EntryReply
-	(*MeasureRequest)(nil), // 6: farsnap.v4.MeasureRequest
-	(*MeasureReply)(nil),   // 7: farsnap.v4.MeasureReply
-	(*DeadRequest)(nil),    // 8: farsnap.v4.DeadRequest
-	(*DeathMark)(nil),      // 9: farsnap.v4.DeathMark
-	(*DeadReply)(nil),      // 10: farsnap.v4.DeadReply
-	(*Version)(nil),        // 11: farsnap.v4.Version
-	(*Snapshot)(nil),       // 12: farsnap.v4.Snapshot
+	(*EntryLink)(nil),      // 6: farsnap.v4.EntryLink
+	(*MeasureRequest)(nil), // 7: farsnap.v4.MeasureRequest
+	(*MeasureReply)(nil),   // 8: farsnap.v4.MeasureReply
+	(*DeadRequest)(nil),    // 9: farsnap.v4.DeadRequest
+	(*DeathMark)(nil),      // 10: farsnap.v4.DeathMark
+	(*DeadReply)(nil),      // 11: farsnap.v4.DeadReply
+	(*Version)(nil),        // 12: farsnap.v4.Version
+	(*Snapshot)(nil),       // 13: farsnap.v4.Snapshot
 }
 var file_farsnap_v4_catalog_proto_depIdxs = []int32{
-	11, // 0: farsnap.v4.ListRequest.snapshot:type_name -> farsnap.v4.Version
+	12, // 0: farsnap.v4.ListRequest.snapshot:type_name -> farsnap.v4.Version
 	1,  // 1: farsnap.v4.ListRequest.starts:type_name -> farsnap.v4.PageStart
-	11, // 2: farsnap.v4.LookupRequest.snapshot:type_name -> farsnap.v4.Version
-	11, // 3: farsnap.v4.StatRequest.snapshot:type_name -> farsnap.v4.Version
-	11, // 4: farsnap.v4.MeasureRequest.snapshot:type_name -> farsnap.v4.Version
-	9,  // 5: farsnap.v4.DeadRequest.since:type_name -> farsnap.v4.DeathMark
-	12, // 6: farsnap.v4.DeadReply.newest:type_name -> farsnap.v4.Snapshot
-	9,  // 7: farsnap.v4.DeadReply.next:type_name -> farsnap.v4.DeathMark
-	0,  // 8: farsnap.v4.Catalog.List:input_type -> farsnap.v4.ListRequest
-	3,  // 9: farsnap.v4.Catalog.Lookup:input_type -> farsnap.v4.LookupRequest
-	4,  // 10: farsnap.v4.Catalog.Stat:input_type -> farsnap.v4.StatRequest
-	6,  // 11: farsnap.v4.Catalog.Measure:input_type -> farsnap.v4.MeasureRequest
-	8,  // 12: farsnap.v4.Catalog.Dead:input_type -> farsnap.v4.DeadRequest
-	0,  // 13: farsnap.v4.Relay.List:input_type -> farsnap.v4.ListRequest
-	2,  // 14: farsnap.v4.Catalog.List:output_type -> farsnap.v4.ListReply
-	5,  // 15: farsnap.v4.Catalog.Lookup:output_type -> farsnap.v4.EntryReply
-	5,  // 16: farsnap.v4.Catalog.Stat:output_type -> farsnap.v4.EntryReply
-	7,  // 17: farsnap.v4.Catalog.Measure:output_type -> farsnap.v4.MeasureReply
-	10, // 18: farsnap.v4.Catalog.Dead:output_type -> farsnap.v4.DeadReply
-	2,  // 19: farsnap.v4.Relay.List:output_type -> farsnap.v4.ListReply
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 2: farsnap.v4.LookupRequest.snapshot:type_name -> farsnap.v4.Version
+	12, // 3: farsnap.v4.StatRequest.snapshot:type_name -> farsnap.v4.Version
+	6,  // 4: farsnap.v4.EntryReply.links:type_name -> farsnap.v4.EntryLink
+	12, // 5: farsnap.v4.MeasureRequest.snapshot:type_name -> farsnap.v4.Version
+	10, // 6: farsnap.v4.DeadRequest.since:type_name -> farsnap.v4.DeathMark
+	13, // 7: farsnap.v4.DeadReply.newest:type_name -> farsnap.v4.Snapshot
+	10, // 8: farsnap.v4.DeadReply.next:type_name -> farsnap.v4.DeathMark
+	0,  // 9: farsnap.v4.Catalog.List:input_type -> farsnap.v4.ListRequest
+	3,  // 10: farsnap.v4.Catalog.Lookup:input_type -> farsnap.v4.LookupRequest
+	4,  // 11: farsnap.v4.Catalog.Stat:input_type -> farsnap.v4.StatRequest
+	7,  // 12: farsnap.v4.Catalog.Measure:input_type -> farsnap.v4.MeasureRequest
+	9,  // 13: farsnap.v4.Catalog.Dead:input_type -> farsnap.v4.DeadRequest
+	0,  // 14: farsnap.v4.Relay.List:input_type -> farsnap.v4.ListRequest
+	2,  // 15: farsnap.v4.Catalog.List:output_type -> farsnap.v4.ListReply
+	5,  // 16: farsnap.v4.Catalog.Lookup:output_type -> farsnap.v4.EntryReply
+	5,  // 17: farsnap.v4.Catalog.Stat:output_type -> farsnap.v4.EntryReply
+	8,  // 18: farsnap.v4.Catalog.Measure:output_type -> farsnap.v4.MeasureReply
+	11, // 19: farsnap.v4.Catalog.Dead:output_type -> farsnap.v4.DeadReply
+	2,  // 20: farsnap.v4.Relay.List:output_type -> farsnap.v4.ListReply
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_catalog_proto_init() }
@@ -853,7 +938,7 @@ func file_farsnap_v4_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_catalog_proto_rawDesc), len(file_farsnap_v4_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -14,12 +14,48 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/model/access"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/fusefs"
 	"farsnap/internal/worker/layer"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
+
+// writer is the job whose layer lies over a view. No other shares that, since the view must know which files the layer has copied.
+type writer struct {
+	job  string // as in layer.Spec.Job; empty for a view without a layer
+	kept bool
+}
+
+func writerOf(w *pb.Writable, u *use) writer {
+	if w == nil {
+		return writer{}
+	}
+	return writer{layer.Spec{JobFile: w.JobFile, Run: w.Run, Process: u.Process}.Job(), len(w.Keep) > 0}
+}
+
+// writerOver is for a view that an earlier agent has made.
+func (a *agent) writerOver(view string) writer {
+	job, kept := a.layers.Over(view)
+	return writer{job, kept}
+}
+
+// lieUnderLayer comes before a view is served.
+func (m *mounted) lieUnderLayer() {
+	if m.writer.job == "" {
+		return
+	}
+	u := m.Uses[0]
+	over := fusefs.Layer{User: access.User{UID: u.Owner.GetUid(), GIDs: u.Groups}, Top: path.Join(m.master, fusefs.Top), Copies: copiesPath(m.id)}
+	if m.writer.kept {
+		over.Links = m.view.Links
+	}
+	m.fs.LieUnder(over)
+}
+
+// copiesPath is like ledgerPath, for the list of the files that a view's layer has copied.
+func copiesPath(view string) string { return "/run/farsnap-" + view + ".copies1" }
 
 // topFor returns the directory of which a use gets a copy: the view's top, or a writable layer's.
 func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequest, m *mounted, u *use) (_ string, err error) {
@@ -64,7 +100,7 @@ func (a *agent) holdFor(id string, m *mounted, step *use) error {
 	}
 	a.mu.Lock()
 	if a.views[m.id] != nil {
-		hold := &use{ID: id, Owner: step.Owner, Path: step.Path, Since: step.Since, Process: first, ForJob: true}
+		hold := &use{ID: id, Owner: step.Owner, Path: step.Path, Since: step.Since, Process: first, ForJob: true, Groups: step.Groups}
 		m.Uses = append(m.Uses, hold)
 		a.watchLocked(m, hold)
 	}

@@ -138,18 +138,10 @@ func TestALayerAnswersAsTheSourceWould(t *testing.T) {
 		finish()
 		assert.Regexp(t, "copied\n.*Text file busy", job.output.String())
 	})
-	t.Run("hard links don't part at a write", func(t *testing.T) {
-		const script = "echo job >>alice/linked; cat alice/twin"
-		refused(t, r.job(script, "--writable"), "Too many links")
-		refused(t, r.job(script, "--writable="+emptyDir(t, alice)), "Too many links")
-	})
 	t.Run("nor after a chroot", func(t *testing.T) {
 		testenv.NeedPrograms(t, "python3")
-		asRoot := func(program string) *exec.Cmd {
-			return r.farsnap(root, "run", "--at", r.at, "--writable", "--writable-size=32MiB", "--", "sh", "-c", python(`os.chdir("`+r.at+`/alice"); os.chroot("."); `+program))
-		}
-		refused(t, asRoot(`os.open("linked", os.O_RDWR)`), "Too many links")
-		refused(t, asRoot(`m = mmap.mmap(os.open("f", 0), 0, prot=mmap.PROT_READ); os.open("f", os.O_RDWR)`), "Text file busy")
+		program := python(`os.chdir("` + r.at + `/alice"); os.chroot("."); m = mmap.mmap(os.open("f", 0), 0, prot=mmap.PROT_READ); os.open("f", os.O_RDWR)`)
+		refused(t, r.farsnap(root, "run", "--at", r.at, "--writable", "--writable-size=32MiB", "--", "sh", "-c", program), "Text file busy")
 	})
 	t.Run("a mapping misses no write after an unshare", func(t *testing.T) {
 		testenv.NeedPrograms(t, "python3")
@@ -178,18 +170,6 @@ threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)`
 			}
 		}
 	})
-	t.Run("hard links part at no other change", func(t *testing.T) {
-		testenv.NeedPrograms(t, "python3")
-		for script, said := range map[string]string{
-			"chmod 600 linked":                   "Operation not permitted",
-			"touch -c linked":                    "Operation not permitted",
-			"ln linked new":                      "Too many links",
-			python(`os.rename("linked", "new")`): "cross-device",
-		} {
-			refused(t, r.job("cd alice; "+script, "--writable"), said)
-		}
-		assert.Equal(t, "source\njob\n1", ok(t, r.job("cd alice; mv linked new; echo job >>new; cat new; stat -c %h new", "--writable")))
-	})
 	t.Run("a private mapping misses no write, and its file can be renamed", func(t *testing.T) {
 		testenv.NeedPrograms(t, "python3")
 		const mapped = `f = open("alice/f"); m = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE); `
@@ -202,17 +182,7 @@ threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)`
 	})
 	t.Run("a written file outlasts the kernel's memory of it", func(t *testing.T) {
 		_, finish := r.gated(t, "echo job >>alice/old/f; GATE; cat alice/old/f alice/old/f alice/old/f", "--writable="+emptyDir(t, alice))
-		// A remount drops a file system's unused names.
-		for _, kind := range []struct {
-			name string
-			flag uintptr
-		}{{"overlay", unix.MS_NOATIME}, {"fuse.farsnap", unix.MS_RDONLY}} {
-			for _, m := range mountsBelow(t, r.Data(worker)) {
-				if m.FSType == kind.name {
-					_ = unix.Mount("", m.Mountpoint, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV|kind.flag, "") // An earlier job's may have just gone.
-				}
-			}
-		}
+		r.forget(t)
 		finish()
 	})
 	t.Run("no copy is more open than its original", func(t *testing.T) {
@@ -243,4 +213,18 @@ threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)`
 		ok(t, r.job("mkdir alice/out; touch alice/out/first", keep))
 		ok(t, r.job("cat alice/out/first", keep))
 	})
+}
+
+// forget has the kernel drop the names that nobody uses, as a remount does.
+func (r writableRig) forget(t *testing.T) {
+	for _, kind := range []struct {
+		name string
+		flag uintptr
+	}{{"overlay", unix.MS_NOATIME}, {"fuse.farsnap", unix.MS_RDONLY}} {
+		for _, m := range mountsBelow(t, r.Data(worker)) {
+			if m.FSType == kind.name {
+				_ = unix.Mount("", m.Mountpoint, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV|kind.flag, "") // An earlier job's may have just gone.
+			}
+		}
+	}
 }

@@ -99,7 +99,8 @@ func (l seatedLoader) Load(ctx context.Context, errands []list.Errand, fill func
 			nodes = append(nodes, uint64(e.File.Ino))
 		}
 	}
-	return l.fs.Push(nodes, func() error { return l.Loader.Load(ctx, errands, fill) })
+	unlessCopied := func(e list.Errand, pages []byte) bool { return !l.fs.IsCopied(uint64(e.File.Ino)) && fill(e, pages) }
+	return l.fs.Push(nodes, func() error { return l.Loader.Load(ctx, errands, unlessCopied) })
 }
 
 func (l seatedLoader) Close() {

@@ -58,6 +58,7 @@ type use struct {
 	records   bool   // it asks for a recorder
 	layer     string // the id of its writable layer, for the grant
 	layerTook time.Duration
+	writer    writer
 	lacking   []string // the scratch directories that the snapshot has no place for
 	guarded   bool     // a directory above the view's top keeps some users out
 	results   []*pb.ResultsPlace
@@ -89,6 +90,7 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 			return nil, fmt.Errorf("the agent can't see the calling process (%w); run the agent in the machine's own PID namespace", err)
 		}
 	}
+	u.writer = writerOf(r.Writable, u)
 	m, err := a.join(ctx, caller, r, u)
 	if err != nil {
 		return nil, err

@@ -32,17 +32,19 @@ type mounted struct {
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
 	public     bool       // it is a `mount`
+	writer     writer
 	// blamed has the loop devices to which failed reads were traced.
 	blamed map[loopDevice]blame
 }
 
 // findLocked returns the view that a new use can share, or nil. Only one user's jobs share:
 // a view's reads are charged to one user, and `umount -f` of a `mount` ends all copies of it.
-// A recorded view is one job's.
+// A recorded view is one job's, and so is one under a layer.
 func (a *agent) findLocked(pin *pb.Pin, options view.Options, added *use) *mounted {
 	apart := func(u *use) bool { return u.isMount() || added.records || u.Owner.Uid != added.Owner.Uid }
 	for _, m := range a.views {
-		if m.Pin.Id == pin.Id && m.Made.equal(added.made) && m.recorder == nil && m.options() == options && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
+		isAlike := m.Pin.Id == pin.Id && m.Made.equal(added.made) && m.writer == added.writer && m.options() == options
+		if isAlike && m.recorder == nil && !added.isMount() && !slices.ContainsFunc(m.Uses, apart) && m.hasMaster() {
 			return m
 		}
 	}
@@ -79,6 +81,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u}, Socket: a.socket,
 		Made: u.made,
 	})
+	m.writer = u.writer
 	if u.isMount() && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
 		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
 	}
@@ -129,6 +132,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
+	m.lieUnderLayer()
 	a.guardLocked(m)
 	a.loaders.guide(m, device)
 	for _, way := range m.Ways {
@@ -176,7 +180,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 	defer a.mu.Unlock()
 	for id, r := range records {
 		m, device := a.newMounted(id, record{}), devices[id]
-		m.recorder = m.openRecorder()
+		m.recorder, m.writer = m.openRecorder(), a.writerOver(id)
 		if r != nil {
 			m.record, m.lease = *r, a.leases.Resume(r.Pin)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
@@ -258,6 +262,7 @@ func cachedPath(view string) string { return "/run/farsnap-" + view + ".cached1"
 func removeFromMemory(view string) {
 	_ = os.Remove(ledgerPath(view))
 	_ = os.Remove(cachedPath(view))
+	_ = os.Remove(copiesPath(view))
 }
 
 // reportLocked describes the view to a user.

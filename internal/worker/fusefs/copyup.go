@@ -15,59 +15,73 @@ import (
 	"farsnap/internal/model/tree"
 )
 
-// overlayfs copies a file into a job's layer before its first change. The file's mappings and its other names stay
-// with the view's, and would give old bytes from then on. A copy-up lists the file's xattrs, so the view can refuse it.
+// overlayfs copies a file into a job's layer before its first change. The file's mappings stay with the view's, and would
+// give old bytes from then on. A copy-up lists the file's xattrs once it has the contents, so the view learns of it, and can refuse it.
 
 // agentsOverlay matches the agent's own mounts of all layers, which a job's namespace may have inherited.
 var agentsOverlay = regexp.MustCompile(`/layers/[0-9a-f]{12}/top$`)
 
-// checkCopyUp is for a request to list the xattrs of c.entry.
-func (f *FS) checkCopyUp(c *call) error {
+// checkCopyUp is for a request to list the xattrs of c.entry. It reports whether the list needs twins.Xattr.
+func (f *FS) checkCopyUp(c *call) (withTwins bool, _ error) {
 	t, file := thread(c.in.Pid), c.entry.Attr
-	if file.Mode&unix.S_IFMT != unix.S_IFREG {
-		return nil
+	if f.under == nil || file.Mode&unix.S_IFMT != unix.S_IFREG || t.listsXattrs() {
+		return false, nil
 	}
+	ended, at := c.Done(), t.settle()
+	// Within ovl_listxattr, a container's overlay is copying the file through the layer, which stays as it is.
+	if at.within("ovl_listxattr") || at.stack != "" && !at.within("ovl_copy_") {
+		return false, nil
+	}
+	if withTwins = f.hasTwins(&file); withTwins {
+		if found, err := f.twinsOf(c, file.Ino); err != nil {
+			return false, err
+		} else if found.partial && !at.removesName() {
+			return false, refusal(unix.EMLINK)
+		}
+	}
+	// A process's mappings can be locked until another request is answered, so this one must make way.
+	verdict := make(chan error, 1)
+	go func() { verdict <- f.judgeCopyUp(t, at, &file) }()
+	select {
+	case err := <-verdict:
+		return withTwins, err
+	case <-ended:
+		return false, context.Cause(c.current())
+	}
+}
+
+// listsXattrs is true only if the thread's own system call does.
+func (t thread) listsXattrs() bool {
 	place := t.readStart("syscall")
 	if place == running {
 		place = readerOn(t).place
 	}
 	number, _, _ := strings.Cut(place, " ")
 	call, err := strconv.Atoi(number)
-	if err == nil && slices.Contains([]int{unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR, unix.SYS_LISTXATTRAT}, call) {
-		return nil
-	}
-	// A process's mappings can be locked until another request is answered, so this one must make way.
-	ended, verdict := c.Done(), make(chan error, 1)
-	go func() { verdict <- f.judgeCopyUp(t, &file) }()
-	select {
-	case err := <-verdict:
-		return err
-	case <-ended:
-		return context.Cause(c.current())
-	}
+	return err == nil && slices.Contains([]int{unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR, unix.SYS_LISTXATTRAT}, call)
 }
 
-func (f *FS) judgeCopyUp(t thread, file *tree.Attr) error {
-	stack := t.settle().stack
-	isWithin := func(kernelFunction string) bool { return strings.Contains(stack, kernelFunction) }
-	if isWithin("ovl_listxattr") { // A container's overlay is copying the file through the layer, which stays as it is.
-		return nil
+// removesName is for the copy-up by which overlayfs counts the names that a hard-linked file has left.
+func (p position) removesName() bool { return p.within("ovl_nlink_start") }
+
+func (f *FS) judgeCopyUp(t thread, at position, file *tree.Attr) error {
+	how, writes := copiedAsIs, at.within("ovl_open", "truncate")
+	if writes {
+		how = copiedToWrite
 	}
-	overView, writes := f.overlays(int(t)), isWithin("ovl_open") || isWithin("truncate")
-	for _, m := range t.overlayMounts() {
-		switch {
-		case !slices.Contains(overView, uint64(m.ID)):
-		case file.Nlink > 1 && isWithin("ovl_rename"): // mv and its like then copy it.
-			return refusal(unix.EXDEV)
-		case file.Nlink > 1 && (writes || isWithin("ovl_link")):
-			return refusal(unix.EMLINK)
-		case file.Nlink > 1 && isWithin("ovl_copy_"): // Programs expect this of a chmod, as for another user's file.
-			return refusal(unix.EPERM)
-		case file.Size > 0 && isMappedThrough(m, file, writes):
-			return refusal(unix.ETXTBSY)
-		}
+	overView := f.overlays(int(t))
+	isMapped := file.Size > 0 && slices.ContainsFunc(t.overlayMounts(), func(m *mountinfo.Info) bool {
+		return slices.Contains(overView, uint64(m.ID)) && isMappedThrough(m, file, writes)
+	})
+	if isMapped && !at.removesName() {
+		return refusal(unix.ETXTBSY)
+	} else if isMapped { // Programs replace a file that they have mapped, and read on.
+		how = 0
 	}
-	return nil
+	if file.Nlink > 1 {
+		how |= copiedLinked
+	}
+	return f.noteCopy(f.node(file.Ino), how)
 }
 
 // root follows the thread's root directory, which decides what its table of mounts has.
@@ -127,15 +141,11 @@ func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr, orPrivately bool)
 }
 
 func (t thread) hasMapping(file *tree.Attr, overlay *mountinfo.Info, mounts []uint64, orPrivately bool) bool {
-	text, _ := t.read("maps")
-	for line := range strings.Lines(text) {
-		var start, end, ino uint64
-		var permissions, skipped string
-		_, err := fmt.Sscanf(line, "%x-%x %s %s %s %d", &start, &end, &permissions, &skipped, &skipped, &ino)
-		if err != nil || !(heldFile{ino: ino}).is(file.Ino.Shown()) || !orPrivately && !strings.HasSuffix(permissions, "s") {
+	for _, m := range t.mappingsOf(file.Ino) {
+		if !orPrivately && !m.shared {
 			continue
 		}
-		stat, err := cachedStat(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/map_files/%x-%x", t, start, end))
+		stat, err := cachedStat(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/map_files/%x-%x", t, m.start, m.end))
 		// After an unshare, a mapping's mount is the old namespace's. Files of an overlay without xino have another device.
 		isThrough := slices.Contains(mounts, stat.Mnt_id) || int(stat.Dev_major) == overlay.Major && int(stat.Dev_minor) == overlay.Minor
 		if err == nil && isThrough && (heldFile{ino: stat.Ino}).is(file.Ino.Shown()) &&

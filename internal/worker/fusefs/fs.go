@@ -96,6 +96,7 @@ type FS struct {
 	known     sync.Map               // of tree.Link to tree.Entry
 	inTheWay  sync.Map               // of pageUser to *reader: see askToGiveWay
 	overlays  func(thread int) []uint64
+	under     *underLayer // nil unless a layer lies over the view
 	device    atomic.Pointer[os.File]
 	ledger    *Ledger // nil unless requests fail with the agent
 	waiting   waiting

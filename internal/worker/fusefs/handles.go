@@ -14,7 +14,9 @@ import (
 // whose node it has forgotten, and finds that node's path. It takes ENOENT for ESTALE.
 func (f *FS) lookupHandle(c *call, name string, out []byte) (int, error) {
 	node, err := c.in.NodeId, error(nil)
-	if name == "." {
+	if name == "." && f.under != nil {
+		err = f.recall(c)
+	} else if name == "." {
 		err = f.checkInView(c, node)
 	} else if node == topNode {
 		err = fs.ErrNotExist // The top is a mount point, so the kernel has its path.

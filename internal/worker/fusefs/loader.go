@@ -53,6 +53,7 @@ func (f *FS) Push(nodes []uint64, push func() error) error {
 	if err := f.live.Err(); err != nil {
 		return err
 	}
+	defer f.under.notePush(nodes)()
 	return push()
 }
 

@@ -60,6 +60,9 @@ func (f *FS) readAll(ctx context.Context, c *call, out []byte) (int, error) {
 	if err := f.find(ctx, c.in.NodeId, file); err != nil {
 		return 0, err
 	}
+	if err := f.checkCopied(c); err != nil {
+		return 0, err
+	}
 	want := int(min(int64(len(out)), file.Size-int64(c.in.Offset)))
 	if want <= 0 {
 		return 0, nil

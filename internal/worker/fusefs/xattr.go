@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
+	"farsnap/internal/worker/twins"
 )
 
 // getXAttr is also how the kernel gets ACLs.
@@ -17,6 +18,13 @@ func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error
 	}
 	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
 		return 0, err
+	}
+	if name == twins.Xattr && f.hasTwins(&c.entry.Attr) {
+		found, err := f.twinsOf(c, c.entry.Ino)
+		if err != nil {
+			return 0, err
+		}
+		return fit(found.value, room, out)
 	}
 	value, found, err := c.entry.Xattr(name)
 	switch {
@@ -36,10 +44,14 @@ func (f *FS) listXAttr(c *call, room uint32, out []byte) (int, error) {
 	if c.entry.XattrsOmitted() {
 		return 0, refusal(unix.EIO)
 	}
-	if err := f.checkCopyUp(c); err != nil {
+	withTwins, err := f.checkCopyUp(c)
+	if err != nil {
 		return 0, err
 	}
 	var list strings.Builder
+	if withTwins {
+		list.WriteString(twins.Xattr + "\x00")
+	}
 	for _, x := range c.entry.Xattrs {
 		if !strings.HasPrefix(x.Name, "trusted.") || thread(c.in.Pid).isRoot() {
 			list.WriteString(x.Name + "\x00")

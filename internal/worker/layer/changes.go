@@ -27,6 +27,7 @@ type survey struct {
 	began   int64
 	buffer  []byte
 
+	index    map[uint64]indexed
 	found    []found // parents first
 	stamps   map[string]stamp
 	bare     map[string]bool // the directories in which nothing of the snapshot shows
@@ -73,6 +74,9 @@ func (s *survey) scan() error {
 		return err
 	}
 	defer top.file.Close()
+	if s.index, err = s.readIndex(); err != nil {
+		return err
+	}
 	earlier := s.stamps
 	top.Path, s.found, s.stamps, s.bare, s.bequests = []byte("."), nil, map[string]stamp{}, map[string]bool{}, map[string]bool{}
 	visit := func(e entry) (err error) {
@@ -100,7 +104,7 @@ func (s *survey) scan() error {
 			s.restless = err != nil || now.Ino != f.Stat.Ino || now.Ctim.Nano() != f.Stat.Ctim.Nano()
 		}
 	}
-	return nil
+	return s.visitTwins(visit)
 }
 
 // isOf reports whether an entry is sure to be as it was when the stamp was made.
@@ -226,7 +230,7 @@ func (s *survey) judgeFile(e, under entry, viewErr error, now *stamp) {
 			now.Due = doubted
 		}
 	}
-	if now.Mirror && e.Stat.Nlink > 1 { // Its other name may be just as in the snapshot too.
+	if now.Mirror && e.Stat.Nlink > 1 && !s.hadPath(e) { // Its other name may be just as in the snapshot too.
 		now.Due = max(now.Due, incidental)
 	}
 }

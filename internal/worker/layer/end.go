@@ -72,7 +72,9 @@ func (s *Set) markEnded(l *layer, at time.Time) {
 // this worker's last copies to its directory, whose layers' room the job may need.
 func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
 	// A later step reads nothing of the directory.
-	hasLayer := s.ViewUnder(spec.JobFile, spec.Run) != ""
+	hasLayer := spec.JobFile != "" && len(s.matching(func(l *layer) bool {
+		return l.UID == spec.UID && l.Job() == spec.Job() && l.whole && l.Stage == running
+	})) > 0
 	for _, l := range s.matching(func(l *layer) bool { return l.UID == spec.UID && l.whole }) {
 		sharesDir := !hasLayer && spec.isKept() && bytes.Equal(l.Keep, spec.Keep)
 		if sharesDir {
@@ -93,16 +95,6 @@ func (s *Set) awaitEarlier(ctx context.Context, spec Spec) error {
 		}
 	}
 	return nil
-}
-
-// ViewUnder returns the view under the layer that an earlier step of a scheduler's run has made, or "".
-func (s *Set) ViewUnder(jobFile, run string) string {
-	for _, l := range s.matching(func(l *layer) bool { return l.whole && l.Stage == running }) {
-		if jobFile != "" && l.JobFile == jobFile && l.Run == run {
-			return l.View
-		}
-	}
-	return ""
 }
 
 // conclude copies out and removes a layer whose job has ended. It leaves an unsaved one alone.

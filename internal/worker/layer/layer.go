@@ -45,6 +45,7 @@ const (
 	imageFile    = "image"
 	diskDir      = "disk" // the image's mount
 	upperDir     = "disk/upper"
+	indexDir     = "work/index" // in the image: a name for each hard-linked file that overlayfs has copied
 	workDir      = "disk/work"
 	topDir       = "top" // the overlay's mount
 
@@ -74,6 +75,14 @@ type Spec struct {
 }
 
 func (s Spec) user() access.User { return access.User{UID: s.UID, GIDs: s.GIDs} }
+
+// Job is the same for all that share the layer, and for no others.
+func (s Spec) Job() string {
+	if s.JobFile != "" {
+		return s.JobFile + " " + s.Run
+	}
+	return fmt.Sprint(s.Process)
+}
 
 func (s Spec) isKept() bool { return len(s.Keep) > 0 }
 
@@ -236,11 +245,9 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 	s.mu.Lock()
 	l.unallocated, l.allocated = false, time.Now()
 	s.mu.Unlock()
-	if err := l.mountOverlay(ctx); err != nil {
+	// With an index, the copy in would fetch each hard-linked file that it removes or replaces.
+	if err := l.mountOverlay(ctx, overlayOrder{Indexed: !l.isKept()}); err != nil {
 		return fmt.Errorf("--writable: %w; the worker needs overlayfs, so root should run `modprobe overlay`", err)
-	}
-	if err := l.hideDisk(); err != nil {
-		return fmt.Errorf("--writable: %w", err)
 	}
 	if l.isKept() {
 		// With the record, the next agent can clear the mark of a start that this one doesn't finish.
@@ -250,6 +257,9 @@ func (s *Set) build(ctx context.Context, l *layer, r Request) error {
 		if err := l.load(ctx, r, s.unsavedOf(l.UID)); err != nil {
 			return fmt.Errorf("--writable=%q: %w", l.Keep, err)
 		}
+	}
+	if err := l.hideDisk(); err != nil {
+		return fmt.Errorf("--writable: %w", err)
 	}
 	if r.Hold != nil {
 		if err := r.Hold(l.id); err != nil {
@@ -270,6 +280,14 @@ func (s *Set) matching(match func(*layer) bool) (found []*layer) {
 	}
 	slices.SortFunc(found, func(a, b *layer) int { return a.Since.Compare(b.Since) })
 	return found
+}
+
+// Over returns the Job of the layer over a view, or "".
+func (s *Set) Over(view string) (job string, kept bool) {
+	for _, l := range s.matching(func(l *layer) bool { return l.View == view }) {
+		job, kept = l.Job(), l.isKept()
+	}
+	return job, kept
 }
 
 func (s *Set) unsavedOf(uid uint32) (ids []string) {

@@ -28,12 +28,14 @@ var errSlowLoad = errors.New("it wasn't copied to this worker in the time that a
 type loadOrder struct {
 	Spec
 	Rebase, HasProof bool
+	Indexed          bool // as in overlayOrder
 	Claim            claim
 }
 
 type loaded struct {
 	origin
 	HasUnlisted bool // It has removed names that its user can't list.
+	NeedsIndex  bool // It has left out a hard-linked file that its user can't replace.
 }
 
 // load marks the kept directory, copies it into a new layer, and notes what that then holds.
@@ -49,22 +51,33 @@ func (l *layer) load(ctx context.Context, r Request, unsaved []string) error {
 		ctx, cancel = context.WithDeadlineCause(ctx, deadline.Add(-answerTime), errSlowLoad)
 		defer cancel()
 	}
-	top, err := mounts.OpenDir(l.path(topDir))
+	order := loadOrder{Spec: l.Spec, Rebase: r.Rebase, HasProof: r.Proof != nil, Claim: c}
+	from, err := l.copyIn(ctx, order, r.Proof)
+	if err == nil {
+		err = l.mountOverlay(ctx, overlayOrder{Indexed: true, Again: true})
+	}
+	if order.Indexed = true; err == nil && from.NeedsIndex {
+		_, err = l.copyIn(ctx, order, r.Proof)
+	}
 	if err != nil {
 		return err
+	}
+	return noter.run(ctx, noteOrder{Dir: l.dir, Lower: l.Lower, Origin: from.origin, User: l.user(), HasUnlisted: from.HasUnlisted}, nil, nil)
+}
+
+func (l *layer) copyIn(ctx context.Context, order loadOrder, proof *os.File) (from loaded, err error) {
+	top, err := mounts.OpenDir(l.path(topDir))
+	if err != nil {
+		return from, err
 	}
 	defer top.Close()
 	pipe, err := l.listen()
 	if err != nil {
-		return err
+		return from, err
 	}
 	defer pipe.Close()
-	order := loadOrder{Spec: l.Spec, Rebase: r.Rebase, HasProof: r.Proof != nil, Claim: c}
-	var from loaded
-	if err := loader.run(ctx, order, &from, new(l.user()), top, r.Proof, pipe); err != nil {
-		return err
-	}
-	return noter.run(ctx, noteOrder{Dir: l.dir, Lower: l.Lower, Origin: from.origin, User: l.user(), HasUnlisted: from.HasUnlisted}, nil, nil)
+	err = loader.run(ctx, order, &from, new(l.user()), top, proof, pipe)
+	return from, err
 }
 
 // loader runs as the user, and is given the overlay's top.
@@ -83,6 +96,7 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from loaded, err erro
 	}
 	rebases, settles := k.Base.Snapshot != o.Base.Snapshot, len(k.Unsure) > 0
 	w := newWriter(os.NewFile(firstFile, "top"))
+	w.indexed = o.Indexed
 	if err := cmp.Or(k.closeLikeTopOf(w, o.Guarded), k.settleUnsure(w, o.Base)); err != nil {
 		return from, err
 	}
@@ -98,7 +112,7 @@ var loader = defineTask("farsnap-load", func(o loadOrder) (from loaded, err erro
 		k.Base = o.Base
 		err = k.saveManifest()
 	}
-	return loaded{origin{k.ID, k.Saves}, w.hasUnlisted}, err
+	return loaded{origin{k.ID, k.Saves}, w.hasUnlisted, w.needsIndex}, err
 })
 
 // closeLikeTopOf finds out before the job runs if its results couldn't be kept from other users.
@@ -150,12 +164,7 @@ func (k kept) replay(w *writer) error {
 			mode &^= unix.S_ISGID | 0o077 // The user has left that group.
 		}
 	}
-	last := fs.FileMode(mode & 0o777)
-	for bit, flag := range map[uint32]fs.FileMode{unix.S_ISUID: fs.ModeSetuid, unix.S_ISGID: fs.ModeSetgid, unix.S_ISVTX: fs.ModeSticky} {
-		if mode&bit != 0 {
-			last |= flag
-		}
-	}
+	last := fileMode(mode)
 	return cmp.Or(changeMode(at, last|0o700), k.replayBelow(w), k.replayTopTime(w, top), changeMode(at, last))
 }
 
@@ -203,6 +212,10 @@ func (k kept) replayBelow(w *writer) error {
 		}
 		err := w.remove(name, removeAll)
 		if errors.Is(err, fs.ErrPermission) && e.Mode.IsRegular() {
+			if there, err := w.read(name); err == nil && there.Stat.Nlink > 1 && !w.indexed { // A write would part its names.
+				w.needsIndex = true
+				return nil
+			}
 			earlier := linked[e.id()]
 			delete(linked, e.id())
 			return cmp.Or(w.overwrite(e), w.linkTo(e, earlier))

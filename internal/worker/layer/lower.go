@@ -116,7 +116,11 @@ func (v *lower) isCopyOf(e, under entry, buffer []byte) (bool, error) {
 		return false, err
 	}
 	defer under.file.Close()
-	ours := buffer[:min(int64(len(buffer)), e.Stat.Size)]
+	// The view gives no pages of a file that a layer has copied, since a mapping would show them.
+	if _, err := unix.FcntlInt(under.file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		return false, os.NewSyscallError("fcntl", err)
+	}
+	ours := buffer[:min(int64(len(buffer)), (e.Stat.Size/blockSize+1)*blockSize)]
 	theirs := make([]byte, len(ours)) // A read that was given up may still fill it.
 	for at := int64(0); at < e.Stat.Size; at += int64(len(ours)) {
 		size, err := ask(v, func() (int, error) { return under.file.ReadAt(theirs, at) })

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,10 +21,13 @@ const maxXattr = 64 << 10
 type overlayOrder struct {
 	Dir, Lower, View string
 	Kept             bool
+	// Indexed shows a change under all of a hard-linked file's names. Again replaces an earlier mount.
+	Indexed, Again bool
 }
 
-func (l *layer) mountOverlay(ctx context.Context) error {
-	return overlayer.run(ctx, overlayOrder{Dir: l.dir, Lower: l.Lower, View: l.View, Kept: l.isKept()}, nil, nil)
+func (l *layer) mountOverlay(ctx context.Context, o overlayOrder) error {
+	o.Dir, o.Lower, o.View, o.Kept = l.dir, l.Lower, l.View, l.isKept()
+	return overlayer.run(ctx, o, nil, nil)
 }
 
 // overlayer makes the lookups in the view that the agent, which serves them, must not.
@@ -39,7 +42,12 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	if err := os.Chdir(o.Dir); err != nil {
 		return none, err
 	}
-	if err := cmp.Or(os.Mkdir(upperDir, 0o700), os.Mkdir(workDir, 0o700), os.Mkdir(topDir, 0o700), imitate(o.Lower, upperDir)); err != nil {
+	if o.Again {
+		err = unmount(topDir)
+	} else {
+		err = cmp.Or(os.Mkdir(upperDir, 0o700), os.Mkdir(workDir, 0o700), imitate(o.Lower, upperDir))
+	}
+	if err := cmp.Or(err, os.Mkdir(topDir, 0o700)); err != nil {
 		return none, err
 	}
 	// Redirects let a job rename the snapshot's directories. A kept directory can't express one, so
@@ -48,24 +56,15 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	if o.Kept {
 		features = "redirect_dir=nofollow"
 	}
-	if err := renounceHandles(); err != nil {
-		return none, err
+	index := map[bool]string{false: "off", true: "on"}[o.Indexed]
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,xino=on,metacopy=off,index=%s,%s", local.PathOf(lower), upperDir, workDir, index, features)
+	// The earlier overlay lasts until each process that was forked meanwhile has closed its copy of the descriptor.
+	for began := time.Now(); ; time.Sleep(pollInterval) {
+		if err := mount(mounts.LayerSource(o.View), topDir, "overlay", options); !errors.Is(err, unix.EBUSY) || time.Since(began) > stopTimeout {
+			return none, err
+		}
 	}
-	return none, mount(mounts.LayerSource(o.View), topDir, "overlay", fmt.Sprintf(
-		"lowerdir=%s,upperdir=%s,workdir=%s,xino=on,index=off,metacopy=off,%s", local.PathOf(lower), upperDir, workDir, features))
 })
-
-// renounceHandles takes the right to open file handles from this thread, and so from an overlay that it mounts. That would
-// find a forgotten copy's original by its handle, and FUSE then fails each check of the nameless file with ESTALE.
-func renounceHandles() error {
-	runtime.LockOSThread()
-	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
-	if err := unix.Capget(&header, &sets[0]); err != nil {
-		return os.NewSyscallError("capget", err)
-	}
-	sets[0].Effective &^= 1 << unix.CAP_DAC_READ_SEARCH
-	return os.NewSyscallError("capset", unix.Capset(&header, &sets[0]))
-}
 
 // imitate gives the upper directory the owner, mode, ACLs and times of the view's top. The overlay
 // takes those of its own top from there, and copies them by itself only further down.

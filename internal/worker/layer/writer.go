@@ -30,7 +30,8 @@ type writer struct {
 	syncs    bool // each file and directory
 	unsynced int64
 
-	hasUnlisted bool // It has met a removed directory that it may not list.
+	hasUnlisted         bool // It has met a removed directory that it may not list.
+	indexed, needsIndex bool // see loadOrder and loaded
 }
 
 func newWriter(top *os.File) *writer {
