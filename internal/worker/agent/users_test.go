@@ -258,14 +258,14 @@ func TestRun(t *testing.T) {
 		entrance := r.config(t).Agent.Dir + "/bin/" + helper.Entrance
 		refused(t, as(alice, exec.Command(entrance, "--version")), "only serves")
 		for _, fd := range []string{"-100", "99", "x"} {
-			args := []string{helper.Entrance, "v2", fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "true"}
+			args := []string{helper.Entrance, "v3", fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
 			refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args}), "only `farsnap run` starts it")
 		}
 		other, err := unix.OpenTree(unix.AT_FDCWD, emptyDir(t, alice), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		require.NoError(t, err)
 		tree := os.NewFile(uintptr(other), "no view")
 		defer tree.Close()
-		args := []string{helper.Entrance, "v2", "3", at, "", fmt.Sprint(os.Getpid()), "8388608", "true"}
+		args := []string{helper.Entrance, "v3", "3", at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
 		refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args, ExtraFiles: []*os.File{tree}}), "is not a view")
 	})
 	run := fmt.Sprintf("%s run --at %s ", r.Options.Program, at)
