@@ -20,7 +20,7 @@ func (r *run) counters() map[string]bool {
 		"disk_cache_evicted_bytes_total":         false,
 		"disk_cache_failed_reads_total":          false,
 		"pool_failed_calls_total":                false,
-		"hedges_total":                           false,
+		`block_calls_total{attempt="hedge"}`:     false,
 		"store_offered_blocks_total":             false,
 		"store_peer_bytes_total":                 false,
 		"store_reused_bytes_total":               false,

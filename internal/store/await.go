@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/admit"
 	"farsnap/internal/store/link"
 )
 
@@ -21,6 +21,9 @@ const (
 	maxHeld       = 256 << 20
 )
 
+// progressLinger is how long progress without frames waits for more.
+const progressLinger = 500 * time.Millisecond
+
 // arrival is the end of a flight, for one of its waiters.
 type arrival struct {
 	id     block.ID
@@ -29,10 +32,9 @@ type arrival struct {
 	err    error
 }
 
-// await sends blocks as they arrive, until none is left.
+// await sends blocks as they arrive, until none is left. While nothing does, a call costs only its memory.
 func (c *call) await(ctx context.Context) error {
-	beat := time.NewTicker(pb.Heartbeat)
-	defer beat.Stop()
+	var later <-chan time.Time
 	// The first reply says at once that blocks are cold, so that the reader doesn't hedge.
 	for due := true; c.unfinished(); {
 		if due {
@@ -40,23 +42,35 @@ func (c *call) await(ctx context.Context) error {
 				return err
 			}
 		}
+		if later == nil && c.looksAgain() {
+			later = time.After(progressLinger)
+		}
 		select {
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
-		case <-beat.C:
-			if err := c.unfit(); err != nil {
-				return err
-			}
-			due, c.waited = true, true
+		case <-later:
+			later, c.waited = nil, true
+			due = c.own || !c.out.Empty()
 		case <-c.wake:
 			if err := c.collect(); err != nil {
 				return err
 			}
-			due = c.out.Bytes > 0 // Progress without frames can wait for the beat.
+			due = c.out.Bytes > 0
 		}
 		c.join()
+		if c.unfinished() && c.out.Bytes == 0 {
+			if err := c.unfit(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// looksAgain reports whether the call has something to do even if nothing wakes it: progress to report, or a job's
+// blocks that wait for room, which another call may fetch first. Those who ask for Keep judge the store by its replies.
+func (c *call) looksAgain() bool {
+	return !c.out.Empty() || c.unjoined() && c.lane != admit.Prefetch || c.own
 }
 
 func (c *call) collect() error {

@@ -9,6 +9,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/store/admit"
 	"farsnap/internal/store/disk"
 )
 
@@ -22,13 +23,14 @@ type call struct {
 	class        pb.Class
 	job          string
 	jobHash      uint32 // zero for the stores' own calls, which say nothing of use
+	lane         admit.Lane
+	passedOver   bool // the caller has found a store before this one silent
 	withFrames   bool
 	part         block.Part // that will do of a hydrated block
 	hydratedOnly bool
 	arriving     bool                  // it waits for fetches that are under way all the same
 	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
-	ungrouped    bool                  // that one doesn't place by groups
 	shared       bool                  // several jobs have read the blocks on that one
 	needed       bool                  // they are wanted on that one's disk
 	own          bool                  // the blocks are wanted on this disk
@@ -42,7 +44,8 @@ type call struct {
 	asked   int   // blocks
 	room    int64 // that it has of Store.waiting
 	wake    chan struct{}
-	waited  bool // for a heartbeat, so the calls that came with it are in line too
+	hasTurn bool // at the gate
+	waited  bool // for a while, so the calls that came with it are in line too
 
 	// These are guarded by flights.mu. Only the call's goroutine changes cold, so it reads that freely.
 	cold   [kinds][]block.ID   // not on this disk, and not yet in a flight
@@ -71,6 +74,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 	c.asked = len(ids)
 	defer c.s.waiting.leave(c)
 	defer c.leave()
+	defer c.endTurn()
 	var hit, missed int
 	defer func() {
 		if c.jobHash != 0 && !c.hydratedOnly {
@@ -82,6 +86,11 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 	}()
 	unfit, refused := c.unfit(), false
 	for i, id := range ids {
+		if !c.hasTurn {
+			if err := c.takeTurn(ctx); err != nil {
+				return err
+			}
+		}
 		if c.arriving && c.joinArriving(id) {
 			c.out.Fields().ColdBytes += int64(id.Len())
 			continue
@@ -108,12 +117,14 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 		}
 		if c.out.Full() || slow && c.overdue() {
 			c.join()
+			c.endTurn()
 			if err := c.flush(); err != nil {
 				return err
 			}
 		}
 	}
 	c.join()
+	c.endTurn()
 	if c.unfinished() {
 		if err := c.await(ctx); err != nil {
 			return err

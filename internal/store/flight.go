@@ -11,6 +11,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/store/admit"
 	"farsnap/internal/store/link"
 )
 
@@ -132,7 +133,7 @@ func (s *Store) join(c *call) {
 		}
 		return has
 	})
-	s.seek(append(started, promoted...), c.class, c.job)
+	s.seek(append(started, promoted...), errand{c.class, c.job, c.lane != admit.Prefetch, c.passedOver})
 }
 
 // passedLocked reports whether a stream's later blocks have flights while this one waits for room.

@@ -13,6 +13,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
@@ -186,17 +187,28 @@ func TestStalledReaderHoldsUpNobodyAndLittleMemory(t *testing.T) {
 	r.eventually("nothing held", func() bool { return n.flights.held.Load() == 0 })
 }
 
-func TestWaitingCallHasAHeartbeat(t *testing.T) {
+func TestAWaitingCallSaysSoOnceAndItsStoreBeats(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
-	r.wan.Cut()
-	stream, err := r.nodes[0].rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(files(1, 1)), Class: waited})
+	n, ids := r.nodes[0], files(1, 1)
+	resume := r.stall(ids)
+	stream, err := n.rpc.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids), Class: waited})
 	require.NoError(t, err)
-	for range 2 {
-		_, err := stream.Recv()
+	reply, err := stream.Recv()
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, reply.ColdBytes)
+
+	beats, err := pb.NewHeartClient(r.ca.Dial(n.address, pki.Worker, pki.Store)).Listen(r.ctx, &pb.Empty{})
+	require.NoError(t, err)
+	for range 3 {
+		_, err := beats.Recv()
 		require.NoError(t, err)
 	}
-	assert.Positive(t, r.nodes[0].Report().OldestWaitMillis)
+	assert.Positive(t, n.Report().OldestWaitMillis)
+	resume()
+	reply, err = stream.Recv()
+	require.NoError(t, err)
+	assert.NotEmpty(t, reply.Frames)
 }
 
 func TestBadRequestsAreRefused(t *testing.T) {

@@ -41,6 +41,7 @@ type referralBatch struct {
 	byFirst map[block.ID][]referred
 	bytes   int
 	waited  bool
+	awaited bool // if only by a stream
 }
 
 func (s *Store) refer(f *flight, referral block.Referral, class pb.Class) {
@@ -66,6 +67,7 @@ func (s *Store) refer(f *flight, referral block.Referral, class pb.Class) {
 	b.byFirst[referral.First] = append(b.byFirst[referral.First], referred{f, referral})
 	b.bytes += f.id.Len()
 	b.waited = b.waited || class == pb.Class_CLASS_WAITED
+	b.awaited = b.awaited || class.Awaited()
 }
 
 // follow lands the batch's flights, or fetches them again.
@@ -74,7 +76,7 @@ func (s *Store) follow(b *referralBatch) {
 	for id := range b.byFirst {
 		ids = append(ids, id)
 	}
-	s.readAtSite(site.Ask{HydratedOnly: true, Arriving: true}, ids, b.waited, func(frame block.Frame) {
+	s.readAtSite(site.Ask{HydratedOnly: true, Arriving: true, Awaited: b.awaited}, ids, b.waited, func(frame block.Frame) {
 		for _, r := range b.byFirst[frame.ID()] {
 			if candidate := candidateFor(r.id, frame); candidate != nil && candidate.Digest == r.Digest {
 				s.counts.add(matchedBytes, r.id.Len())
@@ -104,11 +106,11 @@ func (s *Store) readAtSite(ask site.Ask, ids []block.ID, waited bool, deliver fu
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	silence := time.AfterFunc(timeout, cancel)
+	silence := time.AfterFunc(s.site.Stretch(timeout), cancel)
 	defer silence.Stop()
 	// After an error the blocks cross the link.
 	_, _ = s.site.Read(ctx, ask, ids, func(frame block.Frame) {
-		silence.Reset(timeout)
+		silence.Reset(s.site.Stretch(timeout))
 		deliver(frame)
 	})
 	return ctx.Err() == nil

@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -173,16 +171,6 @@ func (r *rig) frames() (count int) {
 		require.NoError(r, n.disk.Walk(func(page []block.ID) error { count += len(page); return nil }))
 	}
 	return count
-}
-
-func TestAStoreThatRanksTheOldWayIsNotFetchedFor(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2, 1)
-	p := r.nodes[0].roster.Load().others()[0]
-	stream, err := p.client.Read(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(files(1, 10)), Class: waited, Store: p.name})
-	require.NoError(t, err)
-	_, err = drain(stream)
-	assert.Equal(t, codes.Unavailable, status.Code(err))
 }
 
 func TestRepairLeavesTheBlocksThatHaveYetToMove(t *testing.T) {

@@ -85,12 +85,12 @@ func (s *Store) fetchOrReuse(flights []*flight, class pb.Class) {
 	}
 	s.fetch(nil, plain...)
 	for file, flights := range byFile {
-		s.spawn(func() { s.reuse(flights, s.otherVersions(file), class == pb.Class_CLASS_WAITED) })
+		s.spawn(func() { s.reuse(flights, s.otherVersions(file), class) })
 	}
 }
 
 // reuse fetches each flight of one file as soon as it has a candidate, and then the rest without.
-func (s *Store) reuse(flights []*flight, versions []tree.Stub, waited bool) {
+func (s *Store) reuse(flights []*flight, versions []tree.Stub, class pb.Class) {
 	defer s.fetch(nil, flights...)
 	for _, version := range versions {
 		var ids []block.ID
@@ -100,7 +100,7 @@ func (s *Store) reuse(flights []*flight, versions []tree.Stub, waited bool) {
 				ids, byID[id] = append(ids, id), f
 			}
 		}
-		inTime := s.readAtSite(site.Ask{HydratedOnly: true}, ids, waited, func(frame block.Frame) {
+		inTime := s.readAtSite(site.Ask{HydratedOnly: true, Awaited: class.Awaited()}, ids, class == pb.Class_CLASS_WAITED, func(frame block.Frame) {
 			f := byID[frame.ID()]
 			if candidate := candidateFor(f.id, frame); candidate != nil {
 				s.fetch(candidate, f)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/model/block"
@@ -27,6 +28,14 @@ type pull struct {
 	cancel  context.CancelFunc
 }
 
+// errand is on whose behalf blocks are sought.
+type errand struct {
+	class      pb.Class
+	job        string
+	awaited    bool
+	passedOver bool // the reader has waited for the owner already
+}
+
 // seek sets flights going. The route of a block that this store lacks:
 //
 //  1. If a store before this one in the block's order is up, forward the request to it, so that
@@ -36,7 +45,7 @@ type pull struct {
 //     refuses or can't be reached, search does the rest.
 //
 // A step that is slow goes on beside the next, and the first frame lands.
-func (s *Store) seek(all []*flight, class pb.Class, job string) {
+func (s *Store) seek(all []*flight, e errand) {
 	r := s.roster.Load()
 	byOwner := map[*peer][]*flight{}
 	for _, f := range all {
@@ -45,30 +54,46 @@ func (s *Store) seek(all []*flight, class pb.Class, job string) {
 	}
 	for owner, flights := range byOwner {
 		s.spawn(func() {
-			if owner != nil {
-				s.pull(owner, flights, &pb.BlockRequest{Class: class, Job: job}, peerTimeout)
+			var silent *peer
+			if owner != nil && !s.forward(owner, flights, e) {
+				silent = owner
 			}
-			s.pullCopies(undecided(flights), class, job)
+			s.pullCopies(undecided(flights), e, silent)
 			s.landKnownHoles(undecided(flights))
-			s.fetchOrReuse(flights, class)
+			s.fetchOrReuse(flights, e.class)
 		})
 	}
 }
 
-func (s *Store) pullCopies(flights []*flight, class pb.Class, job string) {
+// forward reports false if it has gone on without a word from the owner. It takes nobody's verdict: an owner
+// that answers promptly is waited for, and one that doesn't is still up until this store finds otherwise.
+func (s *Store) forward(owner *peer, flights []*flight, e errand) (answered bool) {
+	timeout := peerTimeout
+	if e.passedOver {
+		timeout = sourceHedge
+	}
+	if answered = s.pull(owner, flights, &pb.BlockRequest{Class: e.class, Job: e.job}, timeout); !answered {
+		owner.slow.Store(true) // Nor do the readers wait for its copies.
+	}
+	return answered
+}
+
+func (s *Store) pullCopies(flights []*flight, e errand, silent *peer) {
 	r, byHolder := s.roster.Load(), map[*peer][]*flight{}
 	for _, f := range flights {
 		for _, p := range r.likely(f.id) {
-			byHolder[p] = append(byHolder[p], f)
+			if p != silent {
+				byHolder[p] = append(byHolder[p], f)
+			}
 		}
 	}
 	var calls sync.WaitGroup
 	for p, flights := range byHolder {
 		// A store that is still handing over may have the only copies of very many.
-		timeout, request := peerTimeout, &pb.BlockRequest{HydratedOnly: true}
+		timeout, request := peerTimeout, &pb.BlockRequest{HydratedOnly: true, Awaited: e.awaited}
 		if !p.regrouped.Load() {
-			request.Job = job // If this store is full they stay there, where eviction must know of their readers.
-		} else if class == pb.Class_CLASS_WAITED && p.settled.Load() {
+			request.Job = e.job // If this store is full they stay there, where eviction must know of their readers.
+		} else if (e.class == pb.Class_CLASS_WAITED || e.passedOver) && p.settled.Load() {
 			timeout = sourceHedge
 		}
 		calls.Go(func() { s.pull(p, flights, request, timeout) })
@@ -124,9 +149,9 @@ func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	s.land(f, frame, true)
 }
 
-// pull lands the frames that one store sends. It returns when the call ends, or goes on without
-// a reply for the timeout. The request is a template.
-func (s *Store) pull(p *peer, flights []*flight, request *pb.BlockRequest, timeout time.Duration) {
+// pull lands the frames that one store sends. It returns true when the call ends, and false once that has gone
+// without a reply for the timeout. A store that waits for the link needn't reply. The request is a template.
+func (s *Store) pull(p *peer, flights []*flight, request *pb.BlockRequest, timeout time.Duration) (ended bool) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	call := &pull{cancel: cancel}
 	s.flights.mu.Lock()
@@ -141,35 +166,52 @@ func (s *Store) pull(p *peer, flights []*flight, request *pb.BlockRequest, timeo
 	call.flights = len(flights)
 	s.flights.mu.Unlock()
 
-	silence := time.NewTimer(timeout)
+	var cold atomic.Bool
+	silence := time.NewTimer(s.site.Stretch(timeout))
 	defer silence.Stop()
+	heard := func(reply *pb.BlockReply) {
+		if reply.ColdBytes > 0 {
+			cold.Store(true)
+		}
+		silence.Reset(s.site.Stretch(peerTimeout))
+	}
 	s.spawn(func() {
 		defer cancel()
 		ctx, done := p.whileUp(ctx)
 		defer done()
 		for chunk := range slices.Chunk(flights, pb.MaxCallBlocks) {
-			if s.landFrom(ctx, p, chunk, request, func() { silence.Reset(peerTimeout) }) != nil {
+			if s.landFrom(ctx, p, chunk, request, heard) != nil {
 				return
 			}
 		}
 	})
-	select {
-	case <-ctx.Done():
-	case <-silence.C:
+	for {
+		select {
+		case <-ctx.Done():
+			return true
+		case <-silence.C:
+			if !cold.Load() || p.health.Stuck() {
+				return false
+			}
+			silence.Reset(peerTimeout)
+		}
 	}
 }
 
-func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, request *pb.BlockRequest, heard func()) error {
+func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, request *pb.BlockRequest, heard func(*pb.BlockReply)) error {
 	byID, ids := make(map[block.ID]*flight, len(flights)), make([]byte, 0, len(flights)*block.IDSize)
 	for _, f := range flights {
 		byID[f.id], ids = f, f.id.Append(ids)
 	}
-	stream, err := p.client.Read(ctx, &pb.BlockRequest{Ids: ids, Class: request.Class, Job: request.Job, HydratedOnly: request.HydratedOnly, Needed: request.Needed, Store: p.name, Groups: true})
+	stream, err := p.client.Read(ctx, &pb.BlockRequest{
+		Ids: ids, Store: p.name, Class: request.Class, Job: request.Job,
+		HydratedOnly: request.HydratedOnly, Needed: request.Needed, Awaited: request.Awaited,
+	})
 	if err != nil {
 		return err
 	}
 	return receive(stream, func(reply *pb.BlockReply) error {
-		heard()
+		heard(reply)
 		s.counts.add(peerBytes, len(reply.Frames))
 		frames, err := parseFrames(reply.Frames)
 		for _, frame := range frames {

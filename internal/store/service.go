@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 
@@ -15,6 +16,7 @@ import (
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/site"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/store/admit"
 	"farsnap/internal/store/disk"
 )
 
@@ -33,6 +35,7 @@ func (s *Store) Register(server *wire.Server) {
 	nodes := []pki.Role{pki.Store, pki.Catalog}
 	all := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
 	s.feeds.Register(server)
+	server.ReportStuck(s.stuck)
 	server.Register(&pb.Marks_ServiceDesc, marksService{s: s}, wire.Access{"Mark": {pki.Catalog}, "State": {pki.Catalog}})
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all, "MakeWay": all,
@@ -58,6 +61,12 @@ func (v service) Hydrate(request *pb.BlockRequest, stream pb.Store_HydrateServer
 	return v.serve(request, stream, false)
 }
 
+// debtor has one credit for its prefetch.
+type debtor struct {
+	connection net.Addr
+	job        string
+}
+
 func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, withFrames bool) error {
 	ids, err := pb.RequestedIDs(request.Ids)
 	if err := cmp.Or(err, v.isMeant(request.Store), v.s.hung(request)); err != nil {
@@ -69,16 +78,16 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	if request.Class < pb.Class_CLASS_BACKGROUND || request.Class > pb.Class_CLASS_WAITED || len(request.Job) > maxJobLength {
 		return status.Errorf(codes.InvalidArgument, "a request for blocks needs a class of reads, and a job name of at most %d bytes", maxJobLength)
 	}
-	if len(request.Down) > 0 {
-		for _, p := range v.s.roster.Load().others() {
-			if slices.Contains(request.Down, p.address) {
-				p.health.Suspect()
-			}
-		}
-	}
 	forwarded := pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	doubted := forwarded && withFrames && v.s.recheck.doubts(ids)
+	lane := laneOf(request, withFrames)
+	if lane == admit.Prefetch && (!forwarded || !request.HydratedOnly) {
+		defer v.s.bank.Lend(debtor{wire.ConnectionOf(stream.Context()), request.Job}, len(ids))()
+	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error {
+		if lane == admit.Prefetch {
+			r.Fields().Credit = int32(v.s.bank.Credit())
+		}
 		if forwarded && r.Bytes > 0 && (doubted || v.s.recheck.doubts(ids)) { // Some may have come from another store meanwhile.
 			r.Fields().Unchecked = true
 		}
@@ -94,10 +103,9 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	if !request.Signed { // Workers pass on what is signed, so that must be whole.
 		c.part = block.Part{Skip: int(request.PartSkip), Length: int(request.PartLength)}
 	}
-	c.forwarded = forwarded
+	c.forwarded, c.lane, c.passedOver = forwarded, lane, request.PassedOver
 	c.shared = c.forwarded && request.Shared
 	c.needed = c.forwarded && request.Needed
-	c.ungrouped = c.forwarded && request.Store != "" && !request.Groups
 	return c.run(stream.Context(), ids)
 }
 
@@ -185,7 +193,7 @@ func (s *Store) put(request *pb.StoreFrames, priority disk.Priority) error {
 	}
 	results := make(chan error, len(frames))
 	done := func(err error) { results <- err }
-	jobs := slices.Concat(request.Jobs, make([]uint32, len(frames))) // An earlier release names none.
+	jobs := slices.Concat(request.Jobs, make([]uint32, len(frames)))
 	putIfRoom := s.disk.PutIfRoom
 	if request.Moving {
 		putIfRoom = s.disk.PutMoved

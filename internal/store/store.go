@@ -73,11 +73,11 @@ type Store struct {
 	// feeds has packs of any owner's frames, which say nothing of this store's disk.
 	feeds *feed.Packs
 
-	knowsAll  atomic.Bool // no store is missing from both the site and known
-	twin      atomic.Pointer[twin]
-	fetchers  fetchers
-	flights   flights
-	waiting   waitingRoom
+	knowsAll atomic.Bool // no store is missing from both the site and known
+	twin     atomic.Pointer[twin]
+	fetchers fetchers
+	flights  flights
+	admission
 	versions  versionCache
 	referrals referrals
 	copies    chan freshBlock // fetched from the source, and not yet offered to others
@@ -129,7 +129,7 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 	}
 	s.assemble()
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
-	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
+	s.openAdmission()
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
 	s.fetchers.load(node.Dir)
 	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
@@ -182,7 +182,7 @@ func (s *Store) assemble() {
 func (s *Store) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		s.followSite, s.rememberStores, s.rememberFetchers, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.spreadShared,
+		s.followSite, s.rememberStores, s.rememberFetchers, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.watchWaiting, s.spreadShared,
 		s.publishMetrics, s.repair.repairCopies, s.repair.regroup, s.auditor.recheckBlocks, s.auditor.announceMended,
 		s.evacuation.repairKept, s.evacuation.releaseKept, s.evacuation.scrubKept, s.lossWatch.reportLosses, s.reclaimer.reclaim,
 	} {

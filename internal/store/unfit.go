@@ -23,9 +23,6 @@ func (c *call) unfit() error {
 	if err := c.s.disk.WriteFailure(); err != nil {
 		return status.Errorf(codes.Unavailable, "store %q: %v", c.s.name, err)
 	}
-	if c.ungrouped && !c.hydratedOnly { // It ranks the stores in another order, so each could wait for the other's flight.
-		return status.Errorf(codes.Unavailable, "store %q runs a later release", c.s.name)
-	}
 	if !c.own && c.s.unlinked.Load() && slices.ContainsFunc(c.s.roster.Load().others(), (*peer).fetches) {
 		return status.Errorf(codes.Unavailable, "store %q can't reach the source", c.s.name)
 	}
@@ -38,10 +35,14 @@ func (c *call) unfit() error {
 // hung refuses a call that would only wait for the disk, if another store is there to take it.
 // Requests for copies get through, and show when the disk answers again.
 func (s *Store) hung(request *pb.BlockRequest) error {
-	if !request.HydratedOnly && s.disk.Hung() && slices.ContainsFunc(s.roster.Load().others(), func(p *peer) bool { return !p.lost(0) }) {
+	if !request.HydratedOnly && s.stuck() {
 		return status.Errorf(codes.Unavailable, "the disk of store %q doesn't answer", s.name)
 	}
 	return nil
+}
+
+func (s *Store) stuck() bool {
+	return s.disk.Hung() && slices.ContainsFunc(s.roster.Load().others(), func(p *peer) bool { return !p.lost(0) })
 }
 
 // fetches reports whether the store is up, and has said that it reaches the source.

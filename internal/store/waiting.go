@@ -28,9 +28,10 @@ type waiter struct {
 	class pb.Class
 }
 
-// enter reports whether a call may wait. The stores' own calls need no room, since their windows bound them.
+// enter reports whether a call may wait. The store's own calls need no room, since they are few. Another store's
+// count apart from its user's own, and a store that is refused goes on to the source, so no two wait for each other.
 func (w *waitingRoom) enter(c *call) bool {
-	if c.own || c.forwarded || c.room > 0 {
+	if c.own || c.room > 0 {
 		return true
 	}
 	w.mu.Lock()

@@ -17,5 +17,8 @@ const (
 // BlockClass returns the nearest class that a block may have.
 func BlockClass(class Class) Class { return min(max(class, 0), BlockClasses-1) }
 
+// Awaited reports whether a job waits for the frames of this class, or is about to. The others are prefetch.
+func (c Class) Awaited() bool { return c == Class_CLASS_WAITED || c == Class_CLASS_AHEAD }
+
 // LinkName makes any job's name or account fit for a message and a metric's label.
 func LinkName(job string) string { return strings.ToValidUTF8(job[:min(len(job), maxLinkName)], "?") }

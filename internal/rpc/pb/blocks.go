@@ -15,7 +15,7 @@ const (
 	MaxCallBlocks = 8192
 	// FramesField is the number of the frames in BlockReply and StoreFrames.
 	FramesField = 1
-	// Heartbeat is the longest that a server is silent while a call waits.
+	// Heartbeat is the usual time between two beats of Heart.
 	Heartbeat = 500 * time.Millisecond
 )
 

@@ -204,8 +204,8 @@ type BlockRequest struct {
 	HydratedOnly bool                   `protobuf:"varint,4,opt,name=hydrated_only,json=hydratedOnly,proto3" json:"hydrated_only,omitempty"` // fetch nothing; list what is lacking in `missing`
 	Store        string                 `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`                                    // the one that is meant, or empty for any
 	Checked      bool                   `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`                               // Hydrate: a block counts only if its frame reads from the disk
-	Down         []string               `protobuf:"bytes,7,rep,name=down,proto3" json:"down,omitempty"`                                      // the addresses of the stores that the caller finds down, which is only a hint
-	Groups       bool                   `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                                // the caller is a store that places blocks by groups
+	Awaited      bool                   `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`                               // whatever the class says, a job waits for these blocks
+	PassedOver   bool                   `protobuf:"varint,8,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`       // the caller has found an earlier store in their order silent, so it is worth only a short wait
 	Arriving     bool                   `protobuf:"varint,35,opt,name=arriving,proto3" json:"arriving,omitempty"`                            // with hydrated_only: wait for the blocks that the source has been asked for already
 	Shared       bool                   `protobuf:"varint,80,opt,name=shared,proto3" json:"shared,omitempty"`                                // from another store: several jobs have read the blocks there
 	Needed       bool                   `protobuf:"varint,81,opt,name=needed,proto3" json:"needed,omitempty"`                                // from another store: it keeps some of the blocks, so a store whose disks lag fetches them too
@@ -289,16 +289,16 @@ func (x *BlockRequest) GetChecked() bool {
 	return false
 }
 
-func (x *BlockRequest) GetDown() []string {
+func (x *BlockRequest) GetAwaited() bool {
 	if x != nil {
-		return x.Down
+		return x.Awaited
 	}
-	return nil
+	return false
 }
 
-func (x *BlockRequest) GetGroups() bool {
+func (x *BlockRequest) GetPassedOver() bool {
 	if x != nil {
-		return x.Groups
+		return x.PassedOver
 	}
 	return false
 }
@@ -363,7 +363,8 @@ type BlockReply struct {
 	StandsIn bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	// Hydrate, of read-ahead: block.PackIDs of those just done, which no stand-in need fetch again.
 	Done   []byte   `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
-	Proofs [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"` // wire.Identity.Prove of each frame, if they were asked for
+	Credit int32    `protobuf:"varint,11,opt,name=credit,proto3" json:"credit,omitempty"` // unless zero: how many blocks of prefetch the caller may have out here, for this job
+	Proofs [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"`  // wire.Identity.Prove of each frame, if they were asked for
 	// Hydrate, for another store: block.PackIDs of those that aren't listed as missing only because a disk can't be read.
 	Unsure        []byte `protobuf:"bytes,45,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	Unchecked     bool   `protobuf:"varint,82,opt,name=unchecked,proto3" json:"unchecked,omitempty"` // Read, for another store: this one has yet to recheck some of the call's blocks
@@ -470,6 +471,13 @@ func (x *BlockReply) GetDone() []byte {
 		return x.Done
 	}
 	return nil
+}
+
+func (x *BlockReply) GetCredit() int32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
 }
 
 func (x *BlockReply) GetProofs() [][]byte {
@@ -1439,23 +1447,24 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\rR\x05parts\":\n" +
 	"\fDigestsReply\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\rR\x06counts\x12\x12\n" +
-	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xfe\x02\n" +
+	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\x8d\x03\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v4.ClassR\x05class\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12#\n" +
 	"\rhydrated_only\x18\x04 \x01(\bR\fhydratedOnly\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x18\n" +
-	"\achecked\x18\x06 \x01(\bR\achecked\x12\x12\n" +
-	"\x04down\x18\a \x03(\tR\x04down\x12\x16\n" +
-	"\x06groups\x18- \x01(\bR\x06groups\x12\x1a\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\x12\x18\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited\x12\x1f\n" +
+	"\vpassed_over\x18\b \x01(\bR\n" +
+	"passedOver\x12\x1a\n" +
 	"\barriving\x18# \x01(\bR\barriving\x12\x16\n" +
 	"\x06shared\x18P \x01(\bR\x06shared\x12\x16\n" +
 	"\x06needed\x18Q \x01(\bR\x06needed\x12\x16\n" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
 	"\vpart_length\x18\x0f \x01(\x05R\n" +
-	"partLength\"\x8e\x03\n" +
+	"partLength\"\xa6\x03\n" +
 	"\n" +
 	"BlockReply\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x18\n" +
@@ -1471,6 +1480,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\tstands_in\x18\t \x01(\bR\bstandsIn\x12\x12\n" +
 	"\x04done\x18\n" +
 	" \x01(\fR\x04done\x12\x16\n" +
+	"\x06credit\x18\v \x01(\x05R\x06credit\x12\x16\n" +
 	"\x06proofs\x18\x14 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06unsure\x18- \x01(\fR\x06unsure\x12\x1c\n" +
 	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x16\n" +

@@ -43,9 +43,8 @@ const (
 // asked for, owner or not: a caller that can't reach the owner asks the next in
 // the block's order.
 //
-// A call that has to wait says at once how much is cold. It then sends a reply
-// every half second, if only an empty one, so that a caller can tell a slow link
-// from a stuck store.
+// A call that has to wait says at once how much is cold, and then sends only what it has. Heart
+// shows that the store is alive meanwhile.
 //
 // An address may pass to another store. So a call whose answer counts as a copy, or as the
 // lack of one, names the store that it means, and any other answers NOT_FOUND.
@@ -294,9 +293,8 @@ func (c *storeClient) Recheck(ctx context.Context, in *RecheckRequest, opts ...g
 // asked for, owner or not: a caller that can't reach the owner asks the next in
 // the block's order.
 //
-// A call that has to wait says at once how much is cold. It then sends a reply
-// every half second, if only an empty one, so that a caller can tell a slow link
-// from a stuck store.
+// A call that has to wait says at once how much is cold, and then sends only what it has. Heart
+// shows that the store is alive meanwhile.
 //
 // An address may pass to another store. So a call whose answer counts as a copy, or as the
 // lack of one, names the store that it means, and any other answers NOT_FOUND.

@@ -1,8 +1,10 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,38 +20,50 @@ type call struct {
 	*batch
 	to  *Peer
 	ids []block.ID
+	way way
 	// second takes only the frames that the store has, and doesn't name the job.
 	second bool
-	// The detector calls hedge, if there is one, at most once, and failOver on every tick while the owner
-	// is down or stuck. Neither ends the call. A second holder that stands in fails over too.
-	hedge, failOver func()
+	// The detector calls hedge, if there is one, at most once, and move until the call ends.
+	// A second holder calls standsIn if it has taken the owner's place.
+	hedge, move, standsIn func()
 
 	delivered []block.ID   // by a second holder
 	idle      atomic.Int64 // ticks since the last progress
 	cold      atomic.Bool  // the store has said that it waits for the link
-	ended     atomic.Bool
 }
 
-func (c *call) hasEnded() bool { return c.ended.Load() }
+func (c *call) request() *pb.BlockRequest {
+	ask := c.ask
+	request := &pb.BlockRequest{
+		Ids: block.PackIDs(c.ids), Class: ask.Class, Job: ask.Job, Awaited: ask.Awaited,
+		HydratedOnly: ask.HydratedOnly, Arriving: ask.Arriving, Signed: ask.Signed != nil,
+		PartSkip: int32(ask.Part.Skip), PartLength: int32(ask.Part.Length),
+	}
+	if c.second {
+		request.Job, request.HydratedOnly = "", true
+	} else if c.awaited() && !ask.HydratedOnly {
+		request.PassedOver = c.way.moves > 0 || c.site.layout.Load().ownerIsDown(c.ids)
+	}
+	return request
+}
 
-func (c *call) run() error {
+func (c *call) run(ctx context.Context) error {
 	defer c.endIfSettled()
-	defer c.ended.Store(true)
 	defer c.to.watch(c.onTick).stop()
+	var credit *loan
+	if c.onCredit() {
+		credit = c.to.credits.borrow(ctx, c.ask, len(c.ids))
+		defer credit.repay()
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	c.site.repeats.note(c.way.attempt)
 	open := pb.StoreClient.Hydrate
 	if c.deliver != nil {
 		open = pb.StoreClient.Read
-		c.site.hedges.earn()
 		c.to.reading.Add(1)
 		defer c.to.reading.Add(-1)
-	}
-	request := &pb.BlockRequest{Ids: block.PackIDs(c.ids), Class: c.ask.Class, Job: c.ask.Job, HydratedOnly: c.ask.HydratedOnly}
-	request.Signed, request.Arriving = c.ask.Signed != nil, c.ask.Arriving
-	request.PartSkip, request.PartLength = int32(c.ask.Part.Skip), int32(c.ask.Part.Length)
-	if c.second {
-		request.Job, request.HydratedOnly = "", true
-	} else {
-		request.Down = c.site.storesDown()
 	}
 	lane, give := c.to.takeLane()
 	defer give()
@@ -59,7 +73,7 @@ func (c *call) run() error {
 		conn = c.to.streams.direct
 	}
 	last := time.Now()
-	stream, err := open(pb.NewStoreClient(conn), c.ctx, request)
+	stream, err := open(pb.NewStoreClient(conn), ctx, c.request())
 	reply := &pb.BlockReply{}
 	lent := &wire.Lent{Message: reply, Field: pb.FramesField}
 	for err == nil {
@@ -67,6 +81,9 @@ func (c *call) run() error {
 			reply.Frames = lent.Bytes
 			if direct {
 				c.to.streams.received.Add(1 + uint64(len(reply.Frames)))
+			}
+			if credit != nil && reply.Credit > 0 {
+				credit.grant(int(reply.Credit))
 			}
 			last = c.noteProgress(reply, last)
 			err = c.take(reply)
@@ -84,13 +101,10 @@ func (c *call) run() error {
 	return nil
 }
 
-// noteProgress returns the time of the latest reply that was timed. Once a store waits for the
-// link, its heartbeats are progress, and its replies say nothing of its load.
+// noteProgress returns the time of the latest reply that was timed. Only those for which a job waits say
+// how loaded a store is, and only until it waits for the link.
 func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
-	if c.cold.Load() || c.deliver == nil {
-		c.idle.Store(0)
-		return last
-	} else if len(reply.Frames)+len(reply.Missing) == 0 && reply.ColdBytes == 0 {
+	if c.cold.Load() || !c.awaited() || len(reply.Frames)+len(reply.Missing) == 0 && reply.ColdBytes == 0 {
 		return last
 	}
 	c.idle.Store(0)
@@ -102,24 +116,37 @@ func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
 	return last.Add(latency)
 }
 
+// onTick decides on all repeats but those after a failure. Prefetch stays until its store is lost.
 func (c *call) onTick() {
-	idle, delay := time.Duration(c.idle.Add(1))*tick, c.site.hedgeDelay()
-	failed := !c.to.up() || idle > c.site.Stretch(stuckSlack)+hedgeFactor*delay
-	if failed && !c.second {
-		c.failOver()
+	s, idle := c.site, time.Duration(c.idle.Add(1))*tick
+	if (c.to.Stuck() || c.to.DownFor(s.Stretch(lostAfter))) && c.mayMove(idle) {
+		c.move()
+		return
+	} else if !c.awaited() {
 		return
 	}
+	delay := s.hedgeDelay()
 	late := idle > delay && !c.cold.Load()
-	if late && c.deliver != nil { // A call that loses to its hedge would give no sample.
+	if late { // A call that loses to its hedge would give no sample.
 		c.to.latency.nanos.Store(int64(max(c.to.latency.get(), idle)))
 	}
-	// The budget is for stores that are busy. One that has fallen silent is doing no work to repeat.
-	silent := c.to.silence >= c.site.stretchSilence(hedgeSilence) && idle >= hedgeSlack
-	if c.hedge != nil && (failed || silent || late && c.site.hedges.take()) {
-		hedgesSent.Inc()
+	stuck := late && idle > s.Stretch(stuckSlack)+hedgeFactor*delay
+	quiet := idle >= hedgeSlack && c.to.silentFor(quietTimeout)
+	switch {
+	case (!c.to.up() || stuck) && c.mayMove(idle) && s.repeats.take(silentBurst):
+		c.move()
+	case c.hedge == nil || s.detector.crowded:
+	case quiet && s.repeats.take(silentBurst), late && s.repeats.take(lateBurst):
 		c.hedge()
 		c.hedge = nil
 	}
+}
+
+// mayMove reports whether the call has had its time, and some other store might do better.
+func (c *call) mayMove(idle time.Duration) bool {
+	l := c.site.layout.Load()
+	better := func(p *Peer) bool { return p != c.to && p.up() && !p.Stuck() }
+	return idle >= c.way.patience() && (slices.ContainsFunc(l.stores, better) || slices.ContainsFunc(l.retiring, better))
 }
 
 // take handles one reply.
@@ -142,7 +169,7 @@ func (c *call) take(reply *pb.BlockReply) error {
 	}
 	if c.second {
 		if reply.StandsIn {
-			c.failOver()
+			c.standsIn()
 		}
 		return nil
 	}

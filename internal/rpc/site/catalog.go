@@ -151,7 +151,6 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 				s.noteTrouble(p, err)
 			case code != codes.Unavailable && code != codes.DeadlineExceeded && (code != codes.Canceled || s.ctx.Err() != nil):
 				s.trouble.Store(nil)
-				s.unanswered.Store(0)
 				p.took(time.Since(started))
 				return err
 			case time.Since(started) >= allowed/2:

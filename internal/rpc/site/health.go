@@ -7,13 +7,3 @@ func (s *Site) Answering() (catalog, store bool) {
 	l := s.layout.Load()
 	return slices.ContainsFunc(l.catalogs, (*Peer).up), slices.ContainsFunc(slices.Concat(l.stores, l.retiring), (*Peer).up)
 }
-
-// storesDown returns their addresses, so that a stand-in needn't find that out from the start.
-func (s *Site) storesDown() (addresses []string) {
-	for _, p := range s.layout.Load().stores {
-		if !p.up() {
-			addresses = append(addresses, p.address)
-		}
-	}
-	return addresses
-}

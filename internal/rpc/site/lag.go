@@ -33,6 +33,29 @@ type lag struct {
 	measured time.Time
 	probed   time.Time
 	probing  bool
+	queue    time.Duration // as its last heartbeat had it
+	heard    time.Time
+}
+
+// delay returns how long the node has lately said that its work waits for a core.
+func (l *lag) delay() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.heard) > max(listenLinger, 4*l.queue) {
+		return 0
+	}
+	return l.queue
+}
+
+// told takes that from a heartbeat.
+func (p *Peer) told(queue time.Duration) {
+	l, now := &p.lag, time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue, l.heard = queue, now
+	if 2*queue > usualLag {
+		p.site.stretch.slowUntil.Store(new(now.Add(lagMemory)))
+	}
 }
 
 // stretch is the site's lag, as worked out within the last tick.
@@ -83,9 +106,12 @@ func WithTimeout(ctx context.Context, timeout time.Duration, stretch func(time.D
 func (l *layout) medianLag() time.Duration {
 	var all []time.Duration
 	for _, p := range slices.Concat(l.listers, l.stores) {
+		queued := 2 * p.lag.delay() // A call waits on its way in, and on its way out.
 		p.lag.mu.Lock()
 		if time.Since(p.lag.measured) < lagMemory {
-			all = append(all, p.lag.latest)
+			all = append(all, max(p.lag.latest, queued))
+		} else if queued > 0 {
+			all = append(all, queued)
 		}
 		p.lag.mu.Unlock()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
 )
 
@@ -20,7 +21,7 @@ func crowded(t *testing.T, n *network) (*script, func() time.Duration) {
 		clear(s.asked)
 		s.mu.Unlock()
 		began := time.Now()
-		_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+		_, err := s.site.Read(t.Context(), waitedAsk, ids, func(block.Frame) {})
 		require.NoError(t, err)
 		return time.Since(began)
 	}
@@ -118,13 +119,13 @@ func TestBulkCallsShareAConnectionUntilTheyComeFast(t *testing.T) {
 	})
 }
 
-func TestABusyCatalogNodeIsAskedAndPingedLessAndLess(t *testing.T) {
+func TestABusyCatalogNodeIsAskedLessAndLessAndStaysUp(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
 		servers, ask := pageSite(n, 0, false)
 		servers[0].delay.Store(int64(time.Minute))
 		_, took := ask(Affinity{})
 		assert.Less(t, servers[0].calls.Load(), int64(8))
-		assert.Less(t, servers[0].reads.Load(), int64(took/pingAfter/2))
+		assert.Less(t, servers[0].reads.Load(), int64(took/pb.Heartbeat)+60, "it sends little but its beats")
 	})
 }

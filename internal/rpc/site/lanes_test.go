@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/connectivity"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -32,11 +31,9 @@ func (s *cutOffStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer)
 	}
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
-	for {
-		if err := stream.Send(&pb.BlockReply{ColdBytes: 1}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
-			return err
-		}
-	}
+	err := stream.Send(&pb.BlockReply{ColdBytes: 1})
+	<-stream.Context().Done()
+	return err
 }
 
 func TestColdCallsLeaveRoomForHydratedOnes(t *testing.T) {
@@ -49,7 +46,7 @@ func TestColdCallsLeaveRoomForHydratedOnes(t *testing.T) {
 		s.layout.Store(s.arrange(&pb.Site{Copies: 1, Stores: []*pb.Member{{Name: "only", Address: n.serve(server).address}}}))
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		read := func(ino tree.Ino) error {
-			_, err := s.Read(ctx, Ask{}, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}}, func(block.Frame) {})
+			_, err := s.Read(ctx, waitedAsk, []block.ID{{Stub: tree.Stub{Ino: ino, Version: tree.Version{Number: 1}, Size: 1}}}, func(block.Frame) {})
 			return err
 		}
 		var cold sync.WaitGroup
@@ -72,7 +69,7 @@ func TestAWorkerKeepsOnlyTheConnectionsToStoresThatItUses(t *testing.T) {
 		s, store := n.connect("nobody"), n.serve(server)
 		s.layout.Store(s.arrange(&pb.Site{Copies: 1, Stores: []*pb.Member{{Name: "only", Address: store.address}}}))
 		read := func() {
-			_, err := s.Read(t.Context(), Ask{}, []block.ID{{Stub: tree.Stub{Ino: 1, Version: tree.Version{Number: 1}, Size: 1}}}, func(block.Frame) {})
+			_, err := s.Read(t.Context(), waitedAsk, []block.ID{{Stub: tree.Stub{Ino: 1, Version: tree.Version{Number: 1}, Size: 1}}}, func(block.Frame) {})
 			require.NoError(t, err)
 		}
 		for range 4 {

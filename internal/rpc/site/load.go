@@ -5,9 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 )
@@ -17,11 +14,6 @@ const (
 	// So nothing is asked twice when all are equally busy, or when the reader itself is.
 	hedgeFactor = 4
 	hedgeSlack  = 2 * tick
-	// hedgeSilence makes any call late: the store has missed a heartbeat, and not answered a ping.
-	hedgeSilence = pingAfter + 3*tick
-	// One call in hedgeEvery may be hedged, after a burst of hedgeBurst.
-	hedgeEvery = 8
-	hedgeBurst = 16
 	// A call is stuck once it has been late several times over, plus stuckSlack.
 	stuckSlack = 5 * time.Second
 	// streamLatency is the least at which a stream turns to a second holder. Below it, a block
@@ -30,10 +22,6 @@ const (
 	// leastChance is the slower holder's in a lot. Those calls show when it has recovered.
 	leastChance = 1.0 / 32
 )
-
-var hedgesSent = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "farsnap_hedges_total", Help: "Calls to a store that were late, and were repeated to the other holders.",
-})
 
 // average is a moving one, and zero before the first sample. Of samples that race, one may be lost.
 type average struct{ nanos atomic.Int64 }
@@ -55,44 +43,28 @@ func (s *Site) hedgeDelay() time.Duration {
 	return s.Stretch(silenceTimeout)
 }
 
-// hedgeBudget counts the calls that have yet to pay for earlier hedges.
-type hedgeBudget struct{ owed atomic.Int64 }
-
-func (h *hedgeBudget) earn() {
-	if h.owed.Load() > 0 {
-		h.owed.Add(-1)
-	}
-}
-
-func (h *hedgeBudget) take() bool {
-	if h.owed.Load() >= hedgeBurst*hedgeEvery {
-		return false
-	}
-	h.owed.Add(hedgeEvery)
-	return true
-}
-
 // target is a store, and whether it is asked as the second holder.
 type target struct {
 	*Peer
 	second bool
 }
 
-func (r *request) hasCopies(l *layout) bool { return r.deliver != nil && l.site.GetCopies() > 1 }
+func (r *request) hasCopies(l *layout) bool { return r.awaited() && l.site.GetCopies() > 1 }
 
 // firstChoice picks the less loaded holder of a block. A stream needs every store in turn, so from
 // the owners alone it would go at the pace of the busiest. Other reads are often cold, which only
 // the owner can help, so they stay with it unless it is usually late.
 func (r *request) firstChoice(l *layout) func(block.ID) target {
-	busy, ownerOf := r.site.hedgeDelay(), l.owner(nil)
+	busy, ownerOf := r.site.hedgeDelay(), l.owner(way{})
 	if r.ask.Class == pb.Class_CLASS_AHEAD {
 		busy = streamLatency
 	}
+	mayRelieve := r.hasCopies(l) && r.site.repeats.allows(reliefBurst)
 	var holders [2]*Peer // Neighbouring blocks with the same holders stay together.
 	var choice target
 	return func(id block.ID) target {
 		owner := ownerOf(id)
-		if owner == nil || owner.latency.get() < busy || !r.hasCopies(l) {
+		if owner == nil || owner.latency.get() < busy || !mayRelieve {
 			return target{Peer: owner}
 		}
 		if second := l.second(id, owner, func(p *Peer) bool { return p != owner }); holders != [2]*Peer{owner, second} {

@@ -11,7 +11,10 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-var streamAsk = Ask{Class: pb.Class_CLASS_AHEAD, Job: "job"}
+var (
+	streamAsk = Ask{Class: pb.Class_CLASS_AHEAD, Job: "job"}
+	waitedAsk = Ask{Class: pb.Class_CLASS_WAITED}
+)
 
 func TestABusyOwnerIsRelievedAndStillHearsOfTheJob(t *testing.T) {
 	t.Parallel()
@@ -72,18 +75,6 @@ func TestABadSecondHolderStopsNoStream(t *testing.T) {
 			assertAllOnce(t, delivered)
 		}
 	})
-}
-
-func TestHedgesAreBounded(t *testing.T) {
-	t.Parallel()
-	var budget hedgeBudget
-	hedges := 0
-	for range 8000 {
-		if budget.earn(); budget.take() {
-			hedges++
-		}
-	}
-	assert.InDelta(t, 8000/hedgeEvery, hedges, hedgeBurst+1)
 }
 
 func TestTheLotFavoursTheLessBusyHolderAndStarvesNeither(t *testing.T) {

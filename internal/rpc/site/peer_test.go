@@ -34,7 +34,7 @@ func TestEarlierPausesDoNotLengthenTheTimeout(t *testing.T) {
 					ticks++
 				}
 			})
-			_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+			_, err := s.site.Read(t.Context(), waitedAsk, ids, func(block.Frame) {})
 			require.NoError(t, err)
 			eventually(t, func() bool { return !p.up() })
 			w.stop()
@@ -45,38 +45,16 @@ func TestEarlierPausesDoNotLengthenTheTimeout(t *testing.T) {
 	})
 }
 
-func TestAStandInIsToldWhichStoreIsDown(t *testing.T) {
+func TestAStandInIsToldThatTheOwnerWasPassedOver(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
-		s := &script{dies: true, cold: true}
-		s.read(n, Ask{})
+		s, began := &script{dies: true, cold: true}, time.Now()
+		s.read(n, waitedAsk)
+		assert.LessOrEqual(t, time.Since(began), silenceTimeout+tick)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		assert.Equal(t, []string{s.hosts[0].address}, s.down)
-	})
-}
-
-func TestASuspectIsDownSoonerButOnlyIfItIsSilent(t *testing.T) {
-	t.Parallel()
-	simulate(t, func(t *testing.T, n *network) {
-		s := &script{}
-		s.start(n)
-		p := s.site.layout.Load().stores[0]
-		ctx, done := p.WhileUp(t.Context())
-		defer done()
-		for pause := range 12 { // The word comes at each point between two pings.
-			time.Sleep(time.Duration(pause)*tick + tick/2)
-			p.Suspect()
-		}
-		time.Sleep(silenceTimeout)
-		require.NoError(t, ctx.Err())
-
-		require.NoError(t, wire.Ping(ctx, p.conn))
-		defer s.hosts[0].pause()()
-		p.Suspect()
-		began := time.Now()
-		<-ctx.Done()
-		assert.LessOrEqual(t, time.Since(began), suspectTimeout+2*tick)
+		assert.Positive(t, s.passed)
+		assert.Equal(t, s.strays, s.passed)
 	})
 }
 
@@ -96,7 +74,7 @@ func TestCallsOutliveAWrongVerdict(t *testing.T) {
 		}
 		var reader sync.WaitGroup
 		reader.Go(func() {
-			_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+			_, err := s.site.Read(t.Context(), waitedAsk, ids, func(block.Frame) {})
 			assert.NoError(t, err)
 		})
 		for _, p := range stores {

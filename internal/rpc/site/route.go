@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -24,6 +25,8 @@ type Ask struct {
 	HydratedOnly bool
 	// Arriving, with HydratedOnly, waits for the blocks that are being fetched already.
 	Arriving bool
+	// Awaited says that a job waits for a Read whose class is one of prefetch.
+	Awaited bool
 	// Signed, if set, is lent each frame of a Read after deliver, with a store's proof of it.
 	Signed func(frame block.Frame, proof []byte)
 	// Part, unless zero, lets a store send just that of each block, in a partial frame.
@@ -62,13 +65,20 @@ type request struct {
 	err     error
 }
 
-// batch is the blocks of a request that go to one store first. Several calls may race for
+// awaited reports whether a job waits for the request, or is about to.
+func (r *request) awaited() bool { return r.deliver != nil && (r.ask.Awaited || r.ask.Class.Awaited()) }
+
+// onCredit leaves out the stores' waits for each other's fetches. Those could form a ring, and their windows bound them.
+func (r *request) onCredit() bool { return !r.awaited() && !r.ask.Arriving }
+
+// batch is the blocks of a request that go to one store first. Two calls may race for
 // them. Each block is settled once, by the first answer, and the last ends all the calls.
 type batch struct {
 	*request
 	ctx    context.Context
 	cancel context.CancelFunc
 	calls  sync.WaitGroup
+	began  time.Time
 
 	pendingMu sync.Mutex
 	pending   map[block.ID]bool
@@ -78,13 +88,33 @@ type batch struct {
 //
 //  1. Ask its owner, which is the first store in its order that is up. If the holder of the
 //     second copy is less loaded, ask that first.
-//  2. If the one asked is late, hedge: ask the other holder too.
-//  3. If the owner fails, is down or is stuck, the next store in the order is the owner. The second
-//     holder's word that it is down is enough, so that not every reader has to wait to find out.
+//  2. If a job waits and the one asked is late, hedge: ask the other holder too.
+//  3. If the owner fails, is down or is stuck, the call ends, and moves to the next store in the order.
+//     So does one whose second holder says that it stands in. call.onTick has the terms.
 //  4. Retiring stores come last.
 //
 // Only an owner is asked to fetch; a second holder sends what it has. A store that is wrongly
 // taken for the owner forwards the request, so a cold block still crosses the link once.
+// A block never has more than two calls out.
+
+// way is how some blocks have come to a call.
+type way struct {
+	attempt attempt
+	tried   []*Peer // as owners, since the last start
+	moves   int     // away from those that hadn't answered
+	alone   bool    // the other holder has been asked already
+}
+
+func (w way) untried(p *Peer) bool { return !slices.Contains(w.tried, p) }
+
+// patience is how long a call stays at the least. Two stores of a block may be in one lost rack, but
+// more are a slow site, which would never answer a call that kept moving.
+func (w way) patience() time.Duration {
+	if w.moves < 2 {
+		return 0
+	}
+	return silenceTimeout << min(w.moves-1, 4)
+}
 
 func (r *request) run(ctx context.Context, ids []block.ID) (Outcome, error) {
 	if len(ids) == 0 {
@@ -94,15 +124,13 @@ func (r *request) run(ctx context.Context, ids []block.ID) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	each(split(ids, r.firstChoice(l)), func(first target, ids []block.ID) {
+	each(split(ids, r.firstChoice(l)), func(choice target, ids []block.ID) {
 		for ids := range slices.Chunk(ids, pb.MaxCallBlocks) {
 			b := r.newBatch(ctx, ids)
-			if first.second {
-				toOwners := b.once(func() { b.askOwners(ids, nil) })
-				b.askSecond(first.Peer, ids, toOwners, toOwners)
-				toOwners()
+			if choice.second {
+				b.relieve(choice.Peer, ids)
 			} else {
-				b.askOwner(first.Peer, ids, nil)
+				b.askOwner(choice.Peer, ids, way{attempt: first})
 			}
 			b.wait()
 		}
@@ -110,55 +138,98 @@ func (r *request) run(ctx context.Context, ids []block.ID) (Outcome, error) {
 	return r.outcome, r.err
 }
 
-// askOwners passes over the stores of the calls that have been tried for these blocks.
-func (b *batch) askOwners(ids []block.ID, tried []*call) {
-	if l, err := b.site.withStores(b.ctx); err == nil {
-		each(split(b.unsettled(ids), l.owner(tried)), func(p *Peer, ids []block.ID) { b.askOwner(p, ids, tried) })
+// relieve asks the second holder first, and the owners for what that lacks or is late with.
+func (b *batch) relieve(p *Peer, ids []block.ID) {
+	ctx, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	var late atomic.Bool
+	toOwners := func() { b.askOwners(ids, way{attempt: hedged, alone: true}) }
+	hedge := func() {
+		late.Store(true)
+		b.calls.Go(toOwners)
+	}
+	b.askSecond(ctx, &call{to: p, ids: ids, way: way{attempt: first}, hedge: hedge, move: cancel, standsIn: func() {}})
+	if !late.Load() && !b.endIfSettled() {
+		b.site.repeats.take(silentBurst / 2) // The owners must be asked in any case, but debt stops the next relief.
+		toOwners()
 	}
 }
 
-func (b *batch) askOwner(p *Peer, ids []block.ID, tried []*call) {
+func (b *batch) askOwners(ids []block.ID, w way) {
+	if l, err := b.site.withStores(b.ctx); err == nil {
+		shares := split(b.unsettled(ids), l.owner(w))
+		b.site.repeats.spread(w.attempt, len(shares))
+		each(shares, func(p *Peer, ids []block.ID) { b.askOwner(p, ids, w) })
+	}
+}
+
+func (b *batch) askOwner(p *Peer, ids []block.ID, w way) {
 	if p == nil { // No store is left.
-		b.startOver(retryPause, ids, tried)
+		b.startOver(b.pauseAfter(w), ids, w)
 		return
 	}
-	c := &call{batch: b, to: p, ids: ids}
-	tried = append(slices.Clip(tried), c)
-	c.failOver = b.once(func() { b.askOwners(ids, tried) })
-	if l := b.site.layout.Load(); b.hasCopies(l) {
-		c.hedge = b.once(func() {
-			second := func(id block.ID) *Peer { return l.second(id, p, untried(tried)) }
-			each(split(b.unsettled(ids), second), func(p *Peer, ids []block.ID) { b.askSecond(p, ids, nil, c.failOver) })
-		})
+	ctx, cancel := context.WithCancel(b.ctx)
+	c := &call{batch: b, to: p, ids: ids, way: w, move: cancel}
+	w.tried = append(slices.Clip(w.tried), p)
+	if l, w := b.site.layout.Load(), w; b.hasCopies(l) && !w.alone {
+		c.hedge = func() { b.calls.Go(func() { b.hedge(ctx, l, c, w) }) }
 	}
-	switch err := c.run(); status.Code(err) {
+	err := c.run(ctx)
+	if w.attempt = refused; ctx.Err() != nil {
+		w.attempt = moved
+		w.moves++
+	}
+	cancel()
+	switch status.Code(err) {
 	case codes.PermissionDenied, codes.InvalidArgument: // One of another release is passed over, like one that is down.
 		b.fail(err)
 	case codes.ResourceExhausted: // Another store would only forward the call.
-		b.startOver(crowdedPause/2+rand.N(crowdedPause), ids, tried)
+		b.startOver(crowdedPause/2+rand.N(crowdedPause), ids, w)
 	default:
-		c.failOver() // for whatever it has left unsettled
+		if !b.endIfSettled() {
+			b.askOwners(ids, w)
+		}
 	}
 }
 
-// startOver passes over only the stores whose calls may yet be answered.
-func (b *batch) startOver(pause time.Duration, ids []block.ID, tried []*call) {
+// pauseAfter returns the wait after a round of all stores. Without a budget for the next, that is the longest.
+func (b *batch) pauseAfter(w way) time.Duration {
+	if len(w.tried) > 0 && !b.site.repeats.take(lateBurst) {
+		return maxRetryPause + rand.N(maxRetryPause)
+	}
+	return b.site.pauseSince(b.began)
+}
+
+func (b *batch) startOver(pause time.Duration, ids []block.ID, w way) {
 	monitor.Sleep(b.ctx, pause)
-	b.calls.Go(func() { b.askOwners(ids, slices.DeleteFunc(slices.Clone(tried), (*call).hasEnded)) })
+	b.calls.Go(func() { b.askOwners(ids, way{attempt: again, moves: w.moves}) })
 }
 
-func (b *batch) askSecond(p *Peer, ids []block.ID, hedge, failOver func()) {
-	if p != nil {
-		c := &call{batch: b, to: p, ids: ids, second: true, hedge: hedge, failOver: failOver}
-		_ = c.run() // The owner has the last word.
-		b.tellOwners(c.delivered)
-	}
+// hedge asks the other holders for what an owner's call is late with. They end with that call.
+func (b *batch) hedge(ctx context.Context, l *layout, late *call, w way) {
+	w.attempt = hedged
+	second := func(id block.ID) *Peer { return l.second(id, late.to, w.untried) }
+	shares := split(b.unsettled(late.ids), second)
+	b.site.repeats.spread(hedged, len(shares))
+	each(shares, func(p *Peer, ids []block.ID) {
+		if p != nil {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			b.askSecond(ctx, &call{to: p, ids: ids, way: w, move: cancel, standsIn: late.move})
+		}
+	})
+}
+
+func (b *batch) askSecond(ctx context.Context, c *call) {
+	c.batch, c.second = b, true
+	_ = c.run(ctx) // The owner has the last word.
+	b.tellOwners(c.delivered)
 }
 
 // tellOwners has them note the job's use of blocks that others sent, since they evict by the
 // jobs that they see. It doesn't wait: their answers queue like frames.
 func (b *batch) tellOwners(ids []block.ID) {
-	for p, ids := range split(ids, b.site.layout.Load().owner(nil)) {
+	for p, ids := range split(ids, b.site.layout.Load().owner(way{})) {
 		if p == nil {
 			continue
 		}
@@ -166,20 +237,23 @@ func (b *batch) tellOwners(ids []block.ID) {
 			ctx, done := p.WhileUp(b.site.ctx)
 			defer done()
 			note := &request{site: b.site, ask: Ask{Job: b.ask.Job, HydratedOnly: true}}
-			c := &call{batch: note.newBatch(ctx, ids), to: p, ids: ids}
-			c.failOver = c.cancel
-			_ = c.run()
+			n := note.newBatch(ctx, ids)
+			_ = (&call{batch: n, to: p, ids: ids, way: way{attempt: first}, move: n.cancel}).run(n.ctx)
 		}()
 	}
 }
 
 // owner returns the choice of a block's first store that is up and hasn't been tried, or of nil.
-func (l *layout) owner(tried []*call) func(block.ID) *Peer {
-	return func(id block.ID) *Peer { return l.best(id, untried(tried)) }
+func (l *layout) owner(w way) func(block.ID) *Peer {
+	return func(id block.ID) *Peer { return l.best(id, w.untried) }
 }
 
-func untried(tried []*call) func(*Peer) bool {
-	return func(p *Peer) bool { return !slices.ContainsFunc(tried, func(c *call) bool { return c.to == p }) }
+// ownerIsDown reports whether any of the blocks belongs to a store that is down.
+func (l *layout) ownerIsDown(ids []block.ID) bool {
+	if !slices.ContainsFunc(l.stores, func(p *Peer) bool { return !p.up() }) {
+		return false
+	}
+	return slices.ContainsFunc(ids, func(id block.ID) bool { return !l.stores[l.ring.Best(id, func(int) bool { return true })].up() })
 }
 
 // second returns the usable store that should have a block's other copy, or nil. The owner mustn't be usable.
@@ -210,21 +284,12 @@ func (s *Site) withStores(ctx context.Context) (*layout, error) {
 }
 
 func (r *request) newBatch(ctx context.Context, ids []block.ID) *batch {
-	b := &batch{request: r, pending: make(map[block.ID]bool, len(ids))}
+	b := &batch{request: r, began: time.Now(), pending: make(map[block.ID]bool, len(ids))}
 	b.ctx, b.cancel = context.WithCancel(ctx)
 	for _, id := range ids {
 		b.pending[id] = true
 	}
 	return b
-}
-
-// once returns a function that starts the next step, unless it has already or the batch is done.
-func (b *batch) once(step func()) func() {
-	return sync.OnceFunc(func() {
-		if !b.endIfSettled() {
-			b.calls.Go(step)
-		}
-	})
 }
 
 // settle reports whether this is the first answer for the block.

@@ -26,6 +26,8 @@ import (
 type script struct {
 	// crawls keeps store 0 alive, but never sending a frame.
 	crawls bool
+	// stuck has its heartbeat say so.
+	stuck bool
 	// dies has store 0 say nothing.
 	dies bool
 	// old has store 0 speak another protocol.
@@ -57,7 +59,7 @@ type script struct {
 	jobs     map[int][]block.ID // by store, the blocks asked for with a job's name
 	strays   int                // blocks that another store than the owner was asked to fetch
 	siblings int                // blocks that another store of the owner's machine was asked for
-	down     []string           // as the last request that may fetch had it
+	passed   int                // blocks whose owner was said to be passed over
 }
 
 type scriptedStore struct {
@@ -67,17 +69,16 @@ type scriptedStore struct {
 }
 
 func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer) error {
-	for s.crawls && s.number == 0 {
-		if err := stream.Send(&pb.BlockReply{}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
-			return err
-		}
+	if s.crawls && s.number == 0 {
+		<-stream.Context().Done()
+		return nil
 	}
 	ids, _ := block.UnpackIDs(request.Ids)
 	reply := &pb.BlockReply{}
 	s.mu.Lock()
 	s.noteJobLocked(request.Job, ids)
-	if !request.HydratedOnly {
-		s.down = request.Down
+	if request.PassedOver {
+		s.passed += len(ids)
 	}
 	for _, id := range ids {
 		s.asked[id]++
@@ -104,14 +105,14 @@ func (s scriptedStore) Read(request *pb.BlockRequest, stream pb.Store_ReadServer
 	}
 	s.mu.Unlock()
 	monitor.Sleep(stream.Context(), s.delay)
-	for waited := time.Duration(0); waited < s.link; waited += pb.Heartbeat {
-		if err := stream.Send(&pb.BlockReply{ColdBytes: 1}); err != nil || !monitor.Sleep(stream.Context(), pb.Heartbeat) {
+	if s.link > 0 {
+		if err := stream.Send(&pb.BlockReply{ColdBytes: 1}); err != nil || !monitor.Sleep(stream.Context(), s.link) {
 			return err
 		}
 	}
 	err := stream.Send(reply)
-	for err == nil && reply.ColdBytes > 0 && monitor.Sleep(stream.Context(), pb.Heartbeat) {
-		err = stream.Send(&pb.BlockReply{})
+	if err == nil && reply.ColdBytes > 0 {
+		<-stream.Context().Done()
 	}
 	return err
 }
@@ -150,6 +151,7 @@ func (s *script) start(n *network) (ids []block.ID) {
 		if i > 0 || !s.old {
 			server.Register(&pb.Store_ServiceDesc, scriptedStore{script: s, number: i}, wire.Access{"Read": {pki.Worker}, "Hydrate": {pki.Worker}})
 		}
+		server.ReportStuck(func() bool { return s.stuck && i == 0 })
 		s.hosts = append(s.hosts, n.serve(server))
 		members.Stores = append(members.Stores, &pb.Member{Name: fmt.Sprint(i), Address: s.hosts[i].address})
 		if s.paired {
@@ -197,7 +199,7 @@ func assertAllOnce(t *testing.T, counts map[block.ID]int) {
 func TestAStoreOfAnotherReleaseIsPassedOver(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
-		_, delivered := (&script{old: true}).read(n, Ask{})
+		_, delivered := (&script{old: true}).read(n, waitedAsk)
 		assertAllOnce(t, delivered)
 	})
 }
@@ -206,7 +208,7 @@ func TestACrawlingStoreIsHedged(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
 		s := &script{crawls: true}
-		_, delivered := s.read(n, Ask{})
+		_, delivered := s.read(n, waitedAsk)
 		assertAllOnce(t, delivered)
 		for store, ids := range s.jobs {
 			for _, id := range ids {
@@ -236,7 +238,7 @@ func TestAStuckOwnerIsReplacedForBlocksWithoutASecondCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
-				_, delivered := s.read(n, Ask{})
+				_, delivered := s.read(n, waitedAsk)
 				assertAllOnce(t, delivered)
 			})
 		})
@@ -250,7 +252,7 @@ func TestASecondHoldersWordReplacesTheOwnerBeforeItIsStuck(t *testing.T) {
 		ids := s.start(n)
 		var ticks atomic.Int64
 		defer s.site.layout.Load().stores[0].watch(func() { ticks.Add(1) }).stop()
-		_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+		_, err := s.site.Read(t.Context(), waitedAsk, ids, func(block.Frame) {})
 		require.NoError(t, err)
 		assert.Less(t, time.Duration(ticks.Load())*tick, stuckSlack)
 	})
@@ -262,7 +264,7 @@ func TestAHedgeFetchesNothing(t *testing.T) {
 		s := &script{cold: true, delay: time.Second}
 		ids := s.start(n)
 		s.site.latency.add(time.Millisecond, 1)
-		_, err := s.site.Read(t.Context(), Ask{}, ids, func(block.Frame) {})
+		_, err := s.site.Read(t.Context(), waitedAsk, ids, func(block.Frame) {})
 		require.NoError(t, err)
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -278,7 +280,7 @@ func TestASlowOwnerDoesNotHoldHydratedBlocksBehindColdOnes(t *testing.T) {
 		ids := s.start(n)
 		var delivered sync.Map
 		go func() {
-			_, _ = s.site.Read(t.Context(), Ask{}, ids, func(f block.Frame) { delivered.Store(f.ID(), true) })
+			_, _ = s.site.Read(t.Context(), waitedAsk, ids, func(f block.Frame) { delivered.Store(f.ID(), true) })
 		}()
 		require.Eventually(t, func() bool {
 			return !slices.ContainsFunc(ids, func(id block.ID) bool {
@@ -294,7 +296,7 @@ func TestHydratedOnlyFetchesNothingPastAStuckOwner(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
 		s := &script{crawls: true, cold: true}
-		outcome, delivered := s.read(n, Ask{HydratedOnly: true})
+		outcome, delivered := s.read(n, Ask{Class: pb.Class_CLASS_WAITED, HydratedOnly: true})
 		assert.Empty(t, delivered)
 		assert.Len(t, outcome.Missing, 200)
 	})
@@ -304,7 +306,7 @@ func TestStoresThatOutlastTheTimeoutStillAnswer(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
 		s := &script{delay: 2 * silenceTimeout, cold: true}
-		_, delivered := s.read(n, Ask{})
+		_, delivered := s.read(n, waitedAsk)
 		assertAllOnce(t, delivered)
 		assert.Zero(t, s.strays, "they answer pings")
 	})
@@ -314,7 +316,7 @@ func TestABusyLinkIsNoFailure(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
 		s := &script{cold: true, link: 2 * stuckSlack, busy: 100 * time.Millisecond}
-		_, delivered := s.read(n, Ask{})
+		_, delivered := s.read(n, waitedAsk)
 		assertAllOnce(t, delivered)
 		assertAllOnce(t, s.asked)
 	})
@@ -324,7 +326,7 @@ func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {
 	t.Parallel()
 	simulate(t, func(t *testing.T, n *network) {
 		s := &script{delay: time.Second}
-		_, delivered := s.read(n, Ask{HydratedOnly: true})
+		_, delivered := s.read(n, Ask{Class: pb.Class_CLASS_WAITED, HydratedOnly: true})
 		assertAllOnce(t, delivered)
 		assertAllOnce(t, s.asked)
 	})

@@ -4,6 +4,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,11 +28,13 @@ import (
 )
 
 const (
-	// retryPause is the wait after every node has been tried. For catalog nodes it grows to
+	// retryPause is the wait after every node has been tried. It grows to
 	// a tenth of the call's time so far, up to maxRetryPause.
 	retryPause    = 100 * time.Millisecond
 	crowdedPause  = 4 * time.Second // after a store has had no room for a call to wait
 	maxRetryPause = time.Second
+	// maxSlack is the longest that a call stays with a catalog node that fails, while another may not.
+	maxSlack = 10 * time.Second
 )
 
 // Site is safe for concurrent use.
@@ -46,15 +49,13 @@ type Site struct {
 	// trouble is why the last attempt on a catalog node failed, until one succeeds.
 	trouble   atomic.Pointer[error]
 	slowDisks atomic.Pointer[[]string] // see pb.Site
-	// unanswered is how long calls have waited for catalog nodes since one last answered.
-	unanswered atomic.Int64
 
 	pulse atomic.Pointer[func() *pb.Pulse] // see SendPulses
 
 	detector detector
 	latency  average // as in Peer, of all stores
 	stretch  stretch
-	hedges   hedgeBudget
+	repeats  budget
 
 	mu    sync.Mutex
 	peers map[peerKey]*Peer
@@ -67,7 +68,8 @@ type layout struct {
 	listers  []*Peer  // those and the mirrors
 	stores   []*Peer  // those that own blocks, as ring numbers them
 	ring     place.Ring
-	retiring []*Peer // asked when none of those is left
+	domains  []string // of those: the rack, or else the machine
+	retiring []*Peer  // asked when none of those is left
 	replaced chan struct{}
 }
 
@@ -222,7 +224,11 @@ func (s *Site) arrange(site *pb.Site) *layout {
 			l.stores = append(l.stores, p)
 		}
 	}
-	l.ring = pb.RingOf(site.Staying())
+	places := pb.Places(site.Staying())
+	l.ring = place.NewRing(places)
+	for _, p := range places {
+		l.domains = append(l.domains, cmp.Or(p.Rack, p.Machine))
+	}
 	return l
 }
 

@@ -45,11 +45,12 @@ type Server struct {
 	id     *Identity
 	grpc   *grpc.Server
 	hangUp context.CancelFunc
+	heart  heart
 	access Access                             // by full method name
 	direct map[string]func(*serverCall) error // the same
 }
 
-// NewServer returns a server that so far answers only Ping.
+// NewServer returns a server that so far has only Ping and its heartbeat.
 func (id *Identity) NewServer() *Server {
 	lifetime, hangUp := context.WithCancel(context.Background())
 	s := &Server{id: id, access: Access{}, hangUp: hangUp, direct: map[string]func(*serverCall) error{}}
@@ -84,7 +85,9 @@ func (id *Identity) NewServer() *Server {
 		// With this, an unknown method reaches authorize, which explains it.
 		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return status.Error(codes.Unimplemented, "") }),
 	)
-	s.Register(&grpc_health_v1.Health_ServiceDesc, healthService{process: id.process}, Access{"Check": {pki.Source, pki.Catalog, pki.Store, pki.Worker}})
+	anyone := []pki.Role{pki.Source, pki.Catalog, pki.Store, pki.Worker}
+	s.Register(&grpc_health_v1.Health_ServiceDesc, healthService{process: id.process}, Access{"Check": anyone})
+	s.Register(&pb.Heart_ServiceDesc, &s.heart, Access{"Listen": anyone})
 	return s
 }
 
@@ -127,6 +130,12 @@ func (s *Server) authorize(ctx context.Context, method string) error {
 func Caller(ctx context.Context) *x509.Certificate {
 	p, _ := peer.FromContext(ctx)
 	return p.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]
+}
+
+// ConnectionOf returns a value that is equal for the calls that a Server received on one connection.
+func ConnectionOf(ctx context.Context) net.Addr {
+	p, _ := peer.FromContext(ctx)
+	return p.Addr
 }
 
 // Listen opens the address that the named config key gave.

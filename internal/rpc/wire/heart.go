@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"sync/atomic"
+	"time"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/strain"
+	"farsnap/internal/rpc/pb"
+)
+
+const (
+	// beatSpacing keeps all of a server's beats to about a tenth of a core.
+	beatSpacing = 250 * time.Microsecond
+	// longestBeat bounds the time between two beats, and so how long a death can pass for load.
+	longestBeat = 5 * time.Second
+)
+
+// heart serves pb.Heart. A beat waits for no lock, disk or turn that calls wait for.
+type heart struct {
+	pb.UnimplementedHeartServer
+	listeners atomic.Int64
+	strain    strain.Meter
+	stuck     func() bool
+}
+
+// ReportStuck has the server's heartbeats carry what stuck returns. It comes before Serve, and stuck mustn't wait.
+func (s *Server) ReportStuck(stuck func() bool) { s.heart.stuck = stuck }
+
+func (h *heart) Listen(_ *pb.Empty, stream pb.Heart_ListenServer) error {
+	h.listeners.Add(1)
+	defer h.listeners.Add(-1)
+	for {
+		_, delay := h.strain.Delay()
+		next := min(max(pb.Heartbeat, time.Duration(h.listeners.Load())*beatSpacing, 2*delay), longestBeat)
+		err := stream.Send(&pb.HeartBeat{NextMillis: next.Milliseconds(), DelayMillis: delay.Milliseconds(), Stuck: h.stuck != nil && h.stuck()})
+		if err != nil || !monitor.Sleep(stream.Context(), next) {
+			return err
+		}
+	}
+}
