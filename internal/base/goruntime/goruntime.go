@@ -47,12 +47,11 @@ const (
 // use Read, or have processors to spare. Without CAP_SYS_NICE it changes nothing.
 var SlowMonitor = sync.OnceFunc(func() {
 	usual, err := os.ReadFile(slackFile("self"))
-	all := threads()
-	if err != nil || len(all) < 2 {
+	if err != nil {
 		return
 	}
-	monitor := all[1] // It is the first thread that the runtime starts.
-	if os.WriteFile(slackFile(monitor), strconv.AppendInt(nil, int64(monitorSlack), 10), 0) != nil {
+	monitor, slowed := SlackenMonitor(monitorSlack)
+	if !slowed {
 		return
 	}
 	// The monitor starts a thread now and then, which inherits its slack and mustn't keep it.
@@ -66,6 +65,16 @@ var SlowMonitor = sync.OnceFunc(func() {
 		}
 	}()
 })
+
+// SlackenMonitor lets the kernel end each of the monitor thread's sleeps that much later, and returns the thread.
+func SlackenMonitor(slack time.Duration) (monitor string, slowed bool) {
+	all := threads()
+	if len(all) < 2 {
+		return "", false
+	}
+	monitor = all[1] // It is the first thread that the runtime starts.
+	return monitor, os.WriteFile(slackFile(monitor), strconv.AppendInt(nil, int64(slack), 10), 0) == nil
+}
 
 func slackFile(thread string) string { return "/proc/" + thread + "/timerslack_ns" }
 

@@ -77,6 +77,7 @@ func (c *call) Done() <-chan struct{} {
 		if c.in.Opcode == opLookup {
 			c.server.fs.unlocker.watch(c.server.fs)
 		}
+		c.server.working.Add(-1)
 		c.server.ensureIdle()
 	}
 	return c.wait.Done()

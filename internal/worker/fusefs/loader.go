@@ -82,18 +82,26 @@ func (c *call) lookupContext() context.Context {
 	return c
 }
 
+// loaderOf returns the loader that has, or had, a thread, or else nil.
+func (f *FS) loaderOf(thread uint32) Loader {
+	if l := f.loader.Load(); l != nil && slices.Contains((*l).Threads(), thread) {
+		return *l
+	}
+	return nil
+}
+
 // dispatchAny is dispatch for a request that may be a loader's.
 func (f *FS) dispatchAny(c *call, request, out []byte) (int, error) {
 	if c.in.Opcode == opRead { // A loader reads nothing.
 		f.reader.Store(c.in.Pid)
-	} else if l := f.loader.Load(); l != nil && slices.Contains((*l).Threads(), c.in.Pid) {
+	} else if l := f.loaderOf(c.in.Pid); l != nil {
 		loaderRequests.Inc()
 		c.ahead = true
 		n, err := f.dispatch(c, request, out)
 		c.ahead = false
 		if _, refused := errors.AsType[refusal](err); err == nil || refused {
 			return n, err
-		} else if (*l).Owns(c.in.Pid) {
+		} else if l.Owns(c.in.Pid) {
 			return 0, refusal(unix.EINTR) // With any other error, the kernel may forget a name that it has.
 		}
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// maxIdle bounds the workers that wait for a request.
 	maxIdle = 8
+	// loaderWorkers answer a loader's threads. They mostly find a request queued, where more would each sleep and be woken.
+	loaderWorkers = 2
 	// parallelSigns is how many of the last eight requests must look parallel.
 	parallelSigns = 4
 	// turnInterval is how often a worker asks for its job's turn.
@@ -37,6 +39,7 @@ type server struct {
 	crew       crew
 	workers    sync.WaitGroup
 	idle       atomic.Int32
+	working    atomic.Int32  // those that are idle, or have a request that doesn't wait
 	lastThread atomic.Uint32 // the one behind the latest request
 	signs      atomic.Uint32 // a bit for each request, the latest lowest
 }
@@ -76,6 +79,8 @@ func (s *server) ensureIdle() {
 func (s *server) work(device uintptr) {
 	b := bufferPool.Get().(*buffers)
 	defer b.release()
+	s.working.Add(1)
+	defer s.working.Add(-1)
 	h, leave := s.crew.join()
 	defer leave()
 	c, asked := &call{server: s, hands: h}, time.Now()
@@ -110,13 +115,10 @@ func (s *server) work(device uintptr) {
 		s.idle.Add(-1)
 		s.fs.count(as[fuse.InHeader](b.request[:]))
 		l.note(as[fuse.ReadIn](b.request[:]))
-		wantedIdle := int32(1)
-		if s.parallel(as[fuse.ReadIn](b.request[:])) {
-			s.ensureIdle()
-			wantedIdle = maxIdle
-		}
+		wantedIdle := s.staff(as[fuse.ReadIn](b.request[:]))
 		reply := s.answer(c, b, size)
 		if c.waited() {
+			s.working.Add(1)
 			c = &call{server: s, hands: h}  // Others may still hold the old one.
 			wantedIdle = max(wantedIdle, 2) // The next request may wait too, and then needs no new worker.
 		}
@@ -128,6 +130,23 @@ func (s *server) work(device uintptr) {
 			return
 		}
 	}
+}
+
+// staff brings in another worker if a request shows the need, and returns how many may then be idle.
+func (s *server) staff(in *fuse.ReadIn) (wantedIdle int32) {
+	switch working := s.working.Load(); {
+	case s.fs.loaderOf(in.Pid) == nil:
+		if s.parallel(in) {
+			s.ensureIdle()
+			return maxIdle
+		}
+	case working <= loaderWorkers:
+		if working < loaderWorkers {
+			s.ensureIdle()
+		}
+		return loaderWorkers
+	}
+	return 1
 }
 
 // becomeIdle reports whether a worker may wait for the next request, and whether it does so as a spare.

@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/list"
 	"farsnap/internal/worker/helper"
@@ -31,6 +32,9 @@ const (
 // a thread is looking up waits for that thread, and no signal ends such a wait.
 const stallTime = 2 * time.Second
 
+// monitorSlack spares the threads the runtime's attention. It takes their calls for computing, and would have each yield every 10 ms.
+const monitorSlack = 200 * time.Millisecond
+
 var errStalled = errors.New("the agent has stopped answering")
 
 var process = helper.Define("farsnap-loader", func(args []string) error {
@@ -42,6 +46,7 @@ var process = helper.Define("farsnap-loader", func(args []string) error {
 	if err != nil {
 		return err
 	}
+	goruntime.SlackenMonitor(monitorSlack)
 	root, err := unix.Open("/", unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err := cmp.Or(err, enter(spec), become(spec.User)); err != nil {
 		return err
@@ -117,6 +122,11 @@ type thread struct {
 func (t *thread) work() {
 	runtime.LockOSThread()
 	err := unix.Unshare(unix.CLONE_FS)
+	// The thread then takes no core from the agent's worker that has just answered it, and that goes on to the others' requests.
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		attr.Policy = unix.SCHED_BATCH
+		_ = unix.SchedSetAttr(0, attr, 0) // It only saves time.
+	}
 	t.desk.thread = uint32(unix.Gettid())
 	for err == nil && t.answerAndAwait() {
 		t.progress.Add(1)
@@ -134,7 +144,7 @@ func (t *thread) work() {
 func (t *thread) answerAndAwait() bool {
 	_, _ = unix.Write(t.bell, t.scratch[:1]) // The read fails too.
 	for {
-		if n, err := unix.Read(t.bell, t.scratch[:1]); !errors.Is(err, unix.EINTR) {
+		if n, errno := goruntime.Read(uintptr(t.bell), t.scratch[:1]); errno != unix.EINTR {
 			return n == 1
 		}
 	}
