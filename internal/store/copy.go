@@ -18,7 +18,7 @@ import (
 
 const (
 	putBytes = 2 << 20
-	// directBytes are worth a connection of their own. Among many stores, few shares are so large.
+	// directBytes are worth a connection of their own. So are smaller puts that come fast. Among many stores, few do either.
 	directBytes = putBytes
 	// directRest is how long puts keep to the shared connection, once that has done what a direct one couldn't.
 	directRest = time.Minute
@@ -132,7 +132,9 @@ func (c *copier) giveSome(ctx context.Context, p *peer, ids []block.ID, request 
 
 // put frees the frames.
 func (p *peer) put(ctx context.Context, frames mem.BufferSlice, request *pb.StoreFrames) error {
-	if failed := p.directFailed.Load(); frames.Len() < directBytes || failed != nil && time.Since(*failed) < directRest {
+	failed := p.directFailed.Load()
+	resting := failed != nil && time.Since(*failed) < directRest
+	if resting || frames.Len() < directBytes && !p.health.Outgrows(frames.Len()) {
 		return putOn(ctx, p.client, frames, request)
 	}
 	frames.Ref()

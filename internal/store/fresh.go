@@ -18,8 +18,9 @@ const (
 	// finds them.
 	maxQueuedCopies = 1 << 18
 	copiers         = 16
-	copyBatch       = 1024
-	// copyLinger is how long small blocks wait for their neighbours. A copy costs two calls and a sync, whatever its size.
+	// A batch has up to copyBatch blocks, and waits for no more once their contents have copyBytes.
+	copyBatch, copyBytes = 1024, 4 * putBytes
+	// copyLinger is how long blocks wait for their neighbours. A copy costs two calls and a sync, whatever its size.
 	copyLinger = 3 * time.Millisecond
 )
 
@@ -95,7 +96,7 @@ func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
 	defer s.gathering.Unlock()
 	var linger <-chan time.Time
 	for bytes := 0; len(batch) < copyBatch; {
-		if len(batch) > 0 && len(s.copies) == 0 && (bytes >= block.Size || s.flights.count() <= int(s.uncopied.Load())) {
+		if len(batch) > 0 && len(s.copies) == 0 && (bytes >= copyBytes || s.flights.count() <= int(s.uncopied.Load())) {
 			break
 		}
 		select {

@@ -23,7 +23,7 @@ const (
 	maxDirect = 8
 )
 
-// streams moves the calls of fast streams to direct connections, which cost both ends less CPU.
+// streams moves the calls of fast streams and fills to direct connections, which cost both ends less CPU.
 type streams struct {
 	direct   *wire.Direct
 	shared   *rate.Limiter
@@ -38,14 +38,15 @@ func (s *streams) init(site *Site, address string, role pki.Role) {
 // take reports whether a read of those blocks should be a direct call. If so, give must follow it.
 // A part counts as its block, since what a call costs beside its bytes is what matters there.
 func (s *streams) take(ask Ask, ids []block.ID) bool {
-	if ask.Class != pb.Class_CLASS_AHEAD && ask.Part.Length == 0 {
+	prefetch := ask.Class == pb.Class_CLASS_AHEAD || ask.Class == pb.Class_CLASS_LOOK_AHEAD
+	if !prefetch && ask.Part.Length == 0 {
 		return false
 	}
 	bytes := 0
 	for _, id := range ids {
 		bytes += id.Len()
 	}
-	if s.shared.AllowN(time.Now(), bytes) {
+	if !s.outgrow(bytes) {
 		return false
 	}
 	if s.calls.Add(1) > maxDirect {
@@ -54,6 +55,11 @@ func (s *streams) take(ask Ask, ids []block.ID) bool {
 	}
 	return true
 }
+
+func (s *streams) outgrow(bytes int) bool { return !s.shared.AllowN(time.Now(), bytes) }
+
+// Outgrows reports whether so many more bytes are beyond what the shared connection should carry. If not, it counts them.
+func (p *Peer) Outgrows(bytes int) bool { return p.streams.outgrow(bytes) }
 
 func (s *streams) give() { s.calls.Add(-1) }
 

@@ -77,14 +77,14 @@ func readZeros(ctx context.Context, s *Site, class pb.Class, blocks int64) (deli
 	return count.Load(), err
 }
 
-func TestOnlyAStreamBeyondTheSharedRateIsDirect(t *testing.T) {
+func TestOnlyAStreamOrAFillBeyondTheSharedRateIsDirect(t *testing.T) {
 	t.Parallel()
 	store := &zeroStore{}
 	s := zeroSite(t, store)
 	for i, c := range []struct {
 		class  pb.Class
 		direct int32
-	}{{pb.Class_CLASS_WAITED, 0}, {pb.Class_CLASS_AHEAD, 0}, {pb.Class_CLASS_AHEAD, 1}, {pb.Class_CLASS_WAITED, 1}, {pb.Class_CLASS_AHEAD, 2}} {
+	}{{pb.Class_CLASS_WAITED, 0}, {pb.Class_CLASS_AHEAD, 0}, {pb.Class_CLASS_AHEAD, 1}, {pb.Class_CLASS_WAITED, 1}, {pb.Class_CLASS_LOOK_AHEAD, 2}} {
 		delivered, err := readZeros(t.Context(), s, c.class, 2)
 		require.NoError(t, err)
 		assert.EqualValues(t, 2, delivered)

@@ -128,8 +128,11 @@ type sighting struct {
 }
 
 func (x *index) sight(id block.ID) sighting {
-	s := sighting{in: x, id: id, changes: x.digests[place.GroupOf(id)].changes.Load()}
-	s.at, _ = x.location(id)
+	group := &x.digests[place.GroupOf(id)]
+	s := sighting{in: x, id: id, changes: group.changes.Load()}
+	if group.count.Load() > 0 { // If it rises meanwhile, so does changes.
+		s.at, _ = x.location(id)
+	}
 	return s
 }
 
