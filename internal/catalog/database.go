@@ -17,6 +17,7 @@ import (
 
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/pebbledb"
+	"farsnap/internal/catalog/extsort"
 )
 
 const (
@@ -137,6 +138,11 @@ func (c *Catalog) noteTrouble(err error) {
 	} else if errors.Is(err, pebbledb.ErrDamaged) {
 		_ = c.check(err)
 	}
+}
+
+// NewSorter returns one that spills beside the catalog. What a crash leaves of it goes at the next start.
+func (c *Catalog) NewSorter(buffers, bufferBytes int) (*extsort.Sorter, error) {
+	return extsort.New(c.fs, c.scratchPath(), buffers, bufferBytes)
 }
 
 func (c *Catalog) scratchPath() string {

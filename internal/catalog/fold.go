@@ -76,7 +76,7 @@ func (b *Batch) fold(ctx context.Context, fresh tree.Version, produce func(tree.
 }
 
 func (c *Catalog) newSorter(mode Mode) (*extsort.Sorter, error) {
-	sorter, err := extsort.New(c.fs, c.scratchPath(), min(AllWorkers(), maxSortBuffers), sortBufferBytes[mode])
+	sorter, err := c.NewSorter(min(AllWorkers(), maxSortBuffers), sortBufferBytes[mode])
 	if err == nil && c.options.GiveWay != nil {
 		sorter.GiveWay = c.options.GiveWay
 	}

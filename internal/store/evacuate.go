@@ -54,11 +54,11 @@ func LacksRoom(err error) bool { return errors.Is(err, ErrNoRoom) || errors.Is(e
 
 var errTooFew = errors.New("too few stores can be reached, or too few of their machines")
 
-// Move is the evacuation of some pins of one user.
+// Move is the evacuation of a range of one user's pins.
 type Move struct {
 	Number int64 // see pb.Pin
 	UID    uint32
-	Pins   []string
+	Pins   disk.Range
 	// Rescue says that the pins' hold is gone or can't stay, so that one copy is better than waiting for a second store.
 	Rescue bool
 	// FirstCopy asks for one copy on any site, under labels of its own. The stores add no second.
@@ -66,7 +66,7 @@ type Move struct {
 }
 
 func (m Move) lines() []string {
-	lines := append(slices.Clip(m.Pins), disk.UserLine(m.UID), disk.MoveLine(m.Number))
+	lines := []string{m.Pins.Line(), disk.UserLine(m.UID), disk.MoveLine(m.Number)}
 	if m.FirstCopy {
 		return append(lines, disk.FirstCopyLine)
 	}
@@ -84,20 +84,24 @@ type Shortfall struct {
 type Keeper struct{ Site *site.Site }
 
 // Keep returns once each block is in two checked and synced copies that stay while any of the
-// move's pins lives. They are on two machines if the site has two, and in two racks if stores in
+// move's pins needs it. They are on two machines if the site has two, and in two racks if stores in
 // two will take them. A site with one store gets ErrOneStore, unless it accepts one copy.
 // Keep waits for stores that are down, and tells waiting why. It is safe to repeat.
 func (k Keeper) Keep(ctx context.Context, move Move, ids []block.ID, waiting func(error)) (Shortfall, error) {
+	return k.keep(ctx, move.lines(), move.Rescue || move.FirstCopy, ids, waiting)
+}
+
+func (k Keeper) keep(ctx context.Context, claim []string, oneWillDo bool, ids []block.ID, waiting func(error)) (Shortfall, error) {
 	var crowded time.Time // since when the stores that answer have lacked room
 	for {
 		current, err := k.Site.Current(ctx)
 		if err != nil {
 			return Shortfall{}, err
 		}
-		if lacksSecondStore(current) && !move.Rescue && !move.FirstCopy {
+		if lacksSecondStore(current) && !oneWillDo {
 			return Shortfall{}, ErrOneStore
 		}
-		placed, err := newPlacer(k.Site, current, move.lines()).keep(ctx, ids, false)
+		placed, err := newPlacer(k.Site, current, claim).keep(ctx, ids, false)
 		if !LacksRoom(err) || crowded.IsZero() {
 			crowded = time.Now()
 		}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,9 @@ import (
 // repairTimeout stops a few blocks that can't be had just now from holding up
 // the repair of the rest.
 const repairTimeout = time.Minute
+
+// releaseTries lets a claim be judged again at once if a late call has labelled more for it: a pin may be waiting for its room.
+const releaseTries = 3
 
 var errUnheard = errors.New("some blocks may be only on a store that others can't reach")
 
@@ -45,6 +50,7 @@ type evacuation struct {
 	keptChecked atomic.Pointer[string] // the state that repairKept has checked
 	scrubbed    atomic.Int64           // the disk's count of doubts when all kept frames were last read, or -1
 	shedding    atomic.Pointer[surplus]
+	trimmed     sync.Map // the claims that have lost some blocks since repairKept last looked, and so the order of their labels
 }
 
 // keep hydrates and labels blocks on this store. It labels them as they come, so that a few which
@@ -148,6 +154,7 @@ func (e *evacuation) label(claim disk.Claim, ids []block.ID, terms disk.Terms) (
 // checkedClaim is what the last repair of a claim found.
 type checkedClaim struct {
 	labels, lost int
+	oldestLost   uint64  // the snapshot in which the oldest of those versions appeared
 	seated       *layout // if the blocks of those labels all had their copies where this has them
 }
 
@@ -173,6 +180,10 @@ func (e *evacuation) repairKept(ctx context.Context) {
 			doubts = e.disk.Stats().Doubts
 			maps.DeleteFunc(checked, func(_ disk.Claim, c checkedClaim) bool { return c.seated == nil || doubts != before })
 		}
+		for claim := range e.trimmed.Range {
+			e.trimmed.Delete(claim)
+			delete(checked, claim.(disk.Claim))
+		}
 		claims := e.disk.Claims()
 		maps.DeleteFunc(claims, func(claim disk.Claim, _ int) bool { return claim.IsFirstCopy() }) // Their moves are still being tried.
 		var failure, loss error
@@ -181,10 +192,13 @@ func (e *evacuation) repairKept(ctx context.Context) {
 				e.keptDue.Store(true)
 				found, err := e.keepAgain(ctx, l, claim, checked[claim], now == state)
 				if found.lost > 0 || err != nil {
-					if need := e.livePins(ctx, claim).need(claim); need == unneeded {
-						found.lost, err = 0, nil // The other stores were only quicker to free its blocks.
-					} else if need == unknown {
+					switch need := e.needs(ctx, claim)[claim]; {
+					case need.unknown:
 						found.lost, err = 0, cmp.Or(err, errPinsUnknown)
+					case need == unneeded:
+						found.lost, err = 0, nil // The other stores were only quicker to free its blocks.
+					case found.oldestLost > need.newest:
+						found.lost = 0
 					}
 				}
 				if checked[claim].labels > 0 {
@@ -196,7 +210,7 @@ func (e *evacuation) repairKept(ctx context.Context) {
 				}
 			}
 			if checked[claim].lost > 0 {
-				loss = fmt.Errorf("both copies of %d blocks are lost, for the pins %q", checked[claim].lost, claim.Pins())
+				loss = fmt.Errorf("both copies of %d blocks are lost, for %s", checked[claim].lost, claim.Whom())
 			}
 		}
 		maps.DeleteFunc(checked, func(claim disk.Claim, _ checkedClaim) bool { return claims[claim] == 0 })
@@ -292,6 +306,7 @@ func (e *evacuation) keepAgain(ctx context.Context, l *layout, claim disk.Claim,
 		for _, id := range placed.gone {
 			if e.disk.Lacks(id) {
 				found.lost++
+				found.oldestLost = min(cmp.Or(found.oldestLost, math.MaxUint64), id.Stub.Version.Number)
 			} else {
 				err = cmp.Or(err, errUnheard)
 			}
@@ -335,28 +350,48 @@ func (e *evacuation) releaseKept(ctx context.Context) {
 }
 
 func (e *evacuation) releaseUnneeded(ctx context.Context) (released bool) {
-	// These claims are older than the read below, and so are their pins.
-	claims := e.disk.Claims()
-	if len(claims) == 0 {
-		return false
-	}
-	live := e.livePins(ctx, slices.Collect(maps.Keys(claims))...)
-	var err error
-	for claim := range claims {
-		if live.need(claim) == unneeded {
-			var freed suspects
-			failure := e.disk.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { freed.note(ids...); return ids, nil })
-			for _, ino := range freed.take() {
-				e.reclaimer.suspects.note(block.ID{Stub: tree.Stub{Ino: ino}})
+	claims := slices.Collect(maps.Keys(e.disk.Claims()))
+	var failure error
+	var judgedAny bool
+	for try := 0; try < releaseTries && len(claims) > 0; try++ {
+		judged := disk.Now() // The claims are older than the answer, and so are their pins.
+		needs := e.needs(ctx, claims...)
+		claims = nil
+		for claim, need := range needs {
+			if need.unknown {
+				continue
 			}
-			err, released = errors.Join(err, failure), true
-			signal(e.reclaimer.released)
+			freed, err := e.release(claim, need, judged)
+			released, judgedAny = released || freed, true
+			if errors.Is(err, disk.ErrAskedAgain) {
+				claims = append(claims, claim)
+			} else {
+				failure = cmp.Or(failure, err)
+			}
 		}
 	}
-	if released || live.complete {
-		e.setTrouble(ctx, "free evacuated data", "check this store's disk", err)
+	if judgedAny {
+		e.setTrouble(ctx, "free evacuated data", "check this store's disk", failure)
 	}
 	return released
+}
+
+// release reports whether it has freed anything.
+func (e *evacuation) release(claim disk.Claim, need need, judged disk.Moment) (bool, error) {
+	var freed suspects
+	err := e.disk.Free(claim, need.newest, judged, func(ids []block.ID) { freed.note(ids...) })
+	inodes := freed.take()
+	if len(inodes) == 0 {
+		return false, err
+	}
+	for _, ino := range inodes {
+		e.reclaimer.suspects.note(block.ID{Stub: tree.Stub{Ino: ino}})
+	}
+	if need.newest > 0 {
+		e.trimmed.Store(claim, true)
+	}
+	signal(e.reclaimer.released)
+	return true, err
 }
 
 // scrubKept finds damage to a kept frame before its other copy is damaged too. It reads them all

@@ -15,33 +15,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/store/disk"
 )
 
+// pin has a subtree of its own, so no other falls within its labels.
 func (r *rig) pin() string {
-	reply, err := r.worker.Control().Pin(r.ctx, &pb.PinRequest{Id: uuid.NewString(), Owner: &pb.Owner{}})
+	id := uuid.NewString()
+	_, err := r.worker.Control().Pin(r.ctx, &pb.PinRequest{Id: id, Owner: &pb.Owner{}, Subtree: []byte(id)})
 	require.NoError(r, err)
-	return reply.Pin.Id
+	return id
 }
+
+func only(pin string) disk.Range { return disk.Range{Subtree: tree.HashSubtree(pin), Last: 1} }
 
 func (r *rig) unpin(id string) {
 	_, err := r.worker.Control().Unpin(r.ctx, &pb.UnpinRequest{Id: id, Caller: &pb.Owner{}})
 	require.NoError(r, err)
 }
 
+// keepFor makes labels that name their pins, as an earlier release did.
 func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
 	defer cancel()
-	_, err := Keeper{r.worker}.Keep(ctx, Move{UID: uid, Pins: pins}, ids, func(error) {})
+	_, err := Keeper{r.worker}.keep(ctx, append(slices.Clip(pins), disk.UserLine(uid), disk.MoveLine(0)), false, ids, func(error) {})
 	return err
 }
 
 // evacuate keeps the blocks, and then the source loses them.
 func (r *rig) evacuate(ids []block.ID, pins ...string) {
-	require.NoError(r, r.keepFor(0, ids, pins...))
+	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
+	defer cancel()
+	for _, pin := range pins {
+		_, err := Keeper{r.worker}.Keep(ctx, Move{Pins: only(pin)}, ids, func(error) {})
+		require.NoError(r, err)
+	}
 	assert.GreaterOrEqual(r, r.copiesOf(ids), min(2, len(r.nodes)))
 	r.doom(ids, driver.ErrGone)
 }
@@ -66,7 +77,7 @@ func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 16 << 20 })
 	a, b, c, ids, marker := r.pin(), r.pin(), r.pin(), mixed(), files(1, 10)
-	r.evacuate(ids, a, b)
+	require.NoError(t, r.keepFor(0, ids, a, b))
 	r.evacuate(ids, c)
 	assert.EqualValues(t, len(ids), r.reads.Load())
 	r.evacuate(marker, a)
@@ -93,8 +104,10 @@ func TestNothingIsFreedOnAnIncompleteListOfPins(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
 	require.NoError(t, r.control.Hear(r.ctx, 9, nil))
-	r.evacuate(files(3, 10), "a pin that the restored site has forgotten")
-	assert.Never(t, func() bool { return r.keptBytes() == 0 }, 20*r.timing.release, r.timing.release)
+	const forgotten = "a pin that the restored site has forgotten"
+	r.evacuate(files(3, 10), forgotten)
+	require.NoError(t, r.keepFor(0, files(3, 10), forgotten))
+	assert.Never(t, func() bool { return r.labels() < 6 }, 20*r.timing.release, r.timing.release)
 }
 
 func TestKeptBlocksOutliveStoresAndDamage(t *testing.T) {

@@ -131,8 +131,9 @@ func TestAStandInOnTheOwnersMachineFindsTheSecondCopy(t *testing.T) {
 func TestEvacuationWaitsForASecondMachine(t *testing.T) {
 	t.Parallel()
 	r := rigAt(t, "a", "a", "b")
-	move, before, during := Move{Pins: []string{r.pin()}}, files(50, 100), files(50, 100)
-	r.evacuate(before, move.Pins...)
+	pin := r.pin()
+	move, before, during := Move{Pins: only(pin)}, files(50, 100), files(50, 100)
+	r.evacuate(before, pin)
 	require.True(t, keptOn(before, r.nodes[2]))
 
 	r.nodes[2].wipe()
@@ -142,7 +143,7 @@ func TestEvacuationWaitsForASecondMachine(t *testing.T) {
 	assert.True(t, r.nodes[0].Report().KeptUnchecked)
 
 	r.nodes[2].start()
-	r.evacuate(during, move.Pins...)
+	r.evacuate(during, pin)
 	r.eventually("the stopgaps to go", func() bool { return keptOn(slices.Concat(before, during), r.nodes[2]) && r.labels() == 200 })
 	r.settle()
 	assert.False(t, r.nodes[0].Report().KeptUnchecked)
@@ -193,7 +194,7 @@ func TestRetirementWaitsForASecondMachine(t *testing.T) {
 func TestOneStoreKeepsOnlyWhatIsRescued(t *testing.T) {
 	t.Parallel()
 	r := rigAt(t, "a")
-	pins, ids := []string{r.pin()}, files(5, 100)
+	pins, ids := only(r.pin()), files(5, 100)
 	require.ErrorIs(t, r.keepOnce(Move{Pins: pins}, ids), ErrOneStore)
 	assert.Zero(t, r.reads.Load())
 	require.NoError(t, r.keepOnce(Move{Pins: pins, Rescue: true}, ids))
@@ -215,11 +216,12 @@ func TestTheLastStoreButOneStaysWhileItHasEvacuatedData(t *testing.T) {
 func TestAStoreWithAnOldListOfTheMachinesGivesUpNoCopy(t *testing.T) {
 	t.Parallel()
 	r := rigAt(t, "a", "b", "c")
-	n, move, old := r.nodes[2], Move{Pins: []string{r.pin()}}, r.nodes[2].roster.Load()
+	pin := r.pin()
+	n, move, old := r.nodes[2], Move{Pins: only(pin)}, r.nodes[2].roster.Load()
 	r.nodes[1].startAt("a")
 	r.settle()
 	ids := r.ordered(files(100, 100), r.nodes[0], r.nodes[1])
-	r.evacuate(ids, move.Pins...)
+	r.evacuate(ids, pin)
 	claim, err := disk.NewClaim(move.lines())
 	require.NoError(t, err)
 	_, _ = n.evacuation.keepAgain(r.ctx, old.layout(hang), claim, checkedClaim{}, false)
@@ -229,7 +231,7 @@ func TestAStoreWithAnOldListOfTheMachinesGivesUpNoCopy(t *testing.T) {
 func TestAStoreVouchesForNoCopyThatItIsGivingUp(t *testing.T) {
 	t.Parallel()
 	r := rigAt(t, "a", "b")
-	move, going := Move{Pins: []string{r.pin()}}, files(1, 100)
+	move, going := Move{Pins: only(r.pin())}, files(1, 100)
 	claim, err := disk.NewClaim(move.lines())
 	require.NoError(t, err)
 	r.nodes[0].evacuation.shedding.Store(newSurplus(claim, going))
@@ -240,7 +242,7 @@ func TestAStoreVouchesForNoCopyThatItIsGivingUp(t *testing.T) {
 func TestAFirstCopyNeedsNoSecondMachine(t *testing.T) {
 	t.Parallel()
 	r := rigAt(t, "a", "b")
-	pins, ids := []string{r.pin()}, files(20, 100)
+	pins, ids := only(r.pin()), files(20, 100)
 	r.nodes[1].kill()
 	require.NoError(t, r.keepOnce(Move{Pins: pins, FirstCopy: true}, ids))
 	require.True(t, keptOn(ids, r.nodes[0]))
@@ -257,7 +259,7 @@ func TestAFirstCopyPassesOverWhatOnlyADownStoreMayHave(t *testing.T) {
 	r := newRig(t, 3, 2)
 	ids, gone := files(5, 100), files(1, 100)
 	r.doom(gone, driver.ErrGone)
-	move := Move{Pins: []string{r.pin()}, FirstCopy: true}
+	move := Move{Pins: only(r.pin()), FirstCopy: true}
 	r.nodes[2].kill()
 	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
 	defer cancel()

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"farsnap/internal/rpc/pb"
@@ -11,6 +13,9 @@ import (
 // pinsTimeout is how long a store waits for the list of pins.
 const pinsTimeout = 10 * time.Second
 
+// claimsAtOnce keeps a request under a megabyte.
+const claimsAtOnce = 16384
+
 // pinSet is the pins that the catalog nodes have.
 type pinSet struct {
 	allStores bool // see pb.PinsReply
@@ -19,25 +24,68 @@ type pinSet struct {
 	complete  bool            // that proves the others to have ended
 }
 
-type need int
+// need is what the live pins need of a claim.
+type need struct {
+	unknown bool   // some may be missing from the list
+	newest  uint64 // otherwise, the versions that had appeared by this snapshot; 0 is none
+}
 
-const (
-	unneeded need = iota // each of a claim's pins has ended, has abandoned its move, or has outgrown its first copy
-	unknown
-	needed
-)
+var unneeded, needed = need{}, need{newest: math.MaxUint64}
 
+// need judges a claim that names its pins. It is unneeded once each has ended, has abandoned its move, or has outgrown its first copy.
 func (set pinSet) need(claim disk.Claim) need {
 	move, first, verdict := claim.Move(), claim.IsFirstCopy(), unneeded
-	relies := func(pin *pb.Pin) bool { return first && pin.NeedsFirstCopy(move) || !first && !pin.HasAbandoned(move) }
 	for _, id := range claim.Pins() {
-		if pin := set.byID[id]; pin != nil && relies(pin) || set.inherited[id] && !freesHeirs(pin) {
+		if pin := set.byID[id]; pin != nil && pin.ReliesOn(move, first) || set.inherited[id] && !freesHeirs(pin) {
 			return needed
 		} else if pin == nil && !set.complete {
-			verdict = unknown
+			verdict.unknown = true
 		}
 	}
 	return verdict
+}
+
+// needs asks the catalog nodes about each of the claims.
+func (s *commons) needs(ctx context.Context, claims ...disk.Claim) map[disk.Claim]need {
+	needs := map[disk.Claim]need{}
+	var named, ranged []disk.Claim
+	for _, claim := range claims {
+		needs[claim] = need{unknown: true}
+		if _, hasRange := claim.Range(); hasRange {
+			ranged = append(ranged, claim)
+		} else if len(claim.Pins()) > 0 {
+			named = append(named, claim)
+		}
+	}
+	if len(named) > 0 {
+		live := s.livePins(ctx, named...)
+		for _, claim := range named {
+			needs[claim] = live.need(claim)
+		}
+	}
+	for some := range slices.Chunk(ranged, claimsAtOnce) {
+		reply, err := s.askRelied(ctx, some)
+		if err != nil || len(reply.Newest) != len(some) || len(reply.Unknown) != len(some) {
+			break
+		}
+		for i, claim := range some {
+			needs[claim] = need{reply.Unknown[i], reply.Newest[i]}
+		}
+	}
+	return needs
+}
+
+func (s *commons) askRelied(ctx context.Context, claims []disk.Claim) (*pb.ReliedReply, error) {
+	request := &pb.ReliedRequest{}
+	for _, claim := range claims {
+		r, _ := claim.Range()
+		request.Claims = append(request.Claims, &pb.RangeClaim{
+			Uid: claim.UID(), Subtree: r.Subtree, First: r.First, Last: r.Last, Move: claim.Move(), FirstCopy: claim.IsFirstCopy(),
+		})
+	}
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
+	defer cancel()
+	return s.site.Control().Relied(ctx, request)
 }
 
 // freesHeirs reports whether the heirs of a pin, which is nil if it has ended, can do without the moves that it has abandoned.

@@ -25,6 +25,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/site"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/store/disk"
 )
 
 // These tests are of what may count as a copy, and as the lack of one.
@@ -213,7 +214,7 @@ func TestAWipedStoreOnARestoredSiteTakesNothingForGoneAndNoCopyForEnough(t *test
 
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	_, err := Keeper{r.worker}.Keep(ctx, Move{Pins: []string{pin}}, files(1, 100), func(error) { cancel() })
+	_, err := Keeper{r.worker}.Keep(ctx, Move{Pins: only(pin)}, files(1, 100), func(error) { cancel() })
 	require.ErrorIs(t, err, errTooFew)
 	assert.NoFileExists(t, filepath.Join(n.cfg.Node.Dir, knownFile), "a restart would take that for a whole list")
 }
@@ -259,7 +260,7 @@ func TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo(t *testing.
 		return moving
 	}
 	keep := func(moving []*pb.Pin, ids []block.ID, pins ...string) {
-		_, err := keeper.Keep(r.ctx, Move{Number: moving[0].Move, Pins: pins}, ids, func(error) {})
+		_, err := keeper.keep(r.ctx, append(pins, disk.MoveLine(moving[0].Move)), false, ids, func(error) {})
 		require.NoError(t, err)
 	}
 	done := begin(2)
@@ -280,7 +281,7 @@ func TestKeepPassesOverWhatTheSourceCannotRead(t *testing.T) {
 	r := newRig(t, 2, 1)
 	ids := files(20, 1000)
 	r.doom(ids[:1], driver.ErrUnreadable)
-	short, err := Keeper{r.worker}.Keep(r.ctx, Move{Pins: []string{r.pin()}}, ids, func(error) {})
+	short, err := Keeper{r.worker}.Keep(r.ctx, Move{Pins: only(r.pin())}, ids, func(error) {})
 	require.NoError(t, err)
 	assert.Equal(t, Shortfall{Unreadable: ids[:1]}, short)
 	assert.Equal(t, 2*19, r.labels())
@@ -292,7 +293,7 @@ func TestLabelsCountTowardsTheShare(t *testing.T) {
 	ids, pin := files(1000, 1), r.pin()
 	var err error
 	for i := 0; err == nil && i < 200; i++ {
-		_, err = Keeper{r.worker}.Keep(r.ctx, Move{Number: int64(i), Pins: []string{pin}}, ids, func(error) {})
+		_, err = Keeper{r.worker}.Keep(r.ctx, Move{Number: int64(i), Pins: only(pin)}, ids, func(error) {})
 	}
 	require.ErrorIs(t, err, ErrUserShare)
 	r.read("job", files(4, 1<<20))

@@ -136,9 +136,19 @@ func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 // ExtendFirstCopies ends a try that has added to those copies all that the next hold lacks.
 func (n *Node) ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		pin.FirstCopies = cmp.Or(pin.FirstCopies, &pb.Moves{After: pin.Move - 1}) // Otherwise it has inherited them.
-		pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), pin.NextHold, 0
+		extendFirstCopies(tx, pin)
+		pin.Move = 0
 	})
+}
+
+// PauseFirstCopies is ExtendFirstCopies for a try that is to begin again at once. It keeps its number, and so its labels.
+func (n *Node) PauseFirstCopies(ctx context.Context, moving []*pb.Pin) error {
+	return n.endTry(ctx, moving, extendFirstCopies)
+}
+
+func extendFirstCopies(tx *quorum.Tx, pin *pb.Pin) {
+	pin.FirstCopies = cmp.Or(pin.FirstCopies, &pb.Moves{After: pin.Move - 1}) // Otherwise it has inherited them.
+	pin.FirstCopies.Last, pin.CopiedTo = revision(tx), pin.NextHold
 }
 
 // NoteAllCopied ends a try that has one copy of all that the pins can reach, so that they need no later snapshot.

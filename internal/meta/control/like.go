@@ -12,8 +12,9 @@ import (
 )
 
 // A pin that is made like another takes that model's snapshot, subtrees and hold in one transaction, so
-// the hold is never without a pin. The stores label evacuated blocks with the model's id. They keep
-// those for as long as it has an heir, even once it has ended: see journal/rerunning.md.
+// the hold is never without a pin. It falls within the model's labels, and takes the record of
+// what those have. An earlier release labelled blocks with the model's id. The stores keep those for as
+// long as it has an heir, even once it has ended: see journal/rerunning.md.
 
 const (
 	heirPrefix = "heir/" // MODEL/HEIR
@@ -66,7 +67,10 @@ func checkAlike(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) error {
 // makeLike gives a new pin its model's tree.
 func makeLike(tx *quorum.Tx, pin, model *pb.Pin) error {
 	pin.Snapshot, pin.Subtree, pin.Hold, pin.LostFiles, pin.Inherits = model.Snapshot, model.Subtree, model.Hold, model.LostFiles, model.Inherits
-	pin.CopiedTo = model.CopiedTo
+	pin.Moved, pin.Abandoned, pin.FirstCopies, pin.CopiedTo = model.Moved, model.Abandoned, model.FirstCopies, model.CopiedTo
+	if model.KeptWhole {
+		pin.KeptWhole, pin.WholeMove, pin.Move = true, model.WholeMove, model.Move
+	}
 	// Any restart may have been a restore that lost the model's evacuation, and no witness shows that.
 	if model.Hold > model.Snapshot.Number || model.Move != 0 || model.KeptWhole || model.FirstCopies != nil || model.Revision < thisSpan(tx).Epoch || getRestore(tx).UntilUptimeNanos != 0 {
 		pin.Inherits = slices.Concat(model.Inherits, []string{model.Id})

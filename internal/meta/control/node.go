@@ -126,7 +126,7 @@ func (n *Node) Register(server *wire.Server) {
 	server.Register(&pb.Control_ServiceDesc, service{n: n}, wire.Access{
 		"Pin": site, "Renew": site, "Unpin": site, "Find": site, "Pins": site, "Head": site, "WatchSite": site, "ReadSite": site,
 		"Jobs": {pki.Worker, pki.Catalog}, "Untie": {pki.Worker, pki.Catalog}, "Workers": {pki.Store, pki.Catalog},
-		"Enrol": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
+		"Enrol": {pki.Store}, "Relied": {pki.Store}, "Retire": {pki.Store, pki.Catalog}, "Dismiss": {pki.Catalog}, "EnrolMirror": {pki.Catalog},
 		"WatchNews": site, "Moved": {pki.Worker, pki.Catalog},
 	})
 }

@@ -26,13 +26,21 @@ func Audit(ctx context.Context, c *catalog.Catalog, stores Stores, pins []*pb.Pi
 		}
 	}
 	e, outcomes := &Evacuator{Catalog: c, Stores: looking{stores}}, map[string]Outcome{}
-	for _, p := range e.divide(ctx, slicesOf(evacuated)) {
-		lost, err := e.ship(ctx, p)
-		for _, s := range p.members {
-			for _, id := range s.pinIDs() {
-				outcomes[id] = Outcome{outcomes[id].Lost || lost > 0, cmp.Or(outcomes[id].Err, err)}
-			}
+	note := func(s *slice, r receipt) {
+		for _, id := range s.pinIDs() {
+			outcomes[id] = Outcome{outcomes[id].Lost || r.lossy, cmp.Or(outcomes[id].Err, r.err)}
 		}
+	}
+	all := slicesOf(evacuated)
+	lots, done := e.divide(ctx, all)
+	defer done()
+	for _, s := range all {
+		if s.unsearched != nil {
+			note(s, receipt{err: s.unsearched})
+		}
+	}
+	for _, l := range lots {
+		e.ship(ctx, l, l.members, note)
 	}
 	return outcomes
 }

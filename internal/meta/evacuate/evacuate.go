@@ -60,6 +60,7 @@ type Control interface {
 	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error
+	PauseFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	NoteAllCopied(ctx context.Context, moving []*pb.Pin, allRead bool) error
 	EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error
 	AbandonMove(ctx context.Context, moving []*pb.Pin) error
@@ -104,13 +105,15 @@ func routeOf(pin *pb.Pin) route {
 // slice is what some pins can reach.
 type slice struct {
 	route
-	pins     []*pb.Pin
-	parts    []*part
-	shipped  [2]chan *pass // by copies; gets each part's when it has ended
-	uncopied bool          // its first copy isn't whole
-	exposed  atomic.Bool   // it has a first copy, and only the next hold has its other files
-	gapped   atomic.Bool   // its first copy lacks unreadable blocks, for which the second may wait for ever
-	stranded bool          // it has a first copy, and has given up the second
+	pins       []*pb.Pin
+	lots       []*lot
+	unsearched error           // why its files aren't known
+	receipts   [2]chan receipt // by copies; gets one for each lot
+	gone       atomic.Bool     // it has left its lots
+	uncopied   bool            // its first copy isn't whole
+	exposed    atomic.Bool     // it has a first copy, and only the next hold has its other files
+	gapped     atomic.Bool     // its first copy lacks unreadable blocks, for which the second may wait for ever
+	stranded   bool            // it has a first copy, and has given up the second
 }
 
 func slicesOf(pins []*pb.Pin) (all []*slice) {
@@ -148,7 +151,16 @@ func (s *slice) explain(err error) error {
 // Move moves pins to the snapshot that is the head when it begins, and returns when all have
 // ended. The pins of each slice end by themselves, and keep their hold if they fail.
 func (e *Evacuator) Move(ctx context.Context, pins []*pb.Pin) {
-	e.moveAll(ctx, pins, e.begin, e.divide)
+	behind, others := e.splitBehind(pins)
+	var moves sync.WaitGroup
+	if len(behind) > 0 {
+		moves.Go(func() {
+			e.catchUp(ctx, behind)
+			e.moveAll(ctx, behind, e.begin, e.divide)
+		})
+	}
+	e.moveAll(ctx, others, e.begin, e.divide)
+	moves.Wait()
 }
 
 // begin returns the pins whose moves have begun, even with an error for the others.
@@ -166,7 +178,7 @@ func (e *Evacuator) begin(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error
 
 type (
 	beginner func(context.Context, []*pb.Pin) ([]*pb.Pin, error)
-	divider  func(context.Context, []*slice) []*part
+	divider  func(context.Context, []*slice) (lots []*lot, done func())
 )
 
 // moveAll gives the slices that found no room for a first copy another try, and those that are stranded before
@@ -180,7 +192,9 @@ func (e *Evacuator) moveAll(ctx context.Context, pins []*pb.Pin, begin beginner,
 	if left := slices.DeleteFunc(slices.Clone(pins), func(pin *pb.Pin) bool { return begun[pin.Id] }); len(left) > 0 {
 		e.Leader.Ended(left, err)
 	}
-	e.prepareAll(ctx, all, divide(ctx, all))
+	lots, done := divide(ctx, all)
+	defer done()
+	e.prepare(ctx, all, lots)
 	var moves sync.WaitGroup
 	var alone sync.Mutex
 	var trying monitor.Monitor
@@ -235,12 +249,10 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
-	for _, p := range s.parts {
-		p.leave()
-	}
+	s.leave()
 	if abandon := e.abandoner(parent, s, err); abandon != nil {
-		// Sparing a try keeps a label for each of the pins' blocks, so it is only for when an expiring head would stop copyChanges.
-		spare := s.gapped.Load() && (errors.Is(err, errHeadExpires) || e.leadsToExpiringHead(s))
+		// Sparing a try keeps a label for each of the pins' blocks. So it is only for when those stay anyway, or an expiring head would stop copyChanges.
+		spare := s.gapped.Load() && (s.repeatsFirstCopy() || errors.Is(err, errHeadExpires) || e.leadsToExpiringHead(s))
 		moving, failed := s.pins, error(nil)
 		if spare {
 			moving, failed = e.spareGappedCopy(parent, s)
@@ -249,12 +261,12 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 			failed = e.giveBack(parent, abandon, moving)
 		}
 		if s.stranded = copied && failed == nil; failed == nil && s.uncopied && !spare {
-			_ = e.copyChanges(ctx, s) // The lack of room is the news either way.
+			e.copyChanges(ctx, s.behind())
 		}
 		return cmp.Or(failed, err)
 	}
 	if s.gapped.Load() && errors.Is(err, ErrOvertaken) { // Or the source would release the next hold before the next try has its files.
-		return cmp.Or(e.Control.ExtendFirstCopies(parent, s.pins), err)
+		return cmp.Or(e.Control.PauseFirstCopies(parent, s.pins), err)
 	}
 	return cmp.Or(e.Control.EndMove(parent, s.pins, err == nil, lostFiles && err == nil), err)
 }
@@ -269,7 +281,7 @@ func (e *Evacuator) isOvertaken(s *slice, urgent bool) bool {
 }
 
 func (s *slice) isHeldUp() bool {
-	return s.gapped.Load() || slices.ContainsFunc(s.parts, func(p *part) bool { return p.heldUp.Load() })
+	return s.gapped.Load() || slices.ContainsFunc(s.lots, func(l *lot) bool { return l.heldUp.Load() })
 }
 
 type abandoner func(context.Context, []*pb.Pin) error
@@ -301,7 +313,7 @@ func (e *Evacuator) abandoner(ctx context.Context, s *slice, err error) abandone
 func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err error) {
 	lossy, err := s.ship(ctx, bothCopies)
 	// The one copy that was made to rescue another slice is too few to give up a hold for.
-	if err == nil && slices.ContainsFunc(s.parts, func(p *part) bool { return p.single.Load() }) && !e.needRescue(ctx, s) {
+	if err == nil && slices.ContainsFunc(s.lots, func(l *lot) bool { return l.single.Load() }) && !e.needRescue(ctx, s) {
 		return false, store.ErrOneStore
 	}
 	// A source that restarts has no word on the broken hold of a pin that has lost files.
@@ -309,10 +321,11 @@ func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err e
 		var intact bool
 		if intact, err = e.awaitVerdict(ctx, s.from); intact {
 			// Those blocks may only have been out of sight, and this is their last chance.
-			lossy = slices.DeleteFunc(lossy, func(p *part) bool {
-				lost, failed := e.ship(ctx, p)
-				err = cmp.Or(err, failed)
-				return lost == 0
+			lossy = slices.DeleteFunc(lossy, func(l *lot) bool {
+				var again receipt
+				e.ship(ctx, l, []*slice{s}, func(_ *slice, r receipt) { again = r })
+				err = cmp.Or(err, again.err)
+				return !again.lossy
 			})
 		}
 	}
@@ -326,21 +339,24 @@ func (e *Evacuator) secure(ctx context.Context, s *slice) (lostFiles bool, err e
 	return len(lossy) > 0, err
 }
 
-// ship returns the parts that have lost blocks, once all have ended that pass or one has failed.
-func (s *slice) ship(ctx context.Context, c copies) (lossy []*part, unreadable error) {
-	for _, p := range s.parts {
-		p.begin(c)
+// ship returns the lots in which the slice has lost blocks, once it has that pass's receipt for each, or one has failed.
+func (s *slice) ship(ctx context.Context, c copies) (lossy []*lot, unreadable error) {
+	if s.unsearched != nil {
+		return nil, s.unsearched
 	}
-	for range s.parts {
+	for _, l := range s.lots {
+		l.begin(c)
+	}
+	for range s.lots {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case p := <-s.shipped[c]:
-			if p.err != nil && !errors.Is(p.err, ErrUnreadable) {
-				return nil, p.err
+		case r := <-s.receipts[c]:
+			if r.err != nil && !errors.Is(r.err, ErrUnreadable) {
+				return nil, r.err
 			}
-			if unreadable = cmp.Or(unreadable, p.err); p.lost > 0 {
-				lossy = append(lossy, p.part)
+			if unreadable = cmp.Or(unreadable, r.err); r.lossy {
+				lossy = append(lossy, r.lot)
 			}
 		}
 	}

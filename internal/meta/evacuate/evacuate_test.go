@@ -21,6 +21,7 @@ import (
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
+	"farsnap/internal/store/disk"
 )
 
 // world stands in for the stores, the control state and the source. It records what is kept and
@@ -45,7 +46,14 @@ type world struct {
 	steps     []string // of all moves, without repeats
 	outcomes  map[string]outcome
 	dead      bool
-	labels    int
+	pins      []*pb.Pin // whose moves have begun
+	labels    []label
+}
+
+type label struct {
+	uid     uint32
+	subtree uint64
+	block   block.ID
 }
 
 type outcome struct {
@@ -71,19 +79,27 @@ func (w *world) Keep(ctx context.Context, move store.Move, ids []block.ID, waiti
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.calls[move.UID]++
-	w.labels += len(ids)
 	w.moves[move.UID] = slices.Compact(append(w.moves[move.UID], move.Number))
-	for _, pin := range move.Pins {
-		if w.kept[pin] == nil && err == nil {
-			w.kept[pin] = map[block.ID]bool{}
-		}
-		for _, id := range ids {
-			if err == nil && !slices.Contains(short.Lost, id) && !slices.Contains(short.Unreadable, id) {
-				w.kept[pin][id] = true
-			}
+	for _, id := range ids {
+		if err == nil && !slices.Contains(short.Lost, id) && !slices.Contains(short.Unreadable, id) {
+			w.labelLocked(move, id)
 		}
 	}
 	return short, err
+}
+
+func (w *world) labelLocked(move store.Move, id block.ID) {
+	w.labels = append(w.labels, label{move.UID, move.Pins.Subtree, id})
+	for _, pin := range w.pins {
+		hasSubtree := slices.ContainsFunc(pin.Subtrees().Paths(), func(path string) bool { return tree.HashSubtree(path) == move.Pins.Subtree })
+		inRange := max(move.Pins.First, id.Stub.Version.Number) <= pin.Snapshot.Number && pin.Snapshot.Number <= move.Pins.Last
+		if pin.Owner.GetUid() != move.UID || !hasSubtree || !inRange {
+			continue
+		} else if w.kept[pin.Id] == nil {
+			w.kept[pin.Id] = map[block.ID]bool{}
+		}
+		w.kept[pin.Id][id] = true
+	}
 }
 
 func (w *world) Find(_ context.Context, ids []block.ID) (store.Shortfall, error) {
@@ -138,8 +154,16 @@ func (w *world) NoteFirstCopies(_ context.Context, pins []*pb.Pin) error {
 	return nil
 }
 
-func (w *world) ExtendFirstCopies(context.Context, []*pb.Pin) error {
+func (w *world) ExtendFirstCopies(_ context.Context, pins []*pb.Pin) error {
+	for _, pin := range pins {
+		pin.CopiedTo = pin.NextHold
+	}
 	w.step("extended")
+	return nil
+}
+
+func (w *world) PauseFirstCopies(context.Context, []*pb.Pin) error {
+	w.step("paused")
 	return nil
 }
 
@@ -163,9 +187,16 @@ func (w *world) AbandonMove(_ context.Context, pins []*pb.Pin) error {
 	return nil
 }
 
-func (w *world) BeginMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) { return pins, nil }
+func (w *world) BeginMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pins = append(w.pins, pins...)
+	return pins, nil
+}
 
-func (w *world) BeginRescue(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) { return pins, nil }
+func (w *world) BeginRescue(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	return w.BeginMove(ctx, pins)
+}
 
 func (w *world) EndMove(_ context.Context, pins []*pb.Pin, arrived, lostFiles bool) error {
 	w.mu.Lock()
@@ -241,7 +272,7 @@ func lostByMove(top tree.Ino, shown, hold, next *catalogtest.State) map[block.ID
 	return lost
 }
 
-func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
+func TestWhatTheMovesWouldLoseIsLabelledOnceForEachUserAndSubtree(t *testing.T) {
 	var whole, partial, several, again int // blocks of whole trees, of subtrees, of two at once, and of pins that had moved before
 	for seed := range uint64(20) {
 		e, stores := newEvacuator(t)
@@ -255,7 +286,7 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 		}
 
 		var pins []*pb.Pin
-		want := map[string]map[block.ID]bool{}
+		want, labels := map[string]map[block.ID]bool{}, map[label]bool{}
 		for i := range 12 {
 			shown := random.IntN(len(states) - 1)
 			hold := shown + random.IntN(len(states)-1-shown)
@@ -267,13 +298,20 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 				}
 			}
 			lost := lostByMove(top, states[shown], states[hold], states[next])
+			byPath := map[string]map[block.ID]bool{string(pin.Subtree): lost}
 			if dirs := slices.DeleteFunc(slices.Clone(states[shown].Entries()), func(e tree.Entry) bool { return !e.IsDir() || e.Parent != tree.Root }); i%3 == 1 && len(dirs) > 1 {
 				a, b := dirs[0], dirs[1+random.IntN(len(dirs)-1)]
 				pin.Subtree, top = []byte(tree.JoinSubtrees(a.Name, b.Name)), a.Ino
 				lost = lostByMove(a.Ino, states[shown], states[hold], states[next])
 				second := lostByMove(b.Ino, states[shown], states[hold], states[next])
 				several += min(len(lost), len(second))
+				byPath = map[string]map[block.ID]bool{a.Name: maps.Clone(lost), b.Name: second}
 				maps.Copy(lost, second)
+			}
+			for path, blocks := range byPath {
+				for id := range blocks {
+					labels[label{pin.Owner.Uid, tree.HashSubtree(path), id}] = true
+				}
 			}
 			pins, want[pin.Id] = append(pins, pin), lost
 			switch {
@@ -286,7 +324,7 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 			}
 		}
 
-		if seed%2 == 1 { // The shared search fails, and each slice does its own.
+		if seed%2 == 1 { // A slice that can't be searched fails no other.
 			stray := movingPin("stray", 9, states[0], states[0], states[1])
 			stray.NextHold = 99
 			pins = append(pins, stray)
@@ -294,8 +332,9 @@ func TestEachPinKeepsExactlyWhatItsMoveWouldLose(t *testing.T) {
 		e.Move(t.Context(), pins)
 		for id, blocks := range want {
 			require.Equal(t, outcome{arrived: true}, stores.outcomes[id], "seed %d, pin %s", seed, id)
-			require.ElementsMatch(t, slices.Collect(maps.Keys(blocks)), slices.Collect(maps.Keys(stores.kept[id])), "seed %d, pin %s", seed, id)
+			require.Subset(t, stores.kept[id], blocks, "seed %d, pin %s", seed, id)
 		}
+		require.ElementsMatch(t, slices.Collect(maps.Keys(labels)), stores.labels, "seed %d", seed)
 	}
 	assert.Positive(t, min(whole, partial, several, again), "the histories must reach each kind of pin")
 }
@@ -529,8 +568,10 @@ func TestUnlistedHolesAreKeptAsMaps(t *testing.T) {
 	e, w := newEvacuator(t)
 	const blocks = 5_000_000
 	sparse := file{stub: tree.Stub{Ino: 7, Size: blocks * block.Size}, holes: tree.HolesAt(tree.Range{Start: block.Size, End: 4_500_000 * block.Size})}
-	_, err := e.ship(t.Context(), &part{listed: []file{sparse}, move: store.Move{Pins: []string{"job"}}})
-	require.NoError(t, err)
+	w.pins = []*pb.Pin{{Id: "job", Snapshot: &pb.Snapshot{Number: 1}}}
+	members := slicesOf(w.pins)
+	l := newLot(disk.Range{Subtree: tree.HashSubtree(""), Last: 1}, members, func(_ context.Context, fn func(file) error) error { return fn(sparse) })
+	e.ship(t.Context(), l, members, func(_ *slice, r receipt) { require.NoError(t, r.err) })
 	first, last := block.ID{Stub: sparse.stub}, block.ID{Stub: sparse.stub, Index: blocks - 1}
 	want := map[block.ID]bool{first: true, first.Map(): true, last.Map(): true}
 	for i := int64(4_500_000); i < blocks; i += 1000 {
@@ -539,33 +580,62 @@ func TestUnlistedHolesAreKeptAsMaps(t *testing.T) {
 	assert.Equal(t, want, w.kept["job"])
 }
 
-func TestAFileIsLabelledOnceForAllOfAUsersPins(t *testing.T) {
-	for _, searchAgain := range []bool{false, true} {
-		e, w := newEvacuator(t)
-		model := catalogtest.New(1)
-		dir := model.Fill("data", 100)
-		first := model.Fold(t, e.Catalog, catalog.Full)
-		later := model.Fill("later", 100)
-		second := model.Fold(t, e.Catalog, catalog.Changes)
-		for i := range tree.Ino(100) {
-			model.Overwrite(dir + 1 + i)
-			model.Overwrite(later + 1 + i)
-		}
-		head := model.Fold(t, e.Catalog, catalog.Changes)
-		pins := []*pb.Pin{movingPin("a", 1, first, first, head), movingPin("b", 1, second, second, head)}
-		if searchAgain {
-			for _, p := range e.divide(t.Context(), []*slice{{route: routeOf(pins[0])}, {route: routeOf(pins[1])}}) {
-				p.move.Pins, p.listed, p.tooMany = []string{"b", "a"}[:len(p.members)], nil, true
-				_, err := e.ship(t.Context(), p)
-				require.NoError(t, err)
-			}
-		} else {
-			e.Move(t.Context(), pins)
-		}
-		assert.Equal(t, lostByMove(tree.Root, first, first, head), w.kept["a"])
-		assert.Equal(t, lostByMove(tree.Root, second, second, head), w.kept["b"])
-		assert.Len(t, w.kept["b"], w.labels)
+// nested returns two pins of one user. The newer has all files of the older, and those of another directory.
+func nested(t *testing.T, e *Evacuator) (older, newer *pb.Pin) {
+	model := catalogtest.New(1)
+	dir := model.Fill("data", 3)
+	first := model.Fold(t, e.Catalog, catalog.Full)
+	later := model.Fill("later", 3)
+	second := model.Fold(t, e.Catalog, catalog.Changes)
+	for i := range tree.Ino(3) {
+		model.Overwrite(dir + 1 + i)
+		model.Overwrite(later + 1 + i)
 	}
+	head := model.Fold(t, e.Catalog, catalog.Changes)
+	return movingPin("older", 1, first, first, head), movingPin("newer", 1, second, second, head)
+}
+
+func TestAnOlderPinIsNotHurtByTheFilesOfANewerOneInItsLot(t *testing.T) {
+	for _, trouble := range []string{"no room", "lost", "unreadable"} {
+		e, w := newEvacuator(t)
+		older, newer := nested(t, e)
+		w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+			later := slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool { return id.Stub.Version.Number <= older.Hold })
+			switch {
+			case trouble == "lost":
+				return store.Shortfall{Lost: later}, nil
+			case trouble == "unreadable" || len(later) == 0:
+				return store.Shortfall{Unreadable: later}, nil
+			}
+			return store.Shortfall{}, store.ErrNoRoom
+		}
+		e.Move(t.Context(), []*pb.Pin{older, newer})
+		assert.Equal(t, outcome{arrived: true}, w.outcome(older), trouble)
+		assert.NotEqual(t, outcome{arrived: true}, w.outcome(newer), trouble)
+	}
+}
+
+func TestTheStoresAreCalledAFewTimesForEachPinHoweverTheyOverlap(t *testing.T) {
+	const pins, files = 60, 200
+	e, w := newEvacuator(t)
+	model, random := catalogtest.New(1), rand.New(rand.NewPCG(1, 2))
+	dir := model.Fill("data", files)
+	states := []*catalogtest.State{model.Fold(t, e.Catalog, catalog.Full)}
+	for range pins {
+		for range 20 {
+			model.Overwrite(dir + 1 + tree.Ino(random.IntN(files)))
+		}
+		states = append(states, model.Fold(t, e.Catalog, catalog.Changes))
+	}
+	var moving []*pb.Pin
+	for i, state := range states[:pins] {
+		moving = append(moving, movingPin(fmt.Sprint(i), 1, state, state, states[pins]))
+	}
+	e.Move(t.Context(), moving)
+	for i, pin := range moving {
+		require.Equal(t, lostByMove(tree.Root, states[i], states[i], states[pins]), w.kept[pin.Id])
+	}
+	assert.Less(t, w.calls[1], 6*pins)
 }
 
 func TestAnAuditFindsThePinThatHasLostABlock(t *testing.T) {

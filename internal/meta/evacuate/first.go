@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +14,8 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
 )
+
+const catchUpLimit = time.Minute
 
 // copyOnce labels all of a slice's files afresh, which also replaces the first copies that a store has lost.
 func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
@@ -59,9 +63,11 @@ func (e *Evacuator) copyAll(parent context.Context, failed *slice) error {
 	}()
 	s := &slice{route: failed.route, pins: moving}
 	s.to = 0
-	e.prepareAll(ctx, []*slice{s}, apart(ctx, []*slice{s}))
+	lots, done := e.divideWhole(ctx, []*slice{s})
+	defer done()
+	e.prepare(ctx, []*slice{s}, lots)
 	_, err = s.ship(ctx, firstCopy)
-	s.parts[0].leave()
+	s.leave()
 	switch {
 	case err == nil || errors.Is(err, ErrUnreadable):
 		return e.Control.NoteAllCopied(parent, moving, err == nil)
@@ -98,29 +104,65 @@ func (e *Evacuator) spareGappedCopy(ctx context.Context, s *slice) ([]*pb.Pin, e
 	return slices.Concat(again, slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return slices.Contains(behind, pin) })), err
 }
 
-// copyChanges follows a copyOnce that met unreadable blocks or lacked room, as it may for the new labels alone. It adds to
-// the pins' earlier first copies, in a try of its own, only the files that have changed since.
-func (e *Evacuator) copyChanges(ctx context.Context, failed *slice) error {
-	behind := failed.behind()
-	if len(behind) == 0 {
-		return nil
+// repeatsFirstCopy reports whether this try has the number of one whose first copies stay.
+func (s *slice) repeatsFirstCopy() bool {
+	return !slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.Move > pin.FirstCopies.GetLast() })
+}
+
+// splitBehind returns the endangered pins whose next try gets a new number, and whose first copies lack what has changed of late.
+func (e *Evacuator) splitBehind(pins []*pb.Pin) (behind, others []*pb.Pin) {
+	word, head := e.Leader.Known()
+	for _, pin := range pins {
+		lags := pin.CopiedTo != 0 && pin.CopiedTo < head
+		if lags && pin.Move == 0 && endangers(word, pin.Hold) {
+			behind = append(behind, pin)
+		} else {
+			others = append(others, pin)
+		}
 	}
-	moving, err := e.Control.BeginMove(ctx, behind)
+	return behind, others
+}
+
+// catchUp saves those changes before a try labels all again, so that they keep a label when that is given up.
+// If they take long, that try goes on with them.
+func (e *Evacuator) catchUp(ctx context.Context, behind []*pb.Pin) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
+	defer cancel()
+	e.copyChanges(ctx, behind)
+}
+
+// copyChanges adds to the pins' first copies, in a try of its own, only the files that have changed since. It also follows a copyOnce
+// that met unreadable blocks or lacked room, as it may for the new labels alone. The try that it goes with reports any trouble.
+func (e *Evacuator) copyChanges(ctx context.Context, behind []*pb.Pin) {
+	if len(behind) == 0 {
+		return
+	}
+	moving, _ := e.Control.BeginMove(ctx, behind)
+	byID := map[string]*pb.Pin{}
 	var shifted []*pb.Pin
 	for _, pin := range moving {
-		pin = proto.CloneOf(pin)
+		byID[pin.Id], pin = pin, proto.CloneOf(pin)
 		pin.Hold, shifted = cmp.Or(pin.CopiedTo, pin.Hold), append(shifted, pin)
 	}
 	all := slicesOf(shifted)
-	e.prepareAll(ctx, all, e.divide(ctx, all))
+	lots, done := e.divide(ctx, all)
+	defer done()
+	e.prepare(ctx, all, lots)
+	var copying sync.WaitGroup
 	for _, s := range all {
-		err = cmp.Or(err, s.shipOnce(ctx))
-		for _, p := range s.parts {
-			p.leave()
-		}
+		copying.Go(func() {
+			err := s.shipOnce(ctx)
+			s.leave()
+			var pins []*pb.Pin
+			for _, id := range s.pinIDs() {
+				pins = append(pins, byID[id])
+			}
+			if err == nil {
+				_ = e.Control.ExtendFirstCopies(ctx, pins)
+			} else if store.LacksRoom(err) {
+				_ = e.giveBack(ctx, e.Control.AbandonRescue, pins)
+			}
+		})
 	}
-	if err != nil {
-		return cmp.Or(e.giveBack(ctx, e.Control.AbandonRescue, moving), err)
-	}
-	return e.Control.ExtendFirstCopies(ctx, moving)
+	copying.Wait()
 }

@@ -17,13 +17,16 @@ import (
 func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		headExpires bool
-		copiedTo    int // 1 is the snapshot before the head
+		copiedTo    int   // 1 is the snapshot before the head
+		move        int64 // of the last try, unless that was given up
 		want        []string
 	}{
-		"the head expires":  {headExpires: true, copiedTo: 1, want: []string{"one copy", "extended", "abandoned", "abandoned the recent"}},
-		"no room for two":   {copiedTo: 1, want: []string{"one copy", "two copies", "abandoned", "one copy", "extended"}},
-		"nothing new":       {copiedTo: 2, want: []string{"one copy", "two copies", "abandoned"}},
-		"it has copied all": {want: []string{"one copy", "two copies", "abandoned"}},
+		"the head expires":            {headExpires: true, copiedTo: 1, move: 3, want: []string{"one copy", "extended", "abandoned", "abandoned the recent"}},
+		"after a try that was paused": {copiedTo: 1, move: 2, want: []string{"one copy", "two copies", "extended", "abandoned"}},
+		"after one that was given up": {copiedTo: 1, want: []string{"one copy", "extended", "one copy", "two copies", "abandoned"}},
+		"after a crash":               {copiedTo: 1, move: 3, want: []string{"one copy", "two copies", "abandoned", "one copy", "extended"}},
+		"nothing new":                 {copiedTo: 2, want: []string{"one copy", "two copies", "abandoned"}},
+		"it has copied all":           {want: []string{"one copy", "two copies", "abandoned"}},
 	} {
 		e, w := newEvacuator(t)
 		model := catalogtest.New(1)
@@ -34,6 +37,7 @@ func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
 		model.Overwrite(dir + 2)
 		pin := movingPin("job", 1, old, old, model.Fold(t, e.Catalog, catalog.Changes))
 		pin.FirstCopies, pin.CopiedTo = &pb.Moves{After: 1, Last: 2}, []uint64{0, middle.Snapshot.Number, pin.NextHold}[c.copiedTo]
+		pin.Move = c.move
 		word := &pb.SyncReply{Intact: []uint64{pin.Hold, pin.NextHold}, Expiring: []uint64{pin.Hold}}
 		if c.headExpires {
 			w.secondStoreUp, word.Expiring = make(chan struct{}), word.Intact

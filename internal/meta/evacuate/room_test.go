@@ -104,7 +104,7 @@ func TestAFirstCopyGrowsThoughThereIsNoRoomToLabelItAgain(t *testing.T) {
 		states = append(states, model.Fold(t, e.Catalog, catalog.Changes))
 	}
 	pin := movingPin("job", 1, states[0], states[0], states[2])
-	pin.CopiedTo = states[1].Snapshot.Number
+	pin.CopiedTo, pin.Move = states[1].Snapshot.Number, 3
 	w.say(&pb.SyncReply{Intact: []uint64{pin.Hold}, Expiring: []uint64{pin.Hold}}, pin.NextHold)
 	w.answer = func(context.Context, uint32, []block.ID) (store.Shortfall, error) {
 		return store.Shortfall{}, map[bool]error{false: store.ErrUserShare}[w.hasDone("abandoned")]
@@ -206,5 +206,5 @@ func TestAFirstCopyWithAGapFollowsTheHeadWhileTheSecondWaits(t *testing.T) {
 	defer cancel()
 	e.Move(ctx, []*pb.Pin{pin})
 	require.ErrorIs(t, w.outcome(pin).err, ErrOvertaken)
-	require.Equal(t, []string{"one copy", "two copies", "extended"}, w.steps)
+	require.Equal(t, []string{"one copy", "two copies", "paused"}, w.steps)
 }

@@ -3,126 +3,38 @@ package evacuate
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/store/disk"
 )
 
-const (
-	// maxListed bounds the lists of a round's parts together, to some 70 MB.
-	maxListed = 1 << 20
-	maxParts  = 4096
-)
-
-// file is a version that a move would lose.
-type file struct {
-	stub      tree.Stub
-	holes     tree.Holes
-	allocated int64 // bytes
+// reach is one subtree of one slice.
+type reach struct {
+	catalog.Subtree
+	slice *slice
+	path  uint64 // tree.HashSubtree
+	start uint64 // the snapshot from which its changes count
 }
 
-var errTooManyParts = errors.New("the slices overlap in too many ways")
-
-// divide reads each change once, however many slices there are. A part that has too many files
-// searches again as it ships. After an error each slice does, and any error is then its own.
-func (e *Evacuator) divide(ctx context.Context, all []*slice) (parts []*part) {
-	byUser := map[uint32][]*slice{}
-	for _, s := range all {
-		byUser[s.uid] = append(byUser[s.uid], s)
-	}
-	ordered := slices.Concat(slices.Collect(maps.Values(byUser))...)
-	byMembers, listed := map[string]*part{}, 0
-	var key []byte
-	err := e.search(ctx, ordered, func(losers []int, f file) error {
-		for len(losers) > 0 {
-			uid, n := ordered[losers[0]].uid, 0
-			for key = key[:0]; n < len(losers) && ordered[losers[n]].uid == uid; n++ {
-				key = binary.AppendUvarint(key, uint64(losers[n]))
-			}
-			p := byMembers[string(key)]
-			if p == nil && len(parts) == maxParts {
-				return errTooManyParts
-			} else if p == nil {
-				p = &part{members: pick(ordered, losers[:n]), among: byUser[uid]}
-				byMembers[string(key)], parts = p, append(parts, p)
-			}
-			if size := 1 + len(f.holes)/64; !p.tooMany {
-				p.listed, p.size, listed = append(p.listed, f), p.size+size, listed+size
-			}
-			if listed > maxListed {
-				p = slices.MaxFunc(parts, func(a, b *part) int { return cmp.Compare(a.size, b.size) })
-				listed -= p.size
-				p.listed, p.size, p.tooMany = nil, 0, true
-			}
-			losers = losers[n:]
-		}
-		return nil
-	})
-	if err != nil {
-		return apart(ctx, all)
-	}
-	return enrolled(parts)
+// compareFamilies puts together the reaches that can share a claim.
+func compareFamilies(a, b reach) int {
+	return cmp.Or(cmp.Compare(a.slice.uid, b.slice.uid), cmp.Compare(a.path, b.path))
 }
 
-// apart gives each slice a part of its own, which searches as it ships.
-func apart(_ context.Context, all []*slice) (parts []*part) {
-	for _, s := range all {
-		parts = append(parts, &part{members: []*slice{s}, among: []*slice{s}, tooMany: true})
-	}
-	return enrolled(parts)
-}
-
-func enrolled(parts []*part) []*part {
-	for _, p := range parts {
-		for _, s := range p.members {
-			s.parts = append(s.parts, p)
-		}
-	}
-	return parts
-}
-
-func pick(all []*slice, indexes []int) (some []*slice) {
-	for _, i := range indexes {
-		some = append(some, all[i])
-	}
-	return some
-}
-
-// eachFile gives fn the part's files, until it fails.
-func (e *Evacuator) eachFile(ctx context.Context, p *part, fn func(file) error) error {
-	if p.tooMany && p.members[0].to == 0 {
-		return e.eachFileIfAllFit(ctx, p.members[0].route, fn)
-	} else if p.tooMany {
-		return e.search(ctx, p.among, func(losers []int, f file) error {
-			if !slices.Equal(pick(p.among, losers), p.members) {
-				return nil
-			}
-			return fn(f)
-		})
-	}
-	for _, f := range p.listed {
-		if err := fn(f); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// subtreesOf leaves out those that the snapshot lacks.
-func (e *Evacuator) subtreesOf(r route) (found []catalog.Subtree, err error) {
-	reader, err := e.Catalog.At(r.snapshot)
+// reachesOf leaves out the subtrees that the slice's snapshot lacks.
+func (e *Evacuator) reachesOf(s *slice) (found []reach, err error) {
+	reader, err := e.Catalog.At(s.snapshot)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	for _, path := range r.subtrees.Paths() {
+	for _, path := range s.subtrees.Paths() {
 		if top, err := reader.Resolve(cmp.Or(path, ".")); err == nil {
-			found = append(found, catalog.Subtree{Snapshot: r.snapshot, Top: top.Ino})
+			found = append(found, reach{Subtree: catalog.Subtree{Snapshot: s.snapshot, Top: top.Ino}, slice: s, path: tree.HashSubtree(path)})
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -130,48 +42,123 @@ func (e *Evacuator) subtreesOf(r route) (found []catalog.Subtree, err error) {
 	return found, nil
 }
 
-// search gives fn each file with the indexes, in order, of the slices that would lose it.
-// It goes from each hold to the next, and relies on a version living in an unbroken run of
-// snapshots: one that a hold has, an older pin has too, unless it is older still.
-func (e *Evacuator) search(ctx context.Context, all []*slice, fn func(losers []int, f file) error) error {
-	history := tree.History(e.Catalog.Snapshots())
-	var subtrees []catalog.Subtree
-	var sliceOf []int // each subtree
-	var stops tree.History
-	starts := make([]uint64, len(all))
-	for i, s := range all {
-		from, hasFrom := history.Numbered(s.from)
-		if !hasFrom { // A restored pin may be on a hold whose tree nobody has. Its own lacks none of its files.
-			from, hasFrom = history.Numbered(s.snapshot.Number)
-		}
-		starts[i] = from.Number
-		to, hasTo := history.Numbered(s.to)
-		its, err := e.subtreesOf(s.route)
-		if err != nil || !hasFrom || !hasTo {
-			return cmp.Or(err, catalog.ErrNoSnapshot)
-		}
-		subtrees, stops = append(subtrees, its...), append(stops, from, to)
-		sliceOf = append(sliceOf, slices.Repeat([]int{i}, len(its))...)
+// search sorts the files that some slices would lose into lots. It reads each change once, however many slices there are.
+type search struct {
+	*Evacuator
+	reaches []reach // by family, and then from the oldest snapshot on
+	stops   tree.History
+	// members has a list for each reach that is the newest to lose some file. It says which reaches lose any of those.
+	members [][]bool
+}
+
+// divide returns the slices' lots, which are good until done is called. A slice that can't be searched gets its error.
+func (e *Evacuator) divide(ctx context.Context, all []*slice) (lots []*lot, done func()) {
+	x, history := &search{Evacuator: e}, tree.History(e.Catalog.Snapshots())
+	for _, s := range all {
+		s.unsearched = x.include(s, history)
 	}
-	stops = stops.With()
-	finder, err := e.Catalog.NewFinder(subtrees)
+	if len(x.reaches) == 0 {
+		return nil, func() {}
+	}
+	slices.SortStableFunc(x.reaches, func(a, b reach) int {
+		return cmp.Or(compareFamilies(a, b), cmp.Compare(a.Snapshot.Number, b.Snapshot.Number))
+	})
+	x.stops, x.members = x.stops.With(), make([][]bool, len(x.reaches))
+	files, err := newSpool(e.Catalog, func(put func(int, file)) error { return x.run(ctx, put) })
+	if err != nil {
+		x.fail(err, func(reach) bool { return true })
+		return nil, func() {}
+	}
+	for i, lose := range x.members {
+		if members := x.slicesAmong(i, lose); len(members) > 0 {
+			pins := disk.Range{Subtree: x.reaches[i].path, Last: x.reaches[i].Snapshot.Number}
+			lots = append(lots, newLot(pins, members, files.lot(i)))
+		}
+	}
+	return lots, files.Close
+}
+
+func (x *search) include(s *slice, history tree.History) error {
+	from, hasFrom := history.Numbered(s.from)
+	if !hasFrom { // A restored pin may be on a hold whose tree nobody has. Its own lacks none of its files.
+		from, hasFrom = history.Numbered(s.snapshot.Number)
+	}
+	to, hasTo := history.Numbered(s.to)
+	reaches, err := x.reachesOf(s)
+	if err != nil || !hasFrom || !hasTo {
+		return cmp.Or(err, catalog.ErrNoSnapshot)
+	}
+	for _, r := range reaches {
+		r.start = from.Number
+		x.reaches = append(x.reaches, r)
+	}
+	x.stops = append(x.stops, from, to)
+	return nil
+}
+
+func (x *search) fail(err error, hit func(reach) bool) {
+	for _, r := range x.reaches {
+		if hit(r) {
+			r.slice.unsearched = cmp.Or(r.slice.unsearched, err)
+		}
+	}
+}
+
+// slicesAmong takes a list of x.members, which goes backwards from its lot's newest reach.
+func (x *search) slicesAmong(newest int, lose []bool) (some []*slice) {
+	for back, loses := range slices.Backward(lose) {
+		if s := x.reaches[newest-back].slice; loses && s.unsearched == nil {
+			some = append(some, s)
+		}
+	}
+	return some
+}
+
+// run goes from each hold to the next, and relies on a version living in an unbroken run of snapshots: one
+// that a hold has, an older pin has too, unless it is older still. An error on the way fails only the slices that pass there.
+func (x *search) run(ctx context.Context, put func(lot int, f file)) error {
+	var subtrees []catalog.Subtree
+	for _, r := range x.reaches {
+		subtrees = append(subtrees, r.Subtree)
+	}
+	finder, err := x.Catalog.NewFinder(subtrees)
 	if err != nil {
 		return err
 	}
 	defer finder.Close()
-	for i := 1; i < len(stops) && err == nil; i++ {
-		older, newer := stops[i-1], stops[i]
-		err = e.Catalog.ChangedFiles(ctx, older, newer, func(changed tree.Entry) error {
+	for i := 1; i < len(x.stops); i++ {
+		older, newer := x.stops[i-1], x.stops[i]
+		passes := func(r reach) bool { return r.start <= older.Number && newer.Number <= r.slice.to }
+		err := x.Catalog.ChangedFiles(ctx, older, newer, func(changed tree.Entry) error {
+			if changed.Size == 0 {
+				return nil
+			}
 			found, err := finder.Find(changed.Ino, changed.Version.Number)
-			for n, subtree := range found {
-				found[n] = sliceOf[subtree]
-			}
-			found = slices.DeleteFunc(slices.Compact(found), func(i int) bool { return starts[i] > older.Number || newer.Number > all[i].to })
-			if err != nil || len(found) == 0 {
-				return err
-			}
-			return fn(found, file{changed.Stub(), changed.Holes, changed.Blocks * 512})
+			x.sort(changed, slices.DeleteFunc(found, func(i int) bool { return !passes(x.reaches[i]) }), put)
+			return err
 		})
+		if err != nil {
+			x.fail(err, passes)
+		}
 	}
-	return err
+	return nil
+}
+
+// sort puts a file into one lot of each family that loses it. It is given the indexes of those reaches, in order.
+func (x *search) sort(changed tree.Entry, losers []int, put func(lot int, f file)) {
+	for len(losers) > 0 {
+		oldest, n := x.reaches[losers[0]], 1
+		for n < len(losers) && compareFamilies(oldest, x.reaches[losers[n]]) == 0 {
+			n++
+		}
+		newest := losers[n-1]
+		if lacking := newest - losers[0] + 1 - len(x.members[newest]); lacking > 0 {
+			x.members[newest] = append(x.members[newest], make([]bool, lacking)...)
+		}
+		for _, i := range losers[:n] {
+			x.members[newest][newest-i] = true
+		}
+		put(newest, fileOf(&changed.Attr, oldest.Snapshot.Number))
+		losers = losers[n:]
+	}
 }

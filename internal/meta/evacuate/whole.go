@@ -3,43 +3,64 @@ package evacuate
 import (
 	"cmp"
 	"context"
+	"sync"
 
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store"
+	"farsnap/internal/store/disk"
 )
 
-// pageFiles is how many names are read from the catalog at once.
-const pageFiles = 1024
+const (
+	// pageFiles is how many names are read from the catalog at once.
+	pageFiles = 1024
+	// maxLinked bounds the files with several names that a walk remembers. Any others come once for each name.
+	maxLinked = 1 << 20
+)
 
 // MoveWhole is Move for pins on a head that the site may soon delete. No later snapshot shows which of
 // their files will change, so the stores keep all. The pins keep their hold for as long as it lasts.
 func (e *Evacuator) MoveWhole(ctx context.Context, pins []*pb.Pin) {
-	e.moveAll(ctx, pins, e.Control.BeginWholeMove, apart)
+	e.moveAll(ctx, pins, e.Control.BeginWholeMove, e.divideWhole)
 }
 
-// eachFileIfAllFit gives fn all that a route reaches. What is far too large, even compressed, mustn't begin to cross the link.
-func (e *Evacuator) eachFileIfAllFit(ctx context.Context, r route, fn func(file) error) error {
+// divideWhole gives each subtree of each slice a lot of its own, with all of its files.
+func (e *Evacuator) divideWhole(_ context.Context, all []*slice) (lots []*lot, done func()) {
+	for _, s := range all {
+		var reaches []reach
+		reaches, s.unsearched = e.reachesOf(s)
+		var measured sync.Once
+		var misfit error
+		for _, r := range reaches {
+			pins := disk.Range{Subtree: r.path, First: s.snapshot.Number, Last: s.snapshot.Number}
+			lots = append(lots, newLot(pins, []*slice{s}, func(ctx context.Context, fn func(file) error) error {
+				measured.Do(func() { misfit = e.checkFit(ctx, reaches) })
+				if misfit != nil {
+					return misfit
+				}
+				return e.eachReachable(ctx, []reach{r}, fn)
+			}))
+		}
+	}
+	return lots, func() {}
+}
+
+// checkFit keeps what is far too large, even compressed, from beginning to cross the link.
+func (e *Evacuator) checkFit(ctx context.Context, reaches []reach) error {
 	room := e.Stores.Capacity(ctx)
-	err := e.eachReachable(ctx, r, func(f file) error {
+	return e.eachReachable(ctx, reaches, func(f file) error {
 		if room -= min(f.stub.Size, f.allocated); room < 0 {
 			return store.ErrNoRoom
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return e.eachReachable(ctx, r, fn)
 }
 
-func (e *Evacuator) eachReachable(ctx context.Context, r route, fn func(file) error) error {
-	subtrees, err := e.subtreesOf(r)
-	if err != nil {
-		return err
-	}
-	reader, err := e.Catalog.At(r.snapshot)
+// eachReachable takes subtrees of one snapshot.
+func (e *Evacuator) eachReachable(ctx context.Context, reaches []reach, fn func(file) error) error {
+	snapshot := reaches[0].Snapshot
+	reader, err := e.Catalog.At(snapshot)
 	if err != nil {
 		return err
 	}
@@ -48,13 +69,13 @@ func (e *Evacuator) eachReachable(ctx context.Context, r route, fn func(file) er
 	once := func(a *tree.Attr) error {
 		if linked[a.Ino] {
 			return nil
-		} else if a.Nlink > 1 && len(linked) < maxListed {
+		} else if a.Nlink > 1 && len(linked) < maxLinked {
 			linked[a.Ino] = true
 		}
-		return fn(file{a.Stub(), a.Holes, a.Blocks * 512})
+		return fn(fileOf(a, snapshot.Number))
 	}
-	for _, subtree := range subtrees {
-		top, err := reader.Stat(subtree.Top)
+	for _, r := range reaches {
+		top, err := reader.Stat(r.Top)
 		if err == nil {
 			err = eachBelow(ctx, reader, top.Attr, once)
 		}

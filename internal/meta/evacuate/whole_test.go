@@ -17,8 +17,8 @@ import (
 	"farsnap/internal/store"
 )
 
-func (w *world) BeginWholeMove(_ context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
-	return pins, nil
+func (w *world) BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
+	return w.BeginMove(ctx, pins)
 }
 
 func (w *world) Capacity(context.Context) int64 { return w.capacity }

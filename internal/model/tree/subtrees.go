@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // MaxSubtreesBytes bounds a pin's Subtrees.
@@ -24,6 +26,9 @@ func JoinSubtrees(paths ...string) Subtrees { return Subtrees(strings.Join(paths
 
 // Paths returns at least one, which is empty for the whole tree.
 func (s Subtrees) Paths() []string { return strings.Split(string(s), "\x00") }
+
+// HashSubtree names one of those paths in the stores' labels, so it must never change.
+func HashSubtree(path string) uint64 { return xxh3.HashString(path) }
 
 // Several reports whether there is more than one.
 func (s Subtrees) Several() bool { return strings.Contains(string(s), "\x00") }

@@ -1546,6 +1546,188 @@ func (x *PinsReply) GetInherited() []string {
 	return nil
 }
 
+// RangeClaim is a disk.Claim for the pins of one user and subtree on a range of snapshots.
+type RangeClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Subtree       uint64                 `protobuf:"fixed64,2,opt,name=subtree,proto3" json:"subtree,omitempty"` // tree.HashSubtree
+	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Move          int64                  `protobuf:"varint,5,opt,name=move,proto3" json:"move,omitempty"`
+	FirstCopy     bool                   `protobuf:"varint,6,opt,name=first_copy,json=firstCopy,proto3" json:"first_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeClaim) Reset() {
+	*x = RangeClaim{}
+	mi := &file_farsnap_v4_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeClaim) ProtoMessage() {}
+
+func (x *RangeClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeClaim.ProtoReflect.Descriptor instead.
+func (*RangeClaim) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RangeClaim) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *RangeClaim) GetSubtree() uint64 {
+	if x != nil {
+		return x.Subtree
+	}
+	return 0
+}
+
+func (x *RangeClaim) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RangeClaim) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RangeClaim) GetMove() int64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *RangeClaim) GetFirstCopy() bool {
+	if x != nil {
+		return x.FirstCopy
+	}
+	return false
+}
+
+type ReliedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []*RangeClaim          `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReliedRequest) Reset() {
+	*x = ReliedRequest{}
+	mi := &file_farsnap_v4_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReliedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReliedRequest) ProtoMessage() {}
+
+func (x *ReliedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReliedRequest.ProtoReflect.Descriptor instead.
+func (*ReliedRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReliedRequest) GetClaims() []*RangeClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+type ReliedReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each claim, the newest snapshot of a pin that relies on it, or 0. No pin needs a version that appeared after that.
+	Newest        []uint64 `protobuf:"varint,1,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Unknown       []bool   `protobuf:"varint,2,rep,packed,name=unknown,proto3" json:"unknown,omitempty"` // for each claim: a pin that relies on it may yet be handed back
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReliedReply) Reset() {
+	*x = ReliedReply{}
+	mi := &file_farsnap_v4_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReliedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReliedReply) ProtoMessage() {}
+
+func (x *ReliedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReliedReply.ProtoReflect.Descriptor instead.
+func (*ReliedReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReliedReply) GetNewest() []uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *ReliedReply) GetUnknown() []bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
 type JobsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PinIds        map[string]string      `protobuf:"bytes,1,rep,name=pin_ids,json=pinIds,proto3" json:"pin_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by job; the pins may have ended
@@ -1555,7 +1737,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[16]
+	mi := &file_farsnap_v4_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1749,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[16]
+	mi := &file_farsnap_v4_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1762,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -1599,7 +1781,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[17]
+	mi := &file_farsnap_v4_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1793,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[17]
+	mi := &file_farsnap_v4_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1806,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1643,7 +1825,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[18]
+	mi := &file_farsnap_v4_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1837,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[18]
+	mi := &file_farsnap_v4_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1850,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1687,7 +1869,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[19]
+	mi := &file_farsnap_v4_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1881,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[19]
+	mi := &file_farsnap_v4_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1894,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1733,7 +1915,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[20]
+	mi := &file_farsnap_v4_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1927,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[20]
+	mi := &file_farsnap_v4_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1940,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *News) GetHead() uint64 {
@@ -1800,7 +1982,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[21]
+	mi := &file_farsnap_v4_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1994,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[21]
+	mi := &file_farsnap_v4_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2007,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -1944,7 +2126,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[22]
+	mi := &file_farsnap_v4_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2138,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[22]
+	mi := &file_farsnap_v4_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2151,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetSite() []byte {
@@ -2001,7 +2183,7 @@ type CatalogSet struct {
 
 func (x *CatalogSet) Reset() {
 	*x = CatalogSet{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[23]
+	mi := &file_farsnap_v4_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2195,7 @@ func (x *CatalogSet) String() string {
 func (*CatalogSet) ProtoMessage() {}
 
 func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[23]
+	mi := &file_farsnap_v4_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2208,7 @@ func (x *CatalogSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
 func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogSet) GetAddresses() []string {
@@ -2082,7 +2264,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[24]
+	mi := &file_farsnap_v4_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2276,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[24]
+	mi := &file_farsnap_v4_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2289,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Member) GetName() string {
@@ -2185,7 +2367,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[25]
+	mi := &file_farsnap_v4_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2379,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[25]
+	mi := &file_farsnap_v4_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2392,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -2239,7 +2421,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[26]
+	mi := &file_farsnap_v4_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2433,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[26]
+	mi := &file_farsnap_v4_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2446,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -2311,7 +2493,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[27]
+	mi := &file_farsnap_v4_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2505,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[27]
+	mi := &file_farsnap_v4_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2518,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -2399,7 +2581,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[28]
+	mi := &file_farsnap_v4_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2593,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[28]
+	mi := &file_farsnap_v4_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2606,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -2460,7 +2642,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[29]
+	mi := &file_farsnap_v4_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2654,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[29]
+	mi := &file_farsnap_v4_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2667,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{29}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NamedPin) GetId() string {
@@ -2520,7 +2702,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[30]
+	mi := &file_farsnap_v4_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2714,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[30]
+	mi := &file_farsnap_v4_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2727,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{30}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2576,7 +2758,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[31]
+	mi := &file_farsnap_v4_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2770,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[31]
+	mi := &file_farsnap_v4_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2783,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{31}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2653,7 +2835,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[32]
+	mi := &file_farsnap_v4_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2847,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[32]
+	mi := &file_farsnap_v4_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2860,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{32}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2731,7 +2913,7 @@ type Amnesia struct {
 
 func (x *Amnesia) Reset() {
 	*x = Amnesia{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[33]
+	mi := &file_farsnap_v4_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2925,7 @@ func (x *Amnesia) String() string {
 func (*Amnesia) ProtoMessage() {}
 
 func (x *Amnesia) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[33]
+	mi := &file_farsnap_v4_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2938,7 @@ func (x *Amnesia) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amnesia.ProtoReflect.Descriptor instead.
 func (*Amnesia) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{33}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Amnesia) GetEpoch() int64 {
@@ -2940,7 +3122,21 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\tunvouched\x18\x05 \x01(\bR\tunvouched\x12\x1d\n" +
 	"\n" +
 	"all_stores\x18\x06 \x01(\bR\tallStores\x12\x1c\n" +
-	"\tinherited\x18\a \x03(\tR\tinherited\"\x82\x01\n" +
+	"\tinherited\x18\a \x03(\tR\tinherited\"\x95\x01\n" +
+	"\n" +
+	"RangeClaim\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x18\n" +
+	"\asubtree\x18\x02 \x01(\x06R\asubtree\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x12\n" +
+	"\x04move\x18\x05 \x01(\x03R\x04move\x12\x1d\n" +
+	"\n" +
+	"first_copy\x18\x06 \x01(\bR\tfirstCopy\"?\n" +
+	"\rReliedRequest\x12.\n" +
+	"\x06claims\x18\x01 \x03(\v2\x16.farsnap.v4.RangeClaimR\x06claims\"?\n" +
+	"\vReliedReply\x12\x16\n" +
+	"\x06newest\x18\x01 \x03(\x04R\x06newest\x12\x18\n" +
+	"\aunknown\x18\x02 \x03(\bR\aunknown\"\x82\x01\n" +
 	"\tJobsReply\x12:\n" +
 	"\apin_ids\x18\x01 \x03(\v2!.farsnap.v4.JobsReply.PinIdsEntryR\x06pinIds\x1a9\n" +
 	"\vPinIdsEntry\x12\x10\n" +
@@ -3042,13 +3238,14 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\aSharing\x12\x11\n" +
 	"\rSHARING_UNSET\x10\x00\x12\x13\n" +
 	"\x0fSHARING_PRIVATE\x10\x01\x12\x12\n" +
-	"\x0eSHARING_SHARED\x10\x022\x9a\a\n" +
+	"\x0eSHARING_SHARED\x10\x022\xd8\a\n" +
 	"\aControl\x123\n" +
 	"\x03Pin\x12\x16.farsnap.v4.PinRequest\x1a\x14.farsnap.v4.PinReply\x129\n" +
 	"\x05Renew\x12\x18.farsnap.v4.RenewRequest\x1a\x16.farsnap.v4.RenewReply\x129\n" +
 	"\x05Unpin\x12\x18.farsnap.v4.UnpinRequest\x1a\x16.farsnap.v4.UnpinReply\x126\n" +
 	"\x04Find\x12\x17.farsnap.v4.FindRequest\x1a\x15.farsnap.v4.NameState\x126\n" +
-	"\x04Pins\x12\x17.farsnap.v4.PinsRequest\x1a\x15.farsnap.v4.PinsReply\x120\n" +
+	"\x04Pins\x12\x17.farsnap.v4.PinsRequest\x1a\x15.farsnap.v4.PinsReply\x12<\n" +
+	"\x06Relied\x12\x19.farsnap.v4.ReliedRequest\x1a\x17.farsnap.v4.ReliedReply\x120\n" +
 	"\x04Jobs\x12\x11.farsnap.v4.Empty\x1a\x15.farsnap.v4.JobsReply\x124\n" +
 	"\x05Untie\x12\x18.farsnap.v4.UntieRequest\x1a\x11.farsnap.v4.Empty\x126\n" +
 	"\x04Head\x12\x17.farsnap.v4.HeadRequest\x1a\x15.farsnap.v4.HeadReply\x122\n" +
@@ -3075,7 +3272,7 @@ func file_farsnap_v4_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v4_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v4_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_farsnap_v4_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_farsnap_v4_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v4.Sharing
 	(*Pin)(nil),            // 1: farsnap.v4.Pin
@@ -3094,32 +3291,35 @@ var file_farsnap_v4_control_proto_goTypes = []any{
 	(*UnpinReply)(nil),     // 14: farsnap.v4.UnpinReply
 	(*PinsRequest)(nil),    // 15: farsnap.v4.PinsRequest
 	(*PinsReply)(nil),      // 16: farsnap.v4.PinsReply
-	(*JobsReply)(nil),      // 17: farsnap.v4.JobsReply
-	(*UntieRequest)(nil),   // 18: farsnap.v4.UntieRequest
-	(*HeadRequest)(nil),    // 19: farsnap.v4.HeadRequest
-	(*HeadReply)(nil),      // 20: farsnap.v4.HeadReply
-	(*News)(nil),           // 21: farsnap.v4.News
-	(*Site)(nil),           // 22: farsnap.v4.Site
-	(*Move)(nil),           // 23: farsnap.v4.Move
-	(*CatalogSet)(nil),     // 24: farsnap.v4.CatalogSet
-	(*Member)(nil),         // 25: farsnap.v4.Member
-	(*RetireRequest)(nil),  // 26: farsnap.v4.RetireRequest
-	(*DismissRequest)(nil), // 27: farsnap.v4.DismissRequest
-	(*ControlReport)(nil),  // 28: farsnap.v4.ControlReport
-	(*CatalogHealth)(nil),  // 29: farsnap.v4.CatalogHealth
-	(*NamedPin)(nil),       // 30: farsnap.v4.NamedPin
-	(*SpentNames)(nil),     // 31: farsnap.v4.SpentNames
-	(*EndedPin)(nil),       // 32: farsnap.v4.EndedPin
-	(*Restore)(nil),        // 33: farsnap.v4.Restore
-	(*Amnesia)(nil),        // 34: farsnap.v4.Amnesia
-	nil,                    // 35: farsnap.v4.UnpinRequest.UsesEntry
-	nil,                    // 36: farsnap.v4.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 37: farsnap.v4.Snapshot
-	(*Problem)(nil),        // 38: farsnap.v4.Problem
-	(*Empty)(nil),          // 39: farsnap.v4.Empty
+	(*RangeClaim)(nil),     // 17: farsnap.v4.RangeClaim
+	(*ReliedRequest)(nil),  // 18: farsnap.v4.ReliedRequest
+	(*ReliedReply)(nil),    // 19: farsnap.v4.ReliedReply
+	(*JobsReply)(nil),      // 20: farsnap.v4.JobsReply
+	(*UntieRequest)(nil),   // 21: farsnap.v4.UntieRequest
+	(*HeadRequest)(nil),    // 22: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),      // 23: farsnap.v4.HeadReply
+	(*News)(nil),           // 24: farsnap.v4.News
+	(*Site)(nil),           // 25: farsnap.v4.Site
+	(*Move)(nil),           // 26: farsnap.v4.Move
+	(*CatalogSet)(nil),     // 27: farsnap.v4.CatalogSet
+	(*Member)(nil),         // 28: farsnap.v4.Member
+	(*RetireRequest)(nil),  // 29: farsnap.v4.RetireRequest
+	(*DismissRequest)(nil), // 30: farsnap.v4.DismissRequest
+	(*ControlReport)(nil),  // 31: farsnap.v4.ControlReport
+	(*CatalogHealth)(nil),  // 32: farsnap.v4.CatalogHealth
+	(*NamedPin)(nil),       // 33: farsnap.v4.NamedPin
+	(*SpentNames)(nil),     // 34: farsnap.v4.SpentNames
+	(*EndedPin)(nil),       // 35: farsnap.v4.EndedPin
+	(*Restore)(nil),        // 36: farsnap.v4.Restore
+	(*Amnesia)(nil),        // 37: farsnap.v4.Amnesia
+	nil,                    // 38: farsnap.v4.UnpinRequest.UsesEntry
+	nil,                    // 39: farsnap.v4.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 40: farsnap.v4.Snapshot
+	(*Problem)(nil),        // 41: farsnap.v4.Problem
+	(*Empty)(nil),          // 42: farsnap.v4.Empty
 }
 var file_farsnap_v4_control_proto_depIdxs = []int32{
-	37, // 0: farsnap.v4.Pin.snapshot:type_name -> farsnap.v4.Snapshot
+	40, // 0: farsnap.v4.Pin.snapshot:type_name -> farsnap.v4.Snapshot
 	3,  // 1: farsnap.v4.Pin.owner:type_name -> farsnap.v4.Owner
 	2,  // 2: farsnap.v4.Pin.first_copies:type_name -> farsnap.v4.Moves
 	2,  // 3: farsnap.v4.Pin.abandoned:type_name -> farsnap.v4.Moves
@@ -3130,68 +3330,71 @@ var file_farsnap_v4_control_proto_depIdxs = []int32{
 	1,  // 8: farsnap.v4.PinRequest.shown:type_name -> farsnap.v4.Pin
 	1,  // 9: farsnap.v4.PinReply.pin:type_name -> farsnap.v4.Pin
 	8,  // 10: farsnap.v4.PinReply.source:type_name -> farsnap.v4.SourceNews
-	37, // 11: farsnap.v4.SourceNews.newest:type_name -> farsnap.v4.Snapshot
+	40, // 11: farsnap.v4.SourceNews.newest:type_name -> farsnap.v4.Snapshot
 	10, // 12: farsnap.v4.WorkersReply.workers:type_name -> farsnap.v4.Worker
 	1,  // 13: farsnap.v4.RenewRequest.pins:type_name -> farsnap.v4.Pin
 	1,  // 14: farsnap.v4.RenewRequest.shown:type_name -> farsnap.v4.Pin
 	8,  // 15: farsnap.v4.RenewReply.source:type_name -> farsnap.v4.SourceNews
 	3,  // 16: farsnap.v4.UnpinRequest.caller:type_name -> farsnap.v4.Owner
 	6,  // 17: farsnap.v4.UnpinRequest.seen:type_name -> farsnap.v4.NameState
-	35, // 18: farsnap.v4.UnpinRequest.uses:type_name -> farsnap.v4.UnpinRequest.UsesEntry
+	38, // 18: farsnap.v4.UnpinRequest.uses:type_name -> farsnap.v4.UnpinRequest.UsesEntry
 	1,  // 19: farsnap.v4.PinsReply.pins:type_name -> farsnap.v4.Pin
-	37, // 20: farsnap.v4.PinsReply.head:type_name -> farsnap.v4.Snapshot
-	36, // 21: farsnap.v4.JobsReply.pin_ids:type_name -> farsnap.v4.JobsReply.PinIdsEntry
-	37, // 22: farsnap.v4.HeadReply.head:type_name -> farsnap.v4.Snapshot
-	38, // 23: farsnap.v4.News.waiting:type_name -> farsnap.v4.Problem
-	25, // 24: farsnap.v4.Site.catalogs:type_name -> farsnap.v4.Member
-	25, // 25: farsnap.v4.Site.mirrors:type_name -> farsnap.v4.Member
-	25, // 26: farsnap.v4.Site.stores:type_name -> farsnap.v4.Member
-	23, // 27: farsnap.v4.Site.move:type_name -> farsnap.v4.Move
-	24, // 28: farsnap.v4.Move.to:type_name -> farsnap.v4.CatalogSet
-	24, // 29: farsnap.v4.CatalogSet.successor:type_name -> farsnap.v4.CatalogSet
-	29, // 30: farsnap.v4.ControlReport.catalogs:type_name -> farsnap.v4.CatalogHealth
-	37, // 31: farsnap.v4.ControlReport.head:type_name -> farsnap.v4.Snapshot
-	38, // 32: farsnap.v4.ControlReport.problems:type_name -> farsnap.v4.Problem
-	1,  // 33: farsnap.v4.NamedPin.lost:type_name -> farsnap.v4.Pin
-	4,  // 34: farsnap.v4.Control.Pin:input_type -> farsnap.v4.PinRequest
-	11, // 35: farsnap.v4.Control.Renew:input_type -> farsnap.v4.RenewRequest
-	13, // 36: farsnap.v4.Control.Unpin:input_type -> farsnap.v4.UnpinRequest
-	5,  // 37: farsnap.v4.Control.Find:input_type -> farsnap.v4.FindRequest
-	15, // 38: farsnap.v4.Control.Pins:input_type -> farsnap.v4.PinsRequest
-	39, // 39: farsnap.v4.Control.Jobs:input_type -> farsnap.v4.Empty
-	18, // 40: farsnap.v4.Control.Untie:input_type -> farsnap.v4.UntieRequest
-	19, // 41: farsnap.v4.Control.Head:input_type -> farsnap.v4.HeadRequest
-	39, // 42: farsnap.v4.Control.WatchSite:input_type -> farsnap.v4.Empty
-	39, // 43: farsnap.v4.Control.WatchNews:input_type -> farsnap.v4.Empty
-	39, // 44: farsnap.v4.Control.ReadSite:input_type -> farsnap.v4.Empty
-	25, // 45: farsnap.v4.Control.Enrol:input_type -> farsnap.v4.Member
-	25, // 46: farsnap.v4.Control.EnrolMirror:input_type -> farsnap.v4.Member
-	26, // 47: farsnap.v4.Control.Retire:input_type -> farsnap.v4.RetireRequest
-	27, // 48: farsnap.v4.Control.Dismiss:input_type -> farsnap.v4.DismissRequest
-	23, // 49: farsnap.v4.Control.Moved:input_type -> farsnap.v4.Move
-	39, // 50: farsnap.v4.Control.Workers:input_type -> farsnap.v4.Empty
-	7,  // 51: farsnap.v4.Control.Pin:output_type -> farsnap.v4.PinReply
-	12, // 52: farsnap.v4.Control.Renew:output_type -> farsnap.v4.RenewReply
-	14, // 53: farsnap.v4.Control.Unpin:output_type -> farsnap.v4.UnpinReply
-	6,  // 54: farsnap.v4.Control.Find:output_type -> farsnap.v4.NameState
-	16, // 55: farsnap.v4.Control.Pins:output_type -> farsnap.v4.PinsReply
-	17, // 56: farsnap.v4.Control.Jobs:output_type -> farsnap.v4.JobsReply
-	39, // 57: farsnap.v4.Control.Untie:output_type -> farsnap.v4.Empty
-	20, // 58: farsnap.v4.Control.Head:output_type -> farsnap.v4.HeadReply
-	22, // 59: farsnap.v4.Control.WatchSite:output_type -> farsnap.v4.Site
-	21, // 60: farsnap.v4.Control.WatchNews:output_type -> farsnap.v4.News
-	22, // 61: farsnap.v4.Control.ReadSite:output_type -> farsnap.v4.Site
-	22, // 62: farsnap.v4.Control.Enrol:output_type -> farsnap.v4.Site
-	39, // 63: farsnap.v4.Control.EnrolMirror:output_type -> farsnap.v4.Empty
-	39, // 64: farsnap.v4.Control.Retire:output_type -> farsnap.v4.Empty
-	39, // 65: farsnap.v4.Control.Dismiss:output_type -> farsnap.v4.Empty
-	39, // 66: farsnap.v4.Control.Moved:output_type -> farsnap.v4.Empty
-	9,  // 67: farsnap.v4.Control.Workers:output_type -> farsnap.v4.WorkersReply
-	51, // [51:68] is the sub-list for method output_type
-	34, // [34:51] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	40, // 20: farsnap.v4.PinsReply.head:type_name -> farsnap.v4.Snapshot
+	17, // 21: farsnap.v4.ReliedRequest.claims:type_name -> farsnap.v4.RangeClaim
+	39, // 22: farsnap.v4.JobsReply.pin_ids:type_name -> farsnap.v4.JobsReply.PinIdsEntry
+	40, // 23: farsnap.v4.HeadReply.head:type_name -> farsnap.v4.Snapshot
+	41, // 24: farsnap.v4.News.waiting:type_name -> farsnap.v4.Problem
+	28, // 25: farsnap.v4.Site.catalogs:type_name -> farsnap.v4.Member
+	28, // 26: farsnap.v4.Site.mirrors:type_name -> farsnap.v4.Member
+	28, // 27: farsnap.v4.Site.stores:type_name -> farsnap.v4.Member
+	26, // 28: farsnap.v4.Site.move:type_name -> farsnap.v4.Move
+	27, // 29: farsnap.v4.Move.to:type_name -> farsnap.v4.CatalogSet
+	27, // 30: farsnap.v4.CatalogSet.successor:type_name -> farsnap.v4.CatalogSet
+	32, // 31: farsnap.v4.ControlReport.catalogs:type_name -> farsnap.v4.CatalogHealth
+	40, // 32: farsnap.v4.ControlReport.head:type_name -> farsnap.v4.Snapshot
+	41, // 33: farsnap.v4.ControlReport.problems:type_name -> farsnap.v4.Problem
+	1,  // 34: farsnap.v4.NamedPin.lost:type_name -> farsnap.v4.Pin
+	4,  // 35: farsnap.v4.Control.Pin:input_type -> farsnap.v4.PinRequest
+	11, // 36: farsnap.v4.Control.Renew:input_type -> farsnap.v4.RenewRequest
+	13, // 37: farsnap.v4.Control.Unpin:input_type -> farsnap.v4.UnpinRequest
+	5,  // 38: farsnap.v4.Control.Find:input_type -> farsnap.v4.FindRequest
+	15, // 39: farsnap.v4.Control.Pins:input_type -> farsnap.v4.PinsRequest
+	18, // 40: farsnap.v4.Control.Relied:input_type -> farsnap.v4.ReliedRequest
+	42, // 41: farsnap.v4.Control.Jobs:input_type -> farsnap.v4.Empty
+	21, // 42: farsnap.v4.Control.Untie:input_type -> farsnap.v4.UntieRequest
+	22, // 43: farsnap.v4.Control.Head:input_type -> farsnap.v4.HeadRequest
+	42, // 44: farsnap.v4.Control.WatchSite:input_type -> farsnap.v4.Empty
+	42, // 45: farsnap.v4.Control.WatchNews:input_type -> farsnap.v4.Empty
+	42, // 46: farsnap.v4.Control.ReadSite:input_type -> farsnap.v4.Empty
+	28, // 47: farsnap.v4.Control.Enrol:input_type -> farsnap.v4.Member
+	28, // 48: farsnap.v4.Control.EnrolMirror:input_type -> farsnap.v4.Member
+	29, // 49: farsnap.v4.Control.Retire:input_type -> farsnap.v4.RetireRequest
+	30, // 50: farsnap.v4.Control.Dismiss:input_type -> farsnap.v4.DismissRequest
+	26, // 51: farsnap.v4.Control.Moved:input_type -> farsnap.v4.Move
+	42, // 52: farsnap.v4.Control.Workers:input_type -> farsnap.v4.Empty
+	7,  // 53: farsnap.v4.Control.Pin:output_type -> farsnap.v4.PinReply
+	12, // 54: farsnap.v4.Control.Renew:output_type -> farsnap.v4.RenewReply
+	14, // 55: farsnap.v4.Control.Unpin:output_type -> farsnap.v4.UnpinReply
+	6,  // 56: farsnap.v4.Control.Find:output_type -> farsnap.v4.NameState
+	16, // 57: farsnap.v4.Control.Pins:output_type -> farsnap.v4.PinsReply
+	19, // 58: farsnap.v4.Control.Relied:output_type -> farsnap.v4.ReliedReply
+	20, // 59: farsnap.v4.Control.Jobs:output_type -> farsnap.v4.JobsReply
+	42, // 60: farsnap.v4.Control.Untie:output_type -> farsnap.v4.Empty
+	23, // 61: farsnap.v4.Control.Head:output_type -> farsnap.v4.HeadReply
+	25, // 62: farsnap.v4.Control.WatchSite:output_type -> farsnap.v4.Site
+	24, // 63: farsnap.v4.Control.WatchNews:output_type -> farsnap.v4.News
+	25, // 64: farsnap.v4.Control.ReadSite:output_type -> farsnap.v4.Site
+	25, // 65: farsnap.v4.Control.Enrol:output_type -> farsnap.v4.Site
+	42, // 66: farsnap.v4.Control.EnrolMirror:output_type -> farsnap.v4.Empty
+	42, // 67: farsnap.v4.Control.Retire:output_type -> farsnap.v4.Empty
+	42, // 68: farsnap.v4.Control.Dismiss:output_type -> farsnap.v4.Empty
+	42, // 69: farsnap.v4.Control.Moved:output_type -> farsnap.v4.Empty
+	9,  // 70: farsnap.v4.Control.Workers:output_type -> farsnap.v4.WorkersReply
+	53, // [53:71] is the sub-list for method output_type
+	35, // [35:53] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_control_proto_init() }
@@ -3206,7 +3409,7 @@ func file_farsnap_v4_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_control_proto_rawDesc), len(file_farsnap_v4_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

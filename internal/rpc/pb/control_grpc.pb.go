@@ -24,6 +24,7 @@ const (
 	Control_Unpin_FullMethodName       = "/farsnap.v4.Control/Unpin"
 	Control_Find_FullMethodName        = "/farsnap.v4.Control/Find"
 	Control_Pins_FullMethodName        = "/farsnap.v4.Control/Pins"
+	Control_Relied_FullMethodName      = "/farsnap.v4.Control/Relied"
 	Control_Jobs_FullMethodName        = "/farsnap.v4.Control/Jobs"
 	Control_Untie_FullMethodName       = "/farsnap.v4.Control/Untie"
 	Control_Head_FullMethodName        = "/farsnap.v4.Control/Head"
@@ -55,6 +56,8 @@ type ControlClient interface {
 	Find(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*NameState, error)
 	// Pins lists live pins by id. All of them may not fit in one message: see ListPins.
 	Pins(ctx context.Context, in *PinsRequest, opts ...grpc.CallOption) (*PinsReply, error)
+	// Relied says which of the blocks under some labels the live pins rely on, all as of one moment.
+	Relied(ctx context.Context, in *ReliedRequest, opts ...grpc.CallOption) (*ReliedReply, error)
 	// Jobs lists the jobs that PinRequest.job has tied to pins.
 	Jobs(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*JobsReply, error)
 	// Untie forgets jobs that have finished. It ends no pin.
@@ -135,6 +138,16 @@ func (c *controlClient) Pins(ctx context.Context, in *PinsRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PinsReply)
 	err := c.cc.Invoke(ctx, Control_Pins_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) Relied(ctx context.Context, in *ReliedRequest, opts ...grpc.CallOption) (*ReliedReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReliedReply)
+	err := c.cc.Invoke(ctx, Control_Relied_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -296,6 +309,8 @@ type ControlServer interface {
 	Find(context.Context, *FindRequest) (*NameState, error)
 	// Pins lists live pins by id. All of them may not fit in one message: see ListPins.
 	Pins(context.Context, *PinsRequest) (*PinsReply, error)
+	// Relied says which of the blocks under some labels the live pins rely on, all as of one moment.
+	Relied(context.Context, *ReliedRequest) (*ReliedReply, error)
 	// Jobs lists the jobs that PinRequest.job has tied to pins.
 	Jobs(context.Context, *Empty) (*JobsReply, error)
 	// Untie forgets jobs that have finished. It ends no pin.
@@ -346,6 +361,9 @@ func (UnimplementedControlServer) Find(context.Context, *FindRequest) (*NameStat
 }
 func (UnimplementedControlServer) Pins(context.Context, *PinsRequest) (*PinsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pins not implemented")
+}
+func (UnimplementedControlServer) Relied(context.Context, *ReliedRequest) (*ReliedReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Relied not implemented")
 }
 func (UnimplementedControlServer) Jobs(context.Context, *Empty) (*JobsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Jobs not implemented")
@@ -490,6 +508,24 @@ func _Control_Pins_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).Pins(ctx, req.(*PinsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_Relied_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReliedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Relied(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Relied_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Relied(ctx, req.(*ReliedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -722,6 +758,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Pins",
 			Handler:    _Control_Pins_Handler,
+		},
+		{
+			MethodName: "Relied",
+			Handler:    _Control_Relied_Handler,
 		},
 		{
 			MethodName: "Jobs",

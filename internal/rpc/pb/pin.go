@@ -127,6 +127,14 @@ func (p *Pin) NeedsFirstCopy(move int64) bool {
 	return !hasTwo && (!p.HasAbandoned(move) || p.FirstCopies.has(move))
 }
 
+// ReliesOn reports whether the pin may rely on that move's first copies, or else on its pairs.
+func (p *Pin) ReliesOn(move int64, firstCopy bool) bool {
+	if firstCopy {
+		return p.NeedsFirstCopy(move)
+	}
+	return !p.HasAbandoned(move)
+}
+
 // HasCopiedAll reports whether the pin's first copies have all of its files.
 func (p *Pin) HasCopiedAll() bool { return p.FirstCopies != nil && p.CopiedTo == 0 }
 

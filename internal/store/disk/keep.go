@@ -26,6 +26,8 @@ var (
 	ErrKeptShare = errors.New("kept data would pass its share of the capacity")
 	// ErrUserShare reports that they would fit, but leave too little for other users.
 	ErrUserShare = errors.New("one user's kept data would pass their share")
+	// ErrAskedAgain reports that a pin may have come to rely on a claim since it was judged.
+	ErrAskedAgain = errors.New("those blocks have just been labelled again")
 )
 
 // claims lists the label files. It outlasts the index, since repair and retirement read it while that is replaced.
@@ -39,18 +41,27 @@ type claims struct {
 	files         map[Claim][]string
 	byName        map[string]labelFile
 	userFileBytes map[string]int64 // by userKey
+	asked         map[Claim]Moment // when Label was last called
 }
 
 type labelFile struct {
 	name   string
 	size   int
-	serial int64 // orders the labels of all disks by when they were listed
+	newest uint64 // see label.newest
+	serial Moment // when it was listed
 }
 
-var labelSerial atomic.Int64
+// Moment orders what happens to the labels of all disks.
+type Moment int64
+
+var moments atomic.Int64
+
+// Now returns a moment that is later than all before it.
+func Now() Moment { return Moment(moments.Add(1)) }
 
 func (c *claims) init() {
 	c.files, c.byName, c.userFileBytes = map[Claim][]string{}, map[string]labelFile{}, map[string]int64{}
+	c.asked = map[Claim]Moment{}
 }
 
 // charged is what counts against the share.
@@ -70,12 +81,12 @@ func (c *claims) countLocked(claim Claim, size int) {
 	}
 }
 
-func (c *claims) add(claim Claim, name string, size int) {
+func (c *claims) add(l *label, name string, size int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !slices.Contains(c.files[claim], name) {
-		c.files[claim], c.byName[name] = append(c.files[claim], name), labelFile{name, size, labelSerial.Add(1)}
-		c.countLocked(claim, size)
+	if _, listed := c.byName[name]; !listed {
+		c.files[l.claim], c.byName[name] = append(c.files[l.claim], name), labelFile{name, size, l.newest(), Now()}
+		c.countLocked(l.claim, size)
 		c.added.Add(1)
 	}
 }
@@ -83,13 +94,35 @@ func (c *claims) add(claim Claim, name string, size int) {
 func (c *claims) remove(claim Claim, name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if slices.Contains(c.files[claim], name) {
-		c.countLocked(claim, -c.byName[name].size)
+	if file, listed := c.byName[name]; listed {
+		c.countLocked(claim, -file.size)
 		delete(c.byName, name)
 	}
 	if c.files[claim] = slices.DeleteFunc(c.files[claim], func(o string) bool { return o == name }); len(c.files[claim]) == 0 {
 		delete(c.files, claim)
+		delete(c.asked, claim)
 	}
+}
+
+func (c *claims) has(name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, listed := c.byName[name]
+	return listed
+}
+
+func (c *claims) noteAsked(claim Claim) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.files[claim]) > 0 {
+		c.asked[claim] = Now()
+	}
+}
+
+func (c *claims) lastAsked(claim Claim) Moment {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.asked[claim]
 }
 
 func (c *claims) names(claim Claim) []string {
@@ -206,6 +239,7 @@ func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
+	defer d.claims.noteAsked(claim)
 	l, hash, added := &label{claim: claim}, claim.hash(), int64(0)
 	var labellings []labelling
 	var places []location
@@ -276,8 +310,22 @@ func (d *Disk) Claims() map[Claim]int {
 func (d *Disk) unlabel(l *label, surplus []block.ID) error {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
+	return d.unlabelLocked(l, surplus)
+}
+
+// release is unlabel, unless the claim has been asked for again since it was judged.
+func (d *Disk) release(l *label, unneeded []block.ID, judged Moment) error {
+	d.keepMu.Lock()
+	defer d.keepMu.Unlock()
+	if d.claims.lastAsked(l.claim) > judged {
+		return ErrAskedAgain
+	}
+	return d.unlabelLocked(l, unneeded)
+}
+
+func (d *Disk) unlabelLocked(l *label, surplus []block.ID) error {
 	name, _ := l.encode()
-	if !slices.Contains(d.claims.names(l.claim), name) {
+	if !d.claims.has(name) {
 		return nil
 	}
 	going, staying := l.split(surplus)
@@ -300,7 +348,7 @@ func (d *Disk) unlabel(l *label, surplus []block.ID) error {
 func (d *Disk) indexLabel(x *index, l *label) {
 	name, data := l.encode()
 	d.relabel(x, l, true, func(b *pebble.Batch) { _ = b.Set(labelKey(name), data, nil) })
-	d.claims.add(l.claim, name, len(data))
+	d.claims.add(l, name, len(data))
 }
 
 // relabel adds or removes a label's keys, in one batch with the new totals.
@@ -361,7 +409,7 @@ func (d *Disk) loadLabels(x *index) {
 			x.fail(err)
 			return false
 		}
-		if d.claims.add(l.claim, name, len(data)); recount {
+		if d.claims.add(l, name, len(data)); recount {
 			d.indexLabel(x, l)
 		}
 		if _, err := d.readLabel(name); err != nil {

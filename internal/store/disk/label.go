@@ -5,17 +5,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/model/block"
 )
 
-// A label file says that some blocks are kept for some pins:
+// A label file says that some blocks are evacuated for a Claim:
 //
-//	length of the pins (4) | pin ids, their user and their move, sorted, a line each | rows
+//	length of the claim (4) | claim | rows
 //	row: ID (40) | length of the frame (4)
 //
 // Its name is the hash of its contents.
@@ -30,67 +28,6 @@ type label struct {
 	ids     []block.ID
 	lengths []uint32
 }
-
-// Claim is a set of pins. Blocks labelled with it are kept while any of them lives.
-type Claim string
-
-// NewClaim returns the set of the pin ids.
-func NewClaim(pins []string) (Claim, error) {
-	pins = slices.Compact(slices.Sorted(slices.Values(pins)))
-	if len(pins) == 0 || slices.ContainsFunc(pins, func(p string) bool { return p == "" || strings.Contains(p, "\n") }) {
-		return "", fmt.Errorf("blocks are kept for one or more pin ids, each a line of text, not for %q", pins)
-	}
-	return Claim(strings.Join(pins, "\n")), nil
-}
-
-// userPrefix begins the line of a claim that names its user. No pin id has a colon.
-const userPrefix = "uid:"
-
-// UserLine returns the line that, among the pin ids of NewClaim, charges a claim to that user.
-func UserLine(uid uint32) string { return fmt.Sprint(userPrefix, uid) }
-
-const movePrefix = "move:"
-
-// MoveLine returns the line that sets one move's labels apart, so that its pins can abandon them.
-func MoveLine(number int64) string { return fmt.Sprint(movePrefix, number) }
-
-// Move returns the number in that line, or 0.
-func (c Claim) Move() int64 {
-	for _, line := range c.Lines() {
-		if digits, found := strings.CutPrefix(line, movePrefix); found {
-			number, _ := strconv.ParseInt(digits, 10, 64)
-			return number
-		}
-	}
-	return 0
-}
-
-// FirstCopyLine is the line of a claim whose blocks are to have only one copy.
-const FirstCopyLine = "copies:1"
-
-// IsFirstCopy reports whether the claim has that line.
-func (c Claim) IsFirstCopy() bool { return slices.Contains(c.Lines(), FirstCopyLine) }
-
-// Lines returns what NewClaim was given.
-func (c Claim) Lines() []string { return strings.Split(string(c), "\n") }
-
-// Pins returns the pin ids.
-func (c Claim) Pins() []string {
-	return slices.DeleteFunc(c.Lines(), func(line string) bool { return strings.Contains(line, ":") })
-}
-
-// hash is 16 bytes. If the claim has a user, the first userHashSize depend on that alone.
-func (c Claim) hash() []byte {
-	sum := xxh3.HashString128(string(c)).Bytes()
-	for _, line := range c.Lines() {
-		if strings.HasPrefix(line, userPrefix) {
-			binary.BigEndian.PutUint64(sum[:], xxh3.HashString(line))
-		}
-	}
-	return sum[:]
-}
-
-const userHashSize = 8
 
 // userKey holds the size of the frames that a claim's user has labelled. A claim without
 // a user counts as a user of its own.
@@ -121,6 +58,14 @@ func (l *label) split(ids []block.ID) (those, others *label) {
 		part.ids, part.lengths = append(part.ids, id), append(part.lengths, l.lengths[i])
 	}
 	return those, others
+}
+
+// newest returns the latest snapshot in which any of its versions first appeared.
+func (l *label) newest() (snapshot uint64) {
+	for _, id := range l.ids {
+		snapshot = max(snapshot, id.Stub.Version.Number)
+	}
+	return snapshot
 }
 
 func labelName(data []byte) string {

@@ -246,7 +246,7 @@ func TestADiskThatIsNotMountedIsNotTakenForANewOne(t *testing.T) {
 }
 
 func (s *Set) Release(claim Claim) error {
-	return s.Trim(claim, 0, func(ids []block.ID) ([]block.ID, error) { return ids, nil })
+	return s.Free(claim, 0, Now(), func([]block.ID) {})
 }
 
 func TestADiskWithBlocksIsNotLeftOutByMistake(t *testing.T) {

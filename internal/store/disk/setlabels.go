@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -159,7 +160,7 @@ func (s *Set) firstDoubt(doubt func(*Disk) error) error {
 }
 
 // Labelled gives fn the blocks of a claim, present or not, until it fails. It skips that
-// many labels, which stay in the order of their making until Stats.Doubts rises or Trim takes some off.
+// many labels, which stay in the order of their making until Stats.Doubts rises, or Trim or Free takes some off.
 func (s *Set) Labelled(claim Claim, skip int, fn func([]block.ID) error) error {
 	return s.Trim(claim, skip, func(ids []block.ID) ([]block.ID, error) { return nil, fn(ids) })
 }
@@ -167,19 +168,7 @@ func (s *Set) Labelled(claim Claim, skip int, fn func([]block.ID) error) error {
 // Trim is Labelled, and takes the claim off the blocks that fn returns. Their frames stay
 // as hydrated ones, which other pins may be reading. One disk's failure doesn't stop the others' turns.
 func (s *Set) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.ID, _ error)) (failure error) {
-	type labelOn struct {
-		labelFile
-		bay *bay
-	}
-	var files []labelOn
-	for _, b := range s.bays {
-		if d := b.disk(forReads); d != nil {
-			for _, f := range d.claims.list(claim) {
-				files = append(files, labelOn{f, b})
-			}
-		}
-	}
-	slices.SortFunc(files, func(a, b labelOn) int { return cmp.Compare(a.serial, b.serial) })
+	files := s.labelsOf(claim)
 	for _, f := range files[min(skip, len(files)):] {
 		l, err := f.bay.readLabel(f.name)
 		if err == nil && l != nil {
@@ -193,4 +182,44 @@ func (s *Set) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.I
 		failure = cmp.Or(failure, err)
 	}
 	return failure
+}
+
+// Free takes a claim off the versions that appeared after a snapshot, or with 0 off all, and tells freed which. It reads
+// only the labels that have some. That they are unneeded must have been learnt after the moment that it is given.
+func (s *Set) Free(claim Claim, after uint64, judged Moment, freed func([]block.ID)) (failure error) {
+	for _, f := range s.labelsOf(claim) {
+		if after > 0 && f.newest <= after {
+			continue
+		}
+		l, err := f.bay.readLabel(f.name)
+		if err == nil && l != nil {
+			unneeded := slices.DeleteFunc(slices.Clone(l.ids), func(id block.ID) bool { return after > 0 && id.Stub.Version.Number <= after })
+			if _, err = ask(f.bay, forWrites, func(d *Disk) (any, error) { return nil, d.release(l, unneeded, judged) }); err == nil {
+				freed(unneeded)
+			}
+		}
+		if errors.Is(err, ErrAskedAgain) {
+			return cmp.Or(failure, err)
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return failure
+}
+
+type labelOn struct {
+	labelFile
+	bay *bay
+}
+
+// labelsOf returns a claim's labels in the order of their making.
+func (s *Set) labelsOf(claim Claim) (files []labelOn) {
+	for _, b := range s.bays {
+		if d := b.disk(forReads); d != nil {
+			for _, f := range d.claims.list(claim) {
+				files = append(files, labelOn{f, b})
+			}
+		}
+	}
+	slices.SortFunc(files, func(a, b labelOn) int { return cmp.Compare(a.serial, b.serial) })
+	return files
 }
