@@ -130,7 +130,7 @@ func (v *evacuation) followHeadLocked() {
 }
 
 // hurryLocked ends a rest, once, when the last snapshot that has some pins' other files begins to expire.
-// If that is the head, it does so again once there is a later one.
+// If that is the head, it does so again once there is a later one. During a try, it ends the rest that follows.
 func (v *evacuation) hurryLocked() {
 	if !v.canEvacuateLocked() {
 		return
@@ -139,7 +139,11 @@ func (v *evacuation) hurryLocked() {
 	for _, pins := range v.state.Pins.Groups() {
 		if last := max(pins.Hold, pins.CopiedTo); pins.Hold < v.head && slices.Contains(v.lastSync.reply.Expiring, last) {
 			key := hurry{pins.Hold, last, last == v.head}
-			if hurried[key] = true; !v.hurried[key] {
+			switch {
+			case v.hurried[key]:
+				hurried[key] = true
+			case !slices.ContainsFunc(v.moving, func(pin *pb.Pin) bool { return pin.Hold == pins.Hold }):
+				hurried[key] = true
 				delete(v.rests, pins.Hold)
 			}
 		}

@@ -42,7 +42,10 @@ func TestAPinWithOneCopyHoldsWhatHasTheRestAndLeavesThatInTime(t *testing.T) {
 		return !v.rests[2].over()
 	}
 	require.True(t, rests(2))
-	require.False(t, rests(2, 5))
+	r.moving = []*pb.Pin{pin}
+	rests(2, 5)
+	r.moving = nil
+	require.False(t, rests(2, 5), "though it began to expire during a try")
 	require.True(t, rests(2, 5), "a try that has failed since rests as usual")
 }
 
