@@ -201,16 +201,17 @@ func (e *evacuation) repairKept(ctx context.Context) {
 						found.lost = 0
 					}
 				}
-				if checked[claim].labels > 0 {
-					found.lost += checked[claim].lost
+				if last := checked[claim]; last.labels > 0 && last.lost > 0 {
+					found.lost += last.lost
+					found.oldestLost = min(cmp.Or(found.oldestLost, last.oldestLost), last.oldestLost)
 				}
 				checked[claim] = found
 				if err != nil {
 					failure = err
 				}
 			}
-			if checked[claim].lost > 0 {
-				loss = fmt.Errorf("both copies of %d blocks are lost, for %s", checked[claim].lost, claim.Whom())
+			if checked[claim].lost > 0 && loss == nil {
+				loss = fmt.Errorf("both copies of %d blocks are lost, for the pins %q", checked[claim].lost, e.pinsWithin(ctx, claim, checked[claim].oldestLost))
 			}
 		}
 		maps.DeleteFunc(checked, func(claim disk.Claim, _ checkedClaim) bool { return claims[claim] == 0 })

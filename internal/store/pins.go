@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
 )
@@ -73,6 +74,24 @@ func (s *commons) needs(ctx context.Context, claims ...disk.Claim) map[disk.Clai
 		}
 	}
 	return needs
+}
+
+// pinsWithin returns, for the operator, the ids of a claim's live pins that have a version which appeared in that snapshot.
+func (s *commons) pinsWithin(ctx context.Context, claim disk.Claim, appeared uint64) []string {
+	r, hasRange := claim.Range()
+	if !hasRange {
+		return claim.Pins()
+	}
+	var ids []string
+	for id, pin := range s.allPins(ctx).byID {
+		snapshot := pin.Snapshot.GetNumber()
+		hasSubtree := slices.ContainsFunc(pin.Subtrees().Paths(), func(path string) bool { return tree.HashSubtree(path) == r.Subtree })
+		if pin.Owner.GetUid() == claim.UID() && hasSubtree && max(r.First, appeared) <= snapshot && snapshot <= r.Last {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (s *commons) askRelied(ctx context.Context, claims []disk.Claim) (*pb.ReliedReply, error) {

@@ -91,14 +91,6 @@ func (c Claim) Pins() []string {
 	return slices.DeleteFunc(c.Lines(), func(line string) bool { return strings.Contains(line, ":") })
 }
 
-// Whom describes the pins to the operator.
-func (c Claim) Whom() string {
-	if r, has := c.Range(); has {
-		return fmt.Sprintf("pins of uid %d on snapshot %d or earlier, which `farsnap verify` names", c.UID(), r.Last)
-	}
-	return fmt.Sprintf("the pins %q", c.Pins())
-}
-
 // hash is 16 bytes. If the claim has a user, the first userHashSize depend on that alone.
 func (c Claim) hash() []byte {
 	sum := xxh3.HashString128(string(c)).Bytes()
