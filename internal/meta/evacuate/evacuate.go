@@ -294,7 +294,7 @@ func (e *Evacuator) giveBack(ctx context.Context, abandon abandoner, pins []*pb.
 // abandoner says how a try that has ended with err gives its room back. It is nil if that must
 // keep its labels, since they may be those of a whole move or of a whole first copy.
 func (e *Evacuator) abandoner(ctx context.Context, s *slice, err error) abandoner {
-	givesUp := store.LacksRoom(err) || errors.Is(err, errHeadExpires)
+	givesUp := store.LacksRoom(err) || errors.Is(err, errHeadExpires) || errors.Is(err, ErrOvertaken) && s.addsNothing()
 	if !givesUp || slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.KeptWhole && s.to == 0 || pin.FirstCopied }) {
 		return nil
 	}

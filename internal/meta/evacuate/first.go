@@ -109,6 +109,11 @@ func (s *slice) repeatsFirstCopy() bool {
 	return !slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.Move > pin.FirstCopies.GetLast() })
 }
 
+// addsNothing reports whether this try has only labelled again, with a gap, what earlier first copies have.
+func (s *slice) addsNothing() bool {
+	return s.gapped.Load() && !s.repeatsFirstCopy() && !slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.CopiedTo < s.to })
+}
+
 // splitBehind returns the endangered pins whose next try gets a new number, and whose first copies lack what has changed of late.
 func (e *Evacuator) splitBehind(pins []*pb.Pin) (behind, others []*pb.Pin) {
 	word, head := e.Leader.Known()

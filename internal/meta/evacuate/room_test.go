@@ -190,21 +190,23 @@ func TestAPinWithOneCopyGetsAllOfItsFilesBeforeTheHeadExpires(t *testing.T) {
 	}
 }
 
-func TestAFirstCopyWithAGapFollowsTheHeadWhileTheSecondWaits(t *testing.T) {
-	e, w := newEvacuator(t)
-	pin, _ := onePin(t, e)
-	pin.FirstCopies, pin.CopiedTo = &pb.Moves{After: 1, Last: 2}, to
-	w.say(expiring(from), to)
-	w.answer = func(ctx context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
-		if w.hasDone("two copies") {
-			w.say(expiring(from, to), to+1)
-			<-ctx.Done()
+func TestAnOvertakenFirstCopyWithAGapLeavesNoNewLabels(t *testing.T) {
+	for move, end := range map[int64]string{2: "paused", 3: "abandoned"} {
+		e, w := newEvacuator(t)
+		pin, _ := onePin(t, e)
+		pin.FirstCopies, pin.CopiedTo, pin.Move = &pb.Moves{After: 1, Last: 2}, to, move
+		w.say(expiring(from), to)
+		w.answer = func(ctx context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
+			if w.hasDone("two copies") {
+				w.say(expiring(from, to), to+1)
+				<-ctx.Done()
+			}
+			return store.Shortfall{Unreadable: ids[:1]}, ctx.Err()
 		}
-		return store.Shortfall{Unreadable: ids[:1]}, ctx.Err()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		e.Move(ctx, []*pb.Pin{pin})
+		cancel()
+		require.ErrorIs(t, w.outcome(pin).err, ErrOvertaken)
+		require.Equal(t, []string{"one copy", "two copies", end}, w.steps)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	e.Move(ctx, []*pb.Pin{pin})
-	require.ErrorIs(t, w.outcome(pin).err, ErrOvertaken)
-	require.Equal(t, []string{"one copy", "two copies", "paused"}, w.steps)
 }
