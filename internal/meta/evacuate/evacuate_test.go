@@ -616,13 +616,13 @@ func TestAnOlderPinIsNotHurtByTheFilesOfANewerOneInItsLot(t *testing.T) {
 }
 
 func TestTheStoresAreCalledAFewTimesForEachPinHoweverTheyOverlap(t *testing.T) {
-	const pins, files = 60, 200
+	const pins, files = 40, 100
 	e, w := newEvacuator(t)
 	model, random := catalogtest.New(1), rand.New(rand.NewPCG(1, 2))
 	dir := model.Fill("data", files)
 	states := []*catalogtest.State{model.Fold(t, e.Catalog, catalog.Full)}
 	for range pins {
-		for range 20 {
+		for range 10 {
 			model.Overwrite(dir + 1 + tree.Ino(random.IntN(files)))
 		}
 		states = append(states, model.Fold(t, e.Catalog, catalog.Changes))

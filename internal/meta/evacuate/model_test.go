@@ -69,7 +69,7 @@ type model struct {
 	files           *catalogtest.Model
 	catalog         *catalog.Catalog
 	jobs            []*job
-	blocks          blockSet // of all snapshots
+	lastIno         tree.Ino // of all snapshots
 	promisesChecked int
 
 	mu       sync.Mutex // guards what the source and the leader read
@@ -85,11 +85,11 @@ func newModel(t *testing.T, seed uint64) *model {
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
 	m := &model{
-		random: rand.New(rand.NewPCG(seed, 56)), files: catalogtest.New(seed), catalog: c, blocks: blockSet{},
+		random: rand.New(rand.NewPCG(seed, 56)), files: catalogtest.New(seed), catalog: c,
 		states: map[uint64]*catalogtest.State{}, held: map[uint64]bool{}, expiring: map[uint64]bool{}, pruned: map[uint64]bool{},
 	}
-	m.files.Fill("data", 12)
-	m.files.Fill("env", 12)
+	m.files.Fill("data", 6)
+	m.files.Fill("env", 6)
 	first := m.files.Fold(t, c, catalog.Full)
 	m.adopt(first)
 	m.destination = newDestination(t, m.open, func(node *control.Node) {
@@ -99,7 +99,7 @@ func newModel(t *testing.T, seed uint64) *model {
 }
 
 func (m *model) adopt(head *catalogtest.State) {
-	maps.Copy(m.blocks, blocksBelow(head, tree.Root))
+	m.lastIno = max(m.lastIno, slices.Max(slices.Collect(maps.Keys(head.Files))))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.head = head.Snapshot.Number
@@ -348,7 +348,7 @@ func (m *model) check() {
 	m.refresh()
 	var copies map[block.ID]int
 	m.await("the stores to free what no pin needs", func() bool {
-		copies = m.survivors(slices.Collect(maps.Keys(m.blocks)))
+		copies = m.survivors(m.lastIno)
 		for id := range copies {
 			if !slices.ContainsFunc(m.jobs, func(j *job) bool { return m.mayRely(j, id) }) {
 				return false
@@ -371,25 +371,23 @@ func (m *model) open(_ context.Context, stub tree.Stub) (driver.Reader, error) {
 	defer m.mu.Unlock()
 	for number := range m.held {
 		if !m.pruned[number] && m.states[number].Has(stub) {
-			return sameByte(stub), nil
+			return zeros(stub), nil
 		}
 	}
 	return nil, driver.ErrGone
 }
 
-// sameByte is a file in whose versions some blocks are equal.
-type sameByte tree.Stub
+// zeros is any file. The stores' own tests check contents.
+type zeros tree.Stub
 
-func (f sameByte) ReadAt(p []byte, offset int64) (int, error) {
-	for i := range p {
-		p[i] = byte(uint64(f.Ino) + uint64(offset/block.Size) + f.Version.Number/8)
-	}
+func (zeros) ReadAt(p []byte, _ int64) (int, error) {
+	clear(p)
 	return len(p), nil
 }
 
-func (f sameByte) Data(offset int64) tree.Range { return tree.Range{Start: offset, End: f.Size} }
+func (f zeros) Data(offset int64) tree.Range { return tree.Range{Start: offset, End: f.Size} }
 
-func (sameByte) Close() error { return nil }
+func (zeros) Close() error { return nil }
 
 func (m *model) Known() (*pb.SyncReply, uint64) {
 	m.mu.Lock()

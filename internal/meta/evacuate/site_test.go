@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -145,23 +147,29 @@ func (d *destination) await(what string, met func() bool) {
 	}
 }
 
-// survivors has each store release what it may, and evict all of the blocks that it can. It counts the copies that are left.
-func (d *destination) survivors(ids []block.ID) map[block.ID]int {
-	copies := map[block.ID]int{}
+// survivors has each store release what it may, and evict all that it can. It counts the copies that are left.
+func (d *destination) survivors(lastIno tree.Ino) map[block.ID]int {
 	for _, s := range d.stores {
-		client, request := d.site.Store(s.cfg.Node.Listen), &pb.BlockRequest{Ids: block.PackIDs(ids)}
-		d.await("a store to evict", func() bool {
+		client := d.site.Store(s.cfg.Node.Listen)
+		d.await("a store to release", func() bool {
 			_, err := client.Release(d.Context(), &pb.Empty{})
-			if err == nil {
-				_, err = client.Evict(d.Context(), request)
-			}
 			return err == nil
 		})
 	}
+	request := &pb.BlockRequest{Ids: block.PackIDs(slices.Collect(maps.Keys(d.copies(lastIno))))}
+	d.await("the stores to evict", func() bool {
+		_, err := d.site.Store(d.stores[0].cfg.Node.Listen).Evict(d.Context(), request)
+		return err == nil
+	})
+	return d.copies(lastIno)
+}
+
+func (d *destination) copies(lastIno tree.Ino) map[block.ID]int {
+	copies := map[block.ID]int{}
 	for _, s := range d.stores {
 		var held []block.ID
 		d.await("a store to list its blocks", func() (ok bool) {
-			held, ok = d.holdings(s, ids)
+			held, ok = d.holdings(s, lastIno)
 			return ok
 		})
 		for _, id := range held {
@@ -171,16 +179,8 @@ func (d *destination) survivors(ids []block.ID) map[block.ID]int {
 	return copies
 }
 
-// holdings returns the store's blocks of any version of those files.
-func (d *destination) holdings(s *daemon, ids []block.ID) (held []block.ID, ok bool) {
-	request := &pb.HoldingsRequest{Whole: true}
-	var last uint64
-	for _, id := range ids {
-		last = max(last, uint64(id.Stub.Ino))
-	}
-	for range last {
-		request.InodeSteps = append(request.InodeSteps, 1)
-	}
+func (d *destination) holdings(s *daemon, lastIno tree.Ino) (held []block.ID, ok bool) {
+	request := &pb.HoldingsRequest{Whole: true, InodeSteps: slices.Repeat([]uint64{1}, int(lastIno))}
 	stream, err := d.site.Store(s.cfg.Node.Listen).Holdings(d.Context(), request)
 	for err == nil {
 		var reply *pb.HoldingsReply
