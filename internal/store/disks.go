@@ -11,6 +11,15 @@ const diskFailed = "failed"
 
 func diskName(d disk.Part) string { return strings.TrimSuffix("its disk "+d.Dir, " ") }
 
+// lagRemedy gives up no evacuated data, of which this may be the only copy.
+func lagRemedy(d disk.Part) string {
+	replace := "replace the disk with an empty one"
+	if d.Kept > 0 {
+		replace = "copy the disk's files to another, mount that in its place,"
+	}
+	return "take other load off that disk and its machine; or stop the store, " + replace + " and start it. The store takes a disk back once it keeps up"
+}
+
 // reportDisks adds each disk's state and problems.
 func (s *Store) reportDisks(report *pb.StoreReport, problem func(remedy, format string, args ...any)) {
 	for _, d := range s.disk.Parts() {
@@ -24,8 +33,7 @@ func (s *Store) reportDisks(report *pb.StoreReport, problem func(remedy, format 
 			problem("free space on its file system, or replace the disk", "can't use %s: %v", name, d.Failure)
 		case d.Lag != nil:
 			state = "slow"
-			problem("take other load off that disk and its machine, or stop the store, replace the disk with an empty one and start it; the store takes a disk back by itself once it keeps up",
-				"sends new blocks round %s, which lags the others: %v", name, d.Lag)
+			problem(lagRemedy(d), "sends new blocks round %s, which lags the others: %v", name, d.Lag)
 		case d.Indexing:
 			state = "indexing"
 		}
