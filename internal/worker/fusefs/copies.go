@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -56,6 +57,7 @@ type copyNote struct {
 type underLayer struct {
 	Layer
 	lastTwins lastTwins
+	roster    roster
 
 	mu     sync.Mutex
 	notes  *os.File
@@ -176,12 +178,13 @@ type mapping struct {
 func (t thread) mappingsOf(ino tree.Ino) (found []mapping) {
 	text, _ := t.read("maps") // The process may have ended.
 	for line := range strings.Lines(text) {
-		var m mapping
-		var file heldFile
-		var permissions, skipped string
-		_, err := fmt.Sscanf(line, "%x-%x %s %s %s %d", &m.start, &m.end, &permissions, &skipped, &skipped, &file.ino)
-		if err == nil && file.is(ino.Shown()) {
-			m.shared = strings.HasSuffix(permissions, "s")
+		fields := strings.Fields(line) // the range, permissions, offset, device and inode
+		if len(fields) < 5 {
+			continue
+		}
+		if number, _ := strconv.ParseUint(fields[4], 10, 64); number != 0 && (heldFile{ino: number}).is(ino.Shown()) {
+			m := mapping{shared: strings.HasSuffix(fields[1], "s")}
+			_, _ = fmt.Sscanf(fields[0], "%x-%x", &m.start, &m.end) // The kernel wrote it.
 			found = append(found, m)
 		}
 	}

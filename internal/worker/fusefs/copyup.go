@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -69,10 +71,7 @@ func (f *FS) judgeCopyUp(t thread, at position, file *tree.Attr) error {
 	if writes {
 		how = copiedToWrite
 	}
-	overView := f.overlays(int(t))
-	isMapped := file.Size > 0 && slices.ContainsFunc(t.overlayMounts(), func(m *mountinfo.Info) bool {
-		return slices.Contains(overView, uint64(m.ID)) && isMappedThrough(m, file, writes)
-	})
+	isMapped := file.Size > 0 && f.isMapped(t, file, writes)
 	if isMapped && !at.removesName() {
 		return refusal(unix.ETXTBSY)
 	} else if isMapped { // Programs replace a file that they have mapped, and read on.
@@ -92,7 +91,7 @@ func (t thread) root() (unix.Statx_t, error) {
 // overlayMounts also has the mount of the thread's root, of whatever type, since the table lacks that after a chroot.
 func (t thread) overlayMounts() []*mountinfo.Info {
 	text, _ := t.read("mountinfo") // The process may have ended.
-	// Each copy-up reads the table of every namespace, so few lines may be parsed.
+	// The table of every namespace is read, so few lines may be parsed.
 	var overlays strings.Builder
 	for line := range strings.Lines(text) {
 		if strings.Contains(line, " - overlay ") {
@@ -106,38 +105,83 @@ func (t thread) overlayMounts() []*mountinfo.Info {
 	return slices.DeleteFunc(table, func(m *mountinfo.Info) bool { return agentsOverlay.MatchString(m.Mountpoint) })
 }
 
-// isMappedThrough reports whether any process maps a file in an overlay, in whichever namespace. Private mappings count
+// roster remembers which processes have the layer, since finding out takes longer than a copy-up. A mapping that
+// it misses gives no old bytes either: its process gets a signal, in place of the copy-up's refusal.
+type roster struct {
+	sync.Mutex
+	overlay *mountinfo.Info
+	members []member
+	expires time.Time
+}
+
+// member is a process with those mounts of the layer, by one of its threads.
+type member struct {
+	thread
+	mounts []uint64
+}
+
+// rosterLife is how many times longer a roster lasts than it took to make.
+const rosterLife = 10
+
+// isMapped reports whether any process maps a file of the layer through which t writes. Private mappings count
 // only on request, since every program and library has one, and may be renamed or linked while it runs.
-func isMappedThrough(overlay *mountinfo.Info, file *tree.Attr, orPrivately bool) bool {
+func (f *FS) isMapped(t thread, file *tree.Attr, orPrivately bool) bool {
+	overlay, members := f.members(t)
+	return slices.ContainsFunc(members, func(m member) bool { return m.hasMapping(file, overlay, m.mounts, orPrivately) })
+}
+
+// members always includes t's process.
+func (f *FS) members(t thread) (*mountinfo.Info, []member) {
+	r := &f.under.roster
+	r.Lock()
+	defer r.Unlock()
+	if r.overlay == nil {
+		overView, all := f.overlays(int(t)), t.overlayMounts()
+		i := slices.IndexFunc(all, func(m *mountinfo.Info) bool { return slices.Contains(overView, uint64(m.ID)) })
+		if i < 0 { // The job has yet to start.
+			return nil, nil
+		}
+		r.overlay = all[i]
+	}
 	byRoot := map[[2]uint64][]uint64{}
-	for _, process := range threadsIn("/proc") {
-		root, err := process.root()
-		if err != nil { // Its first thread may have ended alone.
-			others := process.siblings()
-			for i := 0; i < len(others) && err != nil; i++ {
-				process = others[i]
-				root, err = process.root()
+	if began := time.Now(); began.After(r.expires) {
+		r.members = nil
+		for _, process := range threadsIn("/proc") {
+			if m := memberOf(r.overlay, process, byRoot); m.mounts != nil {
+				r.members = append(r.members, m)
 			}
 		}
-		if err != nil {
-			continue
-		}
-		mounts, known := byRoot[[2]uint64{root.Mnt_id, root.Ino}]
-		if !known {
-			for _, m := range process.overlayMounts() {
-				if m.Major == overlay.Major && m.Minor == overlay.Minor {
-					mounts = append(mounts, uint64(m.ID))
-				}
-			}
-			if _, err := process.root(); err == nil { // One that has ended meanwhile says nothing of the others.
-				byRoot[[2]uint64{root.Mnt_id, root.Ino}] = mounts
-			}
-		}
-		if mounts != nil && process.hasMapping(file, overlay, mounts, orPrivately) {
-			return true
+		r.expires = time.Now().Add(rosterLife * time.Since(began))
+	} else if !slices.ContainsFunc(r.members, func(m member) bool { return m.thread == t }) {
+		r.members = append(r.members, memberOf(r.overlay, t, byRoot))
+	}
+	return r.overlay, r.members
+}
+
+func memberOf(overlay *mountinfo.Info, process thread, byRoot map[[2]uint64][]uint64) member {
+	root, err := process.root()
+	if err != nil { // Its first thread may have ended alone.
+		others := process.siblings()
+		for i := 0; i < len(others) && err != nil; i++ {
+			process = others[i]
+			root, err = process.root()
 		}
 	}
-	return false
+	if err != nil {
+		return member{}
+	}
+	mounts, known := byRoot[[2]uint64{root.Mnt_id, root.Ino}]
+	if !known {
+		for _, m := range process.overlayMounts() {
+			if m.Major == overlay.Major && m.Minor == overlay.Minor {
+				mounts = append(mounts, uint64(m.ID))
+			}
+		}
+		if _, err := process.root(); err == nil { // One that has ended meanwhile says nothing of the others.
+			byRoot[[2]uint64{root.Mnt_id, root.Ino}] = mounts
+		}
+	}
+	return member{process, mounts}
 }
 
 func (t thread) hasMapping(file *tree.Attr, overlay *mountinfo.Info, mounts []uint64, orPrivately bool) bool {
