@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"strings"
 	"time"
 
@@ -58,12 +59,16 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	}
 	index := map[bool]string{false: "off", true: "on"}[o.Indexed]
 	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,xino=on,metacopy=off,index=%s,%s", local.PathOf(lower), upperDir, workDir, index, features)
+	mountTop := func() error { return mount(mounts.LayerSource(o.View), topDir, "overlay", options) }
 	// The earlier overlay lasts until each process that was forked meanwhile has closed its copy of the descriptor.
-	for began := time.Now(); ; time.Sleep(pollInterval) {
-		if err := mount(mounts.LayerSource(o.View), topDir, "overlay", options); !errors.Is(err, unix.EBUSY) || time.Since(began) > stopTimeout {
-			return none, err
-		}
+	err = mountTop()
+	for began := time.Now(); errors.Is(err, unix.EBUSY) && time.Since(began) < stopTimeout; err = mountTop() {
+		time.Sleep(pollInterval)
 	}
+	if err == nil && o.Indexed && !exists(path.Join(diskDir, indexDir)) { // The kernel only logs that.
+		err = errors.New("overlayfs has turned its index off, so a write would part a file's hard links; the agent needs CAP_DAC_READ_SEARCH")
+	}
+	return none, err
 })
 
 // imitate gives the upper directory the owner, mode, ACLs and times of the view's top. The overlay

@@ -54,7 +54,7 @@ func findPair(pairs []pair, name []byte) *pair {
 // readXattrs returns a file's pairs in order. One that this process may not read has none.
 func readXattrs(file *os.File) (pairs []pair, _ error) {
 	list, err := readGrowing(func(list []byte) (int, error) { return unix.Listxattr(local.PathOf(file), list) })
-	if errors.Is(err, unix.ENOTSUP) {
+	if errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.EACCES) {
 		return nil, nil
 	} else if err != nil {
 		return nil, os.NewSyscallError("listxattr", err)
