@@ -26,6 +26,7 @@ var nextSteps = map[deploy.Change]string{
 	deploy.Added:     "copy it to /etc/farsnap",
 	deploy.Changed:   "copy it to /etc/farsnap, and restart the daemon",
 	deploy.Unchanged: "-",
+	deploy.Elsewhere: "-",
 	deploy.Revoked:   "`farsnap cert issue` gives it a new key",
 	deploy.Dropped:   "`farsnap cert revoke` it once it is retired",
 }

@@ -66,10 +66,10 @@ func maxAgeFlag(cmd *cobra.Command) *config.Duration {
 }
 
 // sayIfWaiting gives each cause of a long silence, and again whenever that has grown four times as long, until done is called.
-func sayIfWaiting(cmd *cobra.Command) (done func()) { return sayIfJobWaits(cmd, nil) }
+func sayIfWaiting(cmd *cobra.Command) (done func()) { return sayIfJobWaits(cmd, loadConfig, nil) }
 
-// sayIfJobWaits also knows the directory that keeps a job's writes, if it has one.
-func sayIfJobWaits(cmd *cobra.Command, keep []byte) (done func()) {
+// sayIfJobWaits also knows which agent is asked, and the directory that keeps a job's writes, if it has one.
+func sayIfJobWaits(cmd *cobra.Command, loadConfig func() (*config.Config, error), keep []byte) (done func()) {
 	ctx, done := context.WithCancel(cmd.Context())
 	go func() {
 		for began, said := time.Now(), map[string]time.Duration{}; monitor.Sleep(ctx, 5*time.Second); {

@@ -5,6 +5,9 @@
  * The command reads NAME=VALUE items that describe the step, and writes items for
  * the step's environment. Each item ends with a NUL. It is also told of the job's
  * prolog and epilog, since only they see the pin that the job was submitted with.
+ *
+ * A site with several trees has a line for each. Slurm calls each hook once for each line,
+ * but loads one object. So a step's hooks do the work of all lines when called for the first.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -44,6 +47,9 @@ SPANK_PLUGIN(farsnap, 1)
 
 #define MAX_COMPONENTS 128 /* Slurm's limit for a heterogeneous job */
 
+#define MAX_TREES 8
+#define LOADED "FARSNAP_PLUGIN_LOADED" /* in slurmstepd's own environment */
+
 #define STEPD_FD 3 /* in the command */
 #define ADVICE_FD 4
 #define WATCH_FD 5
@@ -60,12 +66,19 @@ extern bool slurm_option_isset(struct slurm_opt *, const char *name) __attribute
 extern int slurm_option_set(struct slurm_opt *, const char *name, const char *value, bool early) __attribute__((weak));
 extern char *slurm_option_get(struct slurm_opt *, const char *name) __attribute__((weak));
 
+static struct tree {
+	int argc;
+	char **argv; /* of its line */
+	int watch; /* a socket to its view's watcher */
+} trees[MAX_TREES], *trees_end = trees;
+static int all_lines_read; /* Slurm reads them again for each component of a heterogeneous job. */
+
 /* Slurm may start slurmstepd, or its tasks, in a PID namespace, so an id won't name it to the agent. */
 static int stepd_pidfd = -1;
 static pid_t stepd;
 static uint32_t steps_job;
 static int advice = -1; /* the pipe to which the watcher writes why the step waits, until the command has passed it on */
-static int watch = -1, watch_end = -1; /* a socket to the view's watcher, and its end until the command has passed that on */
+static int watch_end = -1; /* the watcher's end of a tree's socket, likewise */
 static int original_namespace, view_namespace;
 static int container = -1; /* the namespace that Slurm enters from the view's, if the job has one */
 static char failure[1024]; /* empty unless the command has failed, or the step has no view */
@@ -255,6 +268,32 @@ static void describe_user(spank_t sp, int fd)
 			dprintf(fd, "gid=%u%c", groups[count], 0);
 }
 
+static struct tree *add_tree(int argc, char **argv)
+{
+	if (trees_end == trees + MAX_TREES) {
+		snprintf(failure, sizeof(failure), "farsnap: plugstack.conf may have %d trees", MAX_TREES);
+		return NULL;
+	}
+	*trees_end = (struct tree){ argc, argv, -1 };
+	return trees_end++;
+}
+
+static int is_first_line(char **argv)
+{
+	return trees_end > trees && argv == trees->argv;
+}
+
+static void describe_trees(const struct tree *own, int fd)
+{
+	dprintf(fd, "tree=%td%c", own - trees, 0);
+	for (struct tree *tree = trees; tree < trees_end; tree++) {
+		dprintf(fd, "line=");
+		for (int i = 0; i < tree->argc; i++)
+			dprintf(fd, "%s ", tree->argv[i]);
+		dprintf(fd, "%c", 0);
+	}
+}
+
 static void describe(spank_t sp, const char *hook, int fd)
 {
 	uint32_t job = 0, step = 0;
@@ -304,15 +343,16 @@ static void describe(spank_t sp, const char *hook, int fd)
 }
 
 /* Leaves the reason in `failure` if the command fails. */
-static void run(spank_t sp, const char *hook, int argc, char **argv)
+static void run(spank_t sp, const char *hook, const struct tree *tree)
 {
 	static char reply[256 << 10];
-	char *command[argc + 1];
+	int argc = tree->argc;
+	char *command[argc + 1], said[sizeof(warnings)] = "";
 	int fds[3], status = -1;
 	posix_spawn_file_actions_t files;
 	pid_t pid;
 
-	memcpy(command, argv, argc * sizeof(*argv));
+	memcpy(command, tree->argv, argc * sizeof(*command));
 	command[argc] = NULL;
 	posix_spawn_file_actions_init(&files);
 	for (int i = 0; i < 3; i++)
@@ -323,6 +363,7 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 		posix_spawn_file_actions_adddup2(&files, advice, ADVICE_FD);
 	if (watch_end >= 0)
 		posix_spawn_file_actions_adddup2(&files, watch_end, WATCH_FD);
+	describe_trees(tree, fds[0]);
 	describe(sp, hook, fds[0]);
 	errno = EINVAL;
 	if (!argc || lseek(fds[0], 0, SEEK_SET) || (errno = posix_spawn(&pid, command[0], &files, NULL, command, environ)))
@@ -331,8 +372,8 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 		TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
 	if (status && pread(fds[2], failure, sizeof(failure) - 1, 0) <= 0)
 		strcpy(failure, "farsnap: the command in plugstack.conf failed and said nothing");
-	if (!status && pread(fds[2], warnings, sizeof(warnings) - 1, 0) < 0)
-		*warnings = 0;
+	if (!status && pread(fds[2], said, sizeof(said) - 1, 0) > 0 && !strstr(warnings, said))
+		strncat(warnings, said, sizeof(warnings) - strlen(warnings) - 1);
 	failure[strcspn(failure, "\n")] = 0;
 
 	ssize_t size = status ? 0 : pread(fds[1], reply, sizeof(reply) - 1, 0);
@@ -353,13 +394,18 @@ static void run(spank_t sp, const char *hook, int argc, char **argv)
 		close(fds[i]);
 }
 
-/* Leaves the reason in `failure` if the calling thread gets no view. */
-static void attach(spank_t sp, int argc, char **argv)
+static void separate(void)
 {
 	if (unshare(CLONE_NEWNS) || mount(NULL, "/", NULL, MS_REC | MS_SLAVE, NULL))
 		snprintf(failure, sizeof(failure), "farsnap: can't make the step's namespace: %m");
-	else
-		run(sp, "step", argc, argv);
+}
+
+/* For a job's container. It leaves the reason in `failure` if the calling thread lacks a view. */
+static void attach(spank_t sp)
+{
+	separate();
+	for (struct tree *tree = trees; tree < trees_end && !*failure; tree++)
+		run(sp, "step", tree);
 }
 
 /* This ends a running job. A cancelled one too keeps the first exit code other than 0, which `sbatch --wait` returns. */
@@ -397,26 +443,27 @@ static int start_thread(void *(*work)(void *), long argument)
 }
 
 /* This comes before the step's namespace, so that the thread shares nothing with it. */
-static void open_advice(void)
+static int open_advice(void)
 {
-	int ends[2];
+	int ends[2], end = -1;
 
 	if (pipe2(ends, O_CLOEXEC))
-		return;
+		return -1;
 	if (start_thread(relay_advice, ends[0]))
 		close(ends[0]);
 	else
-		advice = fcntl(ends[1], F_DUPFD_CLOEXEC, WATCH_FD + 1); /* clear of those that run() fills */
+		end = fcntl(ends[1], F_DUPFD_CLOEXEC, WATCH_FD + 1); /* clear of those that run() fills */
 	close(ends[1]);
+	return end;
 }
 
-static int open_watch(void)
+static int open_watch(struct tree *tree)
 {
 	int ends[2];
 
 	if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends))
 		return -1;
-	watch = ends[0];
+	tree->watch = ends[0];
 	watch_end = fcntl(ends[1], F_DUPFD_CLOEXEC, WATCH_FD + 1);
 	close(ends[1]);
 	return watch_end;
@@ -475,8 +522,24 @@ static int note_namespace(int descriptor)
 	return now < 0 || dup3(now, descriptor, O_CLOEXEC) < 0 || close(now);
 }
 
-int slurm_spank_init(spank_t sp, int, char **)
+/* Two copies of the plug-in would each take the tasks to a namespace of its own. */
+static int is_second_copy(void)
 {
+	if (spank_context() != S_CTX_REMOTE || trees_end > trees)
+		return 0;
+	if (!getenv(LOADED))
+		return setenv(LOADED, "1", 1);
+	strcpy(failure, "farsnap: plugstack.conf has two copies of the plug-in; the administrator should name one file in all its lines");
+	return 1;
+}
+
+int slurm_spank_init(spank_t sp, int argc, char **argv)
+{
+	if (all_lines_read)
+		trees_end = trees;
+	all_lines_read = 0;
+	if (is_second_copy() || add_tree(argc, argv) != trees)
+		return 0;
 	/* It would accept the flags, but has no way to pass them on to its jobs. */
 	if (!strcmp(program_invocation_short_name, "scrontab"))
 		return 0;
@@ -567,46 +630,80 @@ static int asks_for_several_nodes(void)
 }
 
 /* A machine that only submits may lack the command. The job's nodes then find the mistake. */
-static int refuse_bad_flags(spank_t sp, int argc, char **argv)
+static int refuse_bad_flags(spank_t sp)
 {
 	several = asks_for_several_nodes();
 	int any = (several && getenv(variables[WRITABLE])) || (!is_step() && getenv(variables[RESULTS])); /* though inherited */
 
 	for (int i = 0; i < FLAGS; i++)
 		any |= is_given(i);
-	if (!any || !argc || access(argv[0], X_OK))
+	if (!any || !trees->argc || access(trees->argv[0], X_OK))
 		return 0;
 	sighandler_t inherited = signal(SIGCHLD, SIG_DFL); /* If it is ignored, the command's status is lost. */
 
-	run(sp, "submit", argc, argv);
+	run(sp, "submit", trees);
 	signal(SIGCHLD, inherited);
 	dprintf(STDERR_FILENO, "%s", warnings);
+	*warnings = 0;
 	log_failure();
 	return *failure ? -1 : 0;
 }
 
+/* Slurm calls no other hook in the process of a prolog or an epilog. */
+static int run_script(spank_t sp, const char *hook, int argc, char **argv)
+{
+	memset(failure, 0, sizeof(failure));
+	struct tree *tree = add_tree(argc, argv);
+
+	if (tree)
+		run(sp, hook, tree);
+	return log_failure();
+}
+
 int slurm_spank_job_prolog(spank_t sp, int argc, char **argv)
 {
-	run(sp, "prolog", argc, argv);
-	return log_failure();
+	return run_script(sp, "prolog", argc, argv);
 }
 
 int slurm_spank_job_epilog(spank_t sp, int argc, char **argv)
 {
-	run(sp, "epilog", argc, argv);
-	return log_failure();
+	return run_script(sp, "epilog", argc, argv);
+}
+
+/* Leaves the reason in `failure` if the calling thread lacks a view, or its watcher. */
+static void attach_and_watch(spank_t sp)
+{
+	int count = trees_end - trees, advices[MAX_TREES];
+
+	for (int i = 0; i < count; i++)
+		advices[i] = open_advice();
+	if (!*failure)
+		separate();
+	for (int i = 0; i < count; i++) {
+		advice = advices[i];
+		if (!*failure && open_watch(&trees[i]) < 0)
+			snprintf(failure, sizeof(failure), "farsnap: can't watch the step's view: %m");
+		if (!*failure)
+			run(sp, "step", &trees[i]);
+		close(advice);
+		close(watch_end);
+		advice = watch_end = -1;
+	}
 }
 
 /*
  * This runs before slurmstepd opens the job's output and enters its directory, so
  * both may lie in the view.
  */
-int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
+int slurm_spank_init_post_opt(spank_t sp, int, char **argv)
 {
 	uint32_t step;
 
+	all_lines_read = 1;
+	if (!is_first_line(argv))
+		return 0;
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
-		return refuse_bad_flags(sp, argc, argv) ?: note_hold() ?: submit_flags(sp);
+		return refuse_bad_flags(sp) ?: note_hold() ?: submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	spank_unsetenv(sp, SEEN);
@@ -617,14 +714,7 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
 	FILE *mounts = setmntent("/proc/thread-self/mounts", "re");
 	int root = open("/", O_PATH | O_CLOEXEC);
 
-	open_advice();
-	if (open_watch() < 0)
-		snprintf(failure, sizeof(failure), "farsnap: can't watch the step's view: %m");
-	else
-		attach(sp, argc, argv);
-	close(advice);
-	close(watch_end);
-	advice = watch_end = -1;
+	attach_and_watch(sp);
 	/* The agent knows whose read has failed by its ancestors. slurmstepd reaps any child. The watcher has left by now. */
 	if (prctl(PR_SET_CHILD_SUBREAPER, 1) && !*failure)
 		snprintf(failure, sizeof(failure), "farsnap: can't adopt the step's orphans: %m");
@@ -641,10 +731,12 @@ int slurm_spank_init_post_opt(spank_t sp, int argc, char **argv)
  * They come back to where this thread is now, since PAM or a later plug-in may have
  * moved it on to a namespace with more in it, such as a private /tmp.
  */
-int slurm_spank_user_init(spank_t, int, char **)
+int slurm_spank_user_init(spank_t, int, char **argv)
 {
 	uid_t user = geteuid();
 
+	if (!is_first_line(argv))
+		return 0;
 	if (seteuid(0) || note_namespace(view_namespace) || unshare(CLONE_FS) || setns(original_namespace, CLONE_NEWNS))
 		snprintf(failure, sizeof(failure), "farsnap: can't leave the step's namespace: %m");
 	return seteuid(user);
@@ -654,12 +746,12 @@ int slurm_spank_user_init(spank_t, int, char **)
  * All the tasks are forked by now. Their epilogs will be too, and must see the view. Slurm
  * puts those in the job's container, so its link comes to lead to a copy that has one.
  */
-int slurm_spank_task_post_fork(spank_t sp, int argc, char **argv)
+int slurm_spank_task_post_fork(spank_t sp, int, char **argv)
 {
-	if (!is_in(original_namespace) || *failure)
+	if (!is_first_line(argv) || !is_in(original_namespace) || *failure)
 		return 0;
 	if (container >= 0 && !unshare(CLONE_FS) && !setns(container, CLONE_NEWNS)) {
-		attach(sp, argc, argv);
+		attach(sp);
 		note_namespace(container);
 	}
 	if (unshare(CLONE_FS) || setns(view_namespace, CLONE_NEWNS))
@@ -668,12 +760,12 @@ int slurm_spank_task_post_fork(spank_t sp, int argc, char **argv)
 }
 
 /* A task that is in a job container by now needs a view of its own within it. */
-int slurm_spank_task_init_privileged(spank_t sp, int argc, char **argv)
+int slurm_spank_task_init_privileged(spank_t sp, int, char **argv)
 {
-	if (*failure)
+	if (!is_first_line(argv) || *failure)
 		return 0;
 	if (!is_in(original_namespace))
-		attach(sp, argc, argv);
+		attach(sp);
 	else if (setns(view_namespace, CLONE_NEWNS))
 		snprintf(failure, sizeof(failure), "farsnap: can't enter the step's namespace: %m");
 	return 0;
@@ -686,6 +778,7 @@ int slurm_spank_task_init(spank_t sp, int, char **)
 
 	if (spank_get_item(sp, S_TASK_GLOBAL_ID, &task) || !task)
 		dprintf(STDERR_FILENO, "%s", warnings);
+	*warnings = 0;
 	if (*failure) {
 		dprintf(STDERR_FILENO, "%s\n", failure);
 		_exit(1);
@@ -697,7 +790,7 @@ int slurm_spank_task_init(spank_t sp, int, char **)
  * After a step's last task here, the job's writes are copied out, while that can still fail the job.
  * A step that was killed leaves it to the epilog, since Slurm drains a node on which one is slow to end.
  */
-static void save_writes(spank_t sp, int last, int argc, char **argv)
+static void save_writes(spank_t sp, int last)
 {
 	static uint32_t killed;
 	int status = 0;
@@ -706,7 +799,7 @@ static void save_writes(spank_t sp, int last, int argc, char **argv)
 	killed += WIFSIGNALED(status);
 	if (!last || killed || !keeps_writes || *failure)
 		return;
-	run(sp, "save", argc, argv);
+	run(sp, "save", trees);
 	log_failure();
 	if (*failure)
 		fail_job();
@@ -736,40 +829,55 @@ static void reap_orphans(spank_t sp, int last)
 }
 
 /*
- * Slurm has yet to report the task's status. The watcher takes a look, and answers with
- * a NUL, or with the reason why it has ended the job. After the last task on the step's first
- * node, a word on why the step was slow may follow the NUL.
+ * The watcher takes a look, and answers with a NUL, or with the reason why it has ended the job.
+ * If asked for it, a word on why the step was slow may follow the NUL. Returns whether the job goes on.
  */
-int slurm_spank_task_exit(spank_t sp, int argc, char **argv)
+static int ask_watcher(spank_t sp, const struct tree *tree, int for_word)
 {
-	static uint32_t ended, lost;
-	uint32_t tasks = 0, node = 0;
+	static int lost;
 	char reason[1024] = "";
 
-	spank_get_item(sp, S_JOB_LOCAL_TASK_COUNT, &tasks);
-	spank_get_item(sp, S_JOB_NODEID, &node);
-	send(watch, ++ended == tasks && !node ? "\1" : "", 1, MSG_NOSIGNAL);
-	reap_orphans(sp, ended == tasks);
-	int answered = TEMP_FAILURE_RETRY(recv(watch, reason, sizeof(reason) - 1, 0)) > 0;
+	send(tree->watch, for_word ? "\1" : "", 1, MSG_NOSIGNAL);
+	int answered = TEMP_FAILURE_RETRY(recv(tree->watch, reason, sizeof(reason) - 1, 0)) > 0;
 
 	if (answered && *reason) {
 		lost = 1;
 		fail_job();
 		slurm_error("farsnap: %s", reason);
-	} else if (!answered && !lost && !*failure) {
-		run(sp, "unwatched", argc, argv);
+		return 0;
+	}
+	if (!answered && !lost && !*failure) {
+		run(sp, "unwatched", tree);
 		log_failure();
 		fail_job();
-	} else {
-		dprintf(STDERR_FILENO, "%s", reason + 1);
-		save_writes(sp, ended >= tasks, argc, argv);
+		return 0;
 	}
+	dprintf(STDERR_FILENO, "%s", reason + 1);
+	return 1;
+}
+
+/* Slurm has yet to report the task's status. The word comes after the last task on the step's first node. */
+int slurm_spank_task_exit(spank_t sp, int, char **argv)
+{
+	static uint32_t ended;
+	uint32_t tasks = 0, node = 0;
+
+	if (!is_first_line(argv))
+		return 0;
+	spank_get_item(sp, S_JOB_LOCAL_TASK_COUNT, &tasks);
+	spank_get_item(sp, S_JOB_NODEID, &node);
+	reap_orphans(sp, ++ended == tasks);
+	for (struct tree *tree = trees; tree < trees_end; tree++)
+		if (!ask_watcher(sp, tree, ended == tasks && !node))
+			return 0;
+	save_writes(sp, ended >= tasks);
 	return 0;
 }
 
-int slurm_spank_local_user_init(spank_t sp, int, char **)
+int slurm_spank_local_user_init(spank_t sp, int, char **argv)
 {
-	spank_get_item(sp, S_JOB_ID, &launched[launches++ % MAX_COMPONENTS]);
+	if (is_first_line(argv))
+		spank_get_item(sp, S_JOB_ID, &launched[launches++ % MAX_COMPONENTS]);
 	return 0;
 }
 
@@ -791,8 +899,11 @@ static int was_ended(uint32_t id, const char *mark)
 }
 
 /* No hook can change a task's status, so srun asks whether its job was ended before that was reported. */
-int slurm_spank_exit(spank_t, int, char **)
+int slurm_spank_exit(spank_t, int, char **argv)
 {
+	all_lines_read = 1;
+	if (!is_first_line(argv))
+		return 0;
 	for (int i = 0; i < MAX_COMPONENTS && launched[i]; i++)
 		if (was_ended(launched[i], LOST_VIEW)) {
 			slurm_error("farsnap: job %u has lost its view, or a read of it has failed; discard its results", launched[i]);

@@ -57,6 +57,23 @@ func TestTheSourceRecoversFromTwoDestinations(t *testing.T) {
 	requireBothGoOn(ahead, lagging, jobs)
 }
 
+func TestASnapshotCanWaitForOneDestination(t *testing.T) {
+	t.Parallel()
+	first := up(t, options{})
+	off := first.another("off")
+	first.snapshot()
+	off.link.Cut()
+	source := pb.NewSourceClient(first.ca.Dial(first.source.cfg.Source.Listen, pki.Source, pki.Source))
+	reply, err := source.Take(first.ctx, &pb.TakeRequest{Wait: true, Destination: destinationName})
+	require.NoError(t, err)
+	for _, d := range first.report().Destinations {
+		assert.Equal(t, d.Name == "off", d.Awaited, d.Name)
+		assert.Equal(t, d.Name == "off", d.Acknowledged.Number < reply.Snapshot.Number, d.Name)
+	}
+	_, err = source.Take(first.ctx, &pb.TakeRequest{Wait: true, Destination: "unknown"})
+	assert.ErrorContains(t, err, `"off"`)
+}
+
 func TestADestinationThatMissedARecoveryJoinsLater(t *testing.T) {
 	t.Parallel()
 	ahead, lagging, head, jobs := twoApart(t)

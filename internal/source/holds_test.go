@@ -135,7 +135,7 @@ func TestAPinThatArrivesAfterTheBreakOfItsHoldIsRescued(t *testing.T) {
 func TestAStrayDestinationThatHasGoneFailsNoWait(t *testing.T) {
 	s, _ := pinnedSource()
 	s.contacts["stray"] = &contact{heard: time.Now().Add(-2 * silenceLimit), conflict: &pb.Problem{What: "it is another source's"}}
-	require.NoError(t, s.awaitApplied(t.Context(), s.history.Newest()))
+	require.NoError(t, s.awaitApplied(t.Context(), s.history.Newest(), ""))
 }
 
 func TestAWaitForOnlyRetiredDestinationsSaysSo(t *testing.T) {
@@ -143,7 +143,7 @@ func TestAWaitForOnlyRetiredDestinationsSaysSo(t *testing.T) {
 	d.Retired = true
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.ErrorContains(t, s.awaitApplied(ctx, s.history.Newest()), "every destination is retired")
+	require.ErrorContains(t, s.awaitApplied(ctx, s.history.Newest(), ""), "every destination is retired")
 }
 
 // A driver that has forgotten its holds would release such a tree's snapshot as a stray.

@@ -21,13 +21,19 @@ import (
 
 // Take implements pb.SourceServer.
 func (s *daemon) Take(ctx context.Context, req *pb.TakeRequest) (*pb.TakeReply, error) {
+	s.mu.Lock()
+	err := s.checkAwaitableLocked(req.Destination)
+	s.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
 	for {
 		if req.AllowOlder {
 			slog.Warn("the operator allowed an older snapshot", "by", wire.Asker(ctx))
 		}
 		snapshot, err := s.requestRound(ctx, req.AllowOlder)
 		if err == nil && req.Wait {
-			err = s.awaitApplied(ctx, snapshot)
+			err = s.awaitApplied(ctx, snapshot, req.Destination)
 		} else if err == nil {
 			err = s.awaitNumber(ctx)
 		}
@@ -79,10 +85,38 @@ func (s *daemon) awaitNumber(ctx context.Context) error {
 		"since source.dir may be an old copy; start the destination or mend the link")
 }
 
-// awaitApplied also returns when the snapshot has left the history.
-func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err error) {
+// checkAwaitableLocked passes the empty name, which stands for all destinations.
+func (s *daemon) checkAwaitableLocked(name string) error {
+	switch {
+	case name == "":
+	case s.ledger.Destinations[name].GetRetired():
+		return status.Errorf(codes.FailedPrecondition, "destination %q is retired; run `farsnap takeover` with its name, or wait for another", name)
+	case !slices.Contains(s.knownNamesLocked(), name):
+		return s.unknownDestinationLocked(name)
+	}
+	return nil
+}
+
+func (s *daemon) lagsLocked(name string, snapshot tree.Snapshot) bool {
+	c := s.contacts[name] // Only a call tells whether its stores know of what it has acknowledged.
+	return s.ledger.Destinations[name].GetAcknowledged().GetNumber() < snapshot.Number || c == nil || c.unwitnessed
+}
+
+// isAwaitedLocked reports whether a wait for all destinations goes on for this one.
+func (s *daemon) isAwaitedLocked(name string, snapshot tree.Snapshot) bool {
+	return slices.Contains(s.destinationsLocked(), name) && s.lagsLocked(name, snapshot) && !s.replacedLocked(name)
+}
+
+// awaitApplied waits for only one destination, if that is named. It also returns when the snapshot has left the history.
+func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot, only string) (err error) {
 	if !s.mu.Await(ctx, func() bool {
+		if err = s.checkAwaitableLocked(only); err != nil {
+			return true
+		}
 		for _, name := range s.knownNamesLocked() {
+			if only != "" && name != only {
+				continue
+			}
 			if c := s.contacts[name]; c != nil && c.conflict != nil && !c.takeOver && !s.ledger.Destinations[name].GetRetired() {
 				err = status.Errorf(codes.FailedPrecondition, "%s; %s", c.conflict.What, c.conflict.Remedy)
 				return true
@@ -93,12 +127,13 @@ func (s *daemon) awaitApplied(ctx context.Context, snapshot tree.Snapshot) (err 
 				"run `farsnap takeover NAME`, or leave out --wait")
 			return true
 		}
-		names := s.destinationsLocked()
-		lags := func(name string) bool {
-			c := s.contacts[name] // Only a call tells whether its stores know of what it has acknowledged.
-			return (s.ledger.Destinations[name].Acknowledged.GetNumber() < snapshot.Number || c == nil || c.unwitnessed) && !s.replacedLocked(name)
+		if !s.history.Has(snapshot) {
+			return true
+		} else if only != "" {
+			return !s.lagsLocked(only, snapshot)
 		}
-		return !s.history.Has(snapshot) || len(names) > 0 && !slices.ContainsFunc(names, lags)
+		names := s.destinationsLocked()
+		return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return s.isAwaitedLocked(name, snapshot) })
 	}) {
 		return ctx.Err()
 	}

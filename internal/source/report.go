@@ -110,6 +110,7 @@ func (s *daemon) report() *pb.SourceReport {
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]
 		r := &pb.DestinationReport{Name: name, Acknowledged: d.GetAcknowledged(), Offer: d.GetOffer(), SilentSeconds: -1}
+		r.Awaited = s.isAwaitedLocked(name, s.history.Newest())
 		if c := s.contacts[name]; c != nil {
 			r.SilentSeconds, r.InStep = int64(time.Since(c.heard).Seconds()), c.inStep
 			if !c.takeOver {

@@ -56,6 +56,22 @@ func identity(t *testing.T, dir, name string) *wire.Identity {
 	return id
 }
 
+func TestASecondDestinationLeavesTheFirstAlone(t *testing.T) {
+	dir := t.TempDir()
+	_, err := write(t, dir, chosen, false)
+	require.NoError(t, err)
+	second := strings.NewReplacer("kestrel", "osprey", `name = "node`, `name = "osprey`).Replace(chosen)
+	_, err = write(t, dir, second, true)
+	require.ErrorContains(t, err, "is a machine of another destination")
+
+	changes, err := write(t, dir, strings.Replace(second, `name = "worker"`, `name = "borrowed"`, 1), false)
+	require.NoError(t, err)
+	assert.Equal(t, map[string]Change{
+		"osprey1": Added, "osprey2": Added, "osprey3": Added, "borrowed": Added,
+		"node1": Elsewhere, "node2": Elsewhere, "node3": Elsewhere, "worker": Elsewhere,
+	}, changes)
+}
+
 func TestGrowingADeploymentKeepsWhatIsThere(t *testing.T) {
 	dir := t.TempDir()
 	changes, err := write(t, dir, chosen, false)

@@ -86,7 +86,8 @@ type worker struct {
 // Plan is the config of every machine, in the description's order.
 type Plan struct {
 	LookAhead bool
-	DiskCache bool // some worker has one
+	DiskCache bool                // some worker has one
+	site      *config.Destination // as its nodes have it
 	machines  []machine
 }
 
@@ -103,14 +104,14 @@ func Describe(path string) (*Plan, error) {
 	}
 	p := &Plan{LookAhead: d.Destination.LookAhead != nil && *d.Destination.LookAhead}
 	p.DiskCache = slices.ContainsFunc(d.Workers, func(w worker) bool { return len(w.Disk.Dirs) > 0 })
-	p.machines = d.machines(p.LookAhead)
+	p.machines, p.site = d.machines(p.LookAhead)
 	if err := d.check(p.machines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return p, nil
 }
 
-func (d *description) machines(lookAhead bool) []machine {
+func (d *description) machines(lookAhead bool) ([]machine, *config.Destination) {
 	var all []machine
 	add := func(name, status string, c *config.Config) {
 		c.TLS = machineTLS
@@ -151,7 +152,7 @@ func (d *description) machines(lookAhead bool) []machine {
 	for _, w := range d.Workers {
 		add(cmp.Or(w.Name, "worker"), w.Status, &config.Config{Destination: &config.Destination{Catalogs: site.Catalogs}, Agent: w.config()})
 	}
-	return all
+	return all, site
 }
 
 func (n node) config() *config.Node {

@@ -32,6 +32,7 @@ const (
 	Unchanged Change = "unchanged"
 	Revoked   Change = "revoked"     // its config is current, but it needs a new key
 	Dropped   Change = "undescribed" // left as it was
+	Elsewhere Change = "elsewhere"   // likewise, since it is another destination's
 )
 
 // Written reports on one machine's directory.
@@ -45,6 +46,12 @@ type Written struct {
 // Write makes or updates the deployment in dir. It keeps the CA and every key.
 // Without overwrite, it writes nothing if any config there would change.
 func (p *Plan) Write(dir string, overwrite bool) ([]Written, error) {
+	elsewhere := p.otherSites(dir)
+	for _, m := range p.machines {
+		if elsewhere[m.name] {
+			return nil, fmt.Errorf("nothing is written, since %s in %s is a machine of another destination; give this one's another name", m.name, dir)
+		}
+	}
 	changes, err := p.compare(dir, overwrite)
 	if err != nil {
 		return nil, err
@@ -87,10 +94,39 @@ func (p *Plan) Write(dir string, overwrite bool) ([]Written, error) {
 	certs, err := d.List()
 	for _, c := range certs {
 		if !slices.ContainsFunc(p.machines, func(m machine) bool { return m.name == c.Name }) {
-			all = append(all, Written{Name: c.Name, Roles: c.Roles, Dir: c.Dir, Change: Dropped})
+			change := Dropped
+			if elsewhere[c.Name] {
+				change = Elsewhere
+			}
+			all = append(all, Written{Name: c.Name, Roles: c.Roles, Dir: c.Dir, Change: change})
 		}
 	}
 	return all, errors.Join(err, d.distribute())
+}
+
+// otherSites returns the machines in dir that an earlier description gave to another destination. That has
+// another name, and none of this one's catalog nodes. A worker's config has no name, so it goes with its nodes.
+func (p *Plan) otherSites(dir string) map[string]bool {
+	paths, _ := filepath.Glob(filepath.Join(machineDir(dir, "*"), configFile)) // A bad pattern finds none.
+	sites, foreign := map[string]*config.Destination{}, map[string]bool{}
+	isOurs := func(address string) bool { return slices.Contains(p.site.Catalogs, address) }
+	for _, path := range paths {
+		var old config.Config
+		if config.Decode(path, &old) != nil || old.Destination == nil {
+			continue
+		}
+		sites[filepath.Base(filepath.Dir(path))] = old.Destination
+		if old.Node != nil && old.Destination.Name != p.site.Name && !slices.ContainsFunc(old.Destination.Catalogs, isOurs) {
+			for _, address := range old.Destination.Catalogs {
+				foreign[address] = true
+			}
+		}
+	}
+	machines := map[string]bool{}
+	for name, site := range sites {
+		machines[name] = slices.ContainsFunc(site.Catalogs, func(address string) bool { return foreign[address] })
+	}
+	return machines
 }
 
 // compare says how each config differs from the one in dir. Comments and layout

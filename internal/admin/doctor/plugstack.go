@@ -6,12 +6,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"farsnap/internal/worker/slurm"
 )
 
-// plugstack finds a flag that Slurm would give twice to `farsnap slurm attach`, which would fail every step.
+// plugstack finds a flag that Slurm would give twice to `farsnap slurm attach`, or lines that can't work side by side. Either would fail every step.
 func (r *Report) plugstack() {
 	main := filepath.Join(filepath.Dir(cmp.Or(os.Getenv("SLURM_CONF"), "/etc/slurm/slurm.conf")), "plugstack.conf")
 	included, _ := filepath.Glob(main + ".d/*.conf")
+	var lines [][]string
 	for _, file := range append(included, main) {
 		text, _ := os.ReadFile(file) // A machine without Slurm has none.
 		for line := range strings.Lines(string(text)) {
@@ -20,6 +23,7 @@ func (r *Report) plugstack() {
 			if !slices.Contains(words, "attach") {
 				continue
 			}
+			lines = append(lines, words)
 			for i, word := range words {
 				name, value, joined := strings.Cut(word, "=")
 				if !strings.HasPrefix(name, "--") {
@@ -33,5 +37,8 @@ func (r *Report) plugstack() {
 				values[name] = value
 			}
 		}
+	}
+	if _, err := slurm.Trees(lines); err != nil {
+		r.explained("slurm", Failure, main+": "+err.Error())
 	}
 }

@@ -28,3 +28,11 @@ func Of(path string) (string, error) {
 	}
 	return filepath.Join(above, path[end:]), nil
 }
+
+// Within reports whether a path is dir, or begins with it. It follows no link.
+func Within(path, dir string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
+}
+
+// Overlap reports whether either of two clean paths is within the other.
+func Overlap(a, b string) bool { return Within(a, b) || Within(b, a) }

@@ -794,6 +794,7 @@ type TakeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wait          bool                   `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`                               // until every destination has applied it
 	AllowOlder    bool                   `protobuf:"varint,2,opt,name=allow_older,json=allowOlder,proto3" json:"allow_older,omitempty"` // than what was published
+	Destination   string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`                  // the only one to wait for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +841,13 @@ func (x *TakeRequest) GetAllowOlder() bool {
 		return x.AllowOlder
 	}
 	return false
+}
+
+func (x *TakeRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
 }
 
 type TakeReply struct {
@@ -1581,6 +1589,7 @@ type DestinationReport struct {
 	SilentSeconds int64                  `protobuf:"varint,4,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"` // -1 if it hasn't called since the daemon started
 	InStep        bool                   `protobuf:"varint,5,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`                      // since then, both sides have agreed on a common history
 	Conflict      *Problem               `protobuf:"bytes,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Awaited       bool                   `protobuf:"varint,20,opt,name=awaited,proto3" json:"awaited,omitempty"` // a Take that waits for every destination would wait for this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1664,13 @@ func (x *DestinationReport) GetConflict() *Problem {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *DestinationReport) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 // SourceLedger is what the source keeps on disk beside its catalog.
@@ -1975,11 +1991,12 @@ const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\x05given\x18\x0f \x01(\x04R\x05givenJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\bF\x10G\" \n" +
 	"\n" +
 	"TunnelData\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"B\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"d\n" +
 	"\vTakeRequest\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12\x1f\n" +
 	"\vallow_older\x18\x02 \x01(\bR\n" +
-	"allowOlder\"=\n" +
+	"allowOlder\x12 \n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"=\n" +
 	"\tTakeReply\x120\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\bsnapshot\"&\n" +
 	"\fPauseRequest\x12\x16\n" +
@@ -2044,14 +2061,15 @@ const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12!\n" +
 	"\ftake_seconds\x18\x03 \x01(\x01R\vtakeSeconds\x12!\n" +
-	"\ffold_seconds\x18\x04 \x01(\x01R\vfoldSeconds\"\xfe\x01\n" +
+	"\ffold_seconds\x18\x04 \x01(\x01R\vfoldSeconds\"\x98\x02\n" +
 	"\x11DestinationReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\facknowledged\x12*\n" +
 	"\x05offer\x18\x03 \x01(\v2\x14.farsnap.v4.SnapshotR\x05offer\x12%\n" +
 	"\x0esilent_seconds\x18\x04 \x01(\x03R\rsilentSeconds\x12\x17\n" +
 	"\ain_step\x18\x05 \x01(\bR\x06inStep\x12/\n" +
-	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v4.ProblemR\bconflict\"\xea\x02\n" +
+	"\bconflict\x18\x06 \x01(\v2\x13.farsnap.v4.ProblemR\bconflict\x12\x18\n" +
+	"\aawaited\x18\x14 \x01(\bR\aawaited\"\xea\x02\n" +
 	"\fSourceLedger\x12N\n" +
 	"\fdestinations\x18\x01 \x03(\v2*.farsnap.v4.SourceLedger.DestinationsEntryR\fdestinations\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\x16\n" +

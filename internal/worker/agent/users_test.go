@@ -257,15 +257,15 @@ func TestRun(t *testing.T) {
 		ok(t, r.farsnap(alice, "run", "--at", at, "true"))
 		entrance := r.config(t).Agent.Dir + "/bin/" + helper.Entrance
 		refused(t, as(alice, exec.Command(entrance, "--version")), "only serves")
-		for _, fd := range []string{"-100", "99", "x"} {
-			args := []string{helper.Entrance, "v3", fd, at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
+		for _, fd := range []string{"0,1,-100", "0,1,99", "0,1,x", "0,1,01", "0,1"} {
+			args := []string{helper.Entrance, "v3", fd, "", fmt.Sprint(os.Getpid()), "8388608", at, "", "true"}
 			refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args}), "only `farsnap run` starts it")
 		}
 		other, err := unix.OpenTree(unix.AT_FDCWD, emptyDir(t, alice), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		require.NoError(t, err)
 		tree := os.NewFile(uintptr(other), "no view")
 		defer tree.Close()
-		args := []string{helper.Entrance, "v3", "3", at, "", fmt.Sprint(os.Getpid()), "8388608", "", "true"}
+		args := []string{helper.Entrance, "v3", "0,1,3", "", fmt.Sprint(os.Getpid()), "8388608", at, "", "true"}
 		refused(t, as(alice, &exec.Cmd{Path: entrance, Args: args, ExtraFiles: []*os.File{tree}}), "is not a view")
 	})
 	run := fmt.Sprintf("%s run --at %s ", r.Options.Program, at)

@@ -34,11 +34,10 @@ const (
 // The helper may have a capability that its caller lacks, so no part of an entry is
 // trusted.
 type entry struct {
-	tree    *os.File
-	gate    *os.File // a pipe that is closed once the command may start, or nil
-	report  *os.File // a socket for sendPlace, or nil
-	at, dir string
-	results []results.Bind
+	views   []showing
+	gate    *os.File // a pipe that is closed once the command may start
+	report  *os.File // a socket for sendPlace
+	dir     string
 	command []string
 
 	// What the start of a privileged program resets: in the kernel, the loader or Go's runtime.
@@ -47,18 +46,29 @@ type entry struct {
 	env        []string
 }
 
+// showing is a view, and where it is to be.
+type showing struct {
+	tree    *os.File
+	at      string
+	results []results.Bind
+}
+
 const (
 	// entryVersion is the first argument. The helper may be of another release.
 	entryVersion = "v3"
-	// entryFields is the number of arguments before the command.
-	entryFields = 7
+	// entryFields is the number of arguments before those of the views, which have viewFields each. The command follows.
+	entryFields, viewFields = 5, 2
 	// carried comes before each of the command's variables in the helper's environment.
 	carried = "_"
 )
 
-// files returns those that the helper inherits. Only the last can be missing.
+// files returns those that the helper inherits.
 func (e entry) files() []*os.File {
-	return slices.DeleteFunc([]*os.File{e.tree, e.gate, e.report}, func(file *os.File) bool { return file == nil })
+	files := []*os.File{e.gate, e.report}
+	for _, v := range e.views {
+		files = append(files, v.tree)
+	}
+	return files
 }
 
 // helperCommand returns the command with which a copy of this program carries e out.
@@ -69,8 +79,9 @@ func (e entry) helperCommand(program string) *exec.Cmd {
 	for _, file := range e.files() {
 		fds = append(fds, fmt.Sprint(file.Fd()))
 	}
-	args := []string{
-		entryVersion, strings.Join(fds, ","), e.at, e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10), results.Encode(e.results),
+	args := []string{entryVersion, strings.Join(fds, ","), e.dir, strconv.Itoa(os.Getpid()), strconv.FormatUint(stack.Cur, 10)}
+	for _, v := range e.views {
+		args = append(args, v.at, results.Encode(v.results))
 	}
 	cmd := helper.Helper(helper.Entrance).Command(append(args, e.command...)...)
 	cmd.Path, cmd.Env = program, []string{}
@@ -84,19 +95,34 @@ func parseEntry(args []string) (e entry, err error) {
 	if len(args) <= entryFields || args[0] != entryVersion {
 		return e, errors.New("these aren't its arguments")
 	}
-	e = entry{at: args[2], dir: args[3], command: args[entryFields:]}
-	var files [3]*os.File
-	for i, number := range strings.SplitN(args[1], ",", len(files)) {
-		if files[i], err = inherited(number); err != nil {
+	var files []*os.File
+	for number := range strings.SplitSeq(args[1], ",") {
+		file, err := inherited(number)
+		if err != nil {
 			return e, err
 		}
+		// Once one was closed, the other would be whatever this process opened next.
+		if slices.ContainsFunc(files, func(earlier *os.File) bool { return earlier.Name() == file.Name() }) {
+			return e, errors.New("a descriptor is given twice")
+		}
+		files = append(files, file)
 	}
-	e.tree, e.gate, e.report = files[0], files[1], files[2]
-	var parentErr, stackErr, resultsErr error
-	e.results, resultsErr = results.Decode(args[6])
-	e.parent, parentErr = strconv.Atoi(args[4])
-	e.stackLimit, stackErr = strconv.ParseUint(args[5], 10, 64)
-	if err := cmp.Or(parentErr, stackErr, resultsErr); err != nil {
+	count, rest := len(files)-2, args[entryFields:]
+	if count < 1 || count > MaxTrees || len(rest) <= count*viewFields {
+		return e, errors.New("it lacks a view or a command")
+	}
+	e = entry{gate: files[0], report: files[1], dir: args[2], command: rest[count*viewFields:]}
+	for i, tree := range files[2:] {
+		binds, err := results.Decode(rest[i*viewFields+1])
+		if err != nil {
+			return e, err
+		}
+		e.views = append(e.views, showing{tree, rest[i*viewFields], binds})
+	}
+	var parentErr, stackErr error
+	e.parent, parentErr = strconv.Atoi(args[3])
+	e.stackLimit, stackErr = strconv.ParseUint(args[4], 10, 64)
+	if err := cmp.Or(parentErr, stackErr); err != nil {
 		return e, err
 	}
 	for _, setting := range os.Environ() {
@@ -117,7 +143,7 @@ func inherited(number string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return os.NewFile(uintptr(fd), "descriptor "+number), nil
+	return os.NewFile(uintptr(fd), fmt.Sprint("descriptor ", fd)), nil
 }
 
 var _ = helper.Define(helper.Entrance, func(args []string) error {
@@ -133,18 +159,22 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 	workingDir, _ := unix.Getwd()
 	if helper.MayRaise() {
 		err = e.show()
-	} else if shown := e.shown(); shown != nil {
-		err = e.announce(shown, func(*os.File) error { return nil })
+	} else if tops := e.shown(); tops != nil {
+		for _, top := range tops {
+			err = cmp.Or(err, e.announce(top, func(*os.File) error { return nil }))
+		}
 	} else {
 		return e.retryInUserNamespace()
 	}
 	if err != nil {
-		return fmt.Errorf("show the view at %q: %w", e.at, err)
-	}
-	if err := results.Attach(e.tree, e.at, e.results); err != nil {
 		return err
 	}
-	e.tree.Close()
+	for _, v := range e.views {
+		if err := results.Attach(v.tree, v.at, v.results); err != nil {
+			return err
+		}
+		v.tree.Close()
+	}
 	e.report.Close()
 	// The user chose what the view hides, such as /etc, so no program may trust it.
 	// This is the protection, and not the check of the mount's type, which a user can imitate.
@@ -153,8 +183,10 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 			return err
 		}
 	}
-	if err := enter(cmp.Or(e.dir, workingDir), e.at); err != nil {
-		return err
+	for _, v := range e.views {
+		if err := enter(cmp.Or(e.dir, workingDir), v.at); err != nil {
+			return err
+		}
 	}
 	return become(e.command, e.env)
 })
@@ -173,34 +205,39 @@ func (e entry) restore() error {
 	return nil
 }
 
-// shown returns the top of this very view if that is in place, as it is for a job that joins
+// shown returns the tops of these very views if all are in place, as they are for a job that joins
 // the pin of the shell that it is started from. A job with results needs a namespace of its own all the same.
-func (e entry) shown() *os.File {
-	if len(e.results) > 0 {
-		return nil
+func (e entry) shown() (tops []*os.File) {
+	for _, v := range e.views {
+		top, _ := mounts.OpenDir(v.at) // Stat fails for nil.
+		wanted, treeErr := v.tree.Stat()
+		found, atErr := top.Stat()
+		if treeErr != nil || atErr != nil || !os.SameFile(wanted, found) || len(v.results) > 0 {
+			top.Close()
+			return nil
+		}
+		tops = append(tops, top)
 	}
-	top, _ := mounts.OpenDir(e.at) // Stat fails for nil.
-	wanted, treeErr := e.tree.Stat()
-	found, atErr := top.Stat()
-	if treeErr == nil && atErr == nil && os.SameFile(wanted, found) {
-		return top
-	}
-	top.Close()
-	return nil
+	return tops
 }
 
-// show moves this thread to a mount namespace of its own, with the view in it.
+// show moves this thread to a mount namespace of its own, with the views in it.
 func (e entry) show() error {
-	at, err := filepath.EvalSymlinks(e.at)
-	if err != nil {
-		return err
-	}
 	if err := helper.Raised(e.separate); err != nil {
-		return err
+		return fmt.Errorf("show the view at %q: %w", e.views[0].at, err)
 	}
-	return e.announce(e.tree, func(root *os.File) error {
-		return helper.Raised(func() error { return e.attach(root, at) })
-	})
+	for _, v := range e.views {
+		at, err := filepath.EvalSymlinks(v.at)
+		if err == nil {
+			err = e.announce(v.tree, func(root *os.File) error {
+				return helper.Raised(func() error { return v.attach(root, at) })
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("show the view at %q: %w", v.at, err)
+		}
+	}
+	return nil
 }
 
 // announce tells `run` what to watch, once attach has put tree in place.
@@ -229,10 +266,15 @@ func (e entry) separate() error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return mounts.NamespaceError(err)
 	}
-	return mounts.Shelter(e.at)
+	for _, v := range e.views {
+		if err := mounts.Shelter(v.at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (e entry) attach(root *os.File, at string) error {
+func (v showing) attach(root *os.File, at string) error {
 	// Ours stays in here only below the root, and after a chroot some paths lead out of it.
 	fd, err := unix.Openat2(int(root.Fd()), at,
 		&unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS})
@@ -241,7 +283,7 @@ func (e entry) attach(root *os.File, at string) error {
 	}
 	dir := os.NewFile(uintptr(fd), at)
 	defer dir.Close()
-	return mounts.AttachView(e.tree, dir)
+	return mounts.AttachView(v.tree, dir)
 }
 
 // retryInUserNamespace is for a caller whom the kernel grants no file capability.

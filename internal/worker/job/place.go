@@ -52,9 +52,6 @@ func LossWatcher(tree *os.File, at string) (func(context.Context) bool, error) {
 
 // sendPlace is the helper's part. If the message is lost, `run` has ended.
 func sendPlace(to, tree, root, namespace *os.File) {
-	if to == nil {
-		return
-	}
 	_ = unix.Sendmsg(int(to.Fd()), []byte{0}, unix.UnixRights(int(tree.Fd()), int(root.Fd()), int(namespace.Fd())), nil, unix.MSG_NOSIGNAL)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
 	"farsnap/internal/worker/mounts"
 )
@@ -83,7 +84,7 @@ func checkOutside(dir, at string) error {
 		return err
 	}
 	for above := dir; above != filepath.Dir(above); above = filepath.Dir(above) {
-		if resolved, err := filepath.EvalSymlinks(above); err == nil && within(resolved, view) {
+		if resolved, err := filepath.EvalSymlinks(above); err == nil && abspath.Within(resolved, view) {
 			return inViewError(dir)
 		} else if err == nil {
 			break

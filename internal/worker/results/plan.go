@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -101,7 +102,7 @@ func (plan *Plan) note(way []stop) {
 func (p Planner) judge(ctx context.Context, end stop) (*pb.ResultsPlace, error) {
 	if err := checkBelow(end.path, p.At); err != nil {
 		return nil, Refusal{err}
-	} else if within(p.Top, end.path) {
+	} else if abspath.Within(p.Top, end.path) {
 		return nil, Refusal{checkBelow(end.path, p.Top)}
 	}
 	place := &pb.ResultsPlace{Path: []byte(strings.TrimPrefix(end.path, p.At+"/")), Hides: end.kind == covering || end.IsUnreadable()}

@@ -92,32 +92,46 @@ func parse(text string) (Spec, error) {
 	return Spec{path, dir}, err
 }
 
-// Resolve takes what a user has typed, in their own process, for a view that will be at an absolute path.
-func Resolve(typed []string, at string) ([]Spec, error) {
-	return collect(typed, at, func(s Spec) (_ Spec, err error) {
+// Resolve takes what a user has typed, in their own process, for views that will be at absolute paths.
+func Resolve(typed []string, ats ...string) ([]Spec, error) {
+	specs, err := collect(typed, func(s Spec) (_ Spec, err error) {
 		s.Path, s.Dir = fromHome(s.Path), fromHome(s.Dir)
 		if pattern := cmp.Or(unexpanded.FindString(s.Path), unexpanded.FindString(s.Dir)); pattern != "" {
 			return s, errors.New("nothing expands ~, $ or % there; write the whole path, and let each job make a directory of its own below PATH")
 		}
-		if s.Path, err = placeOf(s.Path, at); err != nil || s.Dir == "" {
+		if s.Path, err = placeOf(s.Path, ats); err != nil || s.Dir == "" {
 			return s, err
 		}
 		if s.Dir, err = abspath.Of(s.Dir); err != nil {
 			return s, err
 		}
-		if _, inside := enter(s.Dir, at); inside {
+		if _, inside := enter(s.Dir, ats); inside {
 			return s, inViewError(s.Dir)
 		}
 		return parse(s.String()) // The working directory may have spoilt it.
 	})
+	return specs, cmp.Or(err, Check(specs, ats))
 }
 
-// Read takes Lines. It looks at no file, so root may call it for a user.
+// Check fails unless each Spec lies in one of the views.
+func Check(specs []Spec, ats []string) error {
+	for _, s := range specs {
+		at := ats[max(slices.IndexFunc(ats, func(at string) bool { return abspath.Within(s.Path, at) }), 0)]
+		if err := checkBelow(filepath.Clean(s.Path), at); err != nil {
+			return fmt.Errorf("%.300q: %w", s.Path, err)
+		} else if !abspath.Within(s.Path, at) {
+			return fmt.Errorf("%.300q: begin it with %.300q", s.Path, at)
+		}
+	}
+	return nil
+}
+
+// Read takes Lines, and the path of the first view. It looks at no file, so root may call it for a user.
 func Read(lines, at string) ([]Spec, error) {
 	if lines == "" {
 		return nil, nil
 	}
-	return collect(strings.Split(lines, "\n"), at, func(s Spec) (Spec, error) {
+	return collect(strings.Split(lines, "\n"), func(s Spec) (Spec, error) {
 		if !filepath.IsAbs(s.Path) {
 			s.Path = at + "/" + s.Path
 		}
@@ -128,7 +142,7 @@ func Read(lines, at string) ([]Spec, error) {
 	})
 }
 
-func collect(texts []string, at string, complete func(Spec) (Spec, error)) (specs []Spec, _ error) {
+func collect(texts []string, complete func(Spec) (Spec, error)) (specs []Spec, _ error) {
 	if size := len(strings.Join(texts, "\n")); len(texts) > MaxCount || size > maxBytes {
 		return nil, fmt.Errorf("a job may have %d, of %d bytes in all; give a directory above some of them", MaxCount, maxBytes)
 	}
@@ -136,9 +150,6 @@ func collect(texts []string, at string, complete func(Spec) (Spec, error)) (spec
 		s, err := parse(text)
 		if err == nil {
 			s, err = complete(s)
-		}
-		if err == nil {
-			err = checkBelow(filepath.Clean(s.Path), at)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%.300q: %w", text, err)
@@ -155,9 +166,9 @@ func collect(texts []string, at string, complete func(Spec) (Spec, error)) (spec
 
 func checkBelow(path, top string) error {
 	switch {
-	case within(top, path):
+	case abspath.Within(top, path):
 		return fmt.Errorf("PATH would hide the whole view at %.300q; give a directory in it", top)
-	case !within(path, top):
+	case !abspath.Within(path, top):
 		return fmt.Errorf("PATH lies outside the view at %.300q; write PATH=DIR, with the path in the view first", top)
 	}
 	return nil
@@ -179,29 +190,33 @@ func fromHome(path string) string {
 	return path
 }
 
-// placeOf starts a relative path from the working directory if it then leads into the view, and otherwise from the view's top.
-func placeOf(path, at string) (string, error) {
+// placeOf starts a relative path from the working directory if it then leads into the view, and otherwise from the first view's top.
+func placeOf(path string, ats []string) (string, error) {
 	if filepath.IsAbs(path) {
-		entered, _ := enter(path, at)
+		entered, _ := enter(path, ats)
 		return entered, nil
 	}
 	here, err := unix.Getwd()
 	if err != nil {
 		return "", os.NewSyscallError("getwd", err)
 	}
-	if entered, inside := enter(here+"/"+path, at); inside {
+	if entered, inside := enter(here+"/"+path, ats); inside {
 		return entered, nil
 	}
-	return at + "/" + path, nil
+	return ats[0] + "/" + path, nil
 }
 
-// enter follows an absolute path until it comes to the view, and then begins it with at.
-func enter(path, at string) (entered string, inside bool) {
-	resolved, _ := filepath.EvalSymlinks(at) // A machine that only submits may lack it.
+// enter follows an absolute path until it comes to a view, and then begins it with that one's path.
+func enter(path string, ats []string) (entered string, inside bool) {
+	views := map[string]string{}
+	for _, at := range ats {
+		resolved, _ := filepath.EvalSymlinks(at) // A machine that only submits may lack it.
+		views[at], views[resolved] = at, at
+	}
 	here, rest := "/", split(path)
 	for links := 0; len(rest) > 0 && links <= maxLinks; {
 		here, rest = filepath.Join(here, rest[0]), rest[1:]
-		if here == at || here == resolved {
+		if at, found := views[here]; found {
 			return strings.Join(append([]string{at}, rest...), "/"), true
 		}
 		if target, err := os.Readlink(here); err == nil {
@@ -219,9 +234,9 @@ func split(path string) []string {
 	return slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
 }
 
-// within takes clean paths, and reports whether one is dir or lies below it.
-func within(path, dir string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
+// In returns the Specs of the tree at a path.
+func In(specs []Spec, at string) []Spec {
+	return slices.DeleteFunc(slices.Clone(specs), func(s Spec) bool { return !abspath.Within(s.Path, at) })
 }
 
 // Paths returns what the agent is asked for.
@@ -233,8 +248,9 @@ func Paths(specs []Spec) (paths [][]byte) {
 }
 
 // IsReadOnly reports whether a directory will show the snapshot to a job with those Specs.
-func IsReadOnly(dir, at string, specs []Spec) bool {
-	entered, inside := enter(dir, at)
+func IsReadOnly(dir string, ats []string, specs []Spec) bool {
+	entered, inside := enter(dir, ats)
 	entered = filepath.Clean(entered)
-	return inside && within(entered, at) && !slices.ContainsFunc(specs, func(s Spec) bool { return within(entered, filepath.Clean(s.Path)) })
+	inside = inside && slices.ContainsFunc(ats, func(at string) bool { return abspath.Within(entered, at) })
+	return inside && !slices.ContainsFunc(specs, func(s Spec) bool { return abspath.Within(entered, filepath.Clean(s.Path)) })
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,11 +56,14 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return fmt.Errorf("--at: %w; correct it in plugstack.conf", err)
 	}
 	s, err := readStep(description)
+	if err == nil {
+		err = s.findTrees(options.At)
+	}
 	if err != nil {
 		return err
 	}
 	if s.hook == "submit" {
-		return cmp.Or(s.submit(options.At, variables), s.resolveResults(loadConfig, options.At, variables))
+		return cmp.Or(s.submit(options.At, variables), s.resolveResults(loadConfig, variables))
 	}
 	cfg, err := loadConfig()
 	if err != nil {
@@ -81,6 +85,9 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return s.saveLayer(ctx, cfg, options.StartTimeout)
 	}
 	given, err := s.start(ctx, cfg, options)
+	if err != nil && len(s.trees) > 1 {
+		err = fmt.Errorf("the tree at %s: %w", options.At, err)
+	}
 	if errors.As(err, &outageError{}) {
 		next := "try again when `farsnap status` shows no problem"
 		if s.batch {
@@ -116,6 +123,11 @@ func (s *step) start(ctx context.Context, cfg *config.Config, options Options) (
 		return nil, fmt.Errorf("watch the view: %w", err)
 	}
 	s.warnIfCold(ctx)
+	given = job.Numbered(given, s.tree)
+	// A setuid program, or a rule of sudo's, may trust what is at a path that the user can't write.
+	if slices.ContainsFunc(grant.Results, (*pb.ResultsPlace).GetForeign) {
+		given[noNewPrivileges] = "1"
+	}
 	if dir := s.submitted.Writable.Dir; len(dir) > 0 { // The plug-in learns from this that it must save.
 		given[writableVariable] = string(dir)
 	}
@@ -182,7 +194,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 		return nil, nil, fmt.Errorf("job %s runs on pin %q, and this step asks for %.140q; leave out --farsnap-pin, and unset %s",
 			s.job, r.pinName(), asked, pinVariable)
 	}
-	if asked := s.env[subtreeVariable]; asked != "" && !sameSubtrees(asked, string(r.Subtree), options.At) {
+	if asked := s.ownOf(s.env[subtreeVariable]); asked != "" && !sameSubtrees(asked, s.ownOf(string(r.Subtree)), options.At) {
 		return nil, nil, fmt.Errorf("job %s wasn't submitted with the subtree %.300q that this step asks for; leave out --farsnap-subtree, and unset %s",
 			s.job, asked, subtreeVariable)
 	}
@@ -203,7 +215,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 	// start it again, since that would be a second tree.
 	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own
 	request := &pb.ViewRequest{
-		Pin: r.pinName(), Subtree: []byte(subtreesOf(string(r.Subtree), options.At)), ReadTimeoutNanos: int64(options.ReadTimeout),
+		Pin: r.pinName(), Subtree: []byte(subtreesOf(s.ownOf(string(r.Subtree)), options.At)), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
 		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge), FirstUseUnix: firstUse,
 		Results: results.Paths(specs),

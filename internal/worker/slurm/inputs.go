@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/base/config"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
@@ -39,12 +40,15 @@ const (
 )
 
 // inputsOf reads the plug-in's list. A path at which jobs see the tree becomes one from its top.
-func inputsOf(lines, at string) (_ string, err error) {
+func inputsOf(lines string, trees ...string) (_ string, err error) {
 	if lines == "" {
 		return "", nil
 	}
-	paths := strings.Split(lines, "\n")
+	paths, at := strings.Split(lines, "\n"), trees[0]
 	for i, given := range paths {
+		if slices.ContainsFunc(trees[1:], func(other string) bool { return abspath.Within(given, other) }) {
+			return "", fmt.Errorf("--farsnap-warm is only for the tree at %s; fetch %.300q with `farsnap warm` and its own tree's --config", at, given)
+		}
 		if paths[i], err = fromHere(given, at); err != nil {
 			return "", err
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"farsnap/internal/base/config"
@@ -39,27 +38,27 @@ type jobResults struct {
 }
 
 // submittedResults reads the environment of a prolog or an epilog.
-func submittedResults(job string, submission uint64) jobResults {
+func submittedResults(job string, submission uint64, tree int) jobResults {
 	r := jobResults{Lines: []byte(os.Getenv("SPANK_FARSNAP_RESULTS"))}
 	leader, node := os.Getenv("SLURM_HET_JOB_ID"), os.Getenv("SLURMD_NODENAME")
 	nodes := cmp.Or(os.Getenv("SLURM_JOB_NODELIST"), os.Getenv("SLURM_NODELIST"))
 	if len(r.Lines) > 0 && (leader != "" || nodes != node) {
-		r.Roll, r.Node = fmt.Sprint(cmp.Or(leader, job), "-", submission), node
+		r.Roll, r.Node = fmt.Sprint(cmp.Or(leader, job), "-", submission, "-", tree+1), node
 	}
 	return r
 }
 
 // resolveResults runs where a job is submitted. It writes the flags as the nodes will read them, and where the log can go.
-func (s *step) resolveResults(loadConfig func() (*config.Config, error), at string, variables io.Writer) error {
+func (s *step) resolveResults(loadConfig func() (*config.Config, error), variables io.Writer) error {
 	if s.env[resultsVariable] == "" {
 		return nil
 	}
-	specs, err := results.Resolve(strings.Split(s.env[resultsVariable], "\n"), at)
+	specs, err := results.Resolve(strings.Split(s.env[resultsVariable], "\n"), s.trees...)
 	if err == nil {
-		_, err = results.Read(results.Lines(specs), at) // They have grown.
+		_, err = results.Read(results.Lines(specs), s.trees[0]) // They have grown.
 	}
 	if cfg, noConfig := loadConfig(); err == nil && noConfig == nil { // Without one, the job's nodes judge.
-		err = results.CheckDefault(cfg, specs)
+		err = results.CheckDefault(cfg, results.In(specs, s.trees[0]))
 	}
 	if err == nil {
 		err = results.Foresee(os.Stderr, specs)
@@ -68,20 +67,23 @@ func (s *step) resolveResults(loadConfig func() (*config.Config, error), at stri
 		return fmt.Errorf("--farsnap-results: %w", err)
 	}
 	given := map[string]string{resultsVariable: results.Lines(specs)}
-	if results.IsReadOnly(s.workingDir, at, specs) {
+	if results.IsReadOnly(s.workingDir, s.trees, specs) {
 		given[logDirectory] = strings.ReplaceAll(specs[0].Path, "%", "%%")
 	}
 	return writeVariables(variables, given)
 }
 
-// specs refuses a step that asks for other results than its job has.
+// specs returns those of this tree. It refuses a step that asks for other results than its job has.
 func (s *step) specs(cfg *config.Config, at string) ([]results.Spec, error) {
 	lines := string(s.submitted.Results.Lines)
 	if asked := s.env[resultsVariable]; asked != "" && asked != lines {
 		return nil, fmt.Errorf("job %s wasn't submitted with the results that this step asks for; give --farsnap-results to sbatch or salloc only, and don't set %s", s.job, resultsVariable)
 	}
-	specs, err := results.Read(lines, at)
-	if err == nil {
+	specs, err := results.Read(lines, s.trees[0])
+	if err == nil && s.hook == "step" { // It knows all the trees.
+		err = results.Check(specs, s.trees)
+	}
+	if specs = results.In(specs, at); err == nil {
 		err = results.CheckDefault(cfg, specs)
 	}
 	if err != nil {
@@ -123,7 +125,7 @@ var opener = defineErrand("farsnap-results", true, func(o opening) ([]uint64, er
 // showResults comes once the view is in place. It adds to the variables that the step is given.
 func (s *step) showResults(ctx context.Context, cfg *config.Config, options Options, places []*pb.ResultsPlace, given map[string]string) error {
 	known := &s.submitted.Results
-	if given[results.Variable] = ""; len(known.Lines) == 0 {
+	if given[results.Variable] = ""; len(places) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, options.StartTimeout)
@@ -143,10 +145,6 @@ func (s *step) showResults(ctx context.Context, cfg *config.Config, options Opti
 		return fmt.Errorf("--farsnap-results: %w", err)
 	}
 	given[results.Variable] = results.Describe(binds, options.At)
-	// A setuid program, or a rule of sudo's, may trust what is at a path that the user can't write.
-	if slices.ContainsFunc(places, (*pb.ResultsPlace).GetForeign) {
-		given[noNewPrivileges] = "1"
-	}
 	if known.Shown {
 		return nil
 	}
@@ -171,7 +169,7 @@ func (s *step) signRoll(ctx context.Context, cfg *config.Config, options Options
 	ctx, cancel := context.WithTimeout(ctx, options.StartTimeout)
 	defer cancel()
 	roll, err := s.roll(cfg, options.At)
-	if err == nil {
+	if err == nil && len(roll.Dirs) > 0 {
 		s.submitted.Results.Inodes, err = opener.run(ctx, s.borrower, opening{At: options.At, Roll: roll})
 	}
 	return err
@@ -189,7 +187,7 @@ func (s *step) leaveRoll(ctx context.Context, cfg *config.Config, at string) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	if roll, err := s.roll(cfg, at); err == nil {
+	if roll, err := s.roll(cfg, at); err == nil && len(roll.Dirs) > 0 {
 		_, _ = leaver.run(ctx, s.borrower, roll) // A failure leaves an empty file.
 	}
 }

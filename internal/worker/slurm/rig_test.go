@@ -119,11 +119,7 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	}
 	r := &rig{sources: labtest.Dir(t), at: labtest.Dir(t), scratch: labtest.Dir(t), dir: labtest.Dir(t)}
 	require.NoError(t, os.Chmod(r.scratch, 0o777))
-	r.writeSnapshot(t)
-	r.Lab = labtest.Up(t, lab.Options{
-		Directory: &config.Directory{Follow: filepath.Join(r.sources, "snapshot-*")}, PinLifetime: config.Duration(lifetime),
-		RTT: config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 2,
-	})
+	r.up(t, lifetime)
 	plugin := r.dir + "/farsnap.so"
 	ok(t, exec.Command("make", "-C", "../../../deploy/slurm", "OUT="+plugin))
 	ok(t, exec.Command("mungekey", "--keyfile", r.dir+"/munge.key"))
@@ -167,6 +163,21 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	return r
 }
 
+// up starts the lab, on its first snapshot.
+func (r *rig) up(t *testing.T, lifetime time.Duration) {
+	r.writeSnapshot(t)
+	r.Lab = labtest.Up(t, lab.Options{
+		Directory: &config.Directory{Follow: filepath.Join(r.sources, "snapshot-*")}, PinLifetime: config.Duration(lifetime),
+		RTT: config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 2,
+	})
+}
+
+// line returns the rig's line of a node's plugstack.conf.
+func (r *rig) line(node string, start, read time.Duration) string {
+	return fmt.Sprintf("required %s/farsnap.so %s slurm attach --config %s --at %s --start-timeout %v --read-timeout %v\n",
+		r.dir, r.Options.Program, r.Config(node), r.at, start, read)
+}
+
 func (r *rig) startSweep(t *testing.T) {
 	r.stopSweep = r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
 }
@@ -175,8 +186,7 @@ func (r *rig) startSweep(t *testing.T) {
 func (r *rig) setTimeouts(t *testing.T, start, read time.Duration) {
 	for _, node := range nodes {
 		path := filepath.Join(r.dir, node, "plugstack.conf")
-		write(t, path+".new", fmt.Sprintf("required %s/farsnap.so %s slurm attach --config %s --at %s --start-timeout %v --read-timeout %v\n",
-			r.dir, r.Options.Program, r.Config(node), r.at, start, read))
+		write(t, path+".new", r.line(node, start, read))
 		require.NoError(t, os.Rename(path+".new", path))
 	}
 }

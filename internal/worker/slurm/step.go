@@ -48,8 +48,12 @@ type step struct {
 	pid, pidfd int
 	adviceFD   int // a pipe to the step's stderr, if not 0
 	watchFD    int // a socket to the plug-in, if not 0: see watch
-	env        map[string]string
-	place      place // of the job's directory, in its first step here
+	// lines has the words of the plug-in's lines in plugstack.conf, and trees their paths. A prolog or an epilog knows none after its own.
+	lines [][]string
+	trees []string
+	tree  int // this command's, from 0
+	env   map[string]string
+	place place // of the job's directory, in its first step here
 }
 
 // readStep reads the plug-in's description of a step.
@@ -76,6 +80,8 @@ func readStep(r io.Reader) (*step, error) {
 			s.submitted.Subtree = []byte(value)
 		case name == "look_ahead":
 			s.submitted.LookAhead = value == "1"
+		case name == "line":
+			s.lines = append(s.lines, strings.Fields(value))
 		case name == "chdir":
 			s.workingDir = value
 		case name == "max_age":
@@ -86,7 +92,7 @@ func readStep(r io.Reader) (*step, error) {
 			numbers[name] = uint32(number)
 		}
 	}
-	if s.hook == "submit" {
+	if s.tree = int(numbers["tree"]); s.hook == "submit" {
 		s.several = numbers["several"] != 0
 		return s, nil
 	}
@@ -94,7 +100,7 @@ func readStep(r io.Reader) (*step, error) {
 	if s.hook == "prolog" || s.hook == "epilog" {
 		needed, s.submitted.Writable = needed[:1], submittedWritable()
 		s.submitted.Submission, _ = strconv.ParseUint(os.Getenv(submissionVariable), 10, 64)
-		s.submitted.Results = submittedResults(fmt.Sprint(numbers["job"]), s.submitted.Submission)
+		s.submitted.Results = submittedResults(fmt.Sprint(numbers["job"]), s.submitted.Submission, s.tree)
 	}
 	for _, name := range needed {
 		if _, given := numbers[name]; !given {

@@ -15,7 +15,7 @@ import (
 
 // submit runs where a job is submitted. It writes the variables that the job should have instead.
 func (s *step) submit(at string, variables io.Writer) error {
-	inputs, err := inputsOf(s.env[warmVariable], at)
+	inputs, err := inputsOf(s.env[warmVariable], s.trees...)
 	if inputs != "" {
 		_, err = fmt.Fprintf(variables, "%s=%s\x00", warmVariable, inputs)
 	}

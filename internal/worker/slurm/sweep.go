@@ -25,8 +25,8 @@ const (
 
 // Sweep renews the pins that jobs in the queue have or ask for, and ends the others
 // of jobs that have left it, at every interval until ctx ends. It keeps no state but a
-// cache, so it catches up after any outage, and several may run at once. It also warms the inputs that waiting jobs name.
-func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) error {
+// cache, so it catches up after any outage, and several may run at once. With warm, it also fetches the inputs that waiting jobs name.
+func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration, warm bool) error {
 	if os.Geteuid() != 0 {
 		return errors.New("only root is sure to see every job; run this as root")
 	}
@@ -40,6 +40,9 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration) erro
 	defer s.Close()
 	w := newWarmer(cfg)
 	defer w.running.Wait()
+	if !warm {
+		w = nil
+	}
 	for known, h := (submissions{}), (&heirs{}); ctx.Err() == nil; {
 		if err := sweep(ctx, s, known, h, w); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
@@ -87,7 +90,9 @@ func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *w
 			delete(untied, own)
 		}
 	}
-	w.follow(life, stateDir, withWaitingArrays(untied, queue), listed)
+	if w != nil {
+		w.follow(life, stateDir, withWaitingArrays(untied, queue), listed)
+	}
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })
 	inherited := h.of(time.Now(), stateDir, listed, func(pin *pb.Pin) bool { return !over(pin.Name) || tied[pin.Id] || named[pin.Id] }, untied)
