@@ -11,12 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/base/pebbledb"
 	"farsnap/internal/model/tree"
 )
@@ -51,11 +51,11 @@ const maxWorkers = 32
 
 // Workers is how many goroutines a bulk job uses. It leaves a quarter of the
 // cores to listings.
-func Workers() int { return min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWorkers) }
+func Workers() int { return min(max(goruntime.Cores()*3/4, 1), maxWorkers) }
 
 // AllWorkers is Workers where nothing is being listed: at the source, and in a
 // catalog that is still empty.
-func AllWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+func AllWorkers() int { return min(goruntime.Cores(), maxWorkers) }
 
 // Catalog is safe for concurrent use.
 type Catalog struct {

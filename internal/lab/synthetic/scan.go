@@ -2,12 +2,12 @@ package synthetic
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -28,7 +28,7 @@ type batch struct {
 func (t Tree) inBatches(ctx context.Context, n int64, emit driver.Emit, add func(*batch, int64)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	for range min(int64(runtime.GOMAXPROCS(0)), n/batchUnits+1) {
+	for range min(int64(goruntime.Cores()), n/batchUnits+1) {
 		group.Go(func() error {
 			b := batch{Tree: t}
 			for ctx.Err() == nil {

@@ -1,8 +1,9 @@
 package block
 
 import (
-	"runtime"
 	"time"
+
+	"farsnap/internal/base/goruntime"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 type Cores chan struct{}
 
 // NewCores leaves a quarter of them for the network and for the tree.
-func NewCores() Cores { return make(Cores, max(1, runtime.GOMAXPROCS(0)*3/4)) }
+func NewCores() Cores { return make(Cores, max(1, goruntime.Cores()*3/4)) }
 
 // Take returns how long it waited.
 func (c Cores) Take() time.Duration {

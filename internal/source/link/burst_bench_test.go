@@ -42,14 +42,19 @@ const (
 	linkRate    = 400_000_000
 )
 
-// onCores runs start, whose processes inherit the cores from `from` up to `to`.
+// onCores runs start, whose processes inherit this one's cores from `from` up to `to`.
 func onCores(b *testing.B, from, to int, start func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var all, some unix.CPUSet
 	require.NoError(b, unix.SchedGetaffinity(0, &all))
-	for core := from; core < to; core++ {
-		some.Set(core)
+	for core, rank := 0, 0; rank < min(to, all.Count()); core++ {
+		if all.IsSet(core) {
+			if rank >= from {
+				some.Set(core)
+			}
+			rank++
+		}
 	}
 	require.NoError(b, unix.SchedSetaffinity(0, &some))
 	defer func() { require.NoError(b, unix.SchedSetaffinity(0, &all)) }()
@@ -59,7 +64,7 @@ func onCores(b *testing.B, from, to int, start func()) {
 func newFirstSeconds(b *testing.B) *firstSeconds {
 	stores, err := strconv.Atoi(cmp.Or(os.Getenv("STORES"), "56"))
 	require.NoError(b, err)
-	return newPinnedLab(b, synthetic.Spec{Files: 6_000_000}, sourceCores, stores, linkRate)
+	return newPinnedLab(b, synthetic.Spec{Files: 6_000_000}, min(sourceCores, (runtime.NumCPU()+3)/4), stores, linkRate)
 }
 
 func newPinnedLab(b *testing.B, spec synthetic.Spec, sourceCores, stores int, linkRate config.Rate) *firstSeconds {
@@ -175,7 +180,7 @@ func (f *firstSeconds) sharedSet() func() error {
 	}
 }
 
-// BenchmarkSharedSet has real stores hydrate the shared set from a source of four cores.
+// BenchmarkSharedSet has real stores hydrate the shared set from a source with a quarter of the cores, and four at most.
 func BenchmarkSharedSet(b *testing.B) {
 	f := newFirstSeconds(b)
 	f.timed("shared", map[string]func() error{"shared": f.sharedSet()})
@@ -219,4 +224,21 @@ func BenchmarkFirstReads(b *testing.B) {
 	b.ReportMetric(ready[0], "first-job-s")
 	b.ReportMetric(ready[jobs/2], "median-job-s")
 	b.ReportMetric(100.0*jobs*workers*blocks*block.Size/linkRate/ready[jobs-1], "%link")
+}
+
+// BenchmarkMissesBesideAFold has a job wait for 40 small files one at a time, first alone and then while the source folds a diff.
+func BenchmarkMissesBesideAFold(b *testing.B) {
+	const misses = 40
+	f := newPinnedLab(b, synthetic.Spec{Files: 3_000_000}, 2, 1, linkRate)
+	files := f.files(synthetic.SharedSet)
+	wait := func(files []tree.Stub) func() error {
+		return func() (err error) {
+			for i := 0; i < misses && err == nil; i++ {
+				err = f.hydrate(pb.Class_CLASS_WAITED, "0:job", []block.ID{{Stub: files[i]}})
+			}
+			return err
+		}
+	}
+	f.timed("alone", map[string]func() error{"misses-alone": wait(files)})
+	f.timed("both", map[string]func() error{"misses-beside": wait(files[misses:]), "diff": f.diff})
 }

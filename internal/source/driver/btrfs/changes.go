@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/source/driver"
 )
 
@@ -108,7 +108,7 @@ func (d *Driver) list(ctx context.Context, older, newer *snapshot, edited []uint
 func compare(c comparison) error {
 	ctx := c.ctx
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(min(max(runtime.GOMAXPROCS(0), 8), 32)) // a cold tree wants parallel reads even on few cores
+	group.SetLimit(min(max(goruntime.Cores(), 8), 32)) // a cold tree wants parallel reads even on few cores
 	c.ctx, c.group = groupCtx, group
 	group.Go(func() error { return c.run((*task).suspects) })
 	var scouts errgroup.Group
