@@ -68,6 +68,14 @@ func (m Miss) Counts(file tree.Stub, lookAhead bool) bool {
 	return !m.Following || m.Since > 0
 }
 
+// needed returns how many such misses a region must have had. A crowd's wait for the source costs too much for one more.
+func (m Miss) needed() int {
+	if m.Cold && m.Crowd > 1 {
+		return minMisses - 1
+	}
+	return minMisses
+}
+
 // Fill is an order to fetch the files of a subtree.
 type Fill struct {
 	Dir       tree.Ino
@@ -89,10 +97,11 @@ type region struct {
 	// covered is the part of its cost that fills below it have had.
 	covered int64
 	// rounds counts the fills in a row that brought next to nothing. Each doubles the price of the next.
-	rounds  int
-	filling bool
-	filled  bool  // with more than its changed files
-	hits    int64 // the view's, when its last fill began
+	rounds   int
+	foreseen bool
+	filling  bool
+	filled   bool  // with more than its changed files
+	hits     int64 // the view's, when its last fill began
 }
 
 type regionKey struct {
@@ -128,25 +137,58 @@ func (rs *Regions) open(m Miss, around []tree.Ino) []*region {
 	return regions
 }
 
-// Credit counts a miss for the directories around it, innermost first. It returns those that
-// could soon be filled, and must now be measured.
-func (rs *Regions) Credit(m Miss, around []tree.Ino) (unmeasured []tree.Ino) {
-	gain, misses := max(storeWaitWorth, worth(m.Waited)), minMisses
-	if m.Cold {
-		misses-- // Measuring takes about as long as the next wait.
-	} else if m.Since == 0 {
+// credit counts a miss for the regions around it.
+func credit(regions []*region, m Miss) {
+	gain := max(storeWaitWorth, worth(m.Waited))
+	if !m.Cold && m.Since == 0 {
 		gain = max(storeWaitWorth, gain/busyStores)
 	}
-	regions := rs.open(m, around)
 	for _, r := range regions {
 		r.seen, r.misses, r.earned = r.seen+1, r.misses+1, r.earned+gain
 	}
+}
+
+// Credit counts a miss for the directories around it, innermost first. It returns those that
+// could be filled, and must now be measured.
+func (rs *Regions) Credit(m Miss, around []tree.Ino) (unmeasured []tree.Ino) {
+	regions := rs.open(m, around)
+	credit(regions, m)
+	return unmeasuredOf(regions, m.needed())
+}
+
+func unmeasuredOf(regions []*region, misses int) (dirs []tree.Ino) {
 	for _, i := range candidates(regions, misses) {
 		if regions[i].size == nil {
-			unmeasured = append(unmeasured, regions[i].dir)
+			dirs = append(dirs, regions[i].dir)
 		}
 	}
-	return unmeasured
+	return dirs
+}
+
+// Foresee takes a miss that has only just been asked for, and counts nothing. If that or one more
+// like it could earn a fill, the region's measure and listing can share those waits. It returns the
+// directories to measure first, or else the one to list, which it names only once.
+func (rs *Regions) Foresee(m Miss, around []tree.Ino, spare, hits int64) (unmeasured []tree.Ino, list tree.Ino) {
+	if spare < fileStart {
+		return nil, 0
+	}
+	regions := rs.open(m, around)
+	soon := make([]*region, len(regions))
+	for i, r := range regions {
+		soon[i] = new(*r)
+	}
+	credit(soon, m)
+	credit(soon, m)
+	if unmeasured = unmeasuredOf(soon, m.needed()); unmeasured != nil {
+		return unmeasured, 0
+	}
+	for _, i := range slices.Backward(candidates(soon, m.needed())) {
+		if price, _ := soon[i].price(m, spare, hits); soon[i].affords(price, m) && !soon[i].foreseen {
+			regions[i].foreseen = true
+			return nil, soon[i].dir
+		}
+	}
+	return nil, 0
 }
 
 // candidates leaves out a directory whose misses all lie under one child, so that a fill is
@@ -176,23 +218,13 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fi
 		return fill, false
 	}
 	regions := rs.open(m, around)
-	for _, i := range slices.Backward(candidates(regions, minMisses)) {
+	for _, i := range slices.Backward(candidates(regions, m.needed())) {
 		r := regions[i]
 		if r.size == nil {
 			continue
 		}
-		files, bytes := r.contents(m.Long)
-		if bytes = max(bytes-r.covered, 0); m.Since > 0 {
-			bytes = 0 // Changed files are taken to be few, so the price is that of the walk.
-		}
-		price := files*fileCost + min(bytes, 4*spare)
-		if m.Loading {
-			price /= loadingRebate
-		}
-		if r.filled && r.rounds == 0 && !m.Long && minHitShare*(hits-r.hits) < int64(r.misses) {
-			price *= unreadPenalty
-		}
-		if r.earned*min(m.Crowd, maxCrowd)>>r.rounds < price {
+		price, bytes := r.price(m, spare, hits)
+		if !r.affords(price, m) {
 			continue
 		}
 		// A wait buys one fill. Otherwise a single file beside an environment would buy all that lies around it.
@@ -207,6 +239,26 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fi
 		return Fill{Dir: r.dir, Since: m.Since, Long: m.Long, Followers: min(m.Crowd, maxCrowd) - 1, Loading: m.Loading, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
 	}
 	return fill, false
+}
+
+// price returns that of a measured region's fill, and the bytes that it is for.
+func (r *region) price(m Miss, spare, hits int64) (price, bytes int64) {
+	files, bytes := r.contents(m.Long)
+	if bytes = max(bytes-r.covered, 0); m.Since > 0 {
+		bytes = 0 // Changed files are taken to be few, so the price is that of the walk.
+	}
+	price = files*fileCost + min(bytes, 4*spare)
+	if m.Loading {
+		price /= loadingRebate
+	}
+	if r.filled && r.rounds == 0 && !m.Long && minHitShare*(hits-r.hits) < int64(r.misses) {
+		price *= unreadPenalty
+	}
+	return price, bytes
+}
+
+func (r *region) affords(price int64, m Miss) bool {
+	return r.earned*min(m.Crowd, maxCrowd)>>r.rounds >= price
 }
 
 // contents returns the number of a region's files, and the length of their starts, or of all of the long ones.

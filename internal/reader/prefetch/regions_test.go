@@ -51,7 +51,7 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 		fill   Fill
 	}{
 		"cold":           {cold, 1 << 30, 22, Fill{Dir: env}},
-		"for a crowd":    {front, 1 << 30, minMisses, Fill{Dir: env, Followers: maxCrowd - 1}},
+		"for a crowd":    {front, 1 << 30, 2, Fill{Dir: env, Followers: maxCrowd - 1}},
 		"hydrated":       {warm, 1 << 30, 1329, Fill{Dir: env}},
 		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, Fill{Dir: env}},
 		"small budget":   {warm, 8 << 20, 111, Fill{Dir: env}},
@@ -63,6 +63,25 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 		assert.Equal(t, c.misses, misses, name)
 		assert.Equal(t, c.fill, fill, name)
 	}
+}
+
+func TestARegionIsForeseenOnceAndJustBeforeItIsEarned(t *testing.T) {
+	rs, listedAt := NewRegions(), []int{}
+	for n := 1; n <= 22; n++ {
+		around := []tree.Ino{firstDir + tree.Ino(n), env, home}
+		unmeasured, list := rs.Foresee(cold, around, 1<<30, 0)
+		if slices.Contains(unmeasured, env) {
+			assert.Equal(t, 2, n)
+			rs.Measured(env, &pb.MeasureReply{Files: []int64{15: 40_000}, Bytes: []int64{15: 40_000 << 15}})
+		} else if list != 0 {
+			assert.Equal(t, env, list)
+			listedAt = append(listedAt, n)
+		}
+		assert.Empty(t, rs.Credit(cold, around))
+		_, chosen := rs.Choose(cold, around, 1<<30, 0)
+		assert.Equal(t, n == 22, chosen, "foresight earns nothing")
+	}
+	assert.Equal(t, []int{21}, listedAt)
 }
 
 func TestFillingBacksOffWhereItGoesUnread(t *testing.T) {
@@ -186,4 +205,19 @@ func TestAFillLeavesOutForeignFilesThoughTheJobHasReadNoTwoAlike(t *testing.T) {
 		s.Add(&e, i == 0)
 	}
 	assert.Empty(t, slices.Collect(s.Blocks()))
+}
+
+// BenchmarkOrderingAnEnvironment is the time from a fill's listing to its first block.
+func BenchmarkOrderingAnEnvironment(b *testing.B) {
+	for b.Loop() {
+		s := NewSelection(Fill{Dir: env})
+		for i := range tree.Ino(44_000) {
+			e := tree.Entry{Link: tree.Link{Parent: firstDir + i/11*11, Name: "a.py"}, Attr: tree.Attr{FileID: tree.FileID{Ino: firstDir + i}, Mode: 0o100644, Size: int64(i * 7919 % 65_521)}}
+			if i%11 == 0 {
+				e.Parent, e.Mode = env, 0o40755
+			}
+			s.Add(&e, i == 5)
+		}
+		s.Blocks()
+	}
 }

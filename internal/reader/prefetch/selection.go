@@ -33,6 +33,7 @@ type Selection struct {
 	fill    Fill
 	folders map[tree.Ino]*folder
 	kinds   map[kind]*int // how many files of each the job has read
+	files   int           // in all folders
 	// telling says that it has read any. Until then, no kind is foreign.
 	telling bool
 }
@@ -44,10 +45,13 @@ type folder struct {
 	visited bool // the job has read a file in it or below
 }
 
+// unfamiliar is further than any directory.
+const unfamiliar = 1 << 30
+
 type candidate struct {
 	tree.Stub
 	holes    tree.Holes
-	distance int  // how many directories lie between it and one that the job has been in
+	distance int  // how many directories lie between it and one that the job has been in, plus unfamiliar if it is
 	alike    *int // files of its kind that the job has read
 }
 
@@ -86,6 +90,7 @@ func (s *Selection) Add(e *tree.Entry, opened bool) {
 		}
 	} else if s.fill.Since == 0 || e.Version.Number > s.fill.Since {
 		in.files = append(in.files, candidate{e.Stub(), e.Holes, 0, alike})
+		s.files++
 	}
 }
 
@@ -97,7 +102,9 @@ func (s *Selection) gather(files []candidate, dir *folder, distance int) []candi
 	}
 	from := len(files)
 	for _, file := range dir.files {
-		file.distance = distance
+		if file.distance = distance; !file.familiar() {
+			file.distance += unfamiliar
+		}
 		files = append(files, file)
 	}
 	files = s.withoutForeign(files, from)
@@ -143,11 +150,17 @@ func (s *Selection) withRests(files []candidate) (whole []candidate) {
 // the rest of some. Small files of the kinds that the job reads come first: each saves a round
 // trip, so those give the most for their bytes. Long files come whole and by name, as they tend to be read.
 func (s *Selection) Blocks() iter.Seq[block.ID] {
-	files, start := s.gather(nil, s.folders[s.fill.Dir], 0), int64(wholeBelow)
+	files, start := s.gather(make([]candidate, 0, s.files), s.folders[s.fill.Dir], 0), int64(wholeBelow)
 	s.folders = nil
 	if !s.fill.Long {
 		slices.SortFunc(files, func(a, b candidate) int {
-			return cmp.Or(cmp.Compare(min(*b.alike, 1), min(*a.alike, 1)), cmp.Compare(a.distance, b.distance), cmp.Compare(a.Size, b.Size), cmp.Compare(a.Ino, b.Ino))
+			switch {
+			case a.distance != b.distance:
+				return a.distance - b.distance
+			case a.Size != b.Size:
+				return cmp.Compare(a.Size, b.Size)
+			}
+			return cmp.Compare(a.Ino, b.Ino)
 		})
 		files, start = slices.CompactFunc(files, func(a, b candidate) bool { return a.Stub == b.Stub }), fileStart
 	}

@@ -3,6 +3,7 @@ package view
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -18,10 +19,18 @@ type filling struct {
 	forecast  *forecast
 	hasOpened func(tree.Stub) bool
 	guide     *guiding
-	misses    chan prefetch.Miss
+	misses    chan miss
+	crowd     func() int64
+	scouting  atomic.Bool
 
 	sync.Mutex
 	*prefetch.Regions
+}
+
+// miss is a read that has waited for a store, or with begun one that is about to.
+type miss struct {
+	prefetch.Miss
+	begun bool
 }
 
 // missed takes a read that had to ask a store.
@@ -31,8 +40,13 @@ func (f *filling) missed(file tree.Stub, m prefetch.Miss) {
 	}
 }
 
-// offer doesn't wait. A miss that finds the queue full is dropped.
-func (f *filling) offer(m prefetch.Miss) {
+func (f *filling) offer(m prefetch.Miss) { f.queue(miss{Miss: m}) }
+
+// expect takes a file in a directory that is about to be asked for, and will probably be cold.
+func (f *filling) expect(dir tree.Ino) { f.queue(miss{Miss: prefetch.Miss{Dir: dir}, begun: true}) }
+
+// queue doesn't wait. A miss that finds the queue full is dropped.
+func (f *filling) queue(m miss) {
 	select {
 	case f.misses <- m:
 	default:
@@ -41,39 +55,81 @@ func (f *filling) offer(m prefetch.Miss) {
 
 // run turns misses into fills, until the view closes.
 func (f *filling) run() {
-	v := f.view
+	var last prefetch.Miss
 	for {
-		var m prefetch.Miss
 		select {
-		case m = <-f.misses:
-		case <-v.ctx.Done():
+		case m := <-f.misses:
+			if !m.begun {
+				last = m.Miss
+				f.answer(last)
+			} else if last.Cold && !last.Long && f.scouting.CompareAndSwap(false, true) {
+				like := last
+				like.Dir, like.Crowd = m.Dir, f.crowd()
+				f.view.background.Go(func() { f.scout(like) })
+			}
+		case <-f.view.ctx.Done():
 			return
 		}
-		around := v.ancestors(m.Dir)
-		f.Lock()
-		unmeasured := f.Credit(m, around)
-		f.Unlock()
-		for _, dir := range unmeasured {
-			size, _ := v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir)})
+	}
+}
+
+// answer starts a fill, if a miss has earned one.
+func (f *filling) answer(m prefetch.Miss) {
+	v := f.view
+	around := v.ancestors(m.Dir)
+	f.Lock()
+	unmeasured := f.Credit(m, around)
+	f.Unlock()
+	f.measure(unmeasured)
+	b := f.newBatcher()
+	f.Lock()
+	fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.ReadBlocks.Load())
+	f.Unlock()
+	if chosen {
+		v.background.Go(func() {
+			defer f.guide.runOver(fill.Dir)()
+			brought := b.run(fill)
 			f.Lock()
-			f.Measured(dir, size)
-			f.Unlock()
-			if size.GetTooLarge() {
-				break
-			}
-		}
-		b := f.newBatcher()
+			defer f.Unlock()
+			f.Filled(fill, brought)
+		})
+	}
+}
+
+// scout measures and lists the region that a miss is about to earn, while the job waits for that anyway.
+func (f *filling) scout(m prefetch.Miss) {
+	defer f.scouting.Store(false)
+	v := f.view
+	around := v.ancestors(m.Dir)
+	foresee := func() ([]tree.Ino, tree.Ino) {
 		f.Lock()
-		fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.ReadBlocks.Load())
+		defer f.Unlock()
+		return f.Foresee(m, around, v.budget.Spare(prefetch.Link), v.stats.region.ReadBlocks.Load())
+	}
+	unmeasured, dir := foresee()
+	if unmeasured != nil {
+		f.measure(unmeasured)
+		_, dir = foresee()
+	}
+	if dir != 0 {
+		room := v.host.pages.room() // More would push out the first before the fill came to them.
+		v.walkGuessable(v.ctx, dir, func([]byte, *tree.Entry) bool { room--; return room > 0 })
+	}
+}
+
+// measure takes directories from the innermost on.
+func (f *filling) measure(dirs []tree.Ino) {
+	v := f.view
+	for _, dir := range dirs {
+		size, err := v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir)})
+		if err != nil {
+			continue // The next miss asks again.
+		}
+		f.Lock()
+		f.Measured(dir, size)
 		f.Unlock()
-		if chosen {
-			v.background.Go(func() {
-				defer f.guide.runOver(fill.Dir)()
-				brought := b.run(fill)
-				f.Lock()
-				defer f.Unlock()
-				f.Filled(fill, brought)
-			})
+		if size.TooLarge {
+			return
 		}
 	}
 }

@@ -70,6 +70,12 @@ func (f *following) missed(id block.ID, m prefetch.Miss) prefetch.Miss {
 
 func (f *following) code(file tree.Ino) { f.update(func(now time.Time) { f.Code(file, now) }) }
 
+func (f *following) crowd() int64 {
+	f.Lock()
+	defer f.Unlock()
+	return f.Crowd()
+}
+
 func (f *following) turn() int {
 	f.Lock()
 	defer f.Unlock()

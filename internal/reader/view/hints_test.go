@@ -81,3 +81,11 @@ func TestAViewWhosePinHasEndedWaitsForNoList(t *testing.T) {
 		assert.Zero(t, time.Since(began))
 	})
 }
+
+func TestAPolicysListingIsNoWalk(t *testing.T) {
+	var w walkState
+	w.init()
+	w.saw(&tree.Entry{Link: tree.Link{Parent: tree.Root, Name: "env"}, Attr: tree.Attr{FileID: tree.FileID{Ino: 5}}})
+	assert.EqualValues(t, 5, w.plan(pageMiss{dir: 5, listing: true}, maxListBudget).top)
+	assert.Zero(t, w.plan(pageMiss{dir: 5, listing: true, guess: true}, maxListBudget).top)
+}

@@ -163,7 +163,7 @@ func (v *View) readDir(ctx context.Context, dir tree.Ino, offset int64, detail t
 			}
 			listed, more = listed+1, yield(&e)
 		}
-		v.listed(dir, listed, detail)
+		v.listed(ctx, dir, listed, detail)
 		if !more || !p.More {
 			return nil
 		}

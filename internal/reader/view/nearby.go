@@ -2,7 +2,6 @@ package view
 
 import (
 	"sync"
-	"time"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -17,7 +16,6 @@ const guessesOut = 2
 // guessing carries out what prefetch.Nearby decides.
 type guessing struct {
 	view      *View
-	loading   *loading
 	forecast  *forecast
 	hasOpened func(tree.Stub) bool
 	latest    chan missedFile
@@ -35,17 +33,14 @@ func (g *guessing) opened(file tree.Ino) {
 // missedFile is one that the job is waiting for.
 type missedFile struct{ ino, dir tree.Ino }
 
-// expectMiss is told of a file that is about to be asked for, so that a guess can share its round trip. Only the latest counts.
-func (g *guessing) expectMiss(file tree.Stub, dir tree.Ino, now time.Time) {
-	if !g.loading.cold.lasts(now) || !(prefetch.Miss{First: true, Cold: true}).Counts(file, g.view.looksAhead()) {
-		return
-	}
+// expect is told of a file that is about to be asked for, so that a guess can share its round trip. Only the latest counts.
+func (g *guessing) expect(file missedFile) {
 	select {
 	case <-g.latest:
 	default:
 	}
 	select {
-	case g.latest <- missedFile{file.Ino, dir}:
+	case g.latest <- file:
 	default:
 	}
 }

@@ -74,6 +74,7 @@ type pageMiss struct {
 	dir     tree.Ino
 	detail  tree.Detail
 	listing bool // and not looking up a name
+	guess   bool // a policy wants it, and not the job
 	at      time.Time
 }
 
@@ -116,7 +117,8 @@ type listPlan struct {
 	path []ancestor
 	// top is the highest directory from which the job has listed its way down to the miss.
 	// With the group, it picks the machine to ask, so that one cache serves many who make that walk.
-	// It is zero for lookups, which the workers spread over all machines.
+	// It is zero for lookups, which the workers spread over all machines. So it is for the policies' listings: a crowd
+	// may be waiting for the fill that needs them, and a catalog node would queue them behind that crowd's own walks.
 	top   tree.Ino
 	group uint32
 	// relayed lets a store answer.
@@ -133,7 +135,7 @@ func (w *walkState) plan(m pageMiss, mostBudget int) listPlan {
 		if !known {
 			break
 		}
-		if m.listing && (dir == m.dir || d.listed && top == path[len(path)-1].ino) {
+		if m.listing && !m.guess && (dir == m.dir || d.listed && top == path[len(path)-1].ino) {
 			top = dir
 		}
 		path, dir = append(path, ancestor{dir, d.Link}), d.Parent
@@ -225,7 +227,7 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 				p = cached
 				return nil
 			case call != nil:
-				pages, err := v.list(ctx, call, pageMiss{dir: start.Dir, listing: listing})
+				pages, err := v.list(ctx, call, pageMiss{dir: start.Dir, listing: listing, guess: ctx.Value(guessed{}) != nil})
 				if err == nil {
 					p = pages[slices.IndexFunc(pages, func(p *tree.Page) bool { return p.PageStart == start })]
 				}
@@ -242,11 +244,12 @@ func (v *View) page(ctx context.Context, start tree.PageStart, detail tree.Detai
 }
 
 // listed notes that the job has listed entries of a directory, and may start a prefetch.
-func (v *View) listed(dir tree.Ino, entries int, detail tree.Detail) {
+func (v *View) listed(ctx context.Context, dir tree.Ino, entries int, detail tree.Detail) {
 	if v.walk.listed(dir, entries, detail) {
+		m := pageMiss{dir: dir, listing: true, guess: ctx.Value(guessed{}) != nil}
 		// After an error, the job's own miss asks again.
 		go func() {
-			_, _ = v.list(v.ctx, v.host.pages.newCall(v.version, detail), pageMiss{dir: dir, listing: true})
+			_, _ = v.list(v.ctx, v.host.pages.newCall(v.version, detail), m)
 		}()
 	}
 }

@@ -58,10 +58,10 @@ func (p *policies) start(v *View) {
 	p.ahead = readingAhead{view: v, loading: &p.loading, readThrough: p.fills.offer, Files: prefetch.NewFiles(capacity)}
 	p.ahead.fetch = p.ahead.fetchLocked
 	p.follow = following{view: v, trail: &p.trail, opened: p.opened, Follower: prefetch.NewFollower(list.TurnOf(v.id), capacity)}
-	p.nearby = guessing{view: v, loading: &p.loading, forecast: &p.forecast, hasOpened: p.follow.hasOpened, latest: make(chan missedFile, 1)}
+	p.nearby = guessing{view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, latest: make(chan missedFile, 1)}
 	p.fills = filling{
-		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide,
-		Regions: prefetch.NewRegions(), misses: make(chan prefetch.Miss, maxQueuedMisses),
+		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide, crowd: p.follow.crowd,
+		Regions: prefetch.NewRegions(), misses: make(chan miss, maxQueuedMisses),
 	}
 	p.guide = guiding{view: v, follow: &p.follow, fills: &p.fills, ahead: &p.ahead, read: p.read}
 	p.onRead = append(p.onRead, p.guide.passing, p.follow.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
@@ -105,8 +105,10 @@ func (p *policies) await(ctx context.Context, e *readEvent, ids []block.ID) {
 
 // asking is the event of a read that is about to ask a store.
 func (p *policies) asking(e *readEvent, now time.Time) {
-	if e.opensFile() {
-		p.nearby.expectMiss(e.file.Stub, e.dir, now)
+	cold := prefetch.Miss{First: e.opensFile(), Cold: true}
+	if p.loading.cold.lasts(now) && cold.Counts(e.file.Stub, p.loading.view.looksAhead()) {
+		p.nearby.expect(missedFile{e.file.Ino, e.dir})
+		p.fills.expect(e.dir)
 	}
 }
 

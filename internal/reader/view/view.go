@@ -135,6 +135,9 @@ type View struct {
 	onDisk
 }
 
+// guessed marks the contexts of what the policies do.
+type guessed struct{}
+
 // untimed marks the context of Open's own lookups.
 type untimed struct{}
 
@@ -194,7 +197,7 @@ func (h *Host) Reopen(l Lease, options Options, root tree.Entry) *View {
 func (h *Host) newView(l Lease, options Options) *View {
 	pin := l.Pin()
 	v := &View{id: rand.Uint64(), host: h, lease: l, pin: pin, job: pin.AccountOf(options.User), stats: &counters{}, version: pin.Snapshot.Tree().Version(), options: options}
-	v.ctx, v.cancel = context.WithCancelCause(context.Background())
+	v.ctx, v.cancel = context.WithCancelCause(context.WithValue(context.Background(), guessed{}, true))
 	v.several = pin.Subtrees().Several()
 	v.walk.init()
 	v.policies.start(v)
