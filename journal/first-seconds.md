@@ -1,73 +1,54 @@
-# The source's first seconds
+# The first seconds of a burst
 
-In the full storm the source's cores were full for 10 s while the link carried under 100 MB/s. It was making a diff of 3M entries
-and sealing the shared set, 40,000 files of 1.4 GB.
+**Problem.** In [the full storm](storm.md) the first worker had the shared files only at second 7, and the slowest listings took 5 s. Three suspects were named: the steps before a fill, the listings, and the diff at the source.
 
-`BenchmarkFirstSeconds` in `internal/source/link` has a real source on four cores of its own, 56 real stores on the others, and a link
-of 400 MB/s and 60 ms. Four of these cores are a little less than the storm's eight. Times are from a quiet 32-core machine, and profiles
-from a busy one.
+All figures are from four cores of a busy shared machine. None of this has run on separate machines.
 
-## The profile
+## The diff delays misses, and hardly the fill
 
-I expected the cost to be in the files: a catalog lookup, a goroutine and a message for each. It was in the bytes.
+We guessed that the fold takes the fill's cores once [its pause of 3 s](link-limits.md) is spent. On a source of one core, where the fill needs 10 s:
 
-| Part of the source's CPU, shared set alone | Before: 18.7 s | After: 9.0 s |
-|---|---|---|
-| Compression | 71% | 49% |
-| Looking the file up and opening it | 7% | 11% |
-| Making the synthetic bytes | 3% | 5% |
-| TLS and sockets | 6% | 13% |
-| Growing new goroutines' stacks, within the above | 2% | 4% |
+| The region crosses, s | |
+|---|---|
+| Alone | 10.5 |
+| Beside a fold of 3M changes | 12.1, 10.7, 11.6 |
+| The same, if the fold keeps a quarter of a long rush and not three quarters | 12.4, 11.3 |
 
-So batching lookups or replies could save a tenth at most, and wasn't built. With 56 stores in place of 14, the total was the same.
+A fill has hundreds of goroutines and a fold one for each core, so the fill wins anyway. The change gained nothing, and was dropped.
 
-## Codecs
+The harm is to single misses, which start no pause. Go watches the network only from an idle processor, or every 10 ms, and a woken goroutine then waits for a busy one's turn to end. A fold leaves none idle.
+So the source now has **two processors more than cores**, and bulk work is sized by the cores (`goruntime.KeepSpare`). The kernel gives a core to a thread that wakes.
 
-One core of the busy machine, a block at a time. The real files are 365 MB of Python's library and packages and of the Go toolchain.
-
-| Codec | Synthetic: ratio | CPU s/GB | Real: ratio | CPU s/GB |
-|---|---|---|---|---|
-| zstd default | 2.94 | 8.6 | 3.11 | 11.3 |
-| zstd fastest | 2.85 | 7.6 | 2.95 | 6.6 |
-| The same without entropy coding | 2.17 | 6.7 | 2.52 | 6.3 |
-| S2 better | 2.18 | 4.9 | 2.45 | 4.6 |
-| **S2** | 2.00 | 2.6 | 2.23 | 2.1 |
-
-The roofline on four cores: with zstd, 14 CPU-seconds take 3.5 s while the link needs 1.2; with S2, 7.5 take 1.9 s and the link needs 1.75; with
-nothing, the link needs 3.5. The best mix depends on the machine, so it is chosen for each block, by how long it waited for a core.
-
-S2 frames aren't kept. Every shared byte goes to 1,500 workers, whose network is the storm's limit, so 40% more there would cost far more than the
-source gains. The store unpacks the frame and seals it anew, which is 0.2 CPU-seconds for each of 56 stores, and the stored format doesn't change. The
-price is that the checksum is made twice for those blocks. A store that falls behind says so and gets zstd again, so one small store
-isn't handed the work of a larger source.
-
-## Results
-
-Shared set beside the diff, three runs each. The last two rows are from another sitting.
-
-| Design | Shared set | On the link | Diff applied |
+| `BenchmarkMissesBesideAFold`: two cores, a round trip of 60 ms | A miss alone | Beside the fold | The diff |
 |---|---|---|---|
-| zstd only (d0ac816) | 5.1, 5.5 and 7.0 s | 491 MB | 11.3, 11.7 and 15.5 s |
-| S2 after 10 ms in line, with the rest of d21d770 | 2.8, 3.2 and 3.8 s | 633 to 678 MB | 9.7, 10.0 and 12.0 s |
-| The same again | 3.1, 3.2 and 4.4 s | 614 to 642 MB | 9.7, 9.9 and 12.0 s |
-| After 2 ms, and a window that doesn't shrink while reads fill it | 2.9, 3.1 and 3.4 s | 664 to 678 MB | 9.5, 10.1 and 10.3 s |
+| Before | 64, 64 ms | 92, 92 ms | 19.1, 24.1 s |
+| Spare processors | 64, 65 ms | **66, 65 ms** | 20.0, 18.5 s |
 
-The final design, in one later run: the shared set in 3.1 s and the diff in 9.9 s, against 6.9 s alone. The diff pauses for at most 3 s, now only for urgent reads, and from a budget: before, any
-rush began a new 3 s after a gap of one second, and a trickle could use up the pause before the burst came.
+That serves every cold read during a fold, whoever plans the fills. The diff gives nothing up, so it can't starve. Not built: a fold on one core fewer, which costs each diff an eighth on eight cores;
+and sleeps in the fold while jobs wait, which would slow its serial steps tenfold for as long as anyone reads cold files.
 
-Wrong guess: that the window was shrinking because a busy source looks like a queue. Its trace rose by 4% a period, which is the
-[loss ceiling](link-loss.md). A few repeated segments at the start, while the cores kept the rate low, had set the ceiling from that low rate, and blocks
-still being read counted against it. So the rule against shrinking wasn't kept. Reads now come on top of the ceiling, and after four periods without
-loss it rises ever faster (639bab8). That was checked in simulation and through the emulated link, not on separate machines.
+## From the first miss to the fill's first batch
 
-## Slow start
+A trace of five mounts on 5M files, in ms from the first miss: misses end at 78, 154 and 242. The region of 44,000 entries is measured by 279, listed by 400 and ordered by 481.
 
-A new window grew by half in a round trip. It now triples until the first queue. In `window_test.go`'s path, the first second carries:
+| Change | What it gains by itself |
+|---|---|
+| **Scouting.** When a miss is asked for, the view counts it and one more on a copy of its regions. It measures what they could earn, and lists what they would. That sends no contents | The first batch at 362, 392, 385, 474, 450 and 418 ms, for 410, 381, 392, 466, 584 and 577: two seeds, in turn. On average 55 ms, and at most a round trip |
+| **A crowd's fill needs two cold misses**, not three. The price is the same | Nothing for five mounts, whose price takes three. From about eight on, a round trip, if the two lie in different packages. That is arithmetic |
+| **Ordering** allocates once, and compares less | 53, 52 and 58 ms became 33, 32 and 41 (`BenchmarkOrderingAnEnvironment`) |
+| **The policies' listings count as lookups.** A catalog node has [turns for those apart from walks](relayed-listings.md), so that a front doesn't queue behind its crowd. But a fill lists by `readDir`, so it took a walk's turn: up to 1 s for each of five calls, after which the reply is cut to 1,024 entries | Found by reading, and not timed: one node's turns don't fill here |
 
-| Path | Before | Now |
+With 15 mounts on the four cores, which are then full, none of it shows: the first batch left after 1,060, 924 and 918 ms before, and 1,012, 691 and 1,313 with all four.
+So the steps before a fill are about half a second of the seven. The rest is the fill itself and the front's pass.
+
+## The slowest listings
+
+The 5 s couldn't be reproduced here. Two causes were measured, and each could give most of it:
+
+| Cause | Measured, with 20 mounts on 15M files | In the full storm, by arithmetic |
 |---|---|---|
-| 3.2 Gb/s | 88% | 88% |
-| 10 Gb/s | 73% | 90% |
-| 40 Gb/s | 58% | 83% |
+| **The worker's own cores.** Shares differ tenfold, and the largest are still being listed when their neighbours begin on the shared files | Shares of 55,000 entries took 1.1 to 3.1 s, and once over 4.4. Their calls for names took 0.1 to 0.3 s of that. Those of 5,400 took 0.4 to 0.8 s | The largest have 200,000 entries, and eight workers share four cores |
+| **The catalog nodes' cold reads** | 1.7 µs for each distinct entry, in one profile | 27M entries take 46 CPU-s, or 1.9 s of all 24 cores. The diff's pull wants 9 to 12 CPU-s on each node, and up to three quarters of its cores. Walks take turns, so the largest ends last |
 
-The first version waited for a queue behind half of the window, which had already tripled by then, and so overshot.
+Workers on their own machines are mostly idle, and their last listing still took 3.9 s. So there it is probably the nodes, and the target of 2 s is at the limit of three such nodes. Mirrors divide those reads.
+Nothing was changed for either. The burst's table now has "Listing a share" beside "A view's wait for listings", so the next storm will tell the two apart.

@@ -192,6 +192,8 @@ func (r Run) requests(workers []worker) (all []Request) {
 	}
 	ofEach("Joining a pin", func(w *worker) float64 { return w.spent(joining) })
 	if r.Variant.HasSteps() {
+		ofEach("Listing a share", func(w *worker) float64 { return w.spent(listing) })
+		ofEach("A view's wait for listings, in all steps", func(w *worker) float64 { return float64(w.ListingWait) })
 		counted("Listing a directory", r.Requests.Listings)
 		counted("A shared file", r.Requests.SharedFiles)
 		ofEach("A worker's slowest shared file", func(w *worker) float64 { return float64(w.Longest.Seconds) })
