@@ -1,5 +1,7 @@
 # What a crowd's packs are made of
 
+Joints, and the choice by the crowd, have [since gone](compress-once.md#packs).
+
 ## The problem
 
 In the storm a worker machine's network needs 21 s for its eight mounts, which take 300 MB each where the stores hold 245. On one machine, 60 mounts wait for the cores, and an agent

@@ -52,6 +52,8 @@ A joint in this format would need entropy coding to come near zstd's ratio. We e
 
 ## Huge pages
 
+They have [since gone](compress-once.md#packs).
+
 An agent now asks for huge pages around the memory into which it receives. Copying packs there, with the faults, fell from 190 ms to 90 on the rig.
 `follower-cpu.md` had found them four times dearer, on a host that supplied each anew. Such a host would lose again, and a machine with fragmented memory may stall to compact it. Neither was measured now.
 
