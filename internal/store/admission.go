@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/strain"
@@ -12,28 +13,60 @@ import (
 // admission is what a call must pass: the gate before it looks for blocks, and the waiting
 // room before it waits for cold ones. Prefetch comes as the bank's credits allow.
 type admission struct {
+	strain  strain.Meter
 	gate    *admit.Gate
 	bank    *admit.Bank
 	waiting waitingRoom
+
+	// Under strain, prefetch gathers before each step that calls other stores.
+	lookLater  admit.Batch[*flight]
+	referLater admit.Batch[referred]
+	copyLater  admit.Batch[func()]
 }
 
-func (a *admission) openAdmission() {
-	meter := new(strain.Meter)
-	a.gate, a.bank = admit.NewGate(meter.Now), admit.NewBank(meter.Now)
-	a.waiting.free, a.waiting.taken = maxWaiting, map[waiter]int64{}
+func (s *Store) openAdmission() {
+	s.gate, s.bank = admit.NewGate(s.strain.Now), admit.NewBank(s.strain.Now)
+	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
+	s.lookLater.Run = func(flights []*flight) {
+		s.spawn(func() { s.lookAndFetch(flights, errand{class: pb.Class_CLASS_LOOK_AHEAD}, nil) })
+	}
+	s.referLater.Run = func(all []referred) {
+		for _, r := range all {
+			s.refer(r.flight, r.Referral, pb.Class_CLASS_LOOK_AHEAD)
+		}
+	}
+	s.copyLater.Run = func(all []func()) {
+		for _, queue := range all {
+			queue()
+		}
+	}
 }
 
-func laneOf(request *pb.BlockRequest, withFrames bool) admit.Lane {
+// linger returns how long a block of that class should wait for others just now.
+func (s *Store) linger(class pb.Class) time.Duration {
+	if class.Awaited() {
+		return 0
+	}
+	_, peak := s.strain.Delay()
+	return admit.Linger(peak)
+}
+
+func laneOf(request *pb.BlockRequest, withFrames, forwarded bool) admit.Lane {
 	switch {
 	case request.Class == pb.Class_CLASS_WAITED:
 		return admit.Waited
 	case request.Awaited && withFrames:
 		return admit.Waited
+	case forwarded && request.HydratedOnly:
+		return admit.Begun
 	case request.Class == pb.Class_CLASS_AHEAD && withFrames:
 		return admit.Stream
 	}
 	return admit.Prefetch
 }
+
+// awaited reports whether a job waits for the call.
+func (c *call) awaited() bool { return c.lane == admit.Waited || c.lane == admit.Stream }
 
 // takeTurn waits at the gate. The store's own calls are few, and a hung disk may have kept every turn.
 func (c *call) takeTurn(ctx context.Context) error {

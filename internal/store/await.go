@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/store/admit"
 	"farsnap/internal/store/link"
 )
 
@@ -70,7 +69,7 @@ func (c *call) await(ctx context.Context) error {
 // looksAgain reports whether the call has something to do even if nothing wakes it: progress to report, or a job's
 // blocks that wait for room, which another call may fetch first. Those who ask for Keep judge the store by its replies.
 func (c *call) looksAgain() bool {
-	return !c.out.Empty() || c.unjoined() && c.lane != admit.Prefetch || c.own
+	return !c.out.Empty() || c.unjoined() && c.awaited() || c.own
 }
 
 func (c *call) collect() error {

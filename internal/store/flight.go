@@ -11,7 +11,6 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/store/admit"
 	"farsnap/internal/store/link"
 )
 
@@ -133,7 +132,7 @@ func (s *Store) join(c *call) {
 		}
 		return has
 	})
-	s.seek(append(started, promoted...), errand{c.class, c.job, c.lane != admit.Prefetch, c.passedOver})
+	s.seek(append(started, promoted...), errand{c.class, c.job, c.awaited(), c.passedOver})
 }
 
 // passedLocked reports whether a stream's later blocks have flights while this one waits for room.

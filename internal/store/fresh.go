@@ -33,7 +33,7 @@ type freshBlock struct {
 // queueCopy calls answer once the block has been offered to its other holders. It can be fetched
 // again, so its readers go on after that much patience, and at once while another copy is late,
 // or a holder's last was. The store then reports a repair.
-func (s *Store) queueCopy(id block.ID, patience time.Duration, answer func()) {
+func (s *Store) queueCopy(id block.ID, linger, patience time.Duration, answer func()) {
 	r := s.roster.Load()
 	holders := r.freshHolders(id, s.timing.copiesLost)
 	if r.site.GetCopies() <= 1 && len(holders) == 0 {
@@ -55,7 +55,7 @@ func (s *Store) queueCopy(id block.ID, patience time.Duration, answer func()) {
 			p.slow.Store(slow)
 		}
 	}
-	late := time.AfterFunc(patience, func() {
+	late := time.AfterFunc(linger+patience, func() {
 		s.late.Add(1)
 		markSlow(true)
 		s.spawn(func() { release(1) })
@@ -74,11 +74,18 @@ func (s *Store) queueCopy(id block.ID, patience time.Duration, answer func()) {
 		s.exposed.Add(-exposed)
 		s.uncopied.Add(-1)
 	}}
-	select {
-	case s.copies <- fresh:
-	default:
-		r.owe([]block.ID{id}, s.timing.copiesLost)
-		fresh.offered()
+	queue := func() {
+		select {
+		case s.copies <- fresh:
+		default:
+			r.owe([]block.ID{id}, s.timing.copiesLost)
+			fresh.offered()
+		}
+	}
+	if linger > 0 {
+		s.copyLater.Add(linger, queue)
+	} else {
+		queue()
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		return
 	}
 	s.flights.mu.Lock()
-	priority, needed := f.priorityLocked(), fromSource || f.evicts
+	priority, needed, class := f.priorityLocked(), fromSource || f.evicts, f.class
 	s.flights.mu.Unlock()
 	backlog := func(bytes int) {
 		if priority == disk.Bulk {
@@ -53,7 +53,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		s.reclaimer.suspects.note(f.id)
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
 		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
-			s.queueCopy(f.id, s.patienceFor(f, time.Since(queued)), answer)
+			s.queueCopy(f.id, s.linger(class), s.patienceFor(f, time.Since(queued)), answer)
 		} else {
 			answer()
 		}

@@ -53,16 +53,25 @@ func (s *Store) seek(all []*flight, e errand) {
 		byOwner[owner] = append(byOwner[owner], f)
 	}
 	for owner, flights := range byOwner {
+		if linger := s.linger(e.class); owner == nil && linger > 0 {
+			s.lookLater.Add(linger, flights...)
+			continue
+		}
 		s.spawn(func() {
 			var silent *peer
 			if owner != nil && !s.forward(owner, flights, e) {
 				silent = owner
 			}
-			s.pullCopies(undecided(flights), e, silent)
-			s.landKnownHoles(undecided(flights))
-			s.fetchOrReuse(flights, e.class)
+			s.lookAndFetch(flights, e, silent)
 		})
 	}
+}
+
+// lookAndFetch takes the steps after the first.
+func (s *Store) lookAndFetch(flights []*flight, e errand, silent *peer) {
+	s.pullCopies(undecided(flights), e, silent)
+	s.landKnownHoles(undecided(flights))
+	s.fetchOrReuse(flights, e.class)
 }
 
 // forward reports false if it has gone on without a word from the owner. It takes nobody's verdict: an owner
@@ -125,7 +134,11 @@ func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	if errors.Is(err, link.ErrReferred) {
 		referral, class := f.fetch.Referral(), f.class
 		s.flights.mu.Unlock()
-		s.refer(f, referral, class)
+		if linger := s.linger(class); linger > 0 {
+			s.referLater.Add(linger, referred{f, referral})
+		} else {
+			s.refer(f, referral, class)
+		}
 		return
 	} else if err != nil {
 		f.refusal, f.search = err, searchTimer{}

@@ -80,12 +80,12 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	forwarded := pki.HasRole(wire.Caller(stream.Context()), pki.Store)
 	doubted := forwarded && withFrames && v.s.recheck.doubts(ids)
-	lane := laneOf(request, withFrames)
-	if lane == admit.Prefetch && (!forwarded || !request.HydratedOnly) {
+	lane := laneOf(request, withFrames, forwarded)
+	if lane == admit.Prefetch {
 		defer v.s.bank.Lend(debtor{wire.ConnectionOf(stream.Context()), request.Job}, len(ids))()
 	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error {
-		if lane == admit.Prefetch {
+		if lane == admit.Prefetch || lane == admit.Begun {
 			r.Fields().Credit = int32(v.s.bank.Credit())
 		}
 		if forwarded && r.Bytes > 0 && (doubted || v.s.recheck.doubts(ids)) { // Some may have come from another store meanwhile.

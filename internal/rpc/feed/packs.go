@@ -157,7 +157,7 @@ func (p *Packs) Answer(ctx context.Context, request *pb.PackRequest, heartbeat f
 			}
 			p.sent(len(f.pack.bytes))
 			return f.pack.bytes, nil
-		case <-time.After(heartbeatInterval):
+		case <-time.After(p.site.Stretch(heartbeatInterval)):
 			if err := heartbeat(); err != nil {
 				return nil, err
 			}

@@ -17,7 +17,14 @@ const (
 	FramesField = 1
 	// Heartbeat is the usual time between two beats of Heart.
 	Heartbeat = 500 * time.Millisecond
+	// LongestHeartbeat bounds how long a death can pass for load.
+	LongestHeartbeat = 4 * time.Second
 )
+
+// BeatAfter returns the time between the beats of a server whose work waits so long for a core.
+func BeatAfter(delay time.Duration) time.Duration {
+	return min(max(Heartbeat, 4*delay), LongestHeartbeat)
+}
 
 // RequestedIDs decodes the blocks of a request, or returns the status that refuses it.
 func RequestedIDs(packed []byte) ([]block.ID, error) {

@@ -136,7 +136,7 @@ func (c *call) onTick() {
 	case (!c.to.up() || stuck) && c.mayMove(idle) && s.repeats.take(silentBurst):
 		c.move()
 	case c.hedge == nil || s.detector.crowded:
-	case quiet && s.repeats.take(silentBurst), late && s.repeats.take(lateBurst):
+	case quiet && s.repeats.take(silentBurst), late && !s.lags() && s.repeats.take(lateBurst):
 		c.hedge()
 		c.hedge = nil
 	}

@@ -120,13 +120,13 @@ func (p *Peer) hear(heard func()) error {
 }
 
 // silentFor reports whether the node's silence has passed a timeout. That grows with the time that the node has named for
-// its next beat, or with half of the site's lag. It is for the detector's goroutine.
+// its next beat, or with the site's lag. It is for the detector's goroutine.
 func (p *Peer) silentFor(timeout time.Duration) bool {
 	if p.silence < timeout {
 		return false
 	}
-	promised := max(time.Duration(p.beat.Load().GetNextMillis())*time.Millisecond, 2*p.lag.delay())
-	return p.silence >= max(time.Duration(float64(timeout)*float64(promised)/float64(pb.Heartbeat)), p.site.Stretch(timeout)/2)
+	promised := max(time.Duration(p.beat.Load().GetNextMillis())*time.Millisecond, pb.BeatAfter(p.lag.delay()))
+	return p.silence >= max(time.Duration(float64(timeout)*float64(promised)/float64(pb.Heartbeat)), p.site.Stretch(timeout))
 }
 
 // crowded reports whether more stores have fallen quiet than a fault would explain: over a third, and not just

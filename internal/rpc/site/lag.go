@@ -82,6 +82,9 @@ func (s *Site) Stretch(timeout time.Duration) time.Duration {
 	return time.Duration(float64(timeout) * (float64(st.lag) / float64(usualLag)))
 }
 
+// lags reports whether most nodes are slow, so that one which is late is no slower than the next.
+func (s *Site) lags() bool { return s.Stretch(usualLag) > usualLag }
+
 // WithTimeout is context.WithTimeout for a timeout that is stretched. The lag may show only during the
 // wait, so the context has no deadline, and its cause is context.DeadlineExceeded.
 func WithTimeout(ctx context.Context, timeout time.Duration, stretch func(time.Duration) time.Duration) (context.Context, context.CancelFunc) {

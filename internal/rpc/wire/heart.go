@@ -9,12 +9,8 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-const (
-	// beatSpacing keeps all of a server's beats to about a tenth of a core.
-	beatSpacing = 250 * time.Microsecond
-	// longestBeat bounds the time between two beats, and so how long a death can pass for load.
-	longestBeat = 5 * time.Second
-)
+// beatSpacing keeps all of a server's beats to about a tenth of a core.
+const beatSpacing = 250 * time.Microsecond
 
 // heart serves pb.Heart. A beat waits for no lock, disk or turn that calls wait for.
 type heart struct {
@@ -32,7 +28,7 @@ func (h *heart) Listen(_ *pb.Empty, stream pb.Heart_ListenServer) error {
 	defer h.listeners.Add(-1)
 	for {
 		_, delay := h.strain.Delay()
-		next := min(max(pb.Heartbeat, time.Duration(h.listeners.Load())*beatSpacing, 2*delay), longestBeat)
+		next := min(max(pb.BeatAfter(delay), time.Duration(h.listeners.Load())*beatSpacing), pb.LongestHeartbeat)
 		err := stream.Send(&pb.HeartBeat{NextMillis: next.Milliseconds(), DelayMillis: delay.Milliseconds(), Stuck: h.stuck != nil && h.stuck()})
 		if err != nil || !monitor.Sleep(stream.Context(), next) {
 			return err

@@ -21,12 +21,14 @@ type Lane int
 const (
 	Prefetch Lane = iota
 	Stream
+	// Begun is another store's look for copies. Holding that back would only strand the work which that store has done.
+	Begun
 	Waited
 	lanes
 )
 
-// wideTurns keeps many disks busy.
-const wideTurns = 256
+// wideTurns keeps many disks busy. strainedTurns is for each core.
+const wideTurns, strainedTurns = 256, 4
 
 // Gate gives calls turns to look for blocks and fill a reply. A turn must not be kept while its call
 // waits for the caller, another store or the source. So turns can't deadlock, and no hydrated block waits behind a cold one.
@@ -45,13 +47,10 @@ func NewGate(delay func() time.Duration) *Gate { return &Gate{delay: delay} }
 
 // turns returns how many a lane has just now.
 func (g *Gate) turns(lane Lane) int {
-	if lane == Waited || g.delay() < strainedDelay {
+	if lane >= Begun || g.delay() < strainedDelay {
 		return wideTurns
 	}
-	if lane == Stream {
-		return min(4*runtime.GOMAXPROCS(0), wideTurns)
-	}
-	return min(runtime.GOMAXPROCS(0), wideTurns)
+	return min(strainedTurns*runtime.GOMAXPROCS(0), wideTurns)
 }
 
 // Enter waits for a turn. Unless it fails, Leave must follow.

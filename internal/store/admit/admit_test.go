@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestUnderStrainOnlyWaitedReadsKeepTheirTurns(t *testing.T) {
+func TestUnderStrainStreamsAndPrefetchGetFewTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay atomic.Int64
 		delay.Store(int64(strainedDelay))
@@ -30,8 +30,9 @@ func TestUnderStrainOnlyWaitedReadsKeepTheirTurns(t *testing.T) {
 		}
 		synctest.Wait()
 		cores := runtime.GOMAXPROCS(0)
-		assert.EqualValues(t, min(cores, wideTurns), entered[Prefetch].Load())
-		assert.EqualValues(t, min(4*cores, wideTurns), entered[Stream].Load())
+		assert.EqualValues(t, min(strainedTurns*cores, wideTurns), entered[Prefetch].Load())
+		assert.EqualValues(t, min(strainedTurns*cores, wideTurns), entered[Stream].Load())
+		assert.EqualValues(t, wideTurns, entered[Begun].Load())
 		assert.EqualValues(t, wideTurns, entered[Waited].Load())
 
 		delay.Store(0)
@@ -45,6 +46,19 @@ func TestUnderStrainOnlyWaitedReadsKeepTheirTurns(t *testing.T) {
 			assert.Zero(t, g.lanes[lane].line.Len())
 		}
 		assert.Equal(t, wideTurns, g.lanes[Prefetch].taken, "those that gave up have no turn")
+	})
+}
+
+func TestABatchRunsWhenItsFirstItemHasLingered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ran := make(chan []int, 2)
+		b, began := Batch[int]{Run: func(items []int) { ran <- items }}, time.Now()
+		b.Add(time.Second, 1, 2)
+		b.Add(time.Hour, 3)
+		assert.Equal(t, []int{1, 2, 3}, <-ran)
+		b.Add(time.Second, 4)
+		assert.Equal(t, []int{4}, <-ran)
+		assert.Equal(t, 2*time.Second, time.Since(began))
 	})
 }
 
