@@ -238,6 +238,9 @@ func (w *world) pad(pack []byte) []byte {
 	return padded
 }
 
+// MayRepeat has no budget: the simulator starves no store.
+func (*node) MayRepeat() bool { return true }
+
 // Stretch leaves timeouts as they are: the simulator has no pings.
 func (*node) Stretch(d time.Duration) time.Duration { return d }
 

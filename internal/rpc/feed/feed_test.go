@@ -40,6 +40,8 @@ type fault func(ctx context.Context, pack []byte, heard func(bool)) ([]byte, err
 
 // world is stores and workers whose every call takes one hop.
 type world struct {
+	inDebt atomic.Bool // so no store may be left for being late
+
 	pb.ListsClient
 	t       *testing.T
 	lists   *lists.Service
@@ -79,6 +81,8 @@ func (w *world) joined(worker *Worker) bool {
 	synctest.Wait()
 	return worker.Popular(list.Feed{File: popular})
 }
+
+func (w *world) MayRepeat() bool { return !w.inDebt.Load() }
 
 func (*world) Stretch(d time.Duration) time.Duration { return d }
 
@@ -307,12 +311,27 @@ func TestAParentThatOnlyWaitedComesBeforeOneThatFailed(t *testing.T) {
 			}
 			return nil, ctx.Err()
 		}
-		parents := newParents(w, w.Stretch)
+		parents := newParents(w, w)
 		_, err := parents.fetch(t.Context(), route{stores: w.stores, last: true}, list.FileSegment(block.ID{Stub: popular}), "job")
 		require.NoError(t, err)
 		assert.Less(t, time.Since(mended), heartbeatInterval)
 		known := parents.findLocked(w.stores, pki.Store)
 		assert.False(t, known[0].avoided.After(time.Now()), "it has brought a pack since")
 		assert.True(t, known[1].avoided.After(time.Now()))
+	})
+}
+
+func TestWithoutABudgetALateStoreIsNotLeft(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		w := newWorld(t, 6, 20)
+		w.inDebt.Store(true)
+		for _, store := range w.stores {
+			w.faults[store] = func(ctx context.Context, pack []byte, _ func(bool)) ([]byte, error) {
+				monitor.Sleep(ctx, 3*time.Second)
+				return pack, ctx.Err()
+			}
+		}
+		w.run()
+		assert.Equal(t, block.Count(popular.Size), w.read.Load(), "each pack is gathered once")
 	})
 }

@@ -74,6 +74,11 @@ func (n *network) connect(to Peer) (_ grpc.ClientConnInterface, done func(bytes 
 
 func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error) {
 	var pack []byte
+	if from.Role == pki.Store { // One that is down is left without a budget.
+		var unwatch func()
+		ctx, unwatch = n.site.StorePeer(from.Address).WhileUp(ctx)
+		defer unwatch()
+	}
 	conn, done := n.connect(from)
 	defer func() { done(len(pack)) }()
 	ctx, cancel := context.WithCancel(ctx)

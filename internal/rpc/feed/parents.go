@@ -55,6 +55,8 @@ type parent struct {
 // wait is in proportion to how long one more pack would take.
 func (p *parent) wait() time.Duration { return time.Duration(p.calls+1)*max(p.took, untried) + p.lost }
 
+func (p *parent) isSoundStore() bool { return p.Role == pki.Store && !p.atFault }
+
 // route is whom to ask for a pack.
 type route struct {
 	rank    int64    // the asker's
@@ -68,15 +70,15 @@ type route struct {
 // parents is what a machine knows of those from which it takes packs. It is safe for concurrent use.
 type parents struct {
 	network Network
-	stretch func(time.Duration) time.Duration // as in Site
+	site    Site
 
 	mu    sync.Mutex
 	known *lru.Cache[Peer, *parent]
 	took  time.Duration // for a pack, lately
 }
 
-func newParents(network Network, stretch func(time.Duration) time.Duration) *parents {
-	return &parents{network: network, stretch: stretch, known: lru.New[Peer, *parent](maxPeers)}
+func newParents(network Network, s Site) *parents {
+	return &parents{network: network, site: s, known: lru.New[Peer, *parent](maxPeers)}
 }
 
 // fetch asks one parent after another, each at most twice.
@@ -122,7 +124,8 @@ func (ps *parents) choose(r route, tried []*parent) *parent {
 	at := slices.IndexFunc(left, func(p *parent) bool {
 		return now.After(p.avoided) && (p.Role == pki.Worker || p.took+p.lost < minSilence+slowFactor*ps.took)
 	})
-	if at < 0 && r.last {
+	// A store that passes over its parents gathers the pack itself, which repeats their work.
+	if at < 0 && (r.last || slices.ContainsFunc(left, (*parent).isSoundStore) && !ps.site.MayRepeat()) {
 		at = lastResort(left)
 	}
 	if at < 0 {
@@ -172,14 +175,19 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if p.signs != signs {
 			silent, signs = 0, p.signs
 		}
-		stall := (ps.stretch(minStall) + ps.took) * time.Duration(2+min(level, maxLevel)) / 2
+		stall := (ps.site.Stretch(minStall) + ps.took) * time.Duration(2+min(level, maxLevel)) / 2
 		if request.Segment.List == 0 {
-			stall += ps.stretch(coldWait) // A file's pack waits for the link.
+			stall += ps.site.Stretch(coldWait) // A file's pack waits for the link.
 		}
-		if silent > ps.stretch(minSilence)+ps.took {
-			cancel(errSlowParent)
+		var fault error
+		if silent > ps.site.Stretch(minSilence)+ps.took {
+			fault = errSlowParent
 		} else if waited > stall && !only {
-			cancel(stalled)
+			fault = stalled
+		}
+		// To leave a worker costs the stores one call at most. To leave a store may have another gather the pack again.
+		if fault != nil && (p.Role == pki.Worker || ps.site.MayRepeat()) {
+			cancel(fault)
 		} else if ctx.Err() == nil {
 			tick.Reset(heartbeatInterval)
 		}

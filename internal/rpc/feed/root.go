@@ -40,7 +40,7 @@ type root struct {
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	r := &root{site: s, network: network, address: address, parents: newParents(network, s.Stretch), resealing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}
+	r := &root{site: s, network: network, address: address, parents: newParents(network, s), resealing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}
 	r.packs = newPacks(ctx, s, capacity, r.fetch)
 	r.packs.sent, r.packs.gauge = sent, &gauge{}
 	return r.packs

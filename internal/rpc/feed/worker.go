@@ -42,6 +42,7 @@ type Site interface {
 	HomeLists() pb.ListsClient
 	Stores(block.ID) []string
 	Stretch(time.Duration) time.Duration
+	MayRepeat() bool
 	Read(context.Context, site.Ask, []block.ID, func(block.Frame)) (site.Outcome, error)
 }
 
@@ -65,7 +66,7 @@ type Worker struct {
 
 // NewWorker returns a worker that takes feeds until ctx ends, and passes none on.
 func NewWorker(ctx context.Context, s Site, network Network) *Worker {
-	w := &Worker{site: s, parents: newParents(network, s.Stretch), members: lru.New[list.Feed, *member](maxJoined)}
+	w := &Worker{site: s, parents: newParents(network, s), members: lru.New[list.Feed, *member](maxJoined)}
 	w.address.Store(new(""))
 	w.Packs = newPacks(ctx, s, 0, w.fetch)
 	w.maySend, w.sent = w.mayPassOn, func(bytes int) { servedBytes.Add(int64(bytes)) }

@@ -32,8 +32,8 @@ const (
 	// repeatEvery first calls pay for one repeat.
 	repeatEvery = 10
 	// So many repeats may be owed: for asking a second holder first, which may lack the blocks; for a store that
-	// is late; and for one that has fallen silent, which covers all the reads that a busy worker has there.
-	reliefBurst, lateBurst, silentBurst = 8, 16, 256
+	// is late; for the packs that a feed has out; and for a store that has fallen silent, with all a busy worker's reads.
+	reliefBurst, lateBurst, feedBurst, silentBurst = 8, 16, 64, 256
 )
 
 // budget is shared by all the repeats that a process decides on by itself. It counts the first calls that have yet to pay for them.
@@ -42,10 +42,19 @@ type budget struct{ owed atomic.Int64 }
 // note counts a call.
 func (b *budget) note(why attempt) {
 	blockCalls.WithLabelValues(string(why)).Inc()
-	if why == first && b.owed.Load() > 0 {
+	if why == first {
+		b.earn()
+	}
+}
+
+func (b *budget) earn() {
+	if b.owed.Load() > 0 {
 		b.owed.Add(-1)
 	}
 }
+
+// MayRepeat reports whether a call for a feed's pack may be made elsewhere because it is late. It charges that if so.
+func (s *Site) MayRepeat() bool { return s.repeats.take(feedBurst) }
 
 func (b *budget) allows(burst int64) bool { return b.owed.Load() < burst*repeatEvery }
 

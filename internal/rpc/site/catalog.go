@@ -107,8 +107,9 @@ func (f firstCatalog) hedged(ctx context.Context, method string, request any, re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied, fromSecond := reply.ProtoReflect().New().Interface(), make(chan struct{})
-	defer time.AfterFunc(f.Stretch(hedgeSlack), func() {
-		if nodes := f.layout.Load().preferred(0, method); len(nodes) > 1 && nodes[1].conn.Invoke(ctx, method, request, copied, options...) == nil {
+	defer time.AfterFunc(f.stretchCatalogs(hedgeSlack), func() {
+		nodes := f.layout.Load().preferred(0, method)
+		if len(nodes) > 1 && f.MayRepeat() && nodes[1].conn.Invoke(ctx, method, request, copied, options...) == nil {
 			close(fromSecond)
 			cancel()
 		}
@@ -125,21 +126,24 @@ func (f firstCatalog) hedged(ctx context.Context, method string, request any, re
 }
 
 func (s *Site) invoke(ctx context.Context, spread int, method string, request, reply any, options []grpc.CallOption) error {
+	s.repeats.earn()
 	began, allowed, crowded := time.Now(), catalogTimeout, false
 	for {
 		timeouts, strangers, nodes := 0, 0, s.slowLast(s.layout.Load().preferred(spread, method), method)
 		for _, p := range nodes {
 			started, wasUp := time.Now(), p.up()
-			attempt, cancel := WithTimeout(ctx, allowed, s.Stretch)
+			attempt, end := context.WithCancelCause(ctx)
+			limit, patient := allowed, crowded || !wasUp
 			w := p.watch(func() {
-				// Once a whole round has timed out, the site is crowded, and a short silence no longer ends an attempt.
-				if wasUp && !p.up() && !crowded || p.DownFor(s.Stretch(maxSlack)) && slices.ContainsFunc(nodes, (*Peer).up) {
-					cancel()
+				if attempt.Err() != nil {
+					return
+				} else if why := s.whyLeave(p, nodes, time.Since(started), limit, patient); why != nil {
+					end(why)
 				}
 			})
 			err := p.conn.Invoke(attempt, method, request, reply, options...)
 			w.stop()
-			cancel()
+			end(nil)
 			code := status.Code(err)
 			switch {
 			case err != nil && ctx.Err() != nil:
@@ -167,6 +171,32 @@ func (s *Site) invoke(ctx context.Context, spread int, method string, request, r
 		crowded = crowded || timeouts > 0
 		monitor.Sleep(ctx, s.pauseSince(began))
 	}
+}
+
+// whyLeave says whether to give up an attempt on one of the nodes, and why. The node does its work all the same, so without
+// a budget it gets several times as long. Once a whole round has timed out a call is patient, and a short silence no longer ends it.
+func (s *Site) whyLeave(p *Peer, nodes []*Peer, waited, allowed time.Duration, patient bool) error {
+	allowed = s.stretchCatalogs(allowed)
+	switch {
+	case !p.up() && !patient && !mostFalter(nodes) && s.repeats.take(silentBurst):
+		return context.Canceled
+	case p.DownFor(s.Stretch(maxSlack)) && slices.ContainsFunc(nodes, (*Peer).up):
+		return context.Canceled
+	case waited >= allowed*crowdedFactor, waited >= allowed && s.repeats.take(lateBurst):
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+// mostFalter reports whether most of the nodes are down, or have lately been silent.
+func mostFalter(nodes []*Peer) bool {
+	count := 0
+	for _, p := range nodes {
+		if !p.up() || p.lag.wasSilent() {
+			count++
+		}
+	}
+	return 2*count > len(nodes)
 }
 
 // readsTree reports a call for which a running job waits, however the nodes fail.

@@ -125,8 +125,12 @@ func (p *Peer) silentFor(timeout time.Duration) bool {
 	if p.silence < timeout {
 		return false
 	}
-	promised := max(time.Duration(p.beat.Load().GetNextMillis())*time.Millisecond, pb.BeatAfter(p.lag.delay()))
-	return p.silence >= max(time.Duration(float64(timeout)*float64(promised)/float64(pb.Heartbeat)), p.site.Stretch(timeout))
+	return p.silence >= max(time.Duration(float64(timeout)*float64(p.promised())/float64(pb.Heartbeat)), p.site.stretchFor(p.role, timeout))
+}
+
+// promised returns the time between the node's beats, as far as that is known.
+func (p *Peer) promised() time.Duration {
+	return max(time.Duration(p.beat.Load().GetNextMillis())*time.Millisecond, pb.BeatAfter(p.lag.delay()))
 }
 
 // crowded reports whether more stores have fallen quiet than a fault would explain: over a third, and not just
@@ -212,6 +216,9 @@ func (s *Site) judgeLocked(awaited map[*Peer]time.Duration) {
 	for p, waited := range awaited {
 		p.silence += tick
 		if received := p.bytesReceived(); received != p.received && received != 0 {
+			if p.silence > 2*p.promised() {
+				p.woke(p.silence)
+			}
 			p.received, p.silence = received, 0
 		}
 		if max(waited, p.silence) >= listenAfter {

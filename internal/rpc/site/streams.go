@@ -66,6 +66,7 @@ func (s *streams) give() { s.calls.Add(-1) }
 // Bulk returns the connection for a call that brings many bytes, of which the caller can't tell how many. It
 // is the shared one until such calls have come fast. done must follow, with the bytes that came.
 func (p *Peer) Bulk() (_ grpc.ClientConnInterface, done func(bytes int)) {
+	p.site.repeats.earn()
 	s := &p.streams
 	if s.shared.Tokens() <= 0 {
 		if s.calls.Add(1) <= maxDirect {
