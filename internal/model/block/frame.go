@@ -35,6 +35,8 @@ const (
 	encodingRaw = iota
 	encodingZstd
 	encodingHole
+	// encodingEcho is only for a store's disk.
+	encodingEcho
 
 	encodingS2 = 0x80
 	// encodingLZ4 is for feeds, and no store keeps it.

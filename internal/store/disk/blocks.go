@@ -45,18 +45,27 @@ func (d *Disk) Check(id block.ID) (_ block.Frame, bad bool) {
 }
 
 func (d *Disk) get(by reader, buf []byte, id block.ID) (_ block.Frame, _ Use, bad bool) {
+	frame, at, bad := d.getStored(by, buf, id)
+	if _, isEcho := frame.Basis(); isEcho {
+		frame, bad = d.resolve(by, buf, frame, at)
+	}
+	return frame, at.use, bad
+}
+
+// getStored is get, but returns an echo as it is.
+func (d *Disk) getStored(by reader, buf []byte, id block.ID) (_ block.Frame, _ location, bad bool) {
 	for {
 		at, seg, ok := d.locate(id)
 		if !ok {
-			return nil, Use{}, bad
+			return nil, location{}, bad
 		}
 		frame, err := d.readBy(by, buf, seg, id, at)
 		if err == nil {
-			return frame, at.use, false
+			return frame, at, false
 		}
 		if !d.proves(err) {
 			d.noteUnreadable(seg, id, err)
-			return nil, Use{}, true
+			return nil, location{}, true
 		}
 		// If the entry has changed, eviction got there first, and may have moved it.
 		if d.dropAt(id, at) {

@@ -5,7 +5,7 @@
 // an index that is behind, damaged or missing is rebuilt from the files. So
 // Pebble runs without a log, and a frame is durable after one sync.
 //
-// The order of locks is Disk.keepMu, writer.mu, Disk.indexMu, Disk.editMu, and
+// The order of locks is Disk.echoMu, Disk.keepMu, writer.mu, Disk.indexMu, Disk.editMu, and
 // then any one of the others.
 package disk
 
@@ -101,6 +101,7 @@ type Disk struct {
 	indexing atomic.Bool             // some segments are yet to be added to the index
 	dangling atomic.Int64            // reasons for dropDangling
 
+	echoMu sync.Mutex // versions that arrive together take turns, so that the later find the first
 	keepMu sync.Mutex // no label is added while a segment is being emptied
 	claims claims
 	saved  int64 // of the share, as Terms.HandOver says; guarded by keepMu

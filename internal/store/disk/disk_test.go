@@ -471,8 +471,12 @@ func FuzzSegment(f *testing.F) {
 }
 
 func FuzzLabel(f *testing.F) {
-	_, data := (&label{claim: "a\nb", ids: fresh(2, 9), lengths: []uint32{61, 61}}).encode()
-	f.Add(data)
+	ids := fresh(2, 9)
+	rows := []labelRow{{ids[0], 61}, {ids[1], 61}}
+	for _, l := range []*label{{claim: "a\nb", rows: rows}, {claim: "a", rows: rows[:1], bases: rows[1:]}} {
+		_, data := l.encode()
+		f.Add(data)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if l, err := decodeLabel(labelName(data), data); err == nil {
 			_, again := l.encode()

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"farsnap/internal/model/block"
 )
 
@@ -83,6 +85,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	unread = cmp.Or(unread, d.space.whyUnread(seg)) // Rows that aren't in the index would pass for dead.
 	from, size := d.space.describe(seg)
 	residents, bytes := d.judge(seg, rows, from, pressed)
+	d.recost(residents)
 	for _, to := range []pool{kept, marked, protected, probation} {
 		if pressed && bytes[to] >= size-size/8 {
 			if to != probation {
@@ -185,7 +188,7 @@ func (d *Disk) move(residents []resident, pressed bool) (stays error) {
 	for _, r := range residents {
 		if r.to == pools {
 			continue
-		} else if frame, _, ok := d.Get(r.id); ok {
+		} else if frame, _, _ := d.getStored(vfs.File.ReadAt, nil, r.id); frame != nil {
 			if err := movers[r.to].add(d.carry[r.to], write{frame: frame, use: Use{Job: r.at.use.Job}}); err != nil {
 				return err
 			}

@@ -19,7 +19,7 @@ import (
 // that came from it.
 const (
 	blockPrefix     = 'b' // ID -> location
-	claimPrefix     = 'c' // ID, claim -> nothing
+	claimPrefix     = 'c' // ID, claim -> the length at which the frame is counted
 	digestPrefix    = 'd' // group -> Digest
 	extentPrefix    = 'e' // salt -> extent
 	memberPrefix    = 'g' // group, ID -> nothing

@@ -232,44 +232,65 @@ func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 			missing = append(missing, id)
 		}
 	}
-	evicted, err := d.label(claim, sound, terms)
+	var echoes map[block.ID]block.Frame
+	if slices.ContainsFunc(sound, mayEcho) {
+		d.echoMu.Lock()
+		defer d.echoMu.Unlock()
+		echoes = d.findEchoes(sound)
+	}
+	evicted, err := d.label(claim, sound, echoes, terms)
 	return append(missing, evicted...), err
 }
 
-func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
+func (d *Disk) label(claim Claim, ids []block.ID, echoes map[block.ID]block.Frame, terms Terms) (missing []block.ID, err error) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
 	defer d.claims.noteAsked(claim)
-	l, hash, added := &label{claim: claim}, claim.hash(), int64(0)
 	var labellings []labelling
 	var places []location
 	err = d.view(func(x *index) error {
-		labellings, places = x.claimsOn(ids, hash), x.locations(ids)
+		labellings, places = x.claimsOn(ids, claim.hash()), x.locations(ids)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	l := &label{claim: claim}
 	for i, id := range ids {
-		switch on, at := labellings[i], places[i]; {
-		case !d.space.segment(at.salt).holds(at):
+		if at := places[i]; !d.space.segment(at.salt).holds(at) {
 			missing = append(missing, id)
-		case !on.this:
-			l.ids, l.lengths = append(l.ids, id), append(l.lengths, at.length)
-			if !on.others {
-				added += keptCost(at.length)
-			}
+		} else if !labellings[i].this {
+			l.rows = append(l.rows, labelRow{id, at.length})
 		}
 	}
-	if len(l.ids) == 0 {
-		return missing, nil
-	}
-	free, forUser, err := d.shares(claim, terms)
-	if err != nil {
+	whole, echoed, baseless := d.sortRowsLocked(l, echoes)
+	if err := d.addLabelLocked(whole, terms); err != nil {
 		return nil, err
 	}
+	if err := d.addLabelLocked(echoed, terms); err != nil {
+		return nil, err
+	}
+	d.writeEchoesLocked(echoed, echoes)
+	return append(missing, baseless...), nil
+}
+
+// addLabelLocked refuses a label that would pass the shares.
+func (d *Disk) addLabelLocked(l *label, terms Terms) error {
+	if len(l.rows) == 0 {
+		return nil
+	}
 	name, data := l.encode()
-	added += labelFactor * int64(len(data))
+	rows := slices.Concat(l.rows, l.distinctBases())
+	added := labelFactor * int64(len(data))
+	for i, labelled := range d.whichKept(idsOfRows(rows)) {
+		if !labelled {
+			added += keptCost(rows[i].length)
+		}
+	}
+	free, forUser, err := d.shares(l.claim, terms)
+	if err != nil {
+		return err
+	}
 	if !terms.HandOver || terms.PastUserShare {
 		d.saved = 0
 	}
@@ -278,18 +299,18 @@ func (d *Disk) label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 		if terms.HandOver && terms.PastUserShare && added <= d.keptLimit() {
 			d.saved = added
 		}
-		return nil, ErrKeptShare
+		return ErrKeptShare
 	case added > forUser:
-		return nil, ErrUserShare
+		return ErrUserShare
 	}
 	if len(data) > maxLabelSize {
-		return nil, errors.New("too many pins and blocks for one label")
+		return errors.New("too many pins and blocks for one label")
 	}
 	if err := d.writeFile(name, data); err != nil {
-		return nil, err
+		return err
 	}
 	d.edit(func(x *index) { d.indexLabel(x, l) })
-	return missing, nil
+	return nil
 }
 
 // keptCost is the room that a kept frame takes, with its rows in the table and the index.
@@ -329,7 +350,7 @@ func (d *Disk) unlabelLocked(l *label, surplus []block.ID) error {
 		return nil
 	}
 	going, staying := l.split(surplus)
-	if len(staying.ids) > 0 {
+	if len(staying.rows) > 0 {
 		if err := d.writeFile(staying.encode()); err != nil {
 			return err
 		}
@@ -339,7 +360,7 @@ func (d *Disk) unlabelLocked(l *label, surplus []block.ID) error {
 		return err
 	}
 	d.edit(func(x *index) {
-		d.relabel(x, going, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
+		d.relabel(x, l, name, going.rows, false, func(b *pebble.Batch) { _ = b.Delete(labelKey(name), nil) })
 	})
 	d.claims.remove(l.claim, name)
 	return nil
@@ -347,25 +368,25 @@ func (d *Disk) unlabelLocked(l *label, surplus []block.ID) error {
 
 func (d *Disk) indexLabel(x *index, l *label) {
 	name, data := l.encode()
-	d.relabel(x, l, true, func(b *pebble.Batch) { _ = b.Set(labelKey(name), data, nil) })
+	d.relabel(x, l, name, l.rows, true, func(b *pebble.Batch) { _ = b.Set(labelKey(name), data, nil) })
 	d.claims.add(l, name, len(data))
 }
 
-// relabel adds or removes a label's keys, in one batch with the new totals.
-func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
-	hash := l.claim.hash()
-	total, own := x.number([]byte{keptBytesKey}), x.number(userKey(hash))
-	x.write(func(b *pebble.Batch) {
-		for i, on := range x.claimsOn(l.ids, hash) {
-			id, cost := l.ids[i], keptCost(l.lengths[i])
+// relabel adds or removes the keys of some of a label's rows and of all its bases, in one batch with the new totals.
+func (d *Disk) relabel(x *index, l *label, name string, rows []labelRow, add bool, also func(*pebble.Batch)) {
+	user := userKey(l.claim.hash())
+	total, own := x.number([]byte{keptBytesKey}), x.number(user)
+	change := func(b *pebble.Batch, rows []labelRow, hash []byte) {
+		for i, on := range x.claimsOn(idsOfRows(rows), hash) {
+			cost, counted := on.cost(rows[i])
 			switch {
 			case on.this == add:
 				continue
 			case add:
-				_ = b.Set(claimKey(id, hash), nil, nil)
+				_ = b.Set(claimKey(rows[i].id, hash), counted, nil)
 			default:
 				cost = -cost
-				_ = b.Delete(claimKey(id, hash), nil)
+				_ = b.Delete(claimKey(rows[i].id, hash), nil)
 			}
 			if !on.others {
 				total += cost
@@ -374,16 +395,48 @@ func (d *Disk) relabel(x *index, l *label, add bool, also func(*pebble.Batch)) {
 				own += cost
 			}
 		}
+	}
+	x.write(func(b *pebble.Batch) {
+		change(b, rows, l.claim.hash())
+		if l.bases != nil {
+			change(b, l.distinctBases(), l.basisHash(name))
+		}
 		_ = b.Set([]byte{keptBytesKey}, binary.AppendVarint(nil, total), nil)
 		if own > 0 {
-			_ = b.Set(userKey(hash), binary.AppendVarint(nil, own), nil)
+			_ = b.Set(user, binary.AppendVarint(nil, own), nil)
 		} else {
-			_ = b.Delete(userKey(hash), nil)
+			_ = b.Delete(user, nil)
 		}
 		also(b)
 	})
 	if x.err() == nil {
 		d.claims.bytes.Store(total)
+	}
+}
+
+// recost counts in full the labelled echoes that whole frames have replaced, as in a repair. Eviction would otherwise look for room among them for ever.
+func (d *Disk) recost(residents []resident) {
+	for _, r := range residents {
+		if r.to != kept || r.at.length <= block.EchoSize || !mayEcho(r.id) {
+			continue
+		}
+		d.edit(func(x *index) {
+			x.write(func(b *pebble.Batch) {
+				growth, totals := int64(r.at.length-block.EchoSize), map[string]bool{}
+				x.scanEach(claimPrefix, []block.ID{r.id}, func(_ int, hash, counted []byte) {
+					if len(counted) == 4 && binary.BigEndian.Uint32(counted) == block.EchoSize {
+						_ = b.Set(claimKey(r.id, hash), binary.BigEndian.AppendUint32(nil, r.at.length), nil)
+						totals[string(userKey(hash))], totals[string(keptBytesKey)] = true, true
+					}
+				})
+				for key := range totals {
+					_ = b.Set([]byte(key), binary.AppendVarint(nil, x.number([]byte(key))+growth), nil)
+				}
+			})
+			if total := x.number([]byte{keptBytesKey}); x.err() == nil {
+				d.claims.bytes.Store(total)
+			}
+		})
 	}
 }
 

@@ -188,8 +188,10 @@ func (d *Disk) indexSegment(x *index, seg *segment) (added int) {
 				continue
 			} else if d.space.segment(old.at.salt) != nil {
 				// One of two copies may be the damaged one that the other replaced.
-				if _, failed := persist(func() (block.Frame, error) { return d.read(nil, seg, r.id, at) }); failed != nil {
-					if !d.proves(failed) {
+				// An echo may be a dead one, whose basis has gone.
+				frame, failed := persist(func() (block.Frame, error) { return d.read(nil, seg, r.id, at) })
+				if _, isEcho := frame.Basis(); failed != nil || isEcho && old.at.length != block.EchoSize {
+					if failed != nil && !d.proves(failed) {
 						err = failed
 					}
 					state.dead += saltSize + int64(r.length)

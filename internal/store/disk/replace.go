@@ -32,6 +32,9 @@ func (d *Disk) spoil(id block.ID) error {
 	if !ok {
 		return nil
 	}
+	if err := d.spareEchoesLocked(id); err != nil {
+		return err
+	}
 	d.dropAt(id, at)
 	file, err := d.opts.FS.OpenReadWrite(d.path(seg.name()), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -172,7 +172,7 @@ func (s *Set) Trim(claim Claim, skip int, fn func([]block.ID) (surplus []block.I
 	for _, f := range files[min(skip, len(files)):] {
 		l, err := f.bay.readLabel(f.name)
 		if err == nil && l != nil {
-			surplus, stop := fn(slices.Clone(l.ids))
+			surplus, stop := fn(l.ids())
 			if stop != nil {
 				return stop
 			} else if len(surplus) > 0 {
@@ -193,7 +193,7 @@ func (s *Set) Free(claim Claim, after uint64, judged Moment, freed func([]block.
 		}
 		l, err := f.bay.readLabel(f.name)
 		if err == nil && l != nil {
-			unneeded := slices.DeleteFunc(slices.Clone(l.ids), func(id block.ID) bool { return after > 0 && id.Stub.Version.Number <= after })
+			unneeded := slices.DeleteFunc(l.ids(), func(id block.ID) bool { return after > 0 && id.Stub.Version.Number <= after })
 			if _, err = ask(f.bay, forWrites, func(d *Disk) (any, error) { return nil, d.release(l, unneeded, judged) }); err == nil {
 				freed(unneeded)
 			}

@@ -41,7 +41,7 @@ func (s *Set) dropTwinsOf(b *bay, name string) bool {
 	}
 	var twins []block.ID
 	for _, other := range s.bays {
-		ids := slices.DeleteFunc(other.those(l.ids), func(id block.ID) bool {
+		ids := slices.DeleteFunc(other.those(l.ids()), func(id block.ID) bool {
 			g := place.GroupOf(id)
 			return g.Score(other.seed) <= g.Score(b.seed)
 		})

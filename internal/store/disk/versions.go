@@ -12,9 +12,12 @@ import (
 
 // Versions returns, oldest first, the stubs with that inode number of which the index
 // lists any block. It takes one seek for each, and one more.
-func (d *Disk) Versions(ino tree.Ino) (stubs []tree.Stub) {
-	from := binary.BigEndian.AppendUint64([]byte{blockPrefix}, uint64(ino))
-	to := binary.BigEndian.AppendUint64([]byte{blockPrefix}, uint64(ino)+1)
+func (d *Disk) Versions(ino tree.Ino) []tree.Stub { return d.versions(blockPrefix, ino) }
+
+// versions takes the prefix of keys that go on with a block's ID.
+func (d *Disk) versions(prefix byte, ino tree.Ino) (stubs []tree.Stub) {
+	from := binary.BigEndian.AppendUint64([]byte{prefix}, uint64(ino))
+	to := binary.BigEndian.AppendUint64([]byte{prefix}, uint64(ino)+1)
 	_ = d.view(func(x *index) error { // They are only hints.
 		stubs = nil
 		it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
@@ -28,7 +31,7 @@ func (d *Disk) Versions(ino tree.Ino) (stubs []tree.Stub) {
 				break
 			}
 			stubs = append(stubs, id.Stub)
-			ok = it.SeekGE(blockKey(block.ID{Stub: id.Stub, Index: math.MaxInt64}))
+			ok = it.SeekGE(block.ID{Stub: id.Stub, Index: math.MaxInt64}.Append([]byte{prefix}))
 		}
 		x.fail(it.Close())
 		return nil

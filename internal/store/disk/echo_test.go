@@ -1,0 +1,157 @@
+package disk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+)
+
+const versionBlocks = 6
+
+// version returns the blocks of a file of which each version has changed one.
+func version(n int) (ids []block.ID) {
+	stub := tree.Stub{Ino: 7, Version: tree.Version{Number: uint64(n)}, Size: versionBlocks * block.Size}
+	for i := range int64(versionBlocks) {
+		ids = append(ids, block.ID{Stub: stub, Index: i})
+	}
+	return ids
+}
+
+func versionData(id block.ID) []byte {
+	edits := (int64(id.Stub.Version.Number) + id.Index) / versionBlocks
+	data := make([]byte, block.Size)
+	_, _ = rand.NewChaCha8([32]byte{byte(id.Index), byte(edits)}).Read(data[:block.Size/8])
+	return data
+}
+
+func putVersion(t *testing.T, d *Disk, ids []block.ID, effort block.Effort) {
+	for _, id := range ids {
+		done := make(chan error, 1)
+		d.Put(block.Seal(nil, id, versionData(id), effort), 1, Bulk, func(err error) { done <- err })
+		assert.NoError(t, <-done)
+	}
+}
+
+func requireVersion(t *testing.T, d *Disk, ids []block.ID) {
+	for _, id := range ids {
+		frame, _, ok := d.Get(id)
+		require.True(t, ok, "%v", id)
+		frame, _, err := block.Parse(frame)
+		require.NoError(t, err)
+		data, err := frame.Contents(nil)
+		require.NoError(t, err)
+		require.True(t, frame.ID() == id && slices.Equal(versionData(id), data), "%v", id)
+	}
+}
+
+func claimOfVersion(n int) Claim { return Claim(fmt.Sprintf("pin-%d\nuid:%d", n, n%2)) }
+
+func TestEqualVersionsThatArriveTogetherTakeTheRoomOfOne(t *testing.T) {
+	d := mustOpen(t, vfs.Default, t.TempDir(), 256<<20)
+	defer d.Close()
+	var arrivals sync.WaitGroup
+	for n := range 5 {
+		arrivals.Go(func() {
+			ids := version(n + 1)[:1] // That block is equal in all five.
+			putVersion(t, d, ids, block.Plain)
+			mustLabel(t, d, claimOfVersion(n), ids)
+			requireVersion(t, d, ids)
+		})
+	}
+	arrivals.Wait()
+	assert.Equal(t, keptCost(block.MaxFrameSize)+4*keptCost(block.EchoSize), d.claims.bytes.Load())
+}
+
+func TestALabelledEchoAlwaysReads(t *testing.T) {
+	for seed := range uint64(3) {
+		dir, random, labelled, echoes := t.TempDir(), rand.New(rand.NewPCG(seed, 3)), map[int]bool{}, 0
+		d := mustOpen(t, vfs.Default, dir, 256<<20)
+		for range 120 {
+			n := 1 + random.IntN(8)
+			switch ids := version(n); random.IntN(9) {
+			case 0, 1, 2:
+				missing, err := d.Label(claimOfVersion(n), ids, Terms{})
+				require.NoError(t, err)
+				putVersion(t, d, missing, []block.Effort{block.Light, block.Fast}[n%2])
+				mustLabel(t, d, claimOfVersion(n), missing)
+				labelled[n] = true
+			case 3, 4:
+				require.NoError(t, alone(d).Release(claimOfVersion(n)))
+				delete(labelled, n)
+			case 5: // A copy that comes late, in another encoding.
+				putVersion(t, d, ids[:2], block.Light)
+			case 6:
+				d.Remove(ids)
+			case 7:
+				for _, seg := range d.space.all() {
+					require.NoError(t, d.empty(seg, n%2 == 0))
+				}
+			case 8:
+				require.NoError(t, d.Close())
+				if n%2 == 0 {
+					require.NoError(t, os.RemoveAll(filepath.Join(dir, indexDir)))
+				}
+				d = mustOpen(t, vfs.Default, dir, 256<<20)
+			}
+			for n := range labelled {
+				requireVersion(t, d, version(n))
+				if _, isEcho := d.basisOf(version(n)[2]); isEcho {
+					echoes++
+				}
+			}
+		}
+		require.Positive(t, echoes)
+		for n := range labelled {
+			require.NoError(t, alone(d).Release(claimOfVersion(n)))
+		}
+		require.Zero(t, d.claims.charged())
+		require.NoError(t, alone(d).WalkKept(func(ids []block.ID) error { return fmt.Errorf("%v have labels", ids) }))
+		require.Zero(t, d.Stats().Damaged)
+		require.NoError(t, d.Close())
+	}
+}
+
+// echoAndBasis returns a disk with one of each.
+func echoAndBasis(t *testing.T) (d *Disk, echo, basis block.ID) {
+	d = mustOpen(t, vfs.Default, t.TempDir(), 256<<20)
+	t.Cleanup(func() { assert.NoError(t, d.Close()) })
+	for n := range 2 {
+		putVersion(t, d, version(n + 1)[:1], block.Plain)
+		mustLabel(t, d, claimOfVersion(n), version(n + 1)[:1])
+	}
+	basis, isEcho := d.basisOf(version(2)[0])
+	require.True(t, isEcho)
+	return d, version(2)[0], basis
+}
+
+func TestAnEchoKeepsItsBytesWhenItsBasisIsMended(t *testing.T) {
+	d, echo, basis := echoAndBasis(t)
+	require.NoError(t, d.Replace(block.Seal(nil, basis, versionData(version(1)[1]), block.Plain)))
+	requireVersion(t, d, []block.ID{echo})
+	for _, seg := range d.space.all() {
+		require.NoError(t, d.empty(seg, false))
+	}
+	assert.Equal(t, 2*keptCost(block.MaxFrameSize), d.claims.bytes.Load())
+}
+
+func TestAnEchoOfOtherBytesIsDamageAndNoAnswer(t *testing.T) {
+	d, echo, basis := echoAndBasis(t)
+	require.NoError(t, d.carry[kept].append([]write{{frame: block.Seal(nil, basis, versionData(version(1)[1]), block.Plain)}}))
+	doubts := d.Stats().Doubts
+	missing, err := d.Label(claimOfVersion(5), []block.ID{echo}, Terms{})
+	require.NoError(t, err)
+	assert.Equal(t, []block.ID{echo}, missing)
+	assert.True(t, d.Lacks(echo))
+	assert.Greater(t, d.Stats().Doubts, doubts, "so that it is repaired")
+}
