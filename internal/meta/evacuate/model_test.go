@@ -46,7 +46,7 @@ func TestNoNeededBlockIsFreedAndEveryOtherIs(t *testing.T) {
 			}
 			assert.Positive(t, m.promisesChecked, "the history must evacuate something")
 			for len(m.jobs) > 0 {
-				m.unpin()
+				m.unpin(m.anyJob())
 				m.check()
 			}
 		})
@@ -112,14 +112,14 @@ func blocksBelow(state *catalogtest.State, top tree.Ino) blockSet {
 
 func (m *model) step() {
 	switch n := m.random.IntN(100); {
-	case n < 18 || len(m.jobs) == 0:
+	case n < 20 || len(m.jobs) == 0:
 		m.pin()
 	case n < 42:
 		m.diff()
 	case n < 78:
 		m.try()
 	case n < 86:
-		m.unpin()
+		m.unpin(m.anyJob())
 	case n < 92:
 		m.expire()
 	case n < 97:
@@ -142,8 +142,11 @@ func (m *model) pin() {
 	subtrees := []tree.Subtrees{"", "", "data", "env", tree.JoinSubtrees("data", "env")}
 	request := &pb.PinRequest{Id: uuid.NewString(), Owner: &pb.Owner{Uid: uint32(m.random.IntN(5) / 4)}}
 	j := &job{reach: blockSet{}, lost: blockSet{}}
-	if request.Subtree = []byte(subtrees[m.random.IntN(len(subtrees))]); len(m.jobs) > 0 && m.random.IntN(5) == 0 {
+	if request.Subtree = []byte(subtrees[m.random.IntN(len(subtrees))]); len(m.jobs) > 0 && m.random.IntN(3) == 0 {
 		like := m.anyJob()
+		if m.random.IntN(2) == 0 {
+			defer m.unpin(like)
+		}
 		request.Name, request.Like, request.Owner, request.Subtree = request.Id, like.Id, like.Owner, nil
 		j.lost, j.doubted = maps.Clone(like.lost), like.doubted
 	}
@@ -165,8 +168,7 @@ func (m *model) pin() {
 	m.Logf("pin %.8s of uid %d on %d, subtrees %q, like %.8q", j.Id, j.Owner.GetUid(), j.Snapshot.Number, j.Subtree, request.Like)
 }
 
-func (m *model) unpin() {
-	j := m.anyJob()
+func (m *model) unpin(j *job) {
 	m.Logf("unpin %.8s", j.Id)
 	m.await("an unpin", func() bool {
 		_, err := m.site.Control().Unpin(m.Context(), &pb.UnpinRequest{Id: j.Id, Caller: j.Owner})

@@ -46,7 +46,7 @@ const (
 
 // oldFormatFiles name formats that are a part of this one. Labels got their user in 2,
 // and their move in 3, which also has maps among its blocks. The index got its groups in 4.
-// From 5 on, a frame may be in S2.
+// From 5 on, a frame may be in S2 or an echo, and a label may name a range of pins.
 var oldFormatFiles = []string{formatPrefix + "1", formatPrefix + "2", formatPrefix + "3", formatPrefix + "4"}
 
 var errOtherRelease = errors.New("run the release that wrote it")
