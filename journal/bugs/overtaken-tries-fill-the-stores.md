@@ -11,4 +11,4 @@
   But slices share parts and their move numbers, so that changes how every urgent move begins.
 - **By reading,** a try that [leads to an expiring head](expiring-head-drops-a-rescued-file.md) adds its labels in the same way, once for each such head.
 
-Open.
+**Fixed** with [labels by range](../range-labels.md#tries): an overtaken try keeps its number, or is given up if it had only labelled again. The case of an expiring head is as it was.

@@ -66,13 +66,13 @@ func (e *Evacuator) prepare(ctx context.Context, all []*slice, lots []*lot) {
 	for _, s := range all {
 		s.receipts = [2]chan receipt{make(chan receipt, len(s.lots)), make(chan receipt, len(s.lots))}
 	}
-	turns := make(chan struct{}, lotsAtOnce)
+	turns, shipper := make(chan struct{}, lotsAtOnce), &Evacuator{Stores: pace(e.Stores), Leader: e.Leader}
 	for _, l := range lots {
 		var running sync.WaitGroup
 		ctx, cancel := context.WithCancel(ctx)
 		l.stop = func() { cancel(); running.Wait() }
 		l.begin = func(c copies) {
-			l.passes[c].Do(func() { running.Go(func() { e.shipInTurn(ctx, l, c, turns) }) })
+			l.passes[c].Do(func() { running.Go(func() { shipper.shipInTurn(ctx, l, c, turns) }) })
 		}
 	}
 }
