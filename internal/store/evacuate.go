@@ -247,9 +247,11 @@ func (k *placer) tooNear(stores []int, distance place.Distance) bool {
 // keepBatch adds to placed under k.mu. It goes on with the other blocks when some find no place.
 func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, placed *placement) error {
 	open := map[block.ID]*placing{}
-	for _, id := range ids {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
+		repeated := open[id] != nil
 		open[id] = &placing{}
-	}
+		return repeated
+	})
 	passOver := func(list *[]block.ID, ids []block.ID) {
 		for _, id := range ids {
 			if open[id] != nil {
@@ -262,7 +264,11 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 	var shortage error
 	for len(open) > 0 {
 		shares := map[int][]block.ID{}
-		for id, p := range open {
+		for _, id := range ids { // in their order, which a store's index and the source read fastest
+			p := open[id]
+			if p == nil {
+				continue
+			}
 			stores := k.next(id, p)
 			if stores == nil && k.marking != "" && len(p.took) > 0 {
 				k.mu.Lock()

@@ -29,7 +29,7 @@ import (
 )
 
 var (
-	modelSeeds = flag.Uint64("seeds", 3, "how many histories the model test runs")
+	modelSeeds = flag.Uint64("seeds", 4, "how many histories the model test runs")
 	modelSteps = flag.Int("steps", 100, "the length of each")
 )
 

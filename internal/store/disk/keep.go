@@ -209,28 +209,12 @@ type Terms struct {
 // Label durably marks blocks as kept for a claim, after checking their frames.
 // It returns those that it doesn't have, or can't read.
 func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
+	// In order, each look into the index begins where the last has ended.
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), compareIDs))
 	// The frames are read before the lock is taken, since eviction needs it.
-	on := make([]labelling, len(ids))
-	if terms.Trusting && d.unreadable.Load() == nil {
-		_ = d.view(func(x *index) error { on = x.claimsOn(ids, claim.hash()); return nil })
-	}
-	var sound []block.ID
-	var buf []byte
-	seen := map[block.ID]bool{}
-	for i, id := range ids {
-		if seen[id] {
-			continue
-		}
-		seen[id] = true
-		trusted := on[i].this
-		if !trusted {
-			buf, _, trusted = d.GetInto(buf, id)
-		}
-		if trusted {
-			sound = append(sound, id)
-		} else {
-			missing = append(missing, id)
-		}
+	sound, missing, err := d.checkFrames(claim, ids, terms.Trusting && d.unreadable.Load() == nil)
+	if err != nil {
+		return nil, err
 	}
 	var echoes map[block.ID]block.Frame
 	if slices.ContainsFunc(sound, mayEcho) {
@@ -238,8 +222,51 @@ func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 		defer d.echoMu.Unlock()
 		echoes = d.findEchoes(sound)
 	}
+	if len(sound) == 0 {
+		return missing, nil
+	}
 	evicted, err := d.label(claim, sound, echoes, terms)
 	return append(missing, evicted...), err
+}
+
+// checkFrames reads the blocks. If it is trusting, it leaves out those that are here under the claim.
+func (d *Disk) checkFrames(claim Claim, ids []block.ID, trusting bool) (sound, missing []block.ID, err error) {
+	on := make([]labelling, len(ids))
+	var places []location
+	if err := d.view(func(x *index) error {
+		if places = x.locations(ids); trusting {
+			on = x.claimsOn(ids, claim.hash())
+		}
+		return nil
+	}); err != nil {
+		return nil, nil, err
+	}
+	var buf []byte
+	for i, id := range ids {
+		if on[i].this && d.space.segment(places[i].salt).holds(places[i]) {
+			continue
+		}
+		var ok bool
+		if buf, ok = d.readsAt(buf, id, places[i]); ok {
+			sound = append(sound, id)
+		} else {
+			missing = append(missing, id)
+		}
+	}
+	return sound, missing, nil
+}
+
+// readsAt is GetInto for a block that has just been looked up. It returns the buffer.
+func (d *Disk) readsAt(buf []byte, id block.ID, at location) (_ []byte, ok bool) {
+	if !at.exists() {
+		return buf, false
+	} else if seg := d.space.segment(at.salt); seg.holds(at) && at.length != block.EchoSize {
+		if frame, err := d.read(buf, seg, id, at); err == nil {
+			return frame, true
+		}
+	}
+	buf, _, ok = d.GetInto(buf, id)
+	return buf, ok
 }
 
 func (d *Disk) label(claim Claim, ids []block.ID, echoes map[block.ID]block.Frame, terms Terms) (missing []block.ID, err error) {
@@ -255,8 +282,11 @@ func (d *Disk) label(claim Claim, ids []block.ID, echoes map[block.ID]block.Fram
 	if err != nil {
 		return nil, err
 	}
-	l := &label{claim: claim}
+	l, counted := &label{claim: claim}, map[block.ID]bool{}
 	for i, id := range ids {
+		if labellings[i].others {
+			counted[id] = true
+		}
 		if at := places[i]; !d.space.segment(at.salt).holds(at) {
 			missing = append(missing, id)
 		} else if !labellings[i].this {
@@ -264,27 +294,30 @@ func (d *Disk) label(claim Claim, ids []block.ID, echoes map[block.ID]block.Fram
 		}
 	}
 	whole, echoed, baseless := d.sortRowsLocked(l, echoes)
-	if err := d.addLabelLocked(whole, terms); err != nil {
+	if err := d.addLabelLocked(whole, counted, terms); err != nil {
 		return nil, err
 	}
-	if err := d.addLabelLocked(echoed, terms); err != nil {
+	bases := idsOfRows(echoed.bases)
+	for i, labelled := range d.whichKept(bases) {
+		counted[bases[i]] = labelled
+	}
+	if err := d.addLabelLocked(echoed, counted, terms); err != nil {
 		return nil, err
 	}
 	d.writeEchoesLocked(echoed, echoes)
 	return append(missing, baseless...), nil
 }
 
-// addLabelLocked refuses a label that would pass the shares.
-func (d *Disk) addLabelLocked(l *label, terms Terms) error {
+// addLabelLocked refuses a label that would pass the shares. It is told which blocks count against those already.
+func (d *Disk) addLabelLocked(l *label, counted map[block.ID]bool, terms Terms) error {
 	if len(l.rows) == 0 {
 		return nil
 	}
 	name, data := l.encode()
-	rows := slices.Concat(l.rows, l.distinctBases())
 	added := labelFactor * int64(len(data))
-	for i, labelled := range d.whichKept(idsOfRows(rows)) {
-		if !labelled {
-			added += keptCost(rows[i].length)
+	for _, r := range slices.Concat(l.rows, l.distinctBases()) {
+		if !counted[r.id] {
+			added += keptCost(r.length)
 		}
 	}
 	free, forUser, err := d.shares(l.claim, terms)
