@@ -9,8 +9,8 @@ type Errand struct {
 	File tree.Stub
 	// Part may be empty. It starts on a page, and lies within one block.
 	Part tree.Range
-	// Marked leaves out the part's first page, so that the job asks for it.
-	Marked bool
+	// Watch is the directory at Path, if the view is to hear which of its files are opened. The loader clears it if it won't.
+	Watch tree.Ino
 
 	// Pushed is set by the loader, to the bytes that the kernel has taken.
 	Pushed int64

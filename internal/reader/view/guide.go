@@ -14,12 +14,12 @@ import (
 // A view guides a loader: it says which names and blocks the job will want next, and only those that this machine has.
 // It does so along its list (route.go), over a front's region (survey.go) and ahead of a stream from the disk (lead.go).
 //
-// The kernel then answers the job without asking the view. So each of those leaves some pages out, as marks. The job's
-// read of a mark tells how far it has come, and the view tells its policies of the blocks before, as if it had served them.
+// The kernel then answers the job without asking the view. So a list or a stream leaves some pages out, as marks, whose
+// reads tell how far the job has come. A front hears which files the job opens. The view tells its policies as if it had served those reads.
 
 const (
-	// loaderIdle ends a loader that has had no errands.
-	loaderIdle = 10 * time.Second
+	// loaderIdle ends a loader that has had no errands, and no news of the job.
+	loaderIdle = 30 * time.Second
 	// loaderRest follows a loader's failure, so that one that keeps dying costs little.
 	loaderRest = time.Second
 	// roomInterval is how often a fill that lacks room looks whether its loader has made some.
@@ -31,6 +31,10 @@ type Loader interface {
 	// Load runs errands in order, and sets their Pushed. fill gets the start of an errand's part, and may use
 	// into's spare capacity. After an error, which the end of the context causes too, the loader is of no more use.
 	Load(_ context.Context, _ []list.Errand, fill func(e list.Errand, into []byte) bool) error
+	// News reports the files that programs have opened since its last call, in the directories that it watches.
+	News(opened func(tree.Link))
+	// AwaitNews returns once there may be some, and within a fraction of a second.
+	AwaitNews()
 	Close()
 }
 
@@ -43,12 +47,12 @@ type guiding struct {
 	read   func(tree.Stub, []byte, int64) // is told of bytes that go into the kernel
 
 	// These are nil unless the view has loaders.
-	start   func() Loader
+	start   func(listens bool) Loader
 	hands   chan struct{} // has one for each batch that is under way
 	regions chan region
 
 	route route
-	heads heads
+	heard heard
 	lead  leading
 
 	mu      sync.Mutex
@@ -59,6 +63,7 @@ type guiding struct {
 // shift is the life of one loader.
 type shift struct {
 	Loader
+	listens bool
 	ctx     context.Context
 	end     context.CancelFunc
 	idle    *time.Timer
@@ -66,7 +71,7 @@ type shift struct {
 }
 
 // Guide has the view start a loader whenever it has errands and none. start returns nil if it can't. Call Guide before any read.
-func (v *View) Guide(start func() Loader) {
+func (v *View) Guide(start func(listens bool) Loader) {
 	u := &v.policies.guide
 	u.start, u.hands = start, make(chan struct{}, list.Hands)
 	u.regions, u.lead.stretches = make(chan region, maxQueuedRegions), make(chan stretch, maxLead/leadStep)
@@ -102,11 +107,17 @@ func (u *guiding) load(errands []list.Errand) bool {
 	if len(errands) == 0 {
 		return true
 	}
-	s := u.join()
+	s := u.join(false)
 	if s == nil {
 		return false
 	}
 	defer s.batches.Done()
+	return u.loadIn(s, errands)
+}
+
+// loadIn is load for a caller that has joined a shift.
+func (u *guiding) loadIn(s *shift, errands []list.Errand) bool {
+	s.idle.Reset(loaderIdle)
 	err := s.Load(s.ctx, errands, u.fill)
 	for _, e := range errands {
 		u.view.stats.loader.FetchedBytes.Add(e.Pushed)
@@ -121,35 +132,44 @@ func (u *guiding) load(errands []list.Errand) bool {
 }
 
 // join returns the shift that has counted one more batch, or nil if there can be none now.
-func (u *guiding) join() *shift {
+func (u *guiding) join(listens bool) *shift {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.current != nil && listens && !u.current.listens {
+		u.current.end()
+	}
 	if u.current == nil || u.current.ctx.Err() != nil {
 		if u.view.ctx.Err() != nil || time.Since(u.failed) < loaderRest {
 			return nil
 		}
-		l := u.start()
+		l := u.start(listens)
 		if l == nil {
 			u.failed = time.Now()
 			return nil
 		}
-		u.current = u.newShift(l)
+		u.current = u.newShift(l, listens)
 	}
 	u.current.idle.Reset(loaderIdle)
 	u.current.batches.Add(1)
 	return u.current
 }
 
-func (u *guiding) newShift(l Loader) *shift {
-	s := &shift{Loader: l}
+func (u *guiding) newShift(l Loader, listens bool) *shift {
+	s := &shift{Loader: l, listens: listens}
 	s.ctx, s.end = context.WithCancel(u.view.ctx)
 	s.idle = time.AfterFunc(loaderIdle, s.end)
 	u.view.background.Go(func() {
+		if listens {
+			u.listen(s)
+		}
 		<-s.ctx.Done()
-		u.mu.Lock() // No batch joins after this.
-		s.idle.Stop()
+		u.mu.Lock()
+		if u.current == s { // No batch joins after this.
+			u.current = nil
+		}
 		u.mu.Unlock()
 		s.batches.Wait()
+		s.idle.Stop()
 		s.Close()
 	})
 	return s
@@ -163,7 +183,7 @@ func (u *guiding) fill(e list.Errand, into []byte) bool {
 		return false
 	}
 	u.read(e.File, into, e.Part.Start)
-	return !e.Marked || u.heads.keep(e.File, into)
+	return true
 }
 
 func wholeOf(id block.ID) tree.Range {

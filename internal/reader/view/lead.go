@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -143,7 +144,7 @@ func (u *guiding) leadErrands(path string, ids []block.ID) (errands []list.Erran
 	for _, id := range ids {
 		pages := wholeOf(id)
 		if pages.End%leadStep == 0 {
-			pages.End -= int64(pageSize)
+			pages.End -= int64(os.Getpagesize())
 		}
 		if path != "" && u.view.host.disk.Has(id) {
 			errands = append(errands, list.Errand{Path: path, File: id.Stub, Part: pages})

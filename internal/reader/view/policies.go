@@ -64,7 +64,7 @@ func (p *policies) start(v *View) {
 		Regions: prefetch.NewRegions(), misses: make(chan miss, maxQueuedMisses),
 	}
 	p.guide = guiding{view: v, follow: &p.follow, fills: &p.fills, ahead: &p.ahead, read: p.read}
-	p.onRead = append(p.onRead, p.guide.passing, p.follow.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
+	p.onRead = append(p.onRead, p.guide.hearing, p.guide.passing, p.follow.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
 
 	v.background.Go(p.fills.run)
 	for range guessesOut {
@@ -73,7 +73,10 @@ func (p *policies) start(v *View) {
 }
 
 // looked is the event of a lookup, or with an empty name of a listing.
-func (p *policies) looked(dir tree.Ino, name string) { p.trail.look(dir, name) }
+func (p *policies) looked(dir tree.Ino, name string) {
+	p.guide.hear()
+	p.trail.look(dir, name)
+}
 
 // reading is the event of a read. It may wait for the view's list.
 func (p *policies) reading(ctx context.Context, e readEvent) readEvent {
@@ -124,9 +127,6 @@ func (p *policies) missed(file prefetch.File, id block.ID, m prefetch.Miss) {
 	p.ahead.missed(file, m, now)
 }
 
-// readKept is for a read before its event. It reports whether a policy has had the bytes at hand, and has taken the event.
-func (p *policies) readKept(e *readEvent, into []byte) bool { return p.guide.readHead(e, into) }
-
 // answering is the event of a read that has its bytes. It may wait a moment for the view's loader.
 func (p *policies) answering(ctx context.Context, e *readEvent) { p.guide.gate(ctx, e) }
 
@@ -142,8 +142,11 @@ func (p *policies) read(file tree.Stub, bytes []byte, offset int64) {
 // isCold reports whether some of a file that is being read has had to cross the link.
 func (p *policies) isCold(file tree.Ino) bool { return p.ahead.isCold(file) }
 
-// count returns the bytes of look-ahead.
-func (p *policies) count() (lookAhead, unread int64) { return p.forecast.bytes() }
+// count brings the view's counters up to date, and returns the bytes of look-ahead.
+func (p *policies) count() (lookAhead, unread int64) {
+	p.guide.hear()
+	return p.forecast.bytes()
+}
 
 // Turn returns the view's priority on its machine, from 0 down to list.LastTurn.
 func (v *View) Turn() int { return v.policies.follow.turn() }

@@ -76,9 +76,6 @@ func (r *demand) run(ctx context.Context) error {
 	v.stats.read.Add(int64(len(r.into)))
 	v.pool.Read(int64(len(r.into)))
 	v.budget.Earn(r.part.Len())
-	if v.policies.readKept(&r.readEvent, r.into) {
-		return nil
-	}
 	r.readEvent = v.policies.reading(ctx, r.readEvent)
 	var lacking []block.ID
 	for _, id := range r.blocks(make([]block.ID, 0, maxDemandBlocks)) {

@@ -46,12 +46,12 @@ func (ls *loaders) guide(m *mounted, device *os.File) {
 		return
 	}
 	var failed time.Time
-	m.view.Guide(func() view.Loader {
+	m.view.Guide(func(listens bool) view.Loader {
 		thread, user, known := m.fs.Reader()
 		if !known || time.Since(failed) < loaderRetry || !ls.seats.TryAcquire(1) {
 			return nil
 		}
-		spec := loader.Spec{Master: m.master, Overlay: overlayPath(thread, m.id), User: user}
+		spec := loader.Spec{Master: m.master, Overlay: overlayPath(thread, m.id), User: user, Listens: listens}
 		spec.Top, spec.Generation = m.fs.TopHandle()
 		l, err := loader.Start(spec, device)
 		if err != nil {

@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -263,18 +262,12 @@ func TestALoaderFollowsAnothersListInAMountUnseen(t *testing.T) {
 
 func TestAFrontsOrderIsLearnedThoughItsFilesArePushed(t *testing.T) {
 	order, fill := environment(t)
-	const padding = 20 << 10
-	r := newRig(t, func(top string) {
-		fill(top)
-		for _, path := range order {
-			require.NoError(t, os.WriteFile(filepath.Join(top, path), append([]byte(path+"\n"), bytes.Repeat([]byte("#"), padding)...), 0))
-		}
-	})
+	r := newRig(t, fill)
 	order = order[:modules*3/4]
 	front := r.runProgram(t, "", "--look-ahead")
 	front.read(t, order[0])
 	read := 1
-	for ; r.stats(t).Prefetch.Loader.FetchedBytes < modules/4*padding; read++ {
+	for ; r.stats(t).Prefetch.Loader.FetchedBytes < modules/2*moduleBytes; read++ {
 		require.Less(t, read, len(order)/2, "no loader has gone over the region")
 		front.read(t, order[read])
 		time.Sleep(time.Duration(read) * tick / 2)

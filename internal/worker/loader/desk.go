@@ -27,6 +27,7 @@ type order struct {
 	node         uint64 // zero for a name that is only looked up
 	offset       int64  // in the file
 	data, length int    // The thread clears the length unless it has pushed them.
+	watch        int    // 1 asks for one, and the thread puts its number here, or -1
 }
 
 const desksSize = list.Hands * unsafe.Sizeof(desk{})
@@ -56,15 +57,15 @@ func (d *desk) lay(errands []list.Errand, lastPages bool, fill func(list.Errand,
 			break
 		}
 		o := order{name: names, node: uint64(e.File.Ino), offset: e.Part.Start, data: data}
+		if e.Watch != 0 {
+			o.watch = 1
+		}
 		names += copy(d.names[names:], e.Path)
 		d.names[names] = 0
 		names++
 		if length > 0 && fill(e, d.data[data:data+length]) {
 			o.length = length
 			data += (length + cacheLine - 1) &^ (cacheLine - 1)
-		}
-		if e.Marked {
-			o.offset, o.data, o.length = o.offset+pageSize, o.data+int(pageSize), max(o.length-int(pageSize), 0)
 		}
 		d.orders[d.count] = o
 		d.count++

@@ -35,17 +35,19 @@ type Spec struct {
 	Top, Generation uint64 // of the node of the view's top
 	Overlay         string // the path of the job's writable layer, if it has one
 	User            access.User
+	Listens         bool // it may be given errands that watch
 }
 
 // Loader is the agent's end of one. It is safe for concurrent use.
 type Loader struct {
-	cmd     *exec.Cmd
-	exited  chan struct{}
-	tether  io.Closer // The process ends once this closes, as it does with the agent.
-	desks   []byte
-	hands   []*hand
-	free    chan *hand
-	threads []uint32
+	cmd      *exec.Cmd
+	exited   chan struct{}
+	tether   io.Closer // The process ends once this closes, as it does with the agent.
+	desks    []byte
+	hands    []*hand
+	free     chan *hand
+	threads  []uint32
+	listener *listener // or nil
 	// lastPages says that a file's last page may be pushed though the file doesn't fill it.
 	lastPages bool
 }
@@ -59,6 +61,9 @@ type hand struct {
 // Start starts a loader for the mount of a device. User needs a group.
 func Start(spec Spec, device *os.File) (*Loader, error) {
 	l := &Loader{exited: make(chan struct{}), free: make(chan *hand, list.Hands), lastPages: ZeroesLastPages()}
+	if spec.Listens {
+		l.listener = newListener()
+	}
 	if err := l.spawn(spec, device); err != nil {
 		l.Close()
 		return nil, err
@@ -117,6 +122,15 @@ func (l *Loader) connect(device *os.File) error {
 	if l.desks, err = mapDesks(memory); err != nil {
 		return err
 	}
+	var watches *os.File // nil leaves the descriptor closed
+	if l.listener != nil {
+		fd, err := unix.FcntlInt(uintptr(l.listener.fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return os.NewSyscallError("dup", err)
+		}
+		watches = os.NewFile(uintptr(fd), "watches")
+	}
+	l.cmd.ExtraFiles = append(l.cmd.ExtraFiles, watches)
 	for i := range list.Hands {
 		ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
@@ -147,6 +161,7 @@ func (l *Loader) Load(ctx context.Context, errands []list.Errand, fill func(e li
 		return ctx.Err()
 	}
 	defer context.AfterFunc(ctx, func() { h.bell.Close() })()
+	l.listener.admit(errands)
 	for len(errands) > 0 {
 		h.desk.lay(errands, l.lastPages, fill)
 		if err := h.run(); err != nil {
@@ -154,6 +169,11 @@ func (l *Loader) Load(ctx context.Context, errands []list.Errand, fill func(e li
 		}
 		for i, o := range h.desk.orders[:h.desk.count] {
 			errands[i].Pushed = int64(o.length)
+			if o.watch > 0 {
+				l.listener.add(o.watch, errands[i].Watch)
+			} else {
+				errands[i].Watch = 0
+			}
 		}
 		errands = errands[h.desk.count:]
 	}
@@ -193,7 +213,7 @@ func (l *Loader) Kill(wait time.Duration) bool {
 	}
 }
 
-// Close kills the loader, and frees what the agent has of it. No Load may be running or follow.
+// Close kills the loader, and frees what the agent has of it. No other call but Kill may be running or follow.
 func (l *Loader) Close() {
 	l.Kill(0)
 	for _, h := range l.hands {
@@ -202,5 +222,6 @@ func (l *Loader) Close() {
 	if l.tether != nil {
 		l.tether.Close()
 	}
+	l.listener.close()
 	_ = unix.Munmap(l.desks) // It fails if they were never mapped.
 }

@@ -25,6 +25,7 @@ import (
 const (
 	deviceFD = 3 + iota
 	desksFD
+	listenerFD
 	firstBellFD
 )
 
@@ -166,7 +167,9 @@ func (t *thread) runInOverlay() error {
 func (t *thread) runDesk() {
 	d := t.desk
 	for i, o := range d.orders[:d.count] {
-		if o.node == 0 {
+		if o.watch != 0 {
+			d.orders[i].watch = watch(&d.names[o.name])
+		} else if o.node == 0 {
 			t.lookUp(&d.names[o.name])
 		} else if !mayRead(&d.names[o.name]) || o.length > 0 && push(deviceFD, o.node, o.offset, d.data[o.data:][:o.length]) != 0 {
 			d.orders[i].length = 0
@@ -181,6 +184,15 @@ var workingDir = unix.AT_FDCWD
 func (t *thread) lookUp(path *byte) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_READLINKAT, uintptr(workingDir), uintptr(unsafe.Pointer(path)),
 		uintptr(unsafe.Pointer(&t.scratch)), uintptr(len(t.scratch)), 0, 0)
+}
+
+// watch fails if the user may not list the directory.
+func watch(path *byte) int {
+	number, _, errno := unix.RawSyscall(unix.SYS_INOTIFY_ADD_WATCH, listenerFD, uintptr(unsafe.Pointer(path)), unix.IN_OPEN|unix.IN_ONLYDIR|unix.IN_DONT_FOLLOW)
+	if errno != 0 {
+		return -1
+	}
+	return int(number)
 }
 
 // mayRead also brings the file's ACL, if opening it would.
