@@ -26,6 +26,8 @@ Only the last was built.
 - **The mark doesn't keep out the user's editor.** So a late save still spares a file with a later time. That is the one comparison of times that is left, and it can only refuse.
 - **The wait** is a minute for `run`. Under Slurm it is `--start-timeout`, and then the job fails: a requeue would loop for as long as a worker is down.
 
+**A miss.** `e2e/record` (seed 61106) killed an agent during a start. The `run` asked again, and waited for its first try's mark, whose layer was waiting for that `run` to end. A layer that no job ever got now ends at once.
+
 Digests went too, since they only told a `chmod` from a write. A file whose ctime has moved is copied.
 
 `worker/layer` had 5,403 lines without its tests, and has about 4,490, of which 330 are new for [hard links and xattrs](links-and-mappings-in-layers.md). The rest is the copy itself, with its modes, ACLs and removals. `worker/slurm` lost about 270.

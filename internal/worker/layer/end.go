@@ -43,7 +43,9 @@ func (s Spec) jobIsOver() bool {
 func (s *Set) watch(l *layer) {
 	ctx, ended := context.Background(), time.Time{}
 	// A `run` that is still there asks for the end itself, and must hear how that went.
-	if l.JobFile == "" && s.stateOf(l).Stage != unsaved && !l.jobIsOver() {
+	// But it never got a layer that isn't whole, and now waits for that one's mark.
+	mayAsk := len(s.matching(func(other *layer) bool { return other == l && l.whole && l.Stage != unsaved })) > 0
+	if l.JobFile == "" && mayAsk && !l.jobIsOver() {
 		_ = l.Process.Wait(ctx) // It fails only when its context ends.
 		if ended = time.Now(); time.Since(s.opened) < time.Second && l.Since.Before(s.opened) {
 			ended = time.Time{} // It was a zombie already.

@@ -17,6 +17,7 @@ import (
 	"farsnap/internal/base/durable"
 	"farsnap/internal/base/testenv"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/worker/local"
 )
 
 // site has workers whose layers lie over one plain directory, and are kept in one other.
@@ -188,6 +189,21 @@ func TestTheNextAgentClearsAMarkThatKeepsNothing(t *testing.T) {
 		assert.Empty(t, w.job("ls"), name)
 		require.Eventually(t, func() bool { return len(w.List(0)) == 0 }, soon, tick, name)
 	}
+}
+
+func TestARunThatAsksAgainDoesNotWaitForItsOwnMark(t *testing.T) {
+	w := newSite(t).worker()
+	self, err := local.FindProcess(os.Getpid())
+	require.NoError(t, err)
+	request := Request{Spec: Spec{GIDs: []uint32{0}, View: "view", Lower: w.view, Size: MinSize, Keep: []byte(w.keep), Process: self}}
+	id, _, err := w.Join(t.Context(), request)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(w.layers[id].path(unusedFile), nil, 0o600))
+	w.reboot()
+	w.Resume()
+	id, _, err = w.Join(t.Context(), request)
+	require.NoError(t, err)
+	assert.Empty(t, w.End(0, &pb.LayerRequest{Id: id}).Failure)
 }
 
 func TestARefusedStartLeavesNoMark(t *testing.T) {
