@@ -5,7 +5,18 @@
 Evacuation labelled each file for the exact set of pins that would lose it, a *part*. Versions' lifetimes give N²/2 such sets. Past 4,096 parts each pin searched and labelled
 by itself, and past a million listed files each part searched the whole diff again. An evacuated pin also moved at every snapshot, whatever the budget, and wrote a label for each part.
 
-FIGURES
+Single runs on real processes, on four cores of a machine at a load average of 90 to 300. The first column is from an earlier day, on six cores and tmpfs. Trust the counts and CPU-seconds.
+
+| | e58bbfc4 | Now |
+|---|---|---|
+| Whole-tree pins on 30 and 300 snapshots: the stores' CPU-seconds | 3 and 500 | 4.4 and 71 |
+| What they keep, for 1.5 and 15 MB of files | 13 and 1,468 MB | 12 and 124 MB |
+| The leader's memory | 71 and 2,450 MB | 81 and 131 MB |
+| 3M changes under 292 subtrees | Unfinished after 408 s and 1,722 CPU-seconds of the leader | 98% after 303 s and 64 CPU-seconds, of which 32 searched |
+| Later deletions that cross, under a budget of 1 TB | 104 of 104 MB | 0 |
+
+Those runs came before the pacing and the sorted labelling below. The stores' cost grew 16 times for ten times the pins. Only the longer run includes their second look at each new claim, 10 s after it is quiet.
+What is left is the stores' 150 to 240 µs for each small block, half of it in about ten looks into the index. Labelling in order, and reading by a location in hand, took a store's profile from 27 to 23 CPU-seconds for 144,000 files.
 
 ## What was built
 
@@ -17,6 +28,9 @@ It reads only the labels that have such rows. One transaction answers, since a p
 
 **Old pins first.** A lot is sorted by the oldest snapshot that needs each file, and a slice has arrived when its beginning has. A batch ends early at the first such boundary, then after two more, then four.
 Ending one at each would be N²/2 calls, and at none would let a newer pin's large file fail an older pin.
+
+**Pace.** Lots give up their turn after 5 s, so all 292 were soon under way. Their calls waited for each other at the stores, passed their 20 s and were made again, which stalled that run for 40 s.
+A round now has 32,768 blocks at the stores at once, and more only if no call has ended for 5 s.
 
 **Rest.** Having been evacuated is no reason to move. That took more than the trigger: the source had named only the holds of pins on their own snapshots, so an evacuated pin would have kept its hold for ever.
 It now names all. A hold that pins are only moving to is then in that list too, and no longer makes the destination take the list for an old one. An evacuated pin still leaves a broken hold.
