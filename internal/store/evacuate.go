@@ -162,7 +162,7 @@ func (k Keeper) Capacity(ctx context.Context) int64 {
 	return sum
 }
 
-// placer makes one attempt to place kept blocks, each on its holders among the
+// placer makes one attempt to place evacuated blocks, each on its holders among the
 // stores that will take it.
 type placer struct {
 	site         *site.Site

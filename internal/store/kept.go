@@ -47,10 +47,10 @@ type evacuation struct {
 
 	keptDue     atomic.Bool
 	keptMoves   atomic.Int64           // rises when regroup has given evacuated frames to their stores
-	keptChecked atomic.Pointer[string] // the state that repairKept has checked
+	keptChecked atomic.Pointer[string] // the state that repairEvacuated has checked
 	scrubbed    atomic.Int64           // the disk's count of doubts when all kept frames were last read, or -1
 	shedding    atomic.Pointer[surplus]
-	trimmed     sync.Map // the claims that have lost some blocks since repairKept last looked, and so the order of their labels
+	trimmed     sync.Map // the claims that have lost some blocks since repairEvacuated last looked, and so the order of their labels
 }
 
 // keep hydrates and labels blocks on this store. It labels them as they come, so that a few which
@@ -158,11 +158,11 @@ type checkedClaim struct {
 	seated       *layout // if the blocks of those labels all had their copies where this has them
 }
 
-// repairKept sees that this store's kept blocks have their two copies, after any
+// repairEvacuated sees that this store's evacuated blocks have their two copies, after any
 // store has come, gone or restarted, and after damage here. What a claim has gained
 // is checked once it is quiet, since the other copy may have been lost just before
 // this one was made. A retiring store leaves that to its hand-over, and only ends the reports that no longer hold.
-func (e *evacuation) repairKept(ctx context.Context) {
+func (e *evacuation) repairEvacuated(ctx context.Context) {
 	var earlier map[disk.Claim]int
 	checked, quiet, doubts := map[disk.Claim]checkedClaim{}, time.Now(), int64(0)
 	for rest, began := e.timing.tick, time.Now(); monitor.Sleep(ctx, rest); {
@@ -226,7 +226,7 @@ func (e *evacuation) repairKept(ctx context.Context) {
 	}
 }
 
-// owesKept reports whether repairKept has work, begun or not.
+// owesKept reports whether repairEvacuated has work, begun or not.
 func (e *evacuation) owesKept(r *roster) bool {
 	if len(e.disk.Claims()) == 0 {
 		return false
@@ -239,7 +239,7 @@ func (e *evacuation) keptUnchecked(r *roster) bool {
 	return r.known() && !r.retiring && e.keptState(r.layout(e.timing.keptLost)) != *e.keptChecked.Load()
 }
 
-// keptState changes whenever a kept block may have lost a copy.
+// keptState changes whenever an evacuated block may have lost a copy.
 func (e *evacuation) keptState(l *layout) string {
 	return fmt.Sprint(l.placement(), l.runs, e.disk.Stats().Doubts, e.repair.regrouping(l), e.keptMoves.Load())
 }
@@ -337,8 +337,8 @@ func (e *evacuation) keepAgain(ctx context.Context, l *layout, claim disk.Claim,
 	return found, failure
 }
 
-// releaseKept ends the claims that no pin needs. Reclaim then drops what no other pin can reach.
-func (e *evacuation) releaseKept(ctx context.Context) {
+// releaseEvacuated ends the claims that no pin needs. Reclaim then drops what no other pin can reach.
+func (e *evacuation) releaseEvacuated(ctx context.Context) {
 	for looks := 0; monitor.Sleep(ctx, e.timing.release); {
 		if looks > 0 {
 			looks--
@@ -395,9 +395,9 @@ func (e *evacuation) release(claim disk.Claim, need need, judged disk.Moment) (b
 	return true, err
 }
 
-// scrubKept finds damage to a kept frame before its other copy is damaged too. It reads them all
+// scrubEvacuated finds damage to an evacuated frame before its other copy is damaged too. It reads them all
 // after a start, when the disk may be another or an older one, after other damage, and daily.
-func (e *evacuation) scrubKept(ctx context.Context) {
+func (e *evacuation) scrubEvacuated(ctx context.Context) {
 	for last, recoveries := time.Now(), int64(0); monitor.Sleep(ctx, e.timing.tick); {
 		if now := e.disk.Stats().Recoveries; now != recoveries { // A label that had stalled may have landed beside its stand-in.
 			recoveries = now

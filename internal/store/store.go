@@ -184,7 +184,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		s.followSite, s.rememberStores, s.rememberFetchers, s.sendHeartbeats, s.watchLink, s.followSource, s.search, s.watchWaiting, s.spreadShared,
 		s.publishMetrics, s.repair.repairCopies, s.repair.regroup, s.auditor.recheckBlocks, s.auditor.announceMended,
-		s.evacuation.repairKept, s.evacuation.releaseKept, s.evacuation.scrubKept, s.lossWatch.reportLosses, s.reclaimer.reclaim,
+		s.evacuation.repairEvacuated, s.evacuation.releaseEvacuated, s.evacuation.scrubEvacuated, s.lossWatch.reportLosses, s.reclaimer.reclaim,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

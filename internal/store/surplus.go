@@ -7,7 +7,7 @@ import (
 	"farsnap/internal/store/disk"
 )
 
-// surplus is the kept blocks whose labels a store takes off if two others prove to have them.
+// surplus is the evacuated blocks whose labels a store takes off if two others prove to have them.
 //
 // From before it asks for that proof until the labels are off, the store gives nobody such a proof
 // itself. Two stores with different lists of the machines may each find its own copy to be the third,

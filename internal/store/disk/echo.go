@@ -138,10 +138,10 @@ func (d *Disk) writeEchoesLocked(l *label, fresh map[block.ID]block.Frame) {
 			writes = append(writes, write{frame: fresh[r.id], use: use})
 		}
 	}
-	_ = d.carryKeptLocked(writes)
+	_ = d.carryEvacuatedLocked(writes)
 }
 
-func (d *Disk) carryKeptLocked(writes []write) error {
+func (d *Disk) carryEvacuatedLocked(writes []write) error {
 	var m mover
 	for _, w := range writes {
 		if err := m.add(d.carry[kept], w); err != nil {
@@ -177,7 +177,7 @@ func (d *Disk) spareEchoesLocked(basis block.ID) error {
 		if its, isEcho := d.basisOf(id); !isEcho || its != basis {
 			continue
 		} else if frame, use, ok := d.Get(id); ok {
-			if err := d.carryKeptLocked([]write{{frame: frame, use: use}}); err != nil {
+			if err := d.carryEvacuatedLocked([]write{{frame: frame, use: use}}); err != nil {
 				return err
 			}
 		}

@@ -70,7 +70,7 @@ func TestEqualVersionsThatArriveTogetherTakeTheRoomOfOne(t *testing.T) {
 		})
 	}
 	arrivals.Wait()
-	assert.Equal(t, keptCost(block.MaxFrameSize)+4*keptCost(block.EchoSize), d.claims.bytes.Load())
+	assert.Equal(t, evacuatedCost(block.MaxFrameSize)+4*evacuatedCost(block.EchoSize), d.claims.bytes.Load())
 }
 
 func TestALabelledEchoAlwaysReads(t *testing.T) {
@@ -142,7 +142,7 @@ func TestAnEchoKeepsItsBytesWhenItsBasisIsMended(t *testing.T) {
 	for _, seg := range d.space.all() {
 		require.NoError(t, d.empty(seg, false))
 	}
-	assert.Equal(t, 2*keptCost(block.MaxFrameSize), d.claims.bytes.Load())
+	assert.Equal(t, 2*evacuatedCost(block.MaxFrameSize), d.claims.bytes.Load())
 }
 
 func TestAnEchoOfOtherBytesIsDamageAndNoAnswer(t *testing.T) {

@@ -51,7 +51,7 @@ func TestFrozen(t *testing.T) {
 			frame, use, ok := d.Get(id)
 			require.True(t, ok)
 			if i < 2 {
-				keptBytes += keptCost(uint32(len(frame)))
+				keptBytes += evacuatedCost(uint32(len(frame)))
 			}
 			contents, err := frame.Contents(nil)
 			require.NoError(t, err)
@@ -67,7 +67,7 @@ func TestFrozen(t *testing.T) {
 			require.True(t, frame.ID() == echo && bytes.Equal(data[0], contents))
 			require.Empty(t, d.Remove([]block.ID{basis, echo}))
 			all, claims[echoClaim] = slices.Concat(ids, []block.ID{basis, echo}), 1
-			keptBytes += keptCost(uint32(len(frame))) + keptCost(block.EchoSize)
+			keptBytes += evacuatedCost(uint32(len(frame))) + evacuatedCost(block.EchoSize)
 		}
 		requireDigests(t, alone(d), all)
 		require.Equal(t, claims, d.Claims())

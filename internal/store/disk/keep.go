@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	// ErrKeptShare reports that more kept frames would pass their share.
+	// ErrKeptShare reports that more evacuated frames would pass their share.
 	ErrKeptShare = errors.New("kept data would pass its share of the capacity")
 	// ErrUserShare reports that they would fit, but leave too little for other users.
 	ErrUserShare = errors.New("one user's kept data would pass their share")
@@ -197,16 +197,16 @@ func (d *Disk) roomFor(claim Claim, terms Terms) (int64, error) {
 
 // Terms say how strict Label is.
 type Terms struct {
-	// PastUserShare is for another copy of what is kept already.
+	// PastUserShare is for another copy of what is evacuated already.
 	PastUserShare bool
 	// Trusting reads no frame that has this claim's label already, unless some frame has just been unreadable.
 	Trusting bool
-	// HandOver says that another store is retiring. The room that a copy of what is kept already
+	// HandOver says that another store is retiring. The room that a copy of what is evacuated already
 	// was last refused is then saved for it, or a run of smaller labels could take all that is freed.
 	HandOver bool
 }
 
-// Label durably marks blocks as kept for a claim, after checking their frames.
+// Label durably marks blocks as evacuated for a claim, after checking their frames.
 // It returns those that it doesn't have, or can't read.
 func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.ID, err error) {
 	// In order, each look into the index begins where the last has ended.
@@ -317,7 +317,7 @@ func (d *Disk) addLabelLocked(l *label, counted map[block.ID]bool, terms Terms) 
 	added := labelFactor * int64(len(data))
 	for _, r := range slices.Concat(l.rows, l.distinctBases()) {
 		if !counted[r.id] {
-			added += keptCost(r.length)
+			added += evacuatedCost(r.length)
 		}
 	}
 	free, forUser, err := d.shares(l.claim, terms)
@@ -346,8 +346,8 @@ func (d *Disk) addLabelLocked(l *label, counted map[block.ID]bool, terms Terms) 
 	return nil
 }
 
-// keptCost is the room that a kept frame takes, with its rows in the table and the index.
-func keptCost(frameLength uint32) int64 { return int64(frameLength) + 128 }
+// evacuatedCost is the room that an evacuated frame takes, with its rows in the table and the index.
+func evacuatedCost(frameLength uint32) int64 { return int64(frameLength) + 128 }
 
 // Claims returns how many labels each claim has.
 func (d *Disk) Claims() map[Claim]int {

@@ -161,7 +161,7 @@ func (l labelling) cost(r labelRow) (_ int64, counted []byte) {
 	} else if len(l.counted) == 4 {
 		r.length = binary.BigEndian.Uint32(l.counted)
 	}
-	return keptCost(r.length), l.counted
+	return evacuatedCost(r.length), l.counted
 }
 
 func (x *index) claimsOn(ids []block.ID, claimHash []byte) []labelling {

@@ -66,7 +66,7 @@ func without(ids, unwanted []block.ID) []block.ID {
 func (s *Set) labelElsewhere(from *bay, claim Claim, ids []block.ID, terms Terms, refusal error) (missing []block.ID, err error) {
 	var most int64
 	for _, id := range ids {
-		most += (keptCost(uint32(block.HeaderSize+id.Len())) + labelFactor*labelRowSize)
+		most += (evacuatedCost(uint32(block.HeaderSize+id.Len())) + labelFactor*labelRowSize)
 	}
 	var to *bay
 	for _, b := range s.bays {
