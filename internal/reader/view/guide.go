@@ -51,9 +51,10 @@ type guiding struct {
 	hands   chan struct{} // has one for each batch that is under way
 	regions chan region
 
-	route route
-	heard heard
-	lead  leading
+	route   route
+	heard   heard
+	entered entered
+	lead    leading
 
 	mu      sync.Mutex
 	current *shift // or nil

@@ -79,10 +79,14 @@ func (m mapper) askNames(ctx context.Context, request *pb.FollowRequest) *pb.Fol
 }
 
 // mapper finds a list's names in a view. That brings the pages which the loader's lookups need.
-// The names may be another snapshot's, another user's or nonsense, so it goes only where the view's user may.
+// The names may be another snapshot's, another user's or nonsense, so it takes only those that the view's user could have found.
+// The view's counters would tell them the sizes of others.
 type mapper struct {
 	view *View
 	dirs map[string]tree.Ino // by their paths in the view; zero for what is no directory
+
+	listable map[tree.Ino]bool // by the user
+	entered  *entered
 
 	moved  map[string]string // directories' paths in the view, by those on the list
 	sought map[string]bool   // the list's directories that seekMove has asked for
@@ -90,7 +94,8 @@ type mapper struct {
 
 func (u *guiding) newMapper() mapper {
 	v := u.view
-	return mapper{view: v, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
+	listable := map[tree.Ino]bool{v.root.Ino: v.mayGuess(&v.root.Attr)}
+	return mapper{view: v, listable: listable, entered: &u.entered, dirs: map[string]tree.Ino{".": v.root.Ino}, moved: map[string]string{}, sought: map[string]bool{}}
 }
 
 // stopsOf returns those of a segment from a position on. Its calls are the view's own, so no job counts as waiting for them.
@@ -119,7 +124,7 @@ func (m mapper) stopOf(ctx context.Context, at int64, step list.Step) stop {
 	if path, within := m.within(step.Path); within && step.Path != "" {
 		e, _ := m.find(ctx, path)
 		hasBlock := e.IsRegular() && e.Holes == "" && !e.IsCovered() && step.Block < block.Count(e.Size)
-		if hasBlock && m.view.rights.May(&e.Attr, access.Read) {
+		if hasBlock && m.listable[e.Parent] && m.view.rights.May(&e.Attr, access.Read) {
 			s.path, s.id = path, block.ID{Stub: e.Stub(), Index: step.Block}
 		}
 	}
@@ -170,9 +175,11 @@ func (m mapper) find(ctx context.Context, path string) (e tree.Entry, known bool
 func (m mapper) dir(ctx context.Context, path string) tree.Ino {
 	dir, known := m.dirs[path]
 	if !known {
-		if e, _ := m.find(ctx, path); e.IsDir() && m.view.rights.May(&e.Attr, access.Search) {
+		e, _ := m.find(ctx, path)
+		findable := m.listable[e.Parent] || m.entered.has(e.Ino)
+		if e.IsDir() && findable && m.view.rights.May(&e.Attr, access.Search) {
 			m.view.walk.saw(&e)
-			dir = e.Ino
+			dir, m.listable[e.Ino] = e.Ino, m.view.mayGuess(&e.Attr)
 		}
 		m.dirs[path] = dir
 	}

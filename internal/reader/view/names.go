@@ -24,7 +24,11 @@ func IsGap(err error) bool { return errors.Is(err, ErrCovered) || status.Code(er
 // Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
 	e, err := v.child(ctx, dir, name)
-	if !e.IsDir() && ctx != Ahead { // Later paths imply a directory.
+	switch {
+	case ctx == Ahead:
+	case e.IsDir(): // Later paths imply it.
+		v.policies.entered(e.Ino)
+	default:
 		v.policies.looked(dir, name)
 	}
 	return e, err

@@ -78,6 +78,13 @@ func (p *policies) looked(dir tree.Ino, name string) {
 	p.trail.look(dir, name)
 }
 
+// entered is the event of a directory's lookup.
+func (p *policies) entered(dir tree.Ino) {
+	if p.guide.start != nil {
+		p.guide.entered.add(dir)
+	}
+}
+
 // reading is the event of a read. It may wait for the view's list.
 func (p *policies) reading(ctx context.Context, e readEvent) readEvent {
 	for _, tell := range p.onRead {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"sync"
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
@@ -29,4 +30,28 @@ func (v *View) walkGuessable(ctx context.Context, dir tree.Ino, visit func(path 
 	if v.mayGuessIn(dir) {
 		_ = v.Walk(ctx, dir, func(path []byte, e *tree.Entry) (bool, error) { return v.mayGuess(&e.Attr) && visit(path, e), nil })
 	}
+}
+
+// maxEntered bounds the directories that are remembered. They are forgotten all at once.
+const maxEntered = 1 << 16
+
+// entered has the directories that the job has looked up itself, and whose names are thus no secret from its user.
+type entered struct {
+	mu   sync.Mutex
+	dirs map[tree.Ino]bool
+}
+
+func (e *entered) add(dir tree.Ino) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.dirs == nil || len(e.dirs) == maxEntered {
+		e.dirs = map[tree.Ino]bool{}
+	}
+	e.dirs[dir] = true
+}
+
+func (e *entered) has(dir tree.Ino) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.dirs[dir]
 }

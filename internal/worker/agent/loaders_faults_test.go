@@ -93,10 +93,11 @@ func TestKillsOfTheLoaderAndTheAgentLeaveEveryByteRight(t *testing.T) {
 		func() { signalLoaders(unix.SIGKILL) },
 		func() { signalLoaders(unix.SIGSTOP) },
 		func() { signalLoaders(0); r.restart(t) },
+		func() { signalLoaders(unix.SIGSTOP); r.restart(t) },
 		func() { signalLoaders(unix.SIGKILL); r.restart(t) },
 	}
 	// The first round is a front's. One whose fault has found no loader is run again.
-	for round, struck := 0, 0; struck < 2*len(faults); round++ {
+	for round, struck := 0, 0; struck < len(faults)+2; round++ {
 		require.Less(t, round, 40, "too few faults have found a loader")
 		dir, at := r.mount(t, root, "--look-ahead"), 50+rand.IntN(len(order)*3/4)
 		reached, done := make(chan struct{}), make(chan error, 1)

@@ -287,13 +287,14 @@ func TestALoaderHasOnlyItsJobsRights(t *testing.T) {
 	r := newRig(t, func(top string) {
 		fill(top)
 		require.NoError(t, os.Chown(mkdir(t, top+"/env/p18", 0o750, root), root, staff))
+		require.NoError(t, os.Chown(mkdir(t, top+"/env/p17", 0o751, root), root, staff))
 		for _, path := range order {
 			if path >= "env/p19" {
 				require.NoError(t, errors.Join(os.Chown(top+"/"+path, root, staff), os.Chmod(top+"/"+path, 0o640)))
 			}
 		}
 	})
-	closed := func(path string) bool { return path >= "env/p18" }
+	closed := func(path string) bool { return path >= "env/p17" }
 	order = append(slices.DeleteFunc(slices.Clone(order[:40]), closed), order[40:]...)
 	r.learn(t, order)
 	open := slices.DeleteFunc(order, closed)

@@ -52,6 +52,10 @@ var process = helper.Define("farsnap-loader", func(args []string) error {
 	if err := cmp.Or(err, enter(spec), become(spec.User)); err != nil {
 		return err
 	}
+	// A loader that has been stopped wouldn't notice its tether. A change of user clears this, so it comes last.
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
 	runtime.GOMAXPROCS(list.Hands + 1) // A thread keeps its processor while it waits for the agent.
 	threads := make([]thread, list.Hands)
 	for i := range threads {
