@@ -23,8 +23,11 @@ What is left is the stores' 150 to 240 µs for each small block, half of it in a
 **One search.** `divide` reads each change once, and spills the files to `extsort`. An error between two holds fails only the slices that pass there.
 
 **One label.** A claim is a user, one subtree, and the newest snapshot that loses the block. The range's other end is free: a block's ID has the snapshot in which its version appeared.
-So a round has at most one claim, a *lot*, for each slice and subtree, and the rows are as they were. A store asks the catalog nodes for the newest pin within each claim that relies on it, and frees the rows that appeared later.
+So a round has about one claim, a *lot*, for each slice and subtree, and the rows are as they were. A store asks the catalog nodes for the newest pin within each claim that relies on it, and frees the rows that appeared later.
 It reads only the labels that have such rows. One transaction answers, since a paged list of pins could miss both a model and its heir.
+
+A version may appear long before it is moved into a subtree, and at first an older pin on that subtree then kept it for as long as it lived. So a claim also begins at its oldest member,
+and such files get a lot of their own. An older pin that is between a lot's members, but moves in another round, can still keep them. If a lot's oldest or newest pin ends between two tries, the next labels it again.
 
 **Old pins first.** A lot is sorted by the oldest snapshot that needs each file, and a slice has arrived when its beginning has. A batch ends early at the first such boundary, then after two more, then four.
 Ending one at each would be N²/2 calls, and at none would let a newer pin's large file fail an older pin.

@@ -615,6 +615,24 @@ func TestAnOlderPinIsNotHurtByTheFilesOfANewerOneInItsLot(t *testing.T) {
 	}
 }
 
+func TestAnOlderPinKeepsNothingThatWasMovedIntoItsSubtreeLater(t *testing.T) {
+	e, w := newEvacuator(t)
+	model := catalogtest.New(1)
+	project, staging := model.Fill("project", 1), model.Fill("staging", 1)
+	first := model.Fold(t, e.Catalog, catalog.Full)
+	model.Rename(staging, tree.Link{Parent: project, Name: "set"})
+	second := model.Fold(t, e.Catalog, catalog.Changes)
+	model.Overwrite(project + 1)
+	model.Overwrite(staging + 1)
+	head := model.Fold(t, e.Catalog, catalog.Changes)
+	older, newer := movingPin("older", 1, first, first, head), movingPin("newer", 1, second, second, head)
+	older.Subtree, newer.Subtree = []byte("project"), []byte("project")
+	e.Move(t.Context(), []*pb.Pin{older, newer})
+	assert.Equal(t, lostByMove(project, first, first, head), w.kept["older"])
+	assert.Equal(t, lostByMove(project, second, second, head), w.kept["newer"])
+	assert.Greater(t, len(w.kept["newer"]), len(w.kept["older"]))
+}
+
 func TestTheStoresAreCalledAFewTimesForEachPinHoweverTheyOverlap(t *testing.T) {
 	const pins, files = 40, 100
 	e, w := newEvacuator(t)

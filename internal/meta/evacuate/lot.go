@@ -18,7 +18,7 @@ import (
 const lotsAtOnce, turn = 32, 5 * time.Second
 
 // lot is the files that get one claim: those of one user and subtree, of which one snapshot is the newest to lose
-// them. So each slice adds at most one lot for each of its subtrees. Older slices need only a beginning of it.
+// them. So a slice adds one lot for each of its subtrees, and more only for files that were moved there. Older slices need only a beginning of it.
 type lot struct {
 	move    store.Move
 	members []*slice // oldest snapshot first

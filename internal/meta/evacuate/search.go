@@ -47,8 +47,20 @@ type search struct {
 	*Evacuator
 	reaches []reach // by family, and then from the oldest snapshot on
 	stops   tree.History
-	// members has a list for each reach that is the newest to lose some file. It says which reaches lose any of those.
-	members [][]bool
+	numbers map[lotKey]int // of the lots
+	found   []foundLot
+}
+
+// lotKey has indexes of reaches.
+type lotKey struct {
+	newest int // to lose the lot's files
+	// Unless 0, the files were moved into the subtree, and this is the first to have them. The claim must leave out older pins, since those have the versions elsewhere.
+	movedIn int
+}
+
+type foundLot struct {
+	newest int
+	losers []bool // whether each reach loses any of the files, from the newest backwards
 }
 
 // divide returns the slices' lots, which are good until done is called. A slice that can't be searched gets its error.
@@ -63,15 +75,16 @@ func (e *Evacuator) divide(ctx context.Context, all []*slice) (lots []*lot, done
 	slices.SortStableFunc(x.reaches, func(a, b reach) int {
 		return cmp.Or(compareFamilies(a, b), cmp.Compare(a.Snapshot.Number, b.Snapshot.Number))
 	})
-	x.stops, x.members = x.stops.With(), make([][]bool, len(x.reaches))
+	x.stops, x.numbers = x.stops.With(), map[lotKey]int{}
 	files, err := newSpool(e.Catalog, func(put func(int, file)) error { return x.run(ctx, put) })
 	if err != nil {
 		x.fail(err, func(reach) bool { return true })
 		return nil, func() {}
 	}
-	for i, lose := range x.members {
-		if members := x.slicesAmong(i, lose); len(members) > 0 {
-			pins := disk.Range{Subtree: x.reaches[i].path, Last: x.reaches[i].Snapshot.Number}
+	for i, found := range x.found {
+		if members := x.membersOf(found); len(members) > 0 {
+			newest := x.reaches[found.newest]
+			pins := disk.Range{Subtree: newest.path, First: members[0].snapshot.Number, Last: newest.Snapshot.Number}
 			lots = append(lots, newLot(pins, members, files.lot(i)))
 		}
 	}
@@ -104,10 +117,9 @@ func (x *search) fail(err error, hit func(reach) bool) {
 	}
 }
 
-// slicesAmong takes a list of x.members, which goes backwards from its lot's newest reach.
-func (x *search) slicesAmong(newest int, lose []bool) (some []*slice) {
-	for back, loses := range slices.Backward(lose) {
-		if s := x.reaches[newest-back].slice; loses && s.unsearched == nil {
+func (x *search) membersOf(l foundLot) (some []*slice) {
+	for back, loses := range slices.Backward(l.losers) {
+		if s := x.reaches[l.newest-back].slice; loses && s.unsearched == nil {
 			some = append(some, s)
 		}
 	}
@@ -134,7 +146,8 @@ func (x *search) run(ctx context.Context, put func(lot int, f file)) error {
 				return nil
 			}
 			found, err := finder.Find(changed.Ino, changed.Version.Number)
-			x.sort(changed, slices.DeleteFunc(found, func(i int) bool { return !passes(x.reaches[i]) }), put)
+			losers := slices.DeleteFunc(slices.Clone(found), func(i int) bool { return !passes(x.reaches[i]) })
+			x.sort(changed, found, losers, put)
 			return err
 		})
 		if err != nil {
@@ -144,21 +157,44 @@ func (x *search) run(ctx context.Context, put func(lot int, f file)) error {
 	return nil
 }
 
-// sort puts a file into one lot of each family that loses it. It is given the indexes of those reaches, in order.
-func (x *search) sort(changed tree.Entry, losers []int, put func(lot int, f file)) {
+// sort puts a file into one lot of each family that loses it. It is given the indexes, in order, of the reaches that have it and of those that lose it.
+func (x *search) sort(changed tree.Entry, having, losers []int, put func(lot int, f file)) {
 	for len(losers) > 0 {
 		oldest, n := x.reaches[losers[0]], 1
 		for n < len(losers) && compareFamilies(oldest, x.reaches[losers[n]]) == 0 {
 			n++
 		}
-		newest := losers[n-1]
-		if lacking := newest - losers[0] + 1 - len(x.members[newest]); lacking > 0 {
-			x.members[newest] = append(x.members[newest], make([]bool, lacking)...)
+		key := lotKey{newest: losers[n-1]}
+		if x.lacksBefore(losers[0], changed.Version.Number, having) {
+			key.movedIn = losers[0]
 		}
-		for _, i := range losers[:n] {
-			x.members[newest][newest-i] = true
-		}
-		put(newest, fileOf(&changed.Attr, oldest.Snapshot.Number))
+		put(x.enrol(key, losers[:n]), fileOf(&changed.Attr, oldest.Snapshot.Number))
 		losers = losers[n:]
 	}
+}
+
+// lacksBefore reports whether the reach before one is of its family, and is without a version that had appeared by then.
+func (x *search) lacksBefore(i int, appeared uint64, having []int) bool {
+	if i == 0 || compareFamilies(x.reaches[i-1], x.reaches[i]) != 0 {
+		return false
+	}
+	_, has := slices.BinarySearch(having, i-1)
+	return !has && x.reaches[i-1].Snapshot.Number >= appeared
+}
+
+// enrol returns the lot's number.
+func (x *search) enrol(key lotKey, losers []int) int {
+	number, known := x.numbers[key]
+	if !known {
+		number = len(x.found)
+		x.numbers[key], x.found = number, append(x.found, foundLot{newest: key.newest})
+	}
+	l := &x.found[number]
+	if lacking := l.newest - losers[0] + 1 - len(l.losers); lacking > 0 {
+		l.losers = append(l.losers, make([]bool, lacking)...)
+	}
+	for _, i := range losers {
+		l.losers[l.newest-i] = true
+	}
+	return number
 }
