@@ -16,6 +16,9 @@ Only the chosen options were built. The others were ruled out by reasoning.
 A made-up directory has its parent's owner and permissions. If it were the user's, a layer could keep files there that the next job, without it, may not make.
 Its parent's count of links rises, or `find` would skip it. The agent resolves PATH, since links in the view decide which directories are needed, and so which view is shared.
 
+A first version named the default place by the path as typed, since a prolog has no view. Two spellings of one place then got two directories, and a job started from an older checkpoint.
+It now goes by the resolved place, and the prolog signs in the user's directory above. That version also ignored `--chdir`, and said nothing of a kept layer's hidden files.
+
 ## Who opens DIR
 
 Root never does: it would follow the user's links, and a file server may squash it. The user's process raises `CAP_SYS_ADMIN` only for three calls on descriptors.

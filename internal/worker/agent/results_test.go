@@ -89,6 +89,7 @@ func TestResultsAsUsersTypeThem(t *testing.T) {
 		"/elsewhere=a":                         "outside the view",
 		"project/code=a":                       "has a file at",
 		"project/code/x=a":                     "has a file at",
+		"absent/../x=a":                        "has no directory",
 		"project/loop=a":                       "too many levels",
 		"project/away/x=a":                     "give the link itself",
 		"private/inner/x=a":                    "you may not enter",
@@ -132,7 +133,11 @@ func TestResultsBesideOtherFeatures(t *testing.T) {
 		ok(t, r.run("echo a >project/lock; echo b >project/runs/7/model", append(layer, "--results=project/runs/7=run")...))
 		assert.Equal(t, "b\n", r.read(t, "run/model"))
 		assert.Equal(t, "a", ok(t, r.run("cat project/lock; ! test -e project/runs", layer...)))
-		ok(t, r.run("rm -r project/old", layer...))
+		ok(t, r.run("mkdir project/saved; touch project/saved/model; rm -r project/old", layer...))
+		said, err := r.run("true", append(layer, "--results=project/saved=run", "--results=new=outer", "--results=new/inner=run")...).CombinedOutput()
+		require.NoError(t, err)
+		assert.Regexp(t, `saved" shows .* what the job's layer has there`, string(said))
+		assert.Equal(t, 1, strings.Count(string(said), "which hide"))
 		assert.Equal(t, "b", ok(t, r.run("cat project/old/model", append(layer, "--results=project/old=run")...)))
 	})
 	t.Run("warm, a record, and a job in a job", func(t *testing.T) {

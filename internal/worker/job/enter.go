@@ -173,6 +173,7 @@ var _ = helper.Define(helper.Entrance, func(args []string) error {
 		if err := results.Attach(v.tree, v.at, v.results); err != nil {
 			return err
 		}
+		results.WarnOfHidden(os.Stderr, v.results, v.at)
 		v.tree.Close()
 	}
 	e.report.Close()

@@ -62,7 +62,7 @@ func Prepare(ctx context.Context, trees []Tree, typedResults []string) (*Job, er
 	if err != nil {
 		return nil, err
 	}
-	specs, err := results.Resolve(typedResults, ats...)
+	specs, err := results.Resolve(typedResults, "", ats...)
 	for i, t := range trees {
 		err = cmp.Or(err, results.CheckDefault(t.Config, results.In(specs, ats[i])))
 	}

@@ -104,11 +104,10 @@ func (t Tree) borrow(ctx context.Context, specs []results.Spec) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	site := results.Site{Place: t.Config.Agent.Results, UID: uint32(os.Geteuid()), At: v.at, Subtree: v.grant.View.Pin.Subtrees().Top()}
-	if v.binds, err = results.Binds(site.Dirs(specs), v.grant.Results); err != nil {
+	dirs := results.Dirs(t.Config, uint32(os.Geteuid()), specs)
+	if v.binds, err = results.Binds(dirs, v.grant.Results, v.grant.View.Pin.Subtrees().Top()); err != nil {
 		return nil, fmt.Errorf("--results: %w", err)
 	}
-	results.WarnOfHidden(os.Stderr, v.binds, v.at)
 	v.place = &place{at: v.at, inView: liesInView(v.at)}
 	v.watcher = advice.NewWatcher(os.Stderr, "--look-ahead", v.grant.View)
 	v.watcher.ForLayer = time.Duration(v.grant.LayerNanos)

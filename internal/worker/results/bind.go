@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/abspath"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/helper"
 	"farsnap/internal/worker/mounts"
@@ -24,16 +25,23 @@ const Variable = "FARSNAP_RESULTS"
 type Bind struct {
 	Dir   Dir
 	Place string // from the job's --at, without links
-	Hides bool   // the snapshot has something there
+	Hides string // what has files there, if anything
 }
 
 // Binds joins the directories of Specs with the places that the agent has found for them. An outer place comes before those in it.
-func Binds(dirs []Dir, places []*pb.ResultsPlace) (binds []Bind, _ error) {
+// subtree is the directory of the tree that the job's --at shows.
+func Binds(dirs []Dir, places []*pb.ResultsPlace, subtree string) (binds []Bind, _ error) {
 	if len(places) != len(dirs) {
 		return nil, errors.New("this worker's agent has found no places for the results; root can restart `farsnap agent`")
 	}
 	for i, place := range places {
-		b := Bind{Dir: dirs[i], Place: string(place.Path), Hides: place.Hides}
+		b := Bind{Dir: dirs[i], Place: string(place.Path)}
+		if b.Dir.Own != "" {
+			b.Dir.Path = filepath.Join(b.Dir.Own, subtree, b.Place)
+		}
+		if place.Hides {
+			b.Hides = "the snapshot"
+		}
 		switch at, found := slices.BinarySearchFunc(binds, b, func(a, b Bind) int { return strings.Compare(a.Place, b.Place) }); {
 		case !found:
 			binds = slices.Insert(binds, at, b)
@@ -48,16 +56,16 @@ func Binds(dirs []Dir, places []*pb.ResultsPlace) (binds []Bind, _ error) {
 func Encode(binds []Bind) string {
 	var fields []string
 	for _, b := range binds {
-		fields = append(fields, b.Place, b.Dir.Path, b.Dir.Own)
+		fields = append(fields, b.Place, b.Dir.Path, b.Dir.Own, b.Hides)
 	}
 	return base64.StdEncoding.EncodeToString([]byte(strings.Join(fields, "\x00")))
 }
 
-// Decode returns as much of them as Attach needs.
+// Decode undoes Encode.
 func Decode(argument string) (binds []Bind, _ error) {
 	text, err := base64.StdEncoding.DecodeString(argument)
-	for fields := strings.Split(string(text), "\x00"); len(fields) >= 3; fields = fields[3:] {
-		binds = append(binds, Bind{Place: fields[0], Dir: Dir{Path: fields[1], Own: fields[2]}})
+	for fields := strings.Split(string(text), "\x00"); len(fields) >= 4; fields = fields[4:] {
+		binds = append(binds, Bind{Place: fields[0], Dir: Dir{Path: fields[1], Own: fields[2]}, Hides: fields[3]})
 	}
 	return binds, err
 }
@@ -74,24 +82,25 @@ func Describe(binds []Bind, at string) string {
 // WarnOfHidden tells a job what it won't see.
 func WarnOfHidden(out io.Writer, binds []Bind, at string) {
 	for _, b := range binds {
-		if b.Hides {
-			fmt.Fprintf(out, "farsnap: %.300q shows the results in %.300q, which hide what the snapshot has there\n", filepath.Join(at, b.Place), b.Dir.Path)
+		if b.Hides != "" {
+			fmt.Fprintf(out, "farsnap: %.300q shows the results in %.300q, which hide what %s has there\n", filepath.Join(at, b.Place), b.Dir.Path, b.Hides)
 		}
 	}
 }
 
 // Attach binds the directories below top, which is the job's --at. The calling thread must be the user's,
 // in the job's own mount namespace, and able to raise CAP_SYS_ADMIN. It looks up no path with that.
+// It notes in each Bind whether it hides files of a layer, of which the agent knows nothing.
 func Attach(top *os.File, at string, binds []Bind) error {
-	for _, b := range binds {
-		if err := b.attach(top, at); err != nil {
+	for i, b := range binds {
+		if err := binds[i].attach(top, at, binds[i+1:]); err != nil {
 			return fmt.Errorf("the results at %.300q: %w", filepath.Join(at, b.Place), err)
 		}
 	}
 	return nil
 }
 
-func (b Bind) attach(top *os.File, at string) error {
+func (b *Bind) attach(top *os.File, at string, later []Bind) error {
 	dir, err := b.Dir.Open(at)
 	if err != nil {
 		return err
@@ -102,6 +111,9 @@ func (b Bind) attach(top *os.File, at string) error {
 		return fmt.Errorf("%w; the job's layer, or an outer directory of its results, must have room for a directory there", err)
 	}
 	defer place.Close()
+	if b.Hides == "" && b.hidesLayer(place, later) {
+		b.Hides = "the job's layer"
+	}
 	return helper.Raised(func() error {
 		bound, err := clone(dir)
 		if err != nil {
@@ -109,6 +121,24 @@ func (b Bind) attach(top *os.File, at string) error {
 		}
 		defer bound.Close()
 		return mounts.Attach(bound, place)
+	})
+}
+
+// hidesLayer passes over the directories that only lead to later places.
+func (b *Bind) hidesLayer(place *os.File, later []Bind) bool {
+	var disk unix.Statfs_t
+	if unix.Fstatfs(int(place.Fd()), &disk) != nil || disk.Type != unix.OVERLAYFS_SUPER_MAGIC {
+		return false
+	}
+	fd, err := unix.Openat(int(place.Fd()), ".", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil { // The job couldn't have listed it either.
+		return false
+	}
+	dir := os.NewFile(uintptr(fd), b.Place)
+	defer dir.Close()
+	names, _ := dir.Readdirnames(len(later) + 1) // A failed listing fails the job.
+	return slices.ContainsFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(later, func(inner Bind) bool { return abspath.Within(inner.Place, b.Place+"/"+name) })
 	})
 }
 

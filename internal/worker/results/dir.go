@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -33,21 +32,15 @@ type Dir struct {
 	Own string
 }
 
-// Site says where a user's results go by default: below their uid, at the path that they have in the tree.
-type Site struct {
-	Place       string // agent.results
-	UID         uint32
-	At, Subtree string // At shows that directory of the tree
-}
-
-// Dirs returns one for each Spec. They must have passed CheckDefault.
-func (site Site) Dirs(specs []Spec) (dirs []Dir) {
-	own := filepath.Join(site.Place, strconv.FormatUint(uint64(site.UID), 10))
+// Dirs returns one for each Spec, which must have passed CheckDefault. For the default place that is the user's own
+// directory there. Binds goes further down, since paths that lead to one place must get one directory.
+func Dirs(cfg *config.Config, uid uint32, specs []Spec) (dirs []Dir) {
+	own := filepath.Join(cfg.Agent.Results, strconv.FormatUint(uint64(uid), 10))
 	for _, s := range specs {
 		if s.Dir != "" {
 			dirs = append(dirs, Dir{Path: s.Dir})
 		} else {
-			dirs = append(dirs, Dir{Path: filepath.Join(own, site.Subtree, strings.TrimPrefix(filepath.Clean(s.Path), site.At)), Own: own})
+			dirs = append(dirs, Dir{Path: own, Own: own})
 		}
 	}
 	return dirs

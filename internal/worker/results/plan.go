@@ -138,6 +138,8 @@ func (w *walk) follow(ctx context.Context, way []stop, path string, ends bool) (
 		dir := way[len(way)-1]
 		if dir.kind != outside && !w.User.May(&dir.Attr, access.Search) {
 			return nil, Refusal{fmt.Errorf("permission denied: you may not enter %.300q", dir.path)}
+		} else if name == ".." && dir.kind == added {
+			return nil, Refusal{fmt.Errorf(`the snapshot has no directory %.300q; give the path without its ".."`, dir.path)}
 		} else if name == ".." {
 			way = way[:max(len(way)-1, 1)]
 			continue

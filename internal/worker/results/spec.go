@@ -93,13 +93,14 @@ func parse(text string) (Spec, error) {
 }
 
 // Resolve takes what a user has typed, in their own process, for views that will be at absolute paths.
-func Resolve(typed []string, ats ...string) ([]Spec, error) {
+// start is the directory in which the job will start, if that isn't this process's.
+func Resolve(typed []string, start string, ats ...string) ([]Spec, error) {
 	specs, err := collect(typed, func(s Spec) (_ Spec, err error) {
 		s.Path, s.Dir = fromHome(s.Path), fromHome(s.Dir)
 		if pattern := cmp.Or(unexpanded.FindString(s.Path), unexpanded.FindString(s.Dir)); pattern != "" {
 			return s, errors.New("nothing expands ~, $ or % there; write the whole path, and let each job make a directory of its own below PATH")
 		}
-		if s.Path, err = placeOf(s.Path, ats); err != nil || s.Dir == "" {
+		if s.Path, err = placeOf(s.Path, start, ats); err != nil || s.Dir == "" {
 			return s, err
 		}
 		if s.Dir, err = abspath.Of(s.Dir); err != nil {
@@ -190,8 +191,8 @@ func fromHome(path string) string {
 	return path
 }
 
-// placeOf starts a relative path from the working directory if it then leads into the view, and otherwise from the first view's top.
-func placeOf(path string, ats []string) (string, error) {
+// placeOf starts a relative path from the job's working directory or this process's, if it then leads into a view, and otherwise from the first view's top.
+func placeOf(path, start string, ats []string) (string, error) {
 	if filepath.IsAbs(path) {
 		entered, _ := enter(path, ats)
 		return entered, nil
@@ -200,8 +201,13 @@ func placeOf(path string, ats []string) (string, error) {
 	if err != nil {
 		return "", os.NewSyscallError("getwd", err)
 	}
-	if entered, inside := enter(here+"/"+path, ats); inside {
-		return entered, nil
+	if !filepath.IsAbs(start) {
+		start = here + "/" + start
+	}
+	for _, from := range []string{start, here} {
+		if entered, inside := enter(from+"/"+path, ats); inside {
+			return entered, nil
+		}
 	}
 	return ats[0] + "/" + path, nil
 }

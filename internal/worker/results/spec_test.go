@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
 )
 
 // A job's nodes, and the jobs that it submits, must read just what its user meant.
@@ -31,15 +34,18 @@ func TestARelativePathStartsWhereItLeadsIntoTheView(t *testing.T) {
 	require.NoError(t, os.MkdirAll(top+"/mnt/data/lr=1", 0o755))
 	require.NoError(t, os.Symlink("mnt/data", top+"/data"))
 	at := top + "/data"
-	for _, c := range []struct{ from, typed, want string }{
-		{"/mnt", "out", "/out"},
-		{"", "data/out/", "/out"},
-		{"", "mnt/data/out", "/out"},
-		{"/data/lr=1", "out", "/lr=1/out"},
-		{"/data/lr=1", "../out", "/lr=1/../out"},
+	for _, c := range []struct{ from, start, typed, want string }{
+		{"/mnt", at + "/lr=1", "out", "/lr=1/out"},
+		{"/mnt", "data/lr=1", "out", "/lr=1/out"},
+		{"/data/lr=1", "/elsewhere", "out", "/lr=1/out"},
+		{"/mnt", "", "out", "/out"},
+		{"", "", "data/out/", "/out"},
+		{"", "", "mnt/data/out", "/out"},
+		{"/data/lr=1", "", "out", "/lr=1/out"},
+		{"/data/lr=1", "", "../out", "/lr=1/../out"},
 	} {
 		t.Chdir(top + c.from)
-		specs, err := Resolve([]string{c.typed}, at)
+		specs, err := Resolve([]string{c.typed}, c.start, at)
 		require.NoError(t, err)
 		assert.Equal(t, []Spec{{Path: at + c.want}}, specs)
 		read, err := Read(Lines(specs), at)
@@ -50,14 +56,16 @@ func TestARelativePathStartsWhereItLeadsIntoTheView(t *testing.T) {
 
 func TestTheDefaultPlaceIsTheUsersOwn(t *testing.T) {
 	place, at := t.TempDir(), t.TempDir()
-	dirs := Site{Place: place, UID: 7, At: at, Subtree: "projects/vision"}.Dirs([]Spec{{Path: at + "/a/../out"}})
-	require.Equal(t, []Dir{{Path: place + "/7/projects/vision/out", Own: place + "/7"}}, dirs)
+	dirs := Dirs(&config.Config{Agent: &config.Agent{Results: place}}, 7, []Spec{{Path: at + "/link"}, {Path: at + "/out"}})
+	binds, err := Binds(dirs, []*pb.ResultsPlace{{Path: []byte("out")}, {Path: []byte("out")}}, "projects/vision")
+	require.NoError(t, err)
+	require.Equal(t, []Bind{{Place: "out", Dir: Dir{Path: place + "/7/projects/vision/out", Own: place + "/7"}}}, binds)
 
 	require.NoError(t, os.Chmod(place, 0o777))
-	_, err := dirs[0].Open(at)
+	_, err = binds[0].Dir.Open(at)
 	require.ErrorContains(t, err, "sticky")
 	require.NoError(t, os.Chmod(place, os.ModeSticky|0o777))
-	dir, err := dirs[0].Open(at)
+	dir, err := binds[0].Dir.Open(at)
 	require.NoError(t, err)
 	dir.Close()
 	own, err := os.Stat(place + "/7")

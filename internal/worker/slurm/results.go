@@ -53,7 +53,7 @@ func (s *step) resolveResults(loadConfig func() (*config.Config, error), variabl
 	if s.env[resultsVariable] == "" {
 		return nil
 	}
-	specs, err := results.Resolve(strings.Split(s.env[resultsVariable], "\n"), s.trees...)
+	specs, err := results.Resolve(strings.Split(s.env[resultsVariable], "\n"), s.workingDir, s.trees...)
 	if err == nil {
 		_, err = results.Read(results.Lines(specs), s.trees[0]) // They have grown.
 	}
@@ -94,8 +94,7 @@ func (s *step) specs(cfg *config.Config, at string) ([]results.Spec, error) {
 
 func (s *step) roll(cfg *config.Config, at string) (results.Roll, error) {
 	specs, err := s.specs(cfg, at)
-	site := results.Site{Place: cfg.Agent.Results, UID: s.borrower.Uid, At: at}
-	return results.Roll{Dirs: site.Dirs(specs), Job: s.submitted.Results.Roll, Node: s.submitted.Results.Node}, err
+	return results.Roll{Dirs: results.Dirs(cfg, s.borrower.Uid, specs), Job: s.submitted.Results.Roll, Node: s.submitted.Results.Node}, err
 }
 
 // opening is the order to make a job's directories ready on a node.
@@ -106,20 +105,21 @@ type opening struct {
 	Binds  []results.Bind // none in the prolog
 }
 
-// opener runs in the step's namespace, and returns the directories' inode numbers.
-var opener = defineErrand("farsnap-results", true, func(o opening) ([]uint64, error) {
-	inodes, err := results.Identify(o.Roll.Dirs, o.At, o.Inodes)
-	if err == nil && o.Inodes == nil && o.Roll.Job != "" {
+// opener runs in the step's namespace, and returns the order with its Inodes and Binds brought up to date.
+var opener = defineErrand("farsnap-results", true, func(o opening) (_ opening, err error) {
+	isFirst := o.Inodes == nil
+	o.Inodes, err = results.Identify(o.Roll.Dirs, o.At, o.Inodes)
+	if err == nil && isFirst && o.Roll.Job != "" {
 		err = o.Roll.Sign()
 	}
 	if err != nil || o.Binds == nil {
-		return inodes, err
+		return o, err
 	}
 	top, err := mounts.OpenDir(o.At)
 	if err != nil {
-		return nil, err
+		return o, err
 	}
-	return inodes, results.Attach(top, o.At, o.Binds)
+	return o, results.Attach(top, o.At, o.Binds)
 })
 
 // showResults comes once the view is in place. It adds to the variables that the step is given.
@@ -134,9 +134,11 @@ func (s *step) showResults(ctx context.Context, cfg *config.Config, options Opti
 	if err != nil {
 		return err
 	}
-	binds, err := results.Binds(roll.Dirs, places)
+	binds, err := results.Binds(roll.Dirs, places, "")
 	if err == nil {
-		known.Inodes, err = opener.run(ctx, s.borrower, opening{options.At, roll, known.Inodes, binds})
+		var opened opening
+		opened, err = opener.run(ctx, s.borrower, opening{options.At, roll, known.Inodes, binds})
+		known.Inodes, binds = opened.Inodes, opened.Binds
 	}
 	if err == nil && !known.Shown && known.Roll != "" {
 		err = s.callRoll(ctx, roll)
@@ -169,9 +171,11 @@ func (s *step) signRoll(ctx context.Context, cfg *config.Config, options Options
 	ctx, cancel := context.WithTimeout(ctx, options.StartTimeout)
 	defer cancel()
 	roll, err := s.roll(cfg, options.At)
-	if err == nil && len(roll.Dirs) > 0 {
-		s.submitted.Results.Inodes, err = opener.run(ctx, s.borrower, opening{At: options.At, Roll: roll})
+	if err != nil || len(roll.Dirs) == 0 {
+		return err
 	}
+	opened, err := opener.run(ctx, s.borrower, opening{At: options.At, Roll: roll})
+	s.submitted.Results.Inodes = opened.Inodes
 	return err
 }
 

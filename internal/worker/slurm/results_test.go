@@ -75,6 +75,8 @@ func TestResultsAreShared(t *testing.T) {
 		assert.Equal(t, "logs\n", read(home+"/100%/child"))
 		id = inTree("--farsnap-results=../mine/a=b="+home+"/c=d", "--array=3", "--wrap", "ls ../mine")
 		assert.Equal(t, "a=b\n", read(home+"/c=d/slurm-"+id+"_3.out"))
+		ok(t, r.as(t, alice, "sbatch", "--wait", "--nodes=2", "--chdir", r.at+"/mine", "--farsnap-results=moved", "--output=moved/log", "--wrap", "srun ls"))
+		assert.Equal(t, "moved\nmoved\n", read(fmt.Sprintf("%s/results/%d/mine/moved/log", r.dir, alice)))
 	})
 	t.Run("a requeue, a restart of the agent, and a layer", func(t *testing.T) {
 		j := r.submit(t, `set -e; touch $DATA/mine/lock; srun sh -c 'echo x >>$DATA/mine/new/out/f'; [ -n "$SLURM_RESTART_COUNT" ] || exit 99
