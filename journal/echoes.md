@@ -23,6 +23,7 @@ Other stores get whole frames and make their own echoes, so each of the two copi
 | Danger | Answer |
 |---|---|
 | The basis's own pin ends | Each label of an echo has keys of its own on the basis |
+| All labels go, and the basis is reclaimed as dead while a pin reads the echo | We missed this at first. `Remove` now leaves a basis that has echoes, for eviction or the daily sweep |
 | The basis becomes an echo | Only a block without a label does |
 | The basis is stored again in another encoding | The hash is of the contents |
 | `verify --contents` mends the basis | Its echoes get whole frames first |

@@ -95,8 +95,8 @@ func (d *Disk) Note(id block.ID, job uint32) (use Use) {
 	return use
 }
 
-// Remove drops those of the blocks that aren't kept, and returns them. Their
-// space comes back when half of their segment is dead, or when it is evicted.
+// Remove drops those of the blocks that aren't evacuated or an echo's basis, and returns them.
+// Their space comes back when half of their segment is dead, or when it is evicted.
 func (d *Disk) Remove(ids []block.ID) (removed []block.ID) {
 	d.keepMu.Lock()
 	defer d.keepMu.Unlock()
@@ -106,7 +106,7 @@ func (d *Disk) Remove(ids []block.ID) (removed []block.ID) {
 			going = append(going, resident{id: ids[i], at: at})
 		}
 	}
-	return d.drop(going...)
+	return d.drop(d.withoutBases(going)...)
 }
 
 // isAt reports whether the index lists a block at that row.

@@ -170,13 +170,37 @@ func (d *Disk) resolve(by reader, buf []byte, echo block.Frame, at location) (_ 
 	return nil, true
 }
 
+// echoesOf returns the blocks among a file's versions that are stored as echoes of one.
+func (d *Disk) echoesOf(basis block.ID, versions []tree.Stub) (echoes []block.ID) {
+	for _, version := range versions {
+		id := block.ID{Stub: version, Index: basis.Index}
+		if id == basis {
+			continue
+		} else if its, isEcho := d.basisOf(id); isEcho && its == basis {
+			echoes = append(echoes, id)
+		}
+	}
+	return echoes
+}
+
+// withoutBases leaves out the blocks whose echoes are to stay. Those are hydrated, with a label or without, so only eviction may take them.
+func (d *Disk) withoutBases(going []resident) []resident {
+	goes, versions := map[block.ID]bool{}, map[tree.Ino][]tree.Stub{}
+	for _, r := range going {
+		goes[r.id] = true
+		if ino := r.id.Stub.Ino; r.id.Stub.Size >= block.Size && versions[ino] == nil {
+			versions[ino] = d.Versions(ino)
+		}
+	}
+	return slices.DeleteFunc(going, func(r resident) bool {
+		return r.at.length != block.EchoSize && slices.ContainsFunc(d.echoesOf(r.id, versions[r.id.Stub.Ino]), func(echo block.ID) bool { return !goes[echo] })
+	})
+}
+
 // spareEchoesLocked gives whole frames to the echoes of a block that is about to be replaced. Its bytes may be right for them.
 func (d *Disk) spareEchoesLocked(basis block.ID) error {
-	for _, version := range d.Versions(basis.Stub.Ino) {
-		id := block.ID{Stub: version, Index: basis.Index}
-		if its, isEcho := d.basisOf(id); !isEcho || its != basis {
-			continue
-		} else if frame, use, ok := d.Get(id); ok {
+	for _, id := range d.echoesOf(basis, d.Versions(basis.Stub.Ino)) {
+		if frame, use, ok := d.Get(id); ok {
 			if err := d.carryEvacuatedLocked([]write{{frame: frame, use: use}}); err != nil {
 				return err
 			}

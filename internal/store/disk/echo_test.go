@@ -155,3 +155,13 @@ func TestAnEchoOfOtherBytesIsDamageAndNoAnswer(t *testing.T) {
 	assert.True(t, d.Lacks(echo))
 	assert.Greater(t, d.Stats().Doubts, doubts, "so that it is repaired")
 }
+
+func TestABasisIsNotRemovedFromUnderAnEchoWithoutALabel(t *testing.T) {
+	d, echo, basis := echoAndBasis(t)
+	for n := range 2 {
+		require.NoError(t, alone(d).Release(claimOfVersion(n)))
+	}
+	require.Empty(t, d.Remove([]block.ID{basis}))
+	requireVersion(t, d, []block.ID{echo})
+	require.Len(t, d.Remove([]block.ID{basis, echo}), 2)
+}
