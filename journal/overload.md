@@ -73,11 +73,12 @@ These ran while the host also took 25 to 50% of the machine's time, so that e58b
 | A rack of five killed, 10 mounts: job p99 | 11.8 s | 10.6 s |
 | Similar with 25 workers and 8 stores: blocks landed for a CPU-second, on four shared cores; on one | Not run | 244; 340 |
 | There, on one core: repeats over first calls; waited reads that took over 1 s | Not run | 11%; 26% |
-| The rig: files that a worker read in 40 s | Not run at that load | 6 and 16, with the source and the clients starved too |
+| The rig: files that a worker read in 40 s | Not run at that load | 6, 16 and 10, with the source and the clients starved too |
 
 ## Left
 
-- The rig counts as collapsed below 300 files, and the best run had 297. No run has passed, and the time to recover is unmeasured.
+- The rig counts as collapsed below 300 files, and the best run had 297. No run has passed. Given the other three cores too, the stores' wait for a core fell from 340 ms to 26 within 10 s, and they landed about twice as much.
+  But that starved the clients, whose reads then took over 10 s, so a whole recovery is unmeasured.
 - Waited reads took 1.3 s on average in the rig, against a target of 250 ms for the slowest 1%. A cold one needs four calls between stores, and each waits in Go's run queue, which has no priorities.
 - Credits have shown no gain in speed by themselves. They bound the calls that wait at a store.
 - While the site lags, a frozen store takes longer to notice: 20 s at most, and four times that if a third of the stores are quiet.

@@ -119,7 +119,8 @@ func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
 // onTick decides on all repeats but those after a failure. Prefetch stays until its store is lost.
 func (c *call) onTick() {
 	s, idle := c.site, time.Duration(c.idle.Add(1))*tick
-	if (c.to.Stuck() || c.to.DownFor(s.Stretch(lostAfter))) && c.mayMove(idle) {
+	lost := !c.to.up() && c.to.DownFor(s.Stretch(lostAfter))
+	if (lost || c.to.Stuck()) && c.mayMove(idle) {
 		c.move()
 		return
 	} else if !c.awaited() {
