@@ -64,7 +64,8 @@ A front's pass over a region that has arrived sets everybody's time.
 | e58bbfc4's runner, which had both | | 1.1 | 0.8, 0.9 |
 
 We had meant to delete the watches. But with marks, the first of five workers had its files at 6.8 s on the quiet machine, against 4.3. So a front listens again, and only a front.
-**Habits are the other half, and the burst's front is slower than e58bbfc4's without them.** They fit the burst's reader, and should fit Perl. Python lists its directories, and makes no such lookups.
+**Habits are the other half, and the burst's front is slower than e58bbfc4's without them.** They took a cold start of Perl's own modules from 521 requests to 193.
+Python lists its directories, and made 2,938 requests without them and 2,995 with. Listening had taken it there from 8,500.
 
 ## A real import
 
