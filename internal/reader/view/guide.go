@@ -42,6 +42,7 @@ type Loader interface {
 type guiding struct {
 	view   *View
 	follow *following
+	trail  *trail
 	fills  *filling
 	ahead  *readingAhead
 	read   func(tree.Stub, []byte, int64) // is told of bytes that go into the kernel

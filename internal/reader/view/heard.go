@@ -26,6 +26,7 @@ type heard struct {
 type expected struct {
 	stub   tree.Stub
 	pushed bool
+	habits []habit // that the loader has followed for it
 }
 
 // expect takes files in directories that a shift's loader watches.
@@ -46,14 +47,14 @@ func (h *heard) expect(s *shift, files []surveyed) {
 }
 
 // claim reports whether a file is to be pushed now. One that the job has opened isn't, since its reads would then go unheard.
-func (h *heard) claim(name tree.Link) bool {
+func (h *heard) claim(name tree.Link, habits []habit) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	file, known := h.files[name]
 	if !known || file.pushed {
 		return false
 	}
-	h.files[name] = expected{file.stub, true}
+	h.files[name] = expected{file.stub, true, habits}
 	return true
 }
 
@@ -94,6 +95,11 @@ func (u *guiding) hear() {
 		file := h.files[name]
 		if delete(h.files, name); !file.pushed {
 			return
+		}
+		for _, habit := range file.habits { // Nothing shows whether the job has kept to it, and its followers must have the lookup.
+			if tried, fits := habit.apply(name.Name); fits {
+				u.trail.look(name.Parent, tried)
+			}
 		}
 		ids := blocksOf(file.stub, make([]block.ID, 0, surveyedFile/block.Size))
 		if first, _ := u.follow.noteRead(ids, name, now); first {

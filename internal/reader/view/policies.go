@@ -63,7 +63,7 @@ func (p *policies) start(v *View) {
 		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide, crowd: p.follow.crowd,
 		Regions: prefetch.NewRegions(), misses: make(chan miss, maxQueuedMisses),
 	}
-	p.guide = guiding{view: v, follow: &p.follow, fills: &p.fills, ahead: &p.ahead, read: p.read}
+	p.guide = guiding{view: v, follow: &p.follow, trail: &p.trail, fills: &p.fills, ahead: &p.ahead, read: p.read}
 	p.onRead = append(p.onRead, p.guide.hearing, p.guide.passing, p.follow.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
 
 	v.background.Go(p.fills.run)

@@ -139,11 +139,17 @@ func (u *guiding) hasWhole(file tree.Stub) bool {
 
 // give has the loader look files up, and push those that have arrived and whose opening will be heard.
 func (u *guiding) give(s *shift, files []surveyed) bool {
+	habits := u.trail.habits.usual()
 	return inParallel(u, s, files, func(batch []surveyed) (errands []list.Errand) {
 		for _, f := range batch {
 			switch {
 			case u.follow.hasOpened(f.stub):
-			case f.stub.Size <= surveyedFile && u.hasWhole(f.stub) && u.heard.claim(f.name):
+			case f.stub.Size <= surveyedFile && u.hasWhole(f.stub) && u.heard.claim(f.name, habits):
+				for _, h := range habits {
+					if tried, fits := h.apply(f.path); fits {
+						errands = append(errands, list.Errand{Path: tried})
+					}
+				}
 				for _, id := range blocksOf(f.stub, nil) {
 					errands = append(errands, list.Errand{Path: f.path, File: f.stub, Part: wholeOf(id)})
 				}

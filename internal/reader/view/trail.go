@@ -14,7 +14,8 @@ const trailNotes = 4 * list.MaxPath
 
 // trail remembers by which names the job came to the blocks that the view may have to report.
 type trail struct {
-	view *View
+	view   *View
+	habits habits
 
 	mu           sync.Mutex
 	looks        []look // since the last new block
@@ -84,6 +85,7 @@ func (t *trail) namesOf(packed []byte) []byte {
 		}
 		*step = allowance.Fit(*step)
 	}
+	t.habits.learn(steps)
 	return list.PackSteps(steps)
 }
 
