@@ -116,7 +116,11 @@ func TestALoaderLeadsAStreamFromTheDiskAndPassesDamage(t *testing.T) {
 			time.Sleep(pause)
 		}
 		pause = min(4*pause, 100*time.Millisecond)
-		led := s.statusOf(worker).Views[0].Stats.Prefetch.Loader.FetchedBytes
+		views := s.statusOf(worker).Views
+		if len(views) == 0 { // On a machine that stalls, status gives up on the agent.
+			return false
+		}
+		led := views[0].Stats.Prefetch.Loader.FetchedBytes
 		t.Logf("the loader read %d bytes", led)
 		return led > 32<<20
 	})

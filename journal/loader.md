@@ -59,12 +59,19 @@ A front's pass over a region that has arrived sets everybody's time.
 | A mark in each file: its first page, kept unpacked | 40,200 | 7.7 | 2.0 to 5.2 |
 | That, with a worker that polls | | | 2.3 to 4.7 |
 | That, with all cores kept awake; with job and agent on one core | | | 3.6, 4.4; 2.0 |
-| **inotify watches**, which make no event | 20,400 | 4.1, 5.3 | |
-| That with habits: the loader repeats the job's failed lookups | 550 | 1.7, 2.2 | |
+| inotify watches, which make no event | 20,400 | 4.1, 5.3 | |
+| **That with habits**: the loader repeats the job's failed lookups | 550 | 1.7, 2.2 | |
 | e58bbfc4's runner, which had both | | 1.1 | 0.8, 0.9 |
 
-We had meant to delete the watches. But with marks, the first of five workers had its files at 6.8 s on the quiet machine, against 4.3. So a front listens again, and only a front.
-**Habits are the other half, and the burst's front is slower than e58bbfc4's without them.** They took a cold start of Perl's own modules from 521 requests to 193.
+We had meant to delete the watches and the habits. But with marks, the first of five workers had its files at 6.8 s on the quiet machine, against 4.3. So both came back, for fronts only. There, every run:
+
+| p99, s | Marks | Listening | Listening and habits |
+|---|---|---|---|
+| Five mounts | 6.6, 6.4, 6.3 | 6.5, 6.1, 6.1; later 6.8, 6.6 | **5.7, 4.9, 4.8** |
+| As an ordinary user | 7.1, 6.9, 7.1 | 6.7, 6.3, 6.6 | |
+| Sixty mounts | 16.1, 16.0, 15.1 | 15.1, 15.2, 16.4 | |
+
+Listening gains little by itself, and habits need it. **Their gain rests on the burst's regular lookups.** They took a cold start of Perl's own modules from 521 requests to 193.
 Python lists its directories, and made 2,938 requests without them and 2,995 with. Listening had taken it there from 8,500.
 
 ## A real import
@@ -92,4 +99,4 @@ It finds Debian's 5.10.223 at fault, and 6.1.170 and 7.3 sound. Whole pages are 
 - On a `mount`, what may be listed is judged for the mounter, as it is for regions.
 - If the agent and its keeper both die, a push can stay stuck until the next agent aborts the mount. That wasn't run.
 
-Gone with their mechanisms are the tests of cores and pace, habits, preludes, authors, `CountViews`, and that a `mount` gets no list's names.
+Gone with their mechanisms are the tests of cores and pace, preludes, authors, `CountViews`, and that a `mount` gets no list's names.

@@ -289,6 +289,9 @@ func TestALoaderHasOnlyItsJobsRights(t *testing.T) {
 		require.NoError(t, os.Chown(mkdir(t, top+"/env/p18", 0o750, root), root, staff))
 		require.NoError(t, os.Chown(mkdir(t, top+"/env/p17", 0o751, root), root, staff))
 		for _, path := range order {
+			if path >= "env/p17" { // Any one of these outweighs all the open modules, so its push shows.
+				require.NoError(t, os.WriteFile(top+"/"+path, []byte(path+"\n"+strings.Repeat("#", int(modules*moduleBytes))), 0))
+			}
 			if path >= "env/p19" {
 				require.NoError(t, errors.Join(os.Chown(top+"/"+path, root, staff), os.Chmod(top+"/"+path, 0o640)))
 			}
@@ -305,7 +308,7 @@ func TestALoaderHasOnlyItsJobsRights(t *testing.T) {
 		p := r.runProgram(t, "")
 		rest := r.readUntilAhead(t, p, open)
 		p.read(t, rest[:len(rest)-10]...)
-		assert.LessOrEqual(t, r.stats(t).Prefetch.Loader.FetchedBytes, int64(len(open))*moduleBytes)
+		assert.LessOrEqual(t, r.stats(t).Prefetch.Loader.FetchedBytes, int64(len(open))*moduleBytes, "a closed file was pushed")
 		for _, pid := range r.loaders() {
 			seen = checkRights(t, pid) || seen
 			_ = unix.Kill(pid, unix.SIGKILL)

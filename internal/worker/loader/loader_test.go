@@ -2,6 +2,7 @@ package loader
 
 import (
 	"bytes"
+	"os"
 	"strings"
 	"testing"
 
@@ -75,4 +76,17 @@ func TestErrandsThatOverflowADeskAreLaidInRounds(t *testing.T) {
 		}
 		require.EqualValues(t, 601, next)
 	}
+}
+
+// A job may be waiting behind the thread, beyond the reach of signals.
+func TestALoaderEndsIfItsAgentGoesOrStopsAnswering(t *testing.T) {
+	tether, agent, err := os.Pipe()
+	require.NoError(t, err)
+	defer tether.Close()
+	threads := make([]thread, list.Hands)
+	threads[1].progress.Add(1)
+	assert.ErrorIs(t, awaitEnd(tether, threads), errStalled)
+	threads[1].progress.Add(1)
+	agent.Close()
+	assert.NoError(t, awaitEnd(tether, threads))
 }

@@ -63,7 +63,7 @@ var process = helper.Define("farsnap-loader", func(args []string) error {
 		t.desk, t.bell, t.overlay, t.root = deskAt(desks, i), firstBellFD+i, spec.Overlay, root
 		go t.work()
 	}
-	return awaitEnd(threads)
+	return awaitEnd(os.Stdin, threads)
 })
 
 // enter makes the view's top the working directory, by way of the master mount. Any other would be kept busy.
@@ -93,11 +93,11 @@ func become(user access.User) error {
 }
 
 // awaitEnd returns once the agent has gone, or a thread has stalled.
-func awaitEnd(threads []thread) error {
+func awaitEnd(tether *os.File, threads []thread) error {
 	before := make([]int64, len(threads))
-	tether := []unix.PollFd{{Fd: int32(unix.Stdin)}}
+	polled := []unix.PollFd{{Fd: int32(tether.Fd())}}
 	for looked := time.Now(); ; {
-		if n, _ := unix.Poll(tether, int(stallTime.Milliseconds())); n > 0 {
+		if n, _ := unix.Poll(polled, int(stallTime.Milliseconds())); n > 0 {
 			return nil
 		} else if time.Since(looked) < stallTime {
 			continue
