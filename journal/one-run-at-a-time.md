@@ -23,7 +23,7 @@ Only the last was built.
 - **The job's own directory is never made again.** It used to be, with a full copy. If it has moved, that leaves the results in one place and the mark in another. `--to` takes the moved directory, since that has the mark, or else only a new one.
 - **NFS remembers missing names.** So the mark is opened with `O_CREAT` before it is read, and an empty one is none. This was reasoned, and not run on NFS.
 - **Earlier layers** get a mark at the agent's start if their directory has no other layer's save since they began. Otherwise they go only elsewhere, even if they touch other files than the later job: telling would be merging again.
-- **The mark doesn't keep out the user's editor.** So a late save still spares a file with a later time. That is the one comparison of times that is left, and it can only refuse.
+- **The mark doesn't keep out the user's editor.** At first only a late save looked for edits, so a job's `chmod` put old bytes back over one. Now each save refuses to replace or remove a file unless its size and mtime are those of a version that the layer has copied in or out. Versions are noted before a copy, so a crash causes no refusal. Inodes and ctimes would refuse a moved `DIR`, and digests would read it all again. An edit that keeps both size and mtime is missed, as by `rsync`.
 - **The wait** is a minute for `run`. Under Slurm it is `--start-timeout`, and then the job fails: a requeue would loop for as long as a worker is down.
 
 **A miss.** `e2e/record` (seed 61106) killed an agent during a start. The `run` asked again, and waited for its first try's mark, whose layer was waiting for that `run` to end. A layer that no job ever got now ends at once.
@@ -34,7 +34,7 @@ Digests went too, since they only told a `chmod` from a write. A file whose ctim
 
 ## Tests that went with the merging
 
-In `layer`: `order_test.go`, `renames_test.go`, `history_test.go`, `start_test.go`, `receive_test.go`, and ten tests in `save_test.go` of witnesses, nodes and overlapping jobs. `mark_test.go` takes their place, with seeded chains of crashes, and of steps.
+In `layer`: `order_test.go`, `renames_test.go`, `history_test.go`, `start_test.go`, `receive_test.go`, and ten tests in `save_test.go` of witnesses, nodes and overlapping jobs. `mark_test.go` takes their place, with seeded chains of crashes, and of steps. `edits_test.go` has the cases of `order_test.go` in which no jobs overlapped.
 In `agent`: `TestOverlappingJobsAreLikeAPlainDirectory` became `TestAChainOfJobsIsLikeAPlainDirectory`, and the cases in which two jobs overlapped went from `TestOnlyChangesAreKept`, `TestKeptWrites` and `TestTheLifeOfALayer`. `TestFailedReadsThroughALayer` gives each job its own `DIR`.
 In `slurm`: the tests of the waits on `squeue`. `TestALayerBelongsToOneRun` now has a late epilog, a requeue, and a refusal.
 

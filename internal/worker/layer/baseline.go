@@ -47,6 +47,8 @@ type stamp struct {
 	IsDir      bool   `json:"dir,omitzero"`
 	Generation uint32 `json:"generation,omitzero"` // tells it from an earlier one with that number
 	look
+	Owner  uint32 `json:"owner,omitzero"`
+	Target uint64 `json:"target,omitzero"` // a hash of a link's
 
 	Absent bool `json:"absent,omitzero"` // The job sees nothing there that can be kept.
 	Mirror bool `json:"mirror,omitzero"` // It is just as in the snapshot, and isn't kept.
@@ -59,6 +61,8 @@ type stamp struct {
 
 	Due    due  `json:"due,omitzero"`
 	Clears bool `json:"clears,omitzero"` // That it hides is a part of what is due.
+	// Versions has those of a due path that the kept directory may have. It is nil if they aren't known.
+	Versions []version `json:"versions,omitzero"`
 	// Restyled is set if the job has changed only who may use the path. It has the style from before that.
 	Restyled *style `json:"restyled_from,omitzero"`
 }
@@ -106,6 +110,14 @@ func lookOf(e entry) look {
 		l.Xattrs = xxh3.HashSeed(slices.Concat(p.Name, []byte{0}, p.Value), l.Xattrs)
 	}
 	return l
+}
+
+// targetHash is 0 for all but a link.
+func (e entry) targetHash() uint64 {
+	if e.Target == nil {
+		return 0
+	}
+	return xxh3.Hash(e.Target)
 }
 
 // mayShareContents is false if a file was surely written since it had another look.

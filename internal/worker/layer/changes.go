@@ -139,7 +139,7 @@ func (s *survey) judge(e entry) (now stamp, err error) {
 		under, viewErr = s.view.read(name, false)
 	}
 	isNew := isMissing(viewErr)
-	now = stamp{Ino: e.Stat.Ino, Generation: e.generation(), Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e)}
+	now = stamp{Ino: e.Stat.Ino, Generation: e.generation(), Ctime: e.Stat.Ctim.Nano(), IsDir: e.Mode.IsDir(), look: lookOf(e), Owner: e.Stat.Uid, Target: e.targetHash()}
 	switch {
 	case !e.isCopied():
 		was.Absent = was.Absent || !known

@@ -110,9 +110,8 @@ func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
 	}
 	if err := os.MkdirAll(ownDir, 0o700); err != nil {
 		return k, err
-	} else if info, err := os.Lstat(ownDir); err == nil && info.IsDir() { // An earlier release left it open, and so each file on its way in.
-		_ = changeMode(ownDir, info.Mode()&^0o077) // It fails where there are no modes.
 	}
+	closeOwnDir()
 	if k.lock, err = k.root.OpenFile(lockFile, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return k, err
 	}
@@ -127,6 +126,13 @@ func openKept(dir string, proof *os.File, base Base) (k kept, err error) {
 	}
 	k.manifest = manifest{ID: uuid.New(), Base: base}
 	return k, k.saveManifest()
+}
+
+// closeOwnDir hides each file on its way in. An earlier release left that directory open, and so may a `chmod -R`.
+func closeOwnDir() {
+	if info, err := os.Lstat(ownDir); err == nil && info.IsDir() {
+		_ = changeMode(ownDir, info.Mode()&^0o077) // It fails where there are no modes.
+	}
 }
 
 // lockKept is openKept for a directory that is a kept one already. It makes nothing, and doesn't read the manifest.

@@ -1,7 +1,6 @@
 package layer
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -51,6 +49,8 @@ var receiver = defineTask("farsnap-keep", func(o receiveOrder) (got receipt, err
 	a := applier{kept: k, order: o.Save, from: o.Origin, w: newWriter(top), current: k.ID == o.Origin.Kept && k.Saves >= o.Origin.Saves}
 	a.passed, a.entered, a.stripped = map[string]entry{}, map[string]bool{}, map[string]bool{}
 	a.originals, a.listed = map[string]*original{}, map[string]*listedXattrs{}
+	a.going, a.spared = map[string]stamp{}, map[string]bool{}
+	a.lastSave, _ = a.w.read(manifestFile) // It has just been loaded.
 	a.w.isOut, a.w.syncs = true, !obeysSyncfs(top)
 	err = a.receive(conn)
 	if got.origin, got.outcome = o.Origin, a.outcome; a.begun {
@@ -67,6 +67,7 @@ func (o saveOrder) openTarget() (k kept, err error) {
 	if k, err = lockKept(string(o.Keep)); err != nil {
 		return k, err
 	}
+	closeOwnDir()
 	return k, k.loadManifest()
 }
 
@@ -86,6 +87,9 @@ type applier struct {
 	originals map[string]*original     // of those too, or nil if the copy shows all
 	listed    map[string]*listedXattrs // likewise, of each path that it has written
 	cleared   []string                 // the snapshot's directories that the job has removed
+	going     map[string]stamp         // the files that it will be told to remove
+	spared    map[string]bool          // the paths that it has left as someone has edited them
+	lastSave  entry                    // the manifest, as it found that
 	failed    failures
 }
 
@@ -115,6 +119,9 @@ func (a *applier) receive(conn *local.Conn) error {
 // take fails only if the copy can't begin.
 func (a *applier) take(p packet) error {
 	switch {
+	case p.Going:
+		a.going[string(p.Path)] = p.Stamp
+		return nil
 	case p.Stamp.Absent && a.failed.count > 0: // It may be the old name of a file that has failed.
 		return nil
 	case p.Unlisted:
@@ -129,49 +136,19 @@ func (a *applier) take(p packet) error {
 	if err := a.begin(); err != nil || a.Refusal != "" {
 		return err
 	}
-	switch {
-	case p.Stamp.Absent && !a.current:
-	case a.hasNewer(p):
+	if p.Stamp.Absent && !a.current {
+		a.hideIfDue(p)
+		return nil
+	}
+	if err := a.apply(p); errors.Is(err, errEdited) {
 		a.Overtaken++
-		a.Example = p.Path[:min(len(p.Path), 300)]
-	default:
-		a.failed.add(p.Path, a.apply(p))
+		a.Example, a.spared[string(p.Path)] = p.Path[:min(len(p.Path), 300)], true
+	} else {
+		a.failed.add(p.Path, err)
 		a.noteXattrs(string(p.Path), p.entry, p.Stamp.Thinned)
 	}
-	if p.Stamp.Hides && (p.Stamp.Due > incidental || !a.current) {
-		a.hide(p)
-	}
+	a.hideIfDue(p)
 	return nil
-}
-
-// hasNewer reports whether someone has put a file at a packet's path while the layer waited to be saved. The mark keeps
-// out only jobs, and not the user's own edits. Nor does format 1 count its saves, or tell a chmod from a write.
-func (a *applier) hasNewer(p packet) bool {
-	since := a.order.At
-	if p.Stamp.Due == doubted && a.order.Unmarked {
-		since = a.order.Since
-	} else if !a.order.Late {
-		return false
-	}
-	there, err := a.w.read(keptPath(string(p.Path)))
-	if err != nil || there.Mode.IsDir() || a.isCopy(there, p.entry) {
-		return false
-	}
-	return time.Unix(there.Stat.Mtim.Unix()).After(since) && time.Unix(there.Stat.Ctim.Unix()).After(since)
-}
-
-// isCopy reports whether a kept file or link looks like a copy of the layer's.
-func (a *applier) isCopy(there, e entry) bool {
-	switch theirs, ours := there.Stat.Mtim, e.Stat.Mtim; {
-	case e.Target != nil: // Its copy may not have its time.
-		return bytes.Equal(there.Target, e.Target)
-	case there.Stat.Size != e.Stat.Size:
-		return false
-	case e.Stat.Uid != a.order.UID: // The copy in has given it a new time.
-		return theirs.Nano() <= ours.Nano()
-	default:
-		return theirs.Sec == ours.Sec && theirs.Nsec <= ours.Nsec
-	}
 }
 
 // begin comes before the first change. It sets Refusal if the directory isn't this layer's to change.
@@ -251,18 +228,21 @@ func (a *applier) apply(p packet) error {
 		}
 		a.w.times[name] = p.entry
 		return closeLike(a.w.top, p.entry, a.order.Guarded)
+	case a.wouldTakeEdit(p):
+		return errEdited
 	case p.Stamp.Absent:
 		return a.removeOne(keptPath(name))
 	}
 	if err := a.enter(path.Dir(name)); err != nil {
 		return err
 	}
-	p.Path = []byte(keptPath(name))
-	if !p.Mode.IsDir() {
-		return a.w.replace(p.entry)
+	e := p.entry
+	e.Path = []byte(keptPath(name))
+	if !p.Mode.IsDir() { // An edit may come during a long copy.
+		return a.w.replace(e, func() bool { return e.Stat.Size > bufferSize && a.wouldTakeEdit(p) })
 	}
 	a.stripped[name] = p.Stamp.Stripped
-	return cmp.Or(a.w.mkdir(p.entry), a.noteOriginal(name, p.entry, p.Stamp.Restyled != nil))
+	return cmp.Or(a.w.mkdir(e), a.noteOriginal(name, e, p.Stamp.Restyled != nil))
 }
 
 // removeOne leaves a directory in which the user has put something by hand.
@@ -296,6 +276,8 @@ func (a *applier) enter(name string) error {
 		if closed.narrowTo(e); closed.Mode != there.Mode && e.Stat.Uid != a.order.UID {
 			err = a.w.setAttributes(keptPath(name), closed)
 		}
+	} else if err == nil && there.isCopied() {
+		err = errEdited
 	} else {
 		err = cmp.Or(a.w.mkdir(e), a.noteOriginal(name, e, false))
 	}
@@ -303,7 +285,10 @@ func (a *applier) enter(name string) error {
 	return err
 }
 
-func (a *applier) hide(p packet) {
+func (a *applier) hideIfDue(p packet) {
+	if !p.Stamp.Hides || p.Stamp.Due <= incidental && a.current {
+		return
+	}
 	if p.Stamp.Unsure {
 		a.Unsure = append(a.Unsure, p.Path)
 	} else {

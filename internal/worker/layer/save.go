@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ type saveOrder struct {
 // outcome counts the files that a copy has left out.
 type outcome struct {
 	Unreadable int64  // The user may not read them.
-	Overtaken  int64  // The kept directory has newer ones.
+	Overtaken  int64  // The kept directory has edits in their places.
 	Example    []byte // of those
 	Refusal    string // why it has left out all
 }
@@ -49,6 +50,8 @@ type packet struct {
 	Stamp stamp
 	// Unlisted marks a path below one that hides. The job has removed it by name, and the copy in must too.
 	Unlisted bool `json:",omitzero"`
+	// Going announces a removal, which a file that takes a directory's place may anticipate.
+	Going bool `json:",omitzero"`
 	// Xattr makes the packet one of the next entry's, which together may be too large for one.
 	Xattr *pair `json:",omitzero"`
 }
@@ -86,6 +89,7 @@ var saver = defineTask("farsnap-save", func(o saveOrder) (out outcome, err error
 			return out, err
 		}
 		s.joinLinks()
+		s.noteVersions()
 		b.unlisted = s.addUnlisted(b.unlisted)
 		s.unlisted = b.unlisted
 		// What is due is recorded first. If the copy fails halfway, the next then repeats it, even if the job has undone
@@ -159,6 +163,11 @@ func (s *sender) sendAll(left *failures) error {
 		return err
 	}
 	defer disk.Close()
+	for name, now := range s.stamps {
+		if now.Absent && now.Due != notDue && s.liesBelowFile(name) {
+			left.add([]byte(name), json.NewEncoder(s.conn).Encode(packet{entry: entry{Path: []byte(name)}, Stamp: now, Going: true}))
+		}
+	}
 	for _, f := range s.found {
 		if s.stamps[string(f.Path)].Absent {
 			continue
@@ -184,6 +193,15 @@ func (s *sender) sendAll(left *failures) error {
 		last.Stamp.Due = changed
 	}
 	return json.NewEncoder(s.conn).Encode(last)
+}
+
+func (s *sender) liesBelowFile(name string) bool {
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		if above := s.stamps[dir]; !above.Absent {
+			return !above.IsDir
+		}
+	}
+	return false
 }
 
 // addUnlisted tells the user no secret: overlayfs hides a directory only once the job has emptied it.
@@ -256,7 +274,7 @@ func (s *sender) mayRead(e entry) bool {
 func (s *sender) settle() {
 	for _, name := range s.sent {
 		now := s.stamps[name]
-		now.Due, now.Clears = notDue, false
+		now.Due, now.Clears, now.Versions = notDue, false, nil
 		s.stamps[name] = now
 	}
 }

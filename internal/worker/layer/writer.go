@@ -39,10 +39,12 @@ func newWriter(top *os.File) *writer {
 }
 
 // replace puts a file or link in the place of whatever is at its path in a kept directory.
-func (w *writer) replace(e entry) error {
+func (w *writer) replace(e entry, isEdited func() bool) error {
 	defer func() { _ = w.remove(partFile, os.Remove) }()
 	err := cmp.Or(w.remove(partFile, os.Remove), w.create(partFile, e))
-	if err == nil {
+	if err == nil && isEdited() {
+		err = errEdited
+	} else if err == nil {
 		err = w.at("rename", string(e.Path), func(path string) error {
 			if err := unix.Rename(partFile, path); !errors.Is(err, unix.EISDIR) {
 				return err
