@@ -23,9 +23,12 @@ import (
 )
 
 // pin has a subtree of its own, so no other falls within its labels.
-func (r *rig) pin() string {
+func (r *rig) pin() string { return r.pinOf(0) }
+
+// pinOf is for labels of a user, which only that user's pins keep.
+func (r *rig) pinOf(uid uint32) string {
 	id := uuid.NewString()
-	_, err := r.worker.Control().Pin(r.ctx, &pb.PinRequest{Id: id, Owner: &pb.Owner{}, Subtree: []byte(id)})
+	_, err := r.worker.Control().Pin(r.ctx, &pb.PinRequest{Id: id, Owner: &pb.Owner{Uid: uid}, Subtree: []byte(id)})
 	require.NoError(r, err)
 	return id
 }
@@ -37,22 +40,28 @@ func (r *rig) unpin(id string) {
 	require.NoError(r, err)
 }
 
-// keepFor makes labels that name their pins, as an earlier release did.
 func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
 	defer cancel()
-	_, err := Keeper{r.worker}.keep(ctx, append(slices.Clip(pins), disk.UserLine(uid), disk.MoveLine(0)), false, ids, func(error) {})
+	for _, pin := range pins {
+		if _, err := (Keeper{r.worker}).Keep(ctx, Move{UID: uid, Pins: only(pin)}, ids, func(error) {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepByName makes labels that name their pins, as an earlier release did.
+func (r *rig) keepByName(ids []block.ID, pins ...string) error {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
+	defer cancel()
+	_, err := Keeper{r.worker}.keep(ctx, append(slices.Clip(pins), disk.UserLine(0), disk.MoveLine(0)), false, ids, func(error) {})
 	return err
 }
 
 // evacuate keeps the blocks, and then the source loses them.
 func (r *rig) evacuate(ids []block.ID, pins ...string) {
-	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
-	defer cancel()
-	for _, pin := range pins {
-		_, err := Keeper{r.worker}.Keep(ctx, Move{Pins: only(pin)}, ids, func(error) {})
-		require.NoError(r, err)
-	}
+	require.NoError(r, r.keepFor(0, ids, pins...))
 	assert.GreaterOrEqual(r, r.copiesOf(ids), min(2, len(r.nodes)))
 	r.doom(ids, driver.ErrGone)
 }
@@ -77,7 +86,7 @@ func TestKeptBlocksLastAsLongAsTheLastPin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1, func(r *rig) { r.capacity = 16 << 20 })
 	a, b, c, ids, marker := r.pin(), r.pin(), r.pin(), mixed(), files(1, 10)
-	require.NoError(t, r.keepFor(0, ids, a, b))
+	require.NoError(t, r.keepByName(ids, a, b))
 	r.evacuate(ids, c)
 	assert.EqualValues(t, len(ids), r.reads.Load())
 	r.evacuate(marker, a)
@@ -106,7 +115,7 @@ func TestNothingIsFreedOnAnIncompleteListOfPins(t *testing.T) {
 	require.NoError(t, r.control.Hear(r.ctx, 9, nil))
 	const forgotten = "a pin that the restored site has forgotten"
 	r.evacuate(files(3, 10), forgotten)
-	require.NoError(t, r.keepFor(0, files(3, 10), forgotten))
+	require.NoError(t, r.keepByName(files(3, 10), forgotten))
 	assert.Never(t, func() bool { return r.labels() < 6 }, 20*r.timing.release, r.timing.release)
 }
 
@@ -215,9 +224,9 @@ func TestKeepWaitsForASecondStore(t *testing.T) {
 func TestOneUserLeavesRoomForTheNext(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, func(r *rig) { r.capacity = 16 << 20 })
-	hog, other, first := r.pin(), r.pin(), files(1, 3<<20)
+	hog, other, first := r.pinOf(1001), r.pinOf(1002), files(1, 3<<20)
 	for range 3 {
-		require.NoError(t, r.keepFor(1001, first, r.pin(), hog), "blocks that a user's pins share count once")
+		require.NoError(t, r.keepFor(1001, first, r.pinOf(1001), hog), "blocks that a user's pins share count once")
 	}
 	var err error
 	for err == nil {
@@ -231,8 +240,9 @@ func TestOneUserLeavesRoomForTheNext(t *testing.T) {
 	r.nodes[0].start()
 	r.eventually("the repair", func() bool { return slices.Equal(r.nodes[0].labelled(), r.nodes[1].labelled()) })
 
+	next := r.pinOf(1001)
 	r.unpin(hog)
-	r.eventually("the user's share to be freed", func() bool { return r.keepFor(1001, files(1, 100_000), other) == nil })
+	r.eventually("the user's share to be freed", func() bool { return r.keepFor(1001, files(1, 100_000), next) == nil })
 }
 
 // One store has freed an ended pin's blocks, and another finds its own copies damaged before it has.

@@ -199,7 +199,7 @@ func TestNewEvacuationsLeaveAHandOverTheRoomThatIsFreed(t *testing.T) {
 	// Each evacuation is another user's, and smaller than what must be handed over.
 	small, uid := r.ordered(files(1000, 200_000), heir, other), uint32(0)
 	evacuateOne := func() (pin string, id block.ID) {
-		pin, id, small, uid = r.pin(), small[0], small[1:], uid+1
+		pin, id, small, uid = r.pinOf(uid+1), small[0], small[1:], uid+1
 		if err := r.keepFor(uid, []block.ID{id}, pin); LacksRoom(err) {
 			r.unpin(pin) // A move that doesn't fit gives its room back.
 		} else {

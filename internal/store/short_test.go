@@ -44,7 +44,7 @@ func TestAnEvacuationsShareIsOfTheRoomThatThereIs(t *testing.T) {
 	r := newRig(t, 0, 1, func(r *rig) { r.capacity = 64 << 20 }, acceptingOneCopy)
 	n, fs := r.startShort()
 	assert.True(t, LacksRoom(r.keepFor(0, files(32, block.Size), r.pin())))
-	pin := r.pin()
+	pin := r.pinOf(1)
 	require.NoError(t, r.keepFor(1, files(1, block.Size), pin))
 
 	fs.room.Store(0)
