@@ -126,6 +126,6 @@ func TestABusyCatalogNodeIsAskedLessAndLessAndStaysUp(t *testing.T) {
 		servers[0].delay.Store(int64(time.Minute))
 		_, took := ask(Affinity{})
 		assert.Less(t, servers[0].calls.Load(), int64(8))
-		assert.Less(t, servers[0].reads.Load(), int64(took/pb.Heartbeat)+60, "it sends little but its beats")
+		assert.Less(t, servers[0].reads.Load(), int64(took/pb.Heartbeat)+20, "it sends little but its beats") // 10 to 13 more, as goroutines are scheduled
 	})
 }
