@@ -52,12 +52,18 @@ func TestFrozen(t *testing.T) {
 	sixth.record.Run, sixth.baseline.unlisted = "unlisted", [][]byte{[]byte("e/\xff")}
 	seventh := sixth
 	seventh.record.Run, seventh.record.Keep = "kinds", []byte("/disk/home/\xff")
-	latest := seventh
-	latest.record.Run, latest.record.Marked = "marked", true
-	latest.baseline.stamps = map[string]stamp{"d": {Ino: 11, IsDir: true, look: look{Xattrs: 12}, Thinned: true}}
-	latest.manifest.Xattrs = []listedXattrs{{[]byte("d"), []pair{{[]byte("user.\xff"), []byte{0}}}}}
-	latest.holder = Holder{Layer: "id", Worker: "worker-0", Job: "4", PID: 2, Since: spec.Since}
-	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": fifth, "unlisted": sixth, "kinds": seventh, "marked": latest}
+	eighth := seventh
+	eighth.record.Run, eighth.record.Marked = "marked", true
+	eighth.baseline.stamps = map[string]stamp{"d": {Ino: 11, IsDir: true, look: look{Xattrs: 12}, Thinned: true}}
+	eighth.manifest.Xattrs = []listedXattrs{{[]byte("d"), []pair{{[]byte("user.\xff"), []byte{0}}}}}
+	eighth.holder = Holder{Layer: "id", Worker: "worker-0", Job: "4", PID: 2, Since: spec.Since}
+	latest := eighth
+	latest.record.Run = "versions"
+	latest.baseline.stamps = map[string]stamp{
+		"d": {Ino: 11, Owner: 1001, Target: 12, Due: changed, Versions: []version{{1, [2]int64{2, 3}, 1001, true, 4}}},
+		"e": {Ino: 13, IsDir: true, Due: changed, Versions: []version{}},
+	}
+	byRun := map[string]sample{"": first, "run": second, "styled": third, "dated": fourth, "numbered": fifth, "unlisted": sixth, "kinds": seventh, "marked": eighth, "versions": latest}
 	start, err := os.Getwd()
 	require.NoError(t, err)
 	frozen.Format{
