@@ -273,7 +273,7 @@ if recent; then
 	laid unsaved
 	touch "$W/out/finish"
 	# Its `run` is refused, and so may fail. What it wrote must be saved all the same, at the latest on request.
-	wait "$RUNNING"
+	! wait "$RUNNING" || laid running # Its success says that all is saved.
 	all_saved() {
 		for id in $(at w1 layers --json | jq -r '.[] | select(.state == "unsaved") | .id'); do as $ADA w1 layers save "$id" >"$W/why" 2>&1; done
 		[ "$(at w1 layers --json | jq length)" = 0 ]

@@ -13,11 +13,16 @@ init && deploy source n1 n2 n3 w1 w2
 must at w1 wait >/dev/null
 must mount_at m1 w1
 must mount_at m2 w2
+# A job is left running, against the manual. It reads once its agent is the new one.
+# shellcheck disable=SC2016 # The job expands them.
+LIMIT=400 background at w1 run --at "$W/at" -- sh -c 'touch "$1/begun"; until [ -e "$1/upgraded" ]; do sleep 0.2; done
+	diff -r "$1/at" "$2" >"$1/job-said" 2>&1; touch "$1/ended"' sh "$W" "$DATA" >"$W/log/job.log" 2>&1
+must within 30 test -e "$W/begun"
 # try STEP: diff exits with 1 for a wrong answer, and with 2 for an error.
 try() {
 	for m in m1 m2; do
 		LC_ALL=C timeout -s KILL 10 diff -r "$W/$m/$1" "$DATA/$1" >"$W/said" 2>&1
-		[ $? != 1 ] && ! grep -q 'No such file' "$W/said" || bug "after the step '$1', $m is wrong: $(cat "$W/said")"
+		[ $? != 1 ] && ! grep -qE 'No such file|differ|^Only in|^[<>]' "$W/said" || bug "after the step '$1', $m is wrong: $(cat "$W/said")"
 	done
 }
 
@@ -30,4 +35,6 @@ stop w1 && start w1
 for m in m1 m2; do
 	timeout -s KILL 90 diff -r "$W/$m" "$DATA" >"$W/said" 2>&1 || bug "after the upgrade, $m doesn't read whole: $(cat "$W/said")"
 done
-held "both mounts read every file"
+touch "$W/upgraded"
+within 90 test -e "$W/ended" && [ ! -s "$W/job-said" ] || bug "the job doesn't read whole: $(cat "$W/job-said" "$W/log/job.log")"
+held "both mounts and the job read every file"
