@@ -41,6 +41,9 @@ Each file here records one design decision: the problem, the options with their 
 | [cephfs](cephfs.md) | Snapshots are known alike through every mount, and only changed files are read |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
 | [room-for-evacuation](room-for-evacuation.md) | An endangered pin gets one whole copy before any second |
+| [range-labels](range-labels.md) | A diff is searched once, and a block labelled by its range of snapshots |
+| [echoes](echoes.md) | Evacuated versions share their equal blocks |
+| [holds-after-a-restore](holds-after-a-restore.md) | What the source keeps after a restore; the forecast of the catalogs' disks |
 | [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
 | [one-taker](one-taker.md) | The reigns' place keeps its identity, and holds are renewed beside a late release |
 
@@ -60,6 +63,7 @@ Each file here records one design decision: the problem, the options with their 
 | [users](users.md) | Each user has their own names and share |
 | [certificates](certificates.md) | Workers share a key, and daemons reload theirs without a restart |
 | [protocol-v3](protocol-v3.md) | The version is in every call's name, and only workers may use the earlier one |
+| [protocol-v4](protocol-v4.md) | No earlier protocol is served |
 
 ## The link
 
@@ -94,6 +98,10 @@ Each file here records one design decision: the problem, the options with their 
 | [large-files](large-files.md) | Reads of a popular large file are spread over both copies |
 | [route](route.md) | Readers have one route and one failure detector |
 | [unseen-disks](unseen-disks.md) | A disk that can't be seen isn't an empty one |
+| [parts-of-a-store](parts-of-a-store.md) | Background work is apart from the path of a read, and imports point one way |
+| [overload](overload.md) | One heartbeat, one budget of repeats, a gate and credits. *It replaces the verdicts in route* |
+| [slow-disks](slow-disks.md) | Finding a disk that lags its peers, at the stores and the catalog nodes |
+| [compress-once](compress-once.md) | Stores keep the source's frames, and packs' codec follows the network |
 
 ## The burst
 
@@ -103,10 +111,12 @@ Each file here records one design decision: the problem, the options with their 
 | [cold-starts](cold-starts.md) | Libraries come whole, waits add to the budget, and a fill leaves out foreign files |
 | [nearby-first](nearby-first.md) | A burst's timeline; a cold wait brings what lies around it, and a fill takes fewer long files |
 | [reading-lists](reading-lists.md) | Fronts report their order, and the crowd follows it |
-| [runners](runners.md) | A process goes ahead of the job and fills the kernel's caches; lists have names, and outlive updates |
+| [runners](runners.md) | A process goes ahead of the job and fills the kernel's caches; lists have names, and outlive updates. *Replaced by loader* |
+| [loader](loader.md) | A process that opens nothing looks up names and pushes pages; marks; listening fronts |
+| [pack-codecs](pack-codecs.md) | LZ4 in place of stride |
 | [feeds](feeds.md) | Workers pass on packs that a store has signed |
-| [joints](joints.md) | A large crowd gets each pack as one zstd stream; why a follower's CPU didn't fall |
-| [stride](stride.md) | Where 60 mounts' CPU goes; a codec without branches, huge pages, and why pushing pages gains nothing |
+| [joints](joints.md) | A large crowd gets each pack as one zstd stream; why a follower's CPU didn't fall. *Replaced by compress-once* |
+| [stride](stride.md) | Where 60 mounts' CPU goes; a codec without branches, huge pages, and why pushing pages gains nothing. *Replaced by pack-codecs* |
 | [turns](turns.md) | On full cores, some jobs are served at a lower priority |
 | [overlap](overlap.md) | A crowd's front always has a runner, followers look up names while they wait, and turns are by view |
 | [starved-crowds](starved-crowds.md) | Timeouts stretch when most nodes lag, so that overload adds little work |
@@ -135,6 +145,10 @@ Each file here records one design decision: the problem, the options with their 
 | [read-timeout](read-timeout.md) | What a timeout means on a mount. *Its clocks for page faults were replaced by failed-reads* |
 | [failed-reads](failed-reads.md) | A reader whose error would be lost gets a signal, and its job fails |
 | [writable-layers](writable-layers.md) | A job's writes go to an overlay that the agent owns |
+| [results](results.md) | A shared directory is bound into a view |
+| [one-run-at-a-time](one-run-at-a-time.md) | A mark gives a kept directory to one run, and nothing is merged |
+| [links-and-mappings-in-layers](links-and-mappings-in-layers.md) | A layer has an index for hard links, and fails a mapping of old bytes |
+| [several-trees](several-trees.md) | Each tree of a job is a deployment of its own |
 | [repeated-flags](repeated-flags.md) | A second value for a flag is refused |
 | [telling-jobs](telling-jobs.md) | News of the source rides on a pin's renewals |
 | [why-slow](why-slow.md) | A clock of waits gives the closing line, and a recorded job has its own view |
@@ -145,8 +159,8 @@ Each file here records one design decision: the problem, the options with their 
 | [queued-inputs](queued-inputs.md) | The sweep warms a held job's inputs, and then releases it |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
-| [saving-changes](saving-changes.md) | A layer saves only its job's changes, in the order of the jobs' ends |
-| [order-of-changes](order-of-changes.md) | Each change has a span, which fanotify narrows. Changes that differ and have no order fail the job |
+| [saving-changes](saving-changes.md) | A layer saves only its job's changes, in the order of the jobs' ends. *Replaced by one-run-at-a-time* |
+| [order-of-changes](order-of-changes.md) | Each change has a span, which fanotify narrows. Changes that differ and have no order fail the job. *Replaced by one-run-at-a-time* |
 
 ## Measuring and checking
 
@@ -155,6 +169,7 @@ Each file here records one design decision: the problem, the options with their 
 | [synthetic-model](synthetic-model.md) | A namespace with a history and no state |
 | [burst-rules](burst-rules.md), [burst-trials](burst-trials.md) | How the benchmark is read, and how each run starts alike |
 | [simulator](simulator.md) | What the simulator models, and how near it comes |
+| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
 | [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
 | [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |
 | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |

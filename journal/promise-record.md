@@ -730,3 +730,8 @@ a median of 10 to 17 s before the first fault. As a control, those three ran onc
 
 Earlier that day, on a95bf916, seeds 881301 to 881304, 881306 and 881307 passed, with 121,333 checked calls and all 156 forgeries caught. 881305 (restores, takeovers, broken holds) broke nothing, but missed too many forged stalls.
 881308 (`-voters 1 -stores 2 -delay 30ms -library`) broke `recovers`, because the harness retires one of two stores without `accept_one_copy`. That line of `e2e/record/README.md` now has four stores, as 935105 had.
+
+## A restored pin is excused by its evacuation
+
+Seed 935106 broke `verifies` with a documented loss: the site was restored from before a pin's evacuation. The judge wanted an `EIO` from that pin, and had none. It now goes by the nodes' log of evacuations.
+That is stricter for a pin that was never evacuated, whose `EIO` no longer excuses `verify`. A review called it looser for one that was, since `verify` may now call that one hurt with no failed read to prove it.
