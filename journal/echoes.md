@@ -24,15 +24,26 @@ Other stores get whole frames and make their own echoes, so each of the two copi
 |---|---|
 | The basis's own pin ends | Each label of an echo has keys of its own on the basis |
 | All labels go, and the basis is reclaimed as dead while a pin reads the echo | We missed this at first. `Remove` now leaves a basis that has echoes, for eviction or the daily sweep |
-| The basis becomes an echo | Only a block without a label does |
+| The basis becomes an echo | Only a block without a label or an echo does |
+| Eviction takes the basis of an echo that a rule covers | The basis counts as covered too |
 | The basis is stored again in another encoding | The hash is of the contents |
 | `verify --contents` mends the basis | Its echoes get whole frames first |
 | A rebuild finds a dead echo | A whole frame wins |
 | A repair puts a whole frame under an echo's label | A label's rows may then disagree on the length, and totals that fell to zero would have unprotected everything. The index has the length that it counted, and eviction corrects it |
 
+## When a basis goes
+
+At first an echo stayed listed until it was read, so `estimate` and `warm` called a file hydrated that wasn't. Now whatever drops a block drops its echoes first.
+A lost segment or a rebuild drops nothing, so the sweep for dangling entries looks for echoes without a basis too. Until it has run, `Has`, `Mark` and the holdings check each echo, and the store says that it is indexing.
+While some segments aren't indexed, the echoes stay: their basis may be in one.
+
 ## Cost
 
 A block of a file with other evacuated versions is read once more, with up to two others, and such labelling takes turns on a disk. A read of an echo unpacks its basis once.
-One bad sector takes a block of all versions from that store, and repair brings them back as whole frames. An echo that has lost its labels is missing once its basis is evicted, though it is listed until it is read.
+One bad sector takes a block of all versions from that store, and repair brings them back as whole frames. An echo without a label or a rule goes with its basis, even if several jobs have read it.
 
 The source still reads each version to compare it, 525 MB here. It still names its oldest holds, and not those that free the most.
+
+## Open
+
+Stores that evict during an evacuation sometimes count equal versions for more than one. Ten versions of a growing file of 16 MiB need 17.5 MB of each store, yet in stores of 100 MB a share of 30 MB sometimes refuses some pins. Nothing is lost. The cause isn't established.

@@ -17,6 +17,9 @@ type Use struct {
 // Has reports whether the block is on the disk, without checking its frame.
 func (d *Disk) Has(id block.ID) (Use, bool) {
 	at, _, ok := d.locate(id)
+	if ok && d.dangling.Load() > 0 && d.dropIfBaseless(id, at) {
+		return Use{}, false
+	}
 	return at.use, ok
 }
 
@@ -140,8 +143,17 @@ func (d *Disk) dropAt(id block.ID, at location) bool {
 	return len(d.drop(resident{id: id, at: at})) > 0
 }
 
-// drop is dropAt for many, and returns those that went.
-func (d *Disk) drop(all ...resident) (dropped []block.ID) {
+// drop is dropAt for many, and returns those that went. Their echoes go too, and first, so that no crash leaves one listed alone.
+func (d *Disk) drop(all ...resident) []block.ID {
+	echoes := d.echoesGoingWith(all)
+	dropped := d.unlist(slices.Concat(echoes, all))
+	if len(echoes) > 0 && slices.Contains(d.whichKept(idsOf(echoes)), true) {
+		d.doubts.Add(1)
+	}
+	return dropped
+}
+
+func (d *Disk) unlist(all []resident) (dropped []block.ID) {
 	for some := range slices.Chunk(all, editRows) {
 		var moves []relocation
 		d.edit(func(x *index) {

@@ -12,7 +12,7 @@ import (
 
 // A block that is labelled for the first time becomes an echo if an equal one of another version has a label
 // here already. Each label of an echo lists its basis too, which therefore stays as long: see journal/echoes.md.
-// A block that has a label never becomes one, so no basis does.
+// A block that has a label or an echo never becomes one. An echo is listed no longer than its basis.
 
 const (
 	// Only files and frames of more than these sizes are worth the search.
@@ -33,7 +33,7 @@ func (d *Disk) findEchoes(ids []block.ID) map[block.ID]block.Frame {
 		} else if _, sought := others[id.Stub]; !sought {
 			others[id.Stub] = d.labelledVersions(id.Stub)
 		}
-		if len(others[id.Stub]) == 0 || d.kept(id) {
+		if len(others[id.Stub]) == 0 || d.kept(id) || d.hasUnlabelledEcho(id) {
 			continue
 		}
 		for _, basis := range d.basesFor(id, others[id.Stub]) {
@@ -181,20 +181,6 @@ func (d *Disk) echoesOf(basis block.ID, versions []tree.Stub) (echoes []block.ID
 		}
 	}
 	return echoes
-}
-
-// withoutBases leaves out the blocks whose echoes are to stay. Those are hydrated, with a label or without, so only eviction may take them.
-func (d *Disk) withoutBases(going []resident) []resident {
-	goes, versions := map[block.ID]bool{}, map[tree.Ino][]tree.Stub{}
-	for _, r := range going {
-		goes[r.id] = true
-		if ino := r.id.Stub.Ino; r.id.Stub.Size >= block.Size && versions[ino] == nil {
-			versions[ino] = d.Versions(ino)
-		}
-	}
-	return slices.DeleteFunc(going, func(r resident) bool {
-		return r.at.length != block.EchoSize && slices.ContainsFunc(d.echoesOf(r.id, versions[r.id.Stub.Ino]), func(echo block.ID) bool { return !goes[echo] })
-	})
 }
 
 // spareEchoesLocked gives whole frames to the echoes of a block that is about to be replaced. Its bytes may be right for them.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -8,12 +9,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
 )
 
@@ -164,4 +167,100 @@ func TestABasisIsNotRemovedFromUnderAnEchoWithoutALabel(t *testing.T) {
 	require.Empty(t, d.Remove([]block.ID{basis}))
 	requireVersion(t, d, []block.ID{echo})
 	require.Len(t, d.Remove([]block.ID{basis, echo}), 2)
+}
+
+func TestAnEchoIsListedNoLongerThanItsBasis(t *testing.T) {
+	reopen := func(t *testing.T, d *Disk, lost ...string) *Disk {
+		require.NoError(t, d.Close())
+		for _, name := range lost {
+			require.NoError(t, os.RemoveAll(d.path(name)))
+		}
+		return mustOpen(t, vfs.Default, d.dir, 256<<20)
+	}
+	evict := func(t *testing.T, d *Disk, _ location, seg *segment) *Disk {
+		for n := range 2 {
+			require.NoError(t, alone(d).Release(claimOfVersion(n)))
+		}
+		require.NoError(t, d.empty(seg, true))
+		return d
+	}
+	for name, lose := range map[string]func(*testing.T, *Disk, location, *segment) *Disk{
+		"evicted": evict,
+		"evicted before a rebuild": func(t *testing.T, d *Disk, at location, seg *segment) *Disk {
+			return reopen(t, evict(t, d, at, seg), indexDir)
+		},
+		"damaged": func(t *testing.T, d *Disk, at location, seg *segment) *Disk {
+			file, err := os.OpenFile(d.path(seg.name()), os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt(make([]byte, 512), int64(at.offset))
+			require.NoError(t, errors.Join(err, file.Close()))
+			_, bad := d.Check(version(1)[0])
+			require.True(t, bad)
+			return d
+		},
+		"lost with its segment": func(t *testing.T, d *Disk, _ location, seg *segment) *Disk { return reopen(t, d, seg.name()) },
+		"lost with the index":   func(t *testing.T, d *Disk, _ location, seg *segment) *Disk { return reopen(t, d, seg.name(), indexDir) },
+	} {
+		for _, look := range []string{"has", "holdings", "mark", "digest"} {
+			t.Run(name+"/"+look, func(t *testing.T) {
+				t.Parallel()
+				d, echo, basis := mustOpen(t, vfs.Default, t.TempDir(), 256<<20), version(2)[0], version(1)[0]
+				defer func() { assert.NoError(t, d.Close()) }()
+				for n, id := range []block.ID{basis, echo} {
+					putVersion(t, d, []block.ID{id}, block.Plain)
+					mustLabel(t, d, claimOfVersion(n), []block.ID{id})
+				}
+				_, isEcho := d.basisOf(echo)
+				require.True(t, isEcho)
+				at, seg, _ := d.locate(basis)
+				for _, other := range d.space.all() { // The whole frame that the echo replaced goes.
+					if other != seg {
+						require.NoError(t, d.empty(other, false))
+					}
+				}
+				switch d = lose(t, d, at, seg); look {
+				case "has":
+					assert.True(t, d.Lacks(echo))
+				case "holdings":
+					page, err := d.holdingsOf([]tree.Ino{echo.Stub.Ino})()
+					require.NoError(t, err)
+					assert.Empty(t, page)
+				case "mark":
+					coverMarks(d)
+					assert.Empty(t, d.Mark([]block.ID{echo}))
+				case "digest":
+					assert.Eventually(t, func() bool { return d.digests.Load().of(place.GroupOf(echo)).Count == 0 }, time.Minute, pollInterval)
+				}
+			})
+		}
+	}
+}
+
+func TestABasisWithoutALabelDoesNotBecomeAnEcho(t *testing.T) {
+	d, echo, basis := echoAndBasis(t)
+	for n := range 2 {
+		require.NoError(t, alone(d).Release(claimOfVersion(n)))
+	}
+	putVersion(t, d, version(3)[:1], block.Plain)
+	mustLabel(t, d, claimOfVersion(2), version(3)[:1])
+	mustLabel(t, d, claimOfVersion(3), []block.ID{basis})
+	requireVersion(t, d, []block.ID{echo, basis})
+}
+
+func TestARuleThatCoversAnEchoKeepsItsBasis(t *testing.T) {
+	d, echo, basis := echoAndBasis(t)
+	for n := range 2 {
+		require.NoError(t, alone(d).Release(claimOfVersion(n)))
+	}
+	coverMarks(d)
+	require.Len(t, d.Mark([]block.ID{echo}), 1)
+	_, seg, _ := d.locate(basis)
+	require.NoError(t, d.empty(seg, true))
+	requireVersion(t, d, []block.ID{echo})
+}
+
+func coverMarks(d *Disk) {
+	d.keepMu.Lock()
+	d.opts.Covered = coverAll
+	d.keepMu.Unlock()
 }

@@ -99,6 +99,12 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	if err := d.move(residents, pressed); err != nil {
 		return err
 	}
+	for _, r := range residents { // A basis may have proved damaged while its echo was on the way.
+		if r.at.length == block.EchoSize {
+			at, _, _ := d.locate(r.id)
+			d.dropIfBaseless(r.id, at)
+		}
+	}
 	if unread != nil && (!pressed || d.mayHaveKept(seg)) {
 		return errUnreadable
 	}
@@ -135,11 +141,15 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 		}
 	}
 	covered := d.covered(residents)
+	areKept := d.whichKept(idsOf(residents))
+	if pressed {
+		d.coverBases(residents, areKept, covered)
+	}
 	var shed map[block.ID]bool
 	if pressed && from == marked {
 		shed = d.toShed(seg, residents, covered)
 	}
-	for i, isKept := range d.whichKept(idsOf(residents)) {
+	for i, isKept := range areKept {
 		at, to := residents[i].at, from
 		switch {
 		case isKept:

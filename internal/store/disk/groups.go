@@ -210,12 +210,14 @@ func (d *Disk) hasDangling(x *index) bool {
 	return false
 }
 
-// dropDangling unlists those blocks.
+// dropDangling unlists those blocks, and the echoes that have no basis.
 func (d *Disk) dropDangling() {
 	causes := d.dangling.Load()
 	d.eachListing(func(id block.ID, at location) {
 		if !d.space.segment(at.salt).holds(at) {
 			d.dropAt(id, at)
+		} else {
+			d.dropIfBaseless(id, at)
 		}
 	})
 	d.dangling.Add(-causes)

@@ -13,7 +13,7 @@ import (
 // holdingsOf lists all blocks of some inodes, which must rise.
 func (d *Disk) holdingsOf(inodes []tree.Ino) pager {
 	from := []byte{blockPrefix}
-	return func() (page []block.ID, err error) {
+	next := func() (page []block.ID, err error) {
 		var left []tree.Ino
 		err = d.view(func(x *index) error {
 			if d.indexing.Load() {
@@ -26,6 +26,16 @@ func (d *Disk) holdingsOf(inodes []tree.Ino) pager {
 			from = append(blockKey(page[len(page)-1]), 0)
 		}
 		return page, err
+	}
+	return func() ([]block.ID, error) {
+		for {
+			page, err := next()
+			if len(page) == 0 || err != nil {
+				return page, err
+			} else if page = d.withoutBaseless(page); len(page) > 0 {
+				return page, nil
+			}
+		}
 	}
 }
 

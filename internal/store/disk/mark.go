@@ -43,7 +43,7 @@ func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
 	for _, id := range changed {
 		d.opts.Displaced(id)
 	}
-	return found
+	return d.withoutBaseless(found)
 }
 
 func (d *Disk) noteMark(bytes int) {

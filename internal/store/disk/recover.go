@@ -208,6 +208,9 @@ func (d *Disk) indexSegment(x *index, seg *segment) (added int) {
 		d.editMu.Unlock()
 		d.noteReplaced(moves)
 		added += len(moves)
+		if slices.ContainsFunc(moves, func(m relocation) bool { return m.to.length == block.EchoSize && mayEcho(m.id) }) {
+			d.dangling.Add(1) // A dead echo may be back.
+		}
 	}
 	if sealed && err == nil {
 		x.set(segmentKey(seg.salt), state.encode())

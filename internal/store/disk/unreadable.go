@@ -116,7 +116,8 @@ func (d *Disk) indexUnread() {
 		return nil
 	})
 	if d.unread() == nil {
-		d.doubts.Add(1) // Repair has yet to see those labels.
+		d.doubts.Add(1)   // Repair has yet to see those labels.
+		d.dangling.Add(1) // Only now is it known which echoes have no basis.
 	}
 }
 
