@@ -82,3 +82,8 @@ These ran while the host also took 25 to 50% of the machine's time, so that e58b
 - Waited reads took 1.3 s on average in the rig, against a target of 250 ms for the slowest 1%. A cold one needs four calls between stores, and each waits in Go's run queue, which has no priorities.
 - Credits have shown no gain in speed by themselves. They bound the calls that wait at a store.
 - While the site lags, a frozen store takes longer to notice: 20 s at most, and four times that if a third of the stores are quiet.
+
+## On a quiet machine
+
+The rig of 100 clients, with 16 stores on one core, ran three times each in turn on 32 quiet cores. In 40 s a worker read **400, 462 and 554** of its 2,000 files, against e58bbfc4's 29, 21 and 166. Under 300 counts as a collapse.
+So the runs that read 6 to 16 had starved clients. The three-line stop-gap had read 940 on another machine, which hasn't been compared or explained.
