@@ -87,3 +87,11 @@ These ran while the host also took 25 to 50% of the machine's time, so that e58b
 
 The rig of 100 clients, with 16 stores on one core, ran three times each in turn on 32 quiet cores. In 40 s a worker read **400, 462 and 554** of its 2,000 files, against e58bbfc4's 29, 21 and 166. Under 300 counts as a collapse.
 So the runs that read 6 to 16 had starved clients. The three-line stop-gap had read 940 on another machine, which hasn't been compared or explained.
+
+## Only look-ahead lingers
+
+`lab check` failed its synthetic run on a machine whose host withheld 30% of the cycles. For two minutes, `keep --wait` found its rule still fetching, with all bytes done. A rule counts as kept only while no batch is out,
+and a new snapshot came every few seconds. Under strain its blocks could linger for a second at each of two steps, on each of two stores, and then went on as look-ahead. Background work now doesn't linger.
+That cause is by reading. A rule whose batches outlast the interval between snapshots still never shows as kept.
+
+In the same run a retirement took over two minutes, while writes to the machine's disk stalled for up to 8 s. That wasn't traced further.

@@ -42,9 +42,10 @@ func (s *Store) openAdmission() {
 	}
 }
 
-// linger returns how long a block of that class should wait for others just now.
+// linger returns how long a block of that class should wait for others just now. Only look-ahead comes from many
+// views at once. A rule, a warm or an evacuation brings its own batches, and would only fall behind the next snapshot.
 func (s *Store) linger(class pb.Class) time.Duration {
-	if class.Awaited() {
+	if class != pb.Class_CLASS_LOOK_AHEAD {
 		return 0
 	}
 	_, peak := s.strain.Delay()
