@@ -94,4 +94,4 @@ So the runs that read 6 to 16 had starved clients. The three-line stop-gap had r
 and a new snapshot came every few seconds. Under strain its blocks could linger for a second at each of two steps, on each of two stores, and then went on as look-ahead. Background work now doesn't linger.
 That cause is by reading. A rule whose batches outlast the interval between snapshots still never shows as kept.
 
-In the same run a retirement took over two minutes, while writes to the machine's disk stalled for up to 8 s. That wasn't traced further.
+In the same run a retirement took over two minutes, while writes to the machine's disk stalled for up to 8 s. Run side by side with it under that load, e58bbfc4 failed a retirement in the same way. That wasn't traced further.
