@@ -1,5 +1,5 @@
 #!/bin/bash
-# restored-taker-empties-a-newer-reader.sh, with a reader that still runs cbeea918 (PIN1). In the control it runs the same release.
+# restored-taker-empties-a-newer-reader.sh, with a reader that runs cbeea918 until the taker has been up for a while (PIN1). In the control it runs the same release.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../history/common.bash"
 . "$(dirname "$0")/../source/common.bash"
@@ -24,6 +24,7 @@ each kill reader-0
 restore source catalog-0
 must rm -r "${LAB:?}/data/catalog-copy" && must cp -a "$W/backup-catalog-copy" "$LAB/data/catalog-copy"
 FARSNAP=$old each start reader-0 && each start source catalog-0
+sleep 15 && each kill reader-0 && each start reader-0 # It is refused until it is upgraded.
 LIMIT=90 job 0 -- cmp "$W/at/file" "$W/truth/1003/file" 2>/dev/null || broken "no job reads the newest copy"
 reads "$W/job/file" "$W/truth/1002/file" 60 || bug "the reader had the pin's tree, and its read gave: $WHY"
 held "the pin reads"
