@@ -15,7 +15,7 @@ v4 changes what workers get. Packs use LZ4, which an earlier agent can't unpack.
 |---|---|---|
 | `TestOnlyWorkersMaySpeakTheEarlierProtocol` | Workers are served, and nodes refused | `TestNobodyMaySpeakTheEarlierProtocol` |
 | `upgrade/missed-store-hangs-a-missed-worker` | The old agent reads round the old store | `status` names the old agent. Restarted, it reads round the old store |
-| `upgrade/full-stores-regroup`, `upgrade/copies-on-one-machine-move-apart` | The mount stays on the old agent | The new agent takes it over. The checks are the same |
+| `upgrade/full-stores-regroup`, `upgrade/stripes-strand-evacuated-blocks`, `upgrade/copies-on-one-machine-move-apart` | The mount stays on the old agent | The new agent takes it over. The checks are the same |
 | `operator/old-agent-ignores-claim` | Its set-up waited for a `status` without problems | It waits for a snapshot to be applied, since `status` names the old agent |
 | `upgrade/jobs-wait-between-the-steps` | Jobs of ca881442 wait, and succeed | Mounts of e58bbfc4 are never wrong between the steps, and read whole after them |
 | `upgrade/all-releases-upgrade-whole` | A job reads under the old agent, and a writable one succeeds | It reads under the new agent. The writable one may fail, but all its writes reach `DIR`. It covers e58bbfc4 too |

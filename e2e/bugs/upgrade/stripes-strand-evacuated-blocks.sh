@@ -20,9 +20,9 @@ must at source snapshot --wait >/dev/null
 must within 90 released 1 at source
 
 FARSNAP=$TESTED
-for m in source cat m{1..6}-d1; do kill "$(cat "$W/pid/$m")" && must within 20 gone "$(cat "$W/pid/$m")"; done
-for m in source cat m{1..6}-d1; do
-	[ "$m" = source ] && verb=source || verb=node
+for m in source cat m{1..6}-d1 w0 w1; do kill "$(cat "$W/pid/$m")" && must within 20 gone "$(cat "$W/pid/$m")"; done
+for m in source cat m{1..6}-d1 w0 w1; do
+	case $m in source) verb=source ;; w?) verb=agent ;; *) verb=node ;; esac
 	background "$FARSNAP" $verb --config "$W/deployment/machines/$m/farsnap.toml" >>"$W/log/$m.log" 2>&1 </dev/null
 	echo $! >"$W/pid/$m"
 	disown
