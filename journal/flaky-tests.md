@@ -159,3 +159,4 @@ No fault, limit or seed changed. The hang wasn't made to repeat.
   used them up before it was proposed, and each of the caller's tries did the same. Now only waits count. With four copies of the test on one core under `-race`, none ended in 100 s before, and all did in 7 s after.
 - `TestUnknownFormatIsRefusedUntouched` once found its own port in use. Its address is its own, so the listener can only have been its last one, which a child of another test has
   between its fork and its exec. That cause is inferred. The rig now waits until the address refuses connections.
+- `TestSuspendInAShellReturnsToTheOneOutside` once hung after its last check, with its bash at the prompt in spite of `SIGHUP`. Its clean-up now kills a bash that stays.

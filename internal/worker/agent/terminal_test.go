@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -71,6 +72,8 @@ func TestSuspendInAShellReturnsToTheOneOutside(t *testing.T) {
 	require.NoError(t, outer.Start())
 	defer func() {
 		_ = outer.Process.Signal(unix.SIGHUP)
+		// A bash that is just going back to its prompt can leave that signal until the next key.
+		defer time.AfterFunc(10*time.Second, func() { _ = outer.Process.Kill() }).Stop()
 		_ = outer.Wait()
 	}()
 	asked := 0
