@@ -69,6 +69,9 @@ func TestMirrorsServeListingsWithoutAVote(t *testing.T) {
 	nodes := func() []adminstatus.Node {
 		var report adminstatus.Report
 		l.RunJSON(&report, "worker-0", "status")
+		for i := range report.Nodes {
+			report.Nodes[i].Catalog = nil // Its size varies.
+		}
 		return report.Nodes
 	}
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
