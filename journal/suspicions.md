@@ -80,3 +80,10 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Moving a running Slurm job's directory aside and pointing its link at another sends its writes there | Seen once. It is a kind of [an open bug](bugs/link-to-a-copy-takes-a-running-jobs-writes.md) |
 | `setarch -R farsnap run` loses its setting | Seen once, no time |
 | `DIR` on NFS, `proctrack/cgroup`, and source machines on CephFS or NFS | No time |
+
+## Since protocol v4
+
+| Suspicion | State |
+|---|---|
+| A cold read stalls after a cut and a restart of the source | `TestALateDestinationsPinIsHeldAgain` timed out once in mid-tree, on starved cores with the race detector, while the site and the source looked well. Six runs on free cores took 11 to 16 s. Not traced |
+| `machines/upgraded-place-ends-a-pause` fails in its set-up | Seen once. It uses cbeea918, whose protocol is now refused. Not traced |
