@@ -76,3 +76,5 @@ It failed for each of seven planted bugs: a range off by one, forgetting a pin's
 
 `TestAFileIsLabelledOnceForAllOfAUsersPins` and `TestEachPinKeepsExactlyWhatItsMoveWouldLose` became `TestWhatTheMovesWouldLoseIsLabelledOnceForEachUserAndSubtree`.
 `TestEvacuationStopsAtTheBudget`, `TestAnEvacuatedPinOutlivesARestore` and the set-up of `unpin-drops-anothers-files.sh` had relied on a pin following the head.
+
+`TestAPinThatHasLostFilesStaysAProblem/its_own` also relied on a pin that follows the head without a budget. It now sets a budget for its last step, and keeps its checks. Nobody else has reviewed that.

@@ -317,6 +317,7 @@ func TestAPinThatHasLostFilesStaysAProblem(t *testing.T) {
 
 			// A source that has lost its ledger can't tell a broken hold from one that it has released.
 			stop(c.source)
+			c.source.cfg.Source.HoldBudget = 1 // Within a budget, the pin would rest on its new hold.
 			c.source.wipe("ledger.json")
 			start(c.source)
 			c.eventually(func(t *assert.CollectT) { assert.True(t, c.pins().Pins[0].LostFiles) })
