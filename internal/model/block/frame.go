@@ -41,9 +41,11 @@ const (
 	encodingS2 = 0x80
 	// encodingLZ4 is for feeds, and no store keeps it.
 	encodingLZ4 = 0x81
+	// encodingJoined is for feeds, and is never stored. It has no payload.
+	encodingJoined = 0x82
 	// encodingPart is for one read, and is never stored.
 	encodingPart = 0x83
-	// encodingRetired is of an earlier release's feeds, and may lie in a worker's cache. 0x82 is retired too.
+	// encodingRetired is of an earlier release's feeds, and may lie in a worker's cache.
 	encodingRetired = 0x84
 )
 

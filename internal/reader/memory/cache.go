@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
 )
 
 const (
@@ -35,6 +36,7 @@ type chunk struct {
 	queue   *queue
 	element *linked.Element
 
+	joint  *joint  // or nil
 	buffer *[]byte // that has its one frame, or nil if the collector owns the memory
 	// users counts the cache, until it drops the chunk, and the readers of its frames. It rises only under
 	// Cache.mu and for a chunk in the index, so never again from zero.
@@ -44,6 +46,8 @@ type chunk struct {
 type slot struct {
 	frame             block.Frame
 	chunk             *chunk
+	at                int32 // where its contents begin in the joint, if it is joined
+	copiedIn          int32 // the opening of that, counted from 1, in which it was last copied to its end
 	touched, finished bool
 }
 
@@ -78,12 +82,14 @@ type Cache struct {
 	mu           sync.Mutex
 	index        map[block.ID]*slot
 	unread, read queue
-	passed       queue // what streams have read of files that are too large to be read again from here
+	passed       queue               // what streams have read of files that are too large to be read again from here
+	joints       map[position]*chunk // by their start
+	open         []*opening          // the least recently used first
 }
 
 // New returns a cache for so many bytes of frames.
 func New(capacity int64) *Cache {
-	return &Cache{capacity: capacity, unpacker: newUnpacker(capacity), index: map[block.ID]*slot{}}
+	return &Cache{capacity: capacity, unpacker: newUnpacker(capacity), index: map[block.ID]*slot{}, joints: map[position]*chunk{}}
 }
 
 // Capacity returns what New was given.
@@ -125,10 +131,16 @@ func (c *Cache) expireLocked(now time.Time) {
 // Arrival is checked frames that have come together.
 type Arrival struct {
 	Frames []block.Frame
-	// Size is the memory that they take. It must never change, unless it is Lent.
+	// Size is the memory that they take, with the joint. It must never change, unless it is Lent.
 	Size int64
 	// Lent says that there is one frame, which must be copied to be kept.
 	Lent bool
+
+	// Joint has the contents of the frames that are joined. It came as that segment of a feed.
+	Joint   block.Joint
+	Segment list.Segment
+	// Unpacked, if set, is lent a whole frame for each of those, once a reader has come near the joint.
+	Unpacked func(block.Frame)
 }
 
 // Put caches an arrival. It was prefetched if there is a tally. finished says that it has been read to its end.
@@ -142,15 +154,19 @@ func (c *Cache) Put(a Arrival, t *Tally, finished bool) {
 func newChunk(a Arrival, t *Tally) *chunk {
 	c := &chunk{slots: make([]slot, len(a.Frames)), bytes: a.Size + slotCost*int64(len(a.Frames)), unread: len(a.Frames), added: time.Now(), tally: t}
 	c.users.Store(1)
-	length := 0
+	var length, joined int
 	for i, frame := range a.Frames {
-		c.slots[i] = slot{frame: frame, chunk: c}
-		length += frame.ID().Len()
+		c.slots[i] = slot{frame: frame, chunk: c, at: int32(joined)}
+		if length += frame.ID().Len(); frame.Joined() {
+			joined += frame.ID().Len()
+		}
 	}
 	if t != nil {
 		t.FetchedBytes.Add(int64(length))
 	}
 	switch {
+	case joined > 0 && !a.Lent:
+		c.joint = &joint{Joint: a.Joint, length: joined, joined: joined, start: position{a.Segment.Feed, a.Segment.From}, end: position{a.Segment.Feed, a.Segment.To}, unpacked: a.Unpacked}
 	case a.Lent && a.Size > minBuffer:
 		c.buffer = takeBuffer(len(a.Frames[0]))
 		c.slots[0].frame, c.bytes = append((*c.buffer)[:0], a.Frames[0]...), int64(len(*c.buffer))+slotCost
@@ -173,6 +189,9 @@ func (c *Cache) addLocked(added *chunk, finished bool) {
 		}
 		c.index[id] = &added.slots[i]
 	}
+	if added.joint != nil {
+		c.joints[added.joint.start] = added
+	}
 	c.expireLocked(added.added)
 	for c.unread.bytes+c.read.bytes+c.passed.bytes > c.capacity || c.passed.bytes > maxPassed {
 		if c.passed.bytes > min(maxPassed, c.capacity/16) || c.unread.Len()+c.read.Len() == 0 {
@@ -194,6 +213,9 @@ func (c *Cache) dropLocked(old *chunk) {
 		if id := old.slots[i].frame.ID(); c.index[id] == &old.slots[i] {
 			delete(c.index, id)
 		}
+	}
+	if old.joint != nil && c.joints[old.joint.start] == old {
+		delete(c.joints, old.joint.start)
 	}
 	old.release()
 }

@@ -13,7 +13,7 @@ func (c *Cache) Copy(id block.ID, skip int, into []byte, streaming bool) bool {
 			s.chunk.moveTo(&c.passed)
 		}
 	}
-	return c.copyAndUnlock(s, func(f block.Frame) error { return c.Unpack(f, skip, into, streaming) })
+	return c.copyAndUnlock(s, skip, into, func(f block.Frame) error { return c.Unpack(f, skip, into, streaming) })
 }
 
 // Lend is Copy into the kernel's cache, ahead of any reader. It is no read, and unpacks no other frame. A block that
@@ -24,7 +24,7 @@ func (c *Cache) Lend(id block.ID, skip int, into []byte) bool {
 	if s != nil && skip+len(into) >= id.Len() {
 		c.finishLocked(s)
 	}
-	return c.copyAndUnlock(s, func(f block.Frame) error { return c.unpacker.copyOut(into, f, skip, false) })
+	return c.copyAndUnlock(s, skip, into, func(f block.Frame) error { return c.unpacker.copyOut(into, f, skip, false) })
 }
 
 // Touch counts a block as read to its end.
@@ -50,13 +50,17 @@ func (c *Cache) noteReadLocked(s *slot, id block.ID, finished bool) {
 }
 
 // copyAndUnlock becomes a user of the slot's memory before it lets go of the lock, and copies after that.
-func (c *Cache) copyAndUnlock(s *slot, unpack func(block.Frame) error) bool {
-	if s == nil {
+func (c *Cache) copyAndUnlock(s *slot, skip int, into []byte, unpack func(block.Frame) error) bool {
+	switch {
+	case s == nil:
 		c.mu.Unlock()
 		return false
+	case s.chunk.joint != nil && s.frame.Joined():
+		return c.copyJoinedAndUnlock(s, skip, into)
+	default:
+		s.chunk.users.Add(1)
+		c.mu.Unlock()
+		defer s.chunk.release()
+		return unpack(s.frame) == nil
 	}
-	s.chunk.users.Add(1)
-	c.mu.Unlock()
-	defer s.chunk.release()
-	return unpack(s.frame) == nil
 }

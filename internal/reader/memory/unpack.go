@@ -121,7 +121,7 @@ func (c *Cache) unpackAhead(id block.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.index[id]
-	if s == nil || !s.frame.Compressed() {
+	if s == nil || !s.frame.Compressed() || s.frame.Joined() {
 		return
 	}
 	r := c.unpacker.roomOf(id)

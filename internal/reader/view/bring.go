@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"slices"
+	"weak"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
@@ -87,7 +88,7 @@ func (v *View) bringPack(w want, segment list.Segment) ([]block.Frame, error) {
 	if segment.List != 0 {
 		v.stats.listBytes.Add(pack.Size())
 	}
-	v.land(w, memory.Arrival{Frames: pack.Frames, Size: pack.Size()})
+	v.land(w, memory.Arrival{Frames: pack.Frames, Size: pack.Size(), Joint: pack.Joint, Segment: segment})
 	return pack.Frames, nil
 }
 
@@ -98,7 +99,21 @@ func (v *View) land(w want, a memory.Arrival) {
 		return
 	}
 	for _, frame := range a.Frames {
-		v.keepOnDisk(w, frame)
+		if !frame.Joined() {
+			v.keepOnDisk(w, frame)
+		}
+	}
+	if len(a.Joint) > 0 && v.host.disk != nil {
+		a.Unpacked = keepOnDiskLater(weak.Make(v), w)
 	}
 	v.host.memory.Put(a, w.tally, w.tally == nil && w.finishes(a.Frames[0].ID()))
+}
+
+// keepOnDiskLater is for what memory holds, which must not keep a closed view alive.
+func keepOnDiskLater(view weak.Pointer[View], w want) func(block.Frame) {
+	return func(frame block.Frame) {
+		if v := view.Value(); v != nil {
+			v.keepOnDisk(w, frame)
+		}
+	}
 }

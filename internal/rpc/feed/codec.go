@@ -11,10 +11,10 @@ import (
 )
 
 // A pack is made once for all of its followers, in the codec that suits their network. Recoding costs the stores
-// 5 to 9 CPU-seconds for a program of 700 MB. journal/compress-once.md has the figures.
+// 5 to 9 CPU-seconds for a program of 700 MB. journal/compress-once.md and journal/crowds.md have the figures.
 const (
-	// quickCrowd is how many followers on a fast network repay that, at 0.3 to 0.7 CPU-seconds each.
-	quickCrowd = 20
+	// largeCrowd is how many followers repay the dearer codecs, at 0.3 to 0.7 CPU-seconds each.
+	largeCrowd = 20
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
 	recodeWait = heartbeatInterval
@@ -34,6 +34,7 @@ const (
 	stored codec = iota
 	quick        // to unpack
 	small
+	joined // smaller still
 )
 
 // gauge judges the workers' network by the packs that a store has lately sent over it. It takes the rate from
@@ -55,26 +56,25 @@ func (g *gauge) note(sent wire.Sent) {
 	}
 }
 
-func (g *gauge) slow() bool {
+// codecFor returns the codec for a crowd on the workers' network. Of an unknown network it fears the worse: more bytes
+// cost a slow one more than slower unpacking costs a fast one.
+func (g *gauge) codecFor(crowd int) codec {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.lead < 0
-}
-
-// codecFor returns the codec for a crowd on the workers' network.
-func (g *gauge) codecFor(crowd int) codec {
 	switch {
-	case g.slow():
-		return small
-	case crowd >= quickCrowd:
+	case crowd >= largeCrowd && g.lead > 0:
 		return quick
+	case crowd >= largeCrowd:
+		return joined
+	case g.lead < 0:
+		return small
 	}
 	return stored
 }
 
 // changes reports whether a frame must be sealed anew.
 func (c codec) changes(frame block.Frame) bool {
-	return c == quick && frame.Compressed() || c == small && frame.Light()
+	return (c == quick || c == joined) && frame.Compressed() || c == small && frame.Light()
 }
 
 // recipe is what a pack was made of, and how.
@@ -93,21 +93,23 @@ func recipeFor(frames []block.Frame, c codec) recipe {
 
 // serves reports whether a recoded pack will do for one that is wanted.
 func (r recipe) serves(wanted recipe) bool {
-	return r.codec != stored && r.frames == wanted.frames && (r.codec == wanted.codec || wanted.codec == stored)
+	suits := r.codec == wanted.codec || wanted.codec == stored || wanted.codec == small && r.codec == joined
+	return r.codec != stored && r.frames == wanted.frames && suits
 }
 
 // pack makes a segment's pack for a crowd. It takes the frames.
 func (r *root) pack(ctx context.Context, segment list.Segment, frames []block.Frame, crowd int) (*Pack, error) {
 	var used recipe
+	var joint block.Joint
 	wanted := recipeFor(frames, r.packs.gauge.codecFor(crowd))
 	if earlier := r.packs.made(segment, wanted); earlier != nil {
-		frames, used = earlier.Frames, earlier.recipe
+		frames, joint, used = earlier.Frames, earlier.Joint, earlier.recipe
 	} else if slices.ContainsFunc(frames, wanted.codec.changes) && r.takeCore(ctx) {
-		wanted.codec.recode(frames)
+		joint = wanted.codec.recode(frames)
 		r.resealing.Release(1)
 		used = wanted
 	}
-	pack, err := seal(r.network, segment, frames)
+	pack, err := seal(r.network, segment, frames, joint)
 	if err == nil {
 		pack.recipe = used
 	}
@@ -120,7 +122,11 @@ func (r *root) takeCore(ctx context.Context) bool {
 	return r.resealing.TryAcquire(1) || r.resealing.Acquire(ctx, 1) == nil
 }
 
-func (c codec) recode(frames []block.Frame) {
+// recode changes frames, and returns the joint that some may then need.
+func (c codec) recode(frames []block.Frame) block.Joint {
+	if c == joined {
+		return block.Join(frames)
+	}
 	effort := map[codec]block.Effort{quick: block.ForMany, small: block.Fast}[c]
 	scratch := wire.Buffers().Get(block.ScratchSize)
 	defer wire.Buffers().Put(scratch)
@@ -134,4 +140,5 @@ func (c codec) recode(frames []block.Frame) {
 			frames[i] = slices.Clone(block.Seal((*room)[:0], frame.ID(), contents, effort))
 		}
 	}
+	return nil
 }

@@ -39,12 +39,12 @@ func TestTheNetworkChoosesTheCodec(t *testing.T) {
 	var g gauge
 	codecs := func() []codec { return []codec{g.codecFor(1), g.codecFor(10_000)} }
 	g.note(wire.Sent{All: 2000, Rate: 1e6})
-	assert.Equal(t, []codec{stored, quick}, codecs(), "a new connection says nothing")
+	assert.Equal(t, []codec{stored, joined}, codecs(), "a new connection says nothing")
 	for range 1000 {
 		g.note(slowPack)
 	}
 	g.note(fastPack)
-	assert.Equal(t, []codec{small, small}, codecs())
+	assert.Equal(t, []codec{small, joined}, codecs())
 	for range maxLead {
 		g.note(fastPack)
 	}
@@ -54,6 +54,7 @@ func TestTheNetworkChoosesTheCodec(t *testing.T) {
 func TestARecodedPackServesAnyCrowdButNotAnotherNetwork(t *testing.T) {
 	assert.True(t, recipe{quick, 7}.serves(recipe{stored, 7}))
 	assert.True(t, recipe{small, 7}.serves(recipe{small, 7}))
+	assert.True(t, recipe{joined, 7}.serves(recipe{small, 7}))
 	assert.False(t, recipe{quick, 7}.serves(recipe{small, 7}))
 	assert.False(t, recipe{small, 7}.serves(recipe{quick, 7}))
 }
@@ -62,8 +63,9 @@ func TestAStoreRecodesAPackAgainOnlyIfItsFramesHaveChanged(t *testing.T) {
 	testenv.Synctest(t, func(t *testing.T) {
 		id, text := block.ID{Stub: tree.Stub{Ino: 5, Size: 4000}}, "abcd"
 		r := packer(t, &world{}, func() ([]block.Frame, int) {
-			return []block.Frame{block.Seal(nil, id, bytes.Repeat([]byte(text), 1000), block.Light)}, quickCrowd
+			return []block.Frame{block.Seal(nil, id, bytes.Repeat([]byte(text), 1000), block.Light)}, largeCrowd
 		})
+		r.packs.gauge.note(fastPack)
 		recoded := func() bool {
 			time.Sleep(2 * packLifetime)
 			pack, err := r.packs.Get(t.Context(), list.Segment{Feed: list.Feed{List: 1}, To: 1}, "job")
@@ -97,7 +99,7 @@ func TestEachCodecGivesTheSameBytesAndASlowNetworkTheFewest(t *testing.T) {
 	for want, c := range map[codec]struct {
 		network wire.Sent
 		crowd   int
-	}{stored: {fastPack, 1}, quick: {fastPack, quickCrowd}, small: {slowPack, 1}} {
+	}{stored: {fastPack, 1}, quick: {fastPack, largeCrowd}, small: {slowPack, 1}, joined: {slowPack, largeCrowd}} {
 		var frames []block.Frame
 		for _, id := range ids {
 			frames = append(frames, block.Seal(nil, id, contents[id], block.Light))
@@ -113,7 +115,7 @@ func TestEachCodecGivesTheSameBytesAndASlowNetworkTheFewest(t *testing.T) {
 		sizes[want] = len(pack.bytes)
 
 		cache := memory.New(64 << 20)
-		cache.Put(memory.Arrival{Frames: pack.Frames, Size: pack.Size()}, nil, false)
+		cache.Put(memory.Arrival{Frames: pack.Frames, Size: pack.Size(), Joint: pack.Joint}, nil, false)
 		for _, id := range ids {
 			got := make([]byte, id.Len())
 			assert.True(t, cache.Copy(id, 0, got, false) && bytes.Equal(contents[id], got), id)
@@ -126,4 +128,5 @@ func TestEachCodecGivesTheSameBytesAndASlowNetworkTheFewest(t *testing.T) {
 		}
 	}
 	assert.Less(t, sizes[small], min(sizes[stored], sizes[quick]))
+	assert.Less(t, sizes[joined], sizes[small]/4, "the files are much alike")
 }

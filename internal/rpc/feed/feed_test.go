@@ -221,7 +221,7 @@ func TestABadParentCostsAMoment(t *testing.T) {
 		}, 300 * time.Millisecond},
 		"cut short": {func(_ context.Context, pack []byte, _ func(bool)) ([]byte, error) { return pack[:3], nil }, 300 * time.Millisecond},
 		"another pack": {func(context.Context, []byte, func(bool)) ([]byte, error) {
-			pack, err := seal(&world{}, list.Segment{Feed: list.Feed{List: 1}, To: 1}, nil)
+			pack, err := seal(&world{}, list.Segment{Feed: list.Feed{List: 1}, To: 1}, nil, nil)
 			return pack.bytes, err
 		}, 300 * time.Millisecond},
 	} {

@@ -118,7 +118,17 @@ func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*P
 		defer cancel()
 		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
 	}
+	sortAs(frames, ids)
 	return r.pack(ctx, segment, frames, int(reply.Crowd))
+}
+
+// sortAs puts frames in the order of their list, where a file's blocks, and files that are alike, lie together.
+func sortAs(frames []block.Frame, ids []block.ID) {
+	places := make(map[block.ID]int, len(ids))
+	for at, id := range ids {
+		places[id] = at
+	}
+	slices.SortFunc(frames, func(a, b block.Frame) int { return places[a.ID()] - places[b.ID()] })
 }
 
 // readFile reads the blocks of a file's segment, which its readers need next. It waits for the first for as long
