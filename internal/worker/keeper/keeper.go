@@ -169,16 +169,23 @@ func start(socket, config string) (*local.Conn, map[string]*os.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	// The connection waits for the keeper, which would exit if it found no agent.
+	conn, err := local.Dial("unixpacket", socket)
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
 	cmd := process.Command(socket, config)
 	cmd.Dir, cmd.ExtraFiles, cmd.SysProcAttr = "/", []*os.File{file}, &syscall.SysProcAttr{Setsid: true}
 	cmd.Env = []string{"GOMAXPROCS=1"}
 	err = cmd.Start()
 	file.Close()
 	if err != nil {
+		conn.Close()
 		return nil, nil, fmt.Errorf("start the keeper process: %w", err)
 	}
 	go func() { _ = cmd.Wait() }()
-	return dial(socket)
+	return greet(conn, socket)
 }
 
 // find is dial that also reaches a keeper whose socket has been removed, by having it make another.
@@ -197,6 +204,11 @@ func dial(socket string) (*local.Conn, map[string]*os.File, error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
+	return greet(conn, socket)
+}
+
+// greet takes the devices that the keeper sends first. It closes conn if that fails.
+func greet(conn *local.Conn, socket string) (*local.Conn, map[string]*os.File, error) {
 	devices, err := collect(conn)
 	if err != nil {
 		conn.Close()

@@ -31,3 +31,17 @@ func TestLateAnswersDoNotHideTheKeepersDeath(t *testing.T) {
 		require.FailNow(t, "the agent hasn't noticed")
 	}
 }
+
+func TestANewKeeperWaitsForItsAgent(t *testing.T) {
+	socket := filepath.Join(t.TempDir(), "s")
+	listener, err := local.Listen("unixpacket", socket, 0o600)
+	require.NoError(t, err)
+	defer listener.Close()
+	served := make(chan error, 1)
+	go func() { served <- (&store{socket: socket, devices: map[string]int{}}).serve(listener) }()
+	time.Sleep(2 * pruneInterval)
+	conn, _, err := dial(socket)
+	require.NoError(t, err)
+	conn.Close()
+	require.NoError(t, <-served, "with no agent and no mount, it ends")
+}

@@ -68,12 +68,6 @@ func (s *store) serve(listener *net.UnixListener) error {
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, listenSignal)
 	for pause := pruneInterval; ; {
-		select {
-		case <-asked:
-			listener = s.listenAgain(listener)
-		default:
-		}
-		_ = listener.SetDeadline(time.Now().Add(pause))
 		conn, err := listener.AcceptUnix()
 		if err == nil {
 			if s.talk(local.NewConn(conn)) == quit {
@@ -89,6 +83,13 @@ func (s *store) serve(listener *net.UnixListener) error {
 		if s.prune() == 0 {
 			return nil
 		}
+		select {
+		case <-asked:
+			listener = s.listenAgain(listener)
+		default:
+		}
+		// The first wait has no limit, since the agent connects before it starts this process.
+		_ = listener.SetDeadline(time.Now().Add(pause))
 	}
 }
 
