@@ -192,6 +192,9 @@ func TestPinsDoNotFillTheSourceByDefault(t *testing.T) {
 	s.awaitStatus("source", "all is well")
 
 	s.link(lab.LinkCut)
+	// The last round may have left only the head's hold, which costs nothing until the tree changes.
+	s.write("other/file", 1<<20)
+	s.Run("source", "snapshot")
 	held := s.held()
 	shell(t, `fallocate -l "$1" "$2/ballast"; btrfs filesystem sync "$2"`, fmt.Sprint(free()-size), s.btrfs.Mount)
 	s.awaitStatus("source", "holds are filling the source")
