@@ -23,6 +23,7 @@ import (
 	"farsnap/internal/meta/keep"
 	"farsnap/internal/meta/listing"
 	"farsnap/internal/meta/lists"
+	"farsnap/internal/meta/plans"
 	"farsnap/internal/meta/quorum"
 	"farsnap/internal/meta/replica"
 	"farsnap/internal/model/tree"
@@ -150,6 +151,10 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		if agreed != nil {
 			rules := &keep.Keeper{Catalog: c, Control: agreed, Stores: store.Keeper{Site: stores}, NextHead: r.NextHead}
 			rules.Register(server)
+			fetching := plans.New(ctx, func(v tree.Version) (plans.Tree, error) { return c.At(v) }, stores)
+			defer fetching.Close()
+			fetching.Register(server)
+			r.ReportPlans(fetching.Report)
 			r.AlsoReport(rules.Problems)
 			run = append(run, func(ctx context.Context) error { agreed.Lead(ctx, rules.Lead); return nil })
 		}

@@ -34,6 +34,7 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 		r.Jobs = append(r.Jobs, Job{uid: pin.Owner.GetUid(), Name: pin.Job(), User: pin.Owner.GetUser(), Snapshot: pin.Snapshot.GetNumber()})
 	}
 	r.addFleet(survey.Fleet)
+	r.addPlans(reports)
 	var best *pb.ReplicaReport
 	if len(reports) > 0 {
 		best = reports[0]

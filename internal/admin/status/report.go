@@ -30,6 +30,7 @@ type Report struct {
 
 	Nodes []Node           `json:"nodes"` // empty at the source
 	Jobs  []Job            `json:"jobs"`
+	Plans []Plan           `json:"plans"` // empty at the source
 	Holds console.HoldList `json:"holds"`
 	Views []agent.View     `json:"views"` // of this worker
 	// DiskCache is this worker's, or nil if it has none.

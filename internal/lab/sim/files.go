@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io/fs"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -153,6 +154,27 @@ func (n *namespace) list(r *pb.ListRequest) *pb.ListReply {
 	}
 	return reply
 }
+
+// Stat, Path, List and Close implement plans.Tree.
+func (n *namespace) Stat(ino tree.Ino) (tree.Entry, error) {
+	if e := n.entries[ino]; e != nil {
+		return *e, nil
+	}
+	return tree.Entry{}, fs.ErrNotExist
+}
+
+func (n *namespace) Path(ino tree.Ino) (string, error) { return n.entries[ino].Name, nil }
+
+func (n *namespace) List(dir tree.Ino, after string, fn func([]byte, *tree.Attr) bool) error {
+	for _, e := range n.children[dir] {
+		if e.Name > after && !fn([]byte(e.Name), &e.Attr) {
+			break
+		}
+	}
+	return nil
+}
+
+func (*namespace) Close() {}
 
 // ownFile returns the i-th file of a worker's data.
 func ownFile(worker, i int, size int64) *tree.Entry {

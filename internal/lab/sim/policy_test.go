@@ -243,13 +243,46 @@ func TestAViewThatBeginsWithAFileOfItsOwnStillFindsTheList(t *testing.T) {
 	})
 }
 
-func TestAFillHasOnlySoManyBatchesOut(t *testing.T) {
-	withRig(t, Scenario{Workers: 1, Files: 1e5, LinkMBps: 0.1}, func(r rig) {
-		var files []*tree.Entry
-		r.layOut(func(t madeTree) { files = append(t.files("%d", 4, 1<<10), t.files("long%d", 100, 10<<20)...) })
-		r.setCache(0, 8<<20) // So a batch has 1.5 MiB.
-		r.readAll(0, files[:4])
-		time.Sleep(time.Second) // No batch can land so soon on this link.
-		assert.InDelta(t, 64*1.5*(1<<20), r.workers[0].view.Stats().LookAheadBytes, 4<<20)
+// startPlan has a view earn a plan, of which a slow link has carried a part. It returns the files that the job hasn't read.
+func (r rig) startPlan() (rest []*tree.Entry) {
+	var files []*tree.Entry
+	r.layOut(func(t madeTree) { files = t.files("%d", 3000, 100<<10) })
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	for ; r.home() == nil; files = files[1:] {
+		r.readAll(0, files[:1])
+	}
+	time.Sleep(5 * time.Second)
+	require.NotNil(r.t, r.home())
+	return files
+}
+
+// home returns the catalog node that runs a plan, if one does.
+func (r rig) home() *node {
+	for _, n := range r.catalogs {
+		if !n.is(dead) && len(n.plans.Report()) > 0 {
+			return n
+		}
+	}
+	return nil
+}
+
+func TestAPlanOutlivesItsNode(t *testing.T) {
+	withRig(t, Scenario{Workers: 1, Files: 1e5, LinkMBps: 10}, func(r rig) {
+		rest := r.startPlan()
+		r.home().strike(dead)
+		stats, link := r.settled(0)
+		assert.Nil(t, r.home())
+		assert.LessOrEqual(t, stats.GuessedWireBytes, link)
+		r.readAll(0, rest)
+		assert.Equal(t, stats.StoreWaits, r.workers[0].view.Stats().StoreWaits)
+	})
+}
+
+func TestAViewThatClosesEndsItsPlan(t *testing.T) {
+	withRig(t, Scenario{Workers: 1, Files: 1e5, LinkMBps: 10}, func(r rig) {
+		r.startPlan()
+		r.setCache(0, 8<<20)
+		time.Sleep(time.Second)
+		assert.Nil(t, r.home())
 	})
 }

@@ -29,6 +29,7 @@ import (
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/meta/lists"
+	"farsnap/internal/meta/plans"
 	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/feed"
@@ -159,6 +160,7 @@ func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 	}
 	for i := range catalogNodes {
 		n := &node{process: newProcess(ctx, &machine{calls: line{rate: catalogCores}, nic: line{rate: machineRate}}), world: w, number: i}
+		n.plans = plans.New(n.ctx, func(tree.Version) (plans.Tree, error) { return w.files, nil }, n)
 		n.lists, w.catalogs = lists.New(n.HomeLists()), append(w.catalogs, n)
 	}
 	var places []place.Store

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/meta/lists"
+	"farsnap/internal/meta/plans"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
 	"farsnap/internal/model/tree"
@@ -37,6 +38,7 @@ type node struct {
 	number    int
 	packs     *feed.Packs    // of an agent or a store
 	lists     *lists.Service // of a catalog node
+	plans     *plans.Service // likewise
 	resealing *atomic.Bool   // of a store
 }
 
@@ -250,6 +252,11 @@ func (n *node) Lists() pb.ListsClient {
 	return pb.NewListsClient(catalogConn{node: n, first: n.number})
 }
 
+// Plans spreads them over the nodes, as the real site does.
+func (n *node) Plans() pb.PlansClient {
+	return pb.NewPlansClient(catalogConn{node: n, byAffinity: true})
+}
+
 func (n *node) Catalog() pb.CatalogClient {
 	return pb.NewCatalogClient(catalogConn{node: n, first: n.number})
 }
@@ -257,12 +264,18 @@ func (n *node) Catalog() pb.CatalogClient {
 // catalogConn reaches the first catalog node that answers, from a given one on.
 type catalogConn struct {
 	grpc.ClientConnInterface
-	node  *node
-	first int
+	node       *node
+	first      int
+	byAffinity bool
 }
 
-func (c catalogConn) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+func (c catalogConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	n, w := c.node, c.node.world
+	for _, option := range options {
+		if a, ok := option.(site.Affinity); ok && c.byAffinity {
+			c.first = int(a.Key % catalogNodes)
+		}
+	}
 	if err := n.awake(ctx); err != nil {
 		return err
 	}
@@ -294,7 +307,7 @@ func (n *node) ask(ctx context.Context, server *node, method string, request pro
 	if err := n.call(ctx, server.process); err != nil {
 		return nil, err
 	}
-	answer, err := server.serve(ctx, request)
+	answer, err := server.serve(ctx, method, request)
 	if err != nil {
 		return nil, err
 	}
@@ -310,7 +323,7 @@ func (n *node) ask(ctx context.Context, server *node, method string, request pro
 	return answer, n.awake(ctx)
 }
 
-func (n *node) serve(ctx context.Context, request proto.Message) (proto.Message, error) {
+func (n *node) serve(ctx context.Context, method string, request proto.Message) (proto.Message, error) {
 	files := n.world.files
 	switch r := request.(type) {
 	case *pb.PathReport:
@@ -321,6 +334,13 @@ func (n *node) serve(ctx context.Context, request proto.Message) (proto.Message,
 		return n.lists.Blocks(ctx, r)
 	case *pb.JoinRequest:
 		return n.lists.Join(ctx, r)
+	case *pb.PlanRequest:
+		return n.plans.Ask(ctx, r)
+	case *pb.PlanAsker:
+		if method == pb.Plans_Leave_FullMethodName {
+			return n.plans.Leave(ctx, r)
+		}
+		return n.plans.Prepare(ctx, r)
 	case *pb.ListRequest:
 		return files.list(r), nil
 	case *pb.MeasureRequest:

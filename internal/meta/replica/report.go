@@ -156,13 +156,17 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	if r.mirrored == nil {
 		control = r.control.Report(ctx)
 	}
+	var plans []*pb.PlanReport
+	if r.plans != nil {
+		plans = r.plans()
+	}
 	progress := r.receiver.Progress()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	report := &pb.ReplicaReport{
 		Node: r.cfg.Node.Name, Leading: r.leading, Head: cmp.Or(control.Head, pb.FromSnapshot(r.headLocked())), LagSeconds: r.lagLocked().Seconds(),
 		Transfer: r.transfers.soFar(progress), LastTransfer: r.transfers.last, Seed: r.transfers.seed,
-		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(), Slow: r.echoes.slow(),
+		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(), Slow: r.echoes.slow(), Plans: plans,
 		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.readerFailure.List(), r.ownProblemsLocked(), r.missingLocked(), r.report.GetProblems()),
 	}
 	if report.Source != nil {

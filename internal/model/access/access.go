@@ -55,6 +55,11 @@ func (u User) May(file *tree.Attr, permission Bit) bool {
 	return u.UID == 0 || u.mayPass(file.Ways()) && u.granted(file, permission)
 }
 
+// MayOpen reports whether the user may read a file, or list a directory and go into it.
+func (u User) MayOpen(file *tree.Attr) bool {
+	return u.May(file, Read) && (!file.IsDir() || u.May(file, Search))
+}
+
 // granted looks only at the file's mode and ACL.
 func (u User) granted(file *tree.Attr, permission Bit) bool {
 	mode, bit := Mode(file), uint32(permission)

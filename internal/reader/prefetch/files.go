@@ -6,6 +6,7 @@ import (
 
 	"farsnap/internal/base/lru"
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/selection"
 	"farsnap/internal/model/tree"
 )
 
@@ -50,7 +51,7 @@ type File struct {
 }
 
 // eager reports whether look-ahead would fetch all of the file anyway. It then needs no credit.
-func (f File) eager() bool { return f.LookAhead && f.Size <= wholeBelow }
+func (f File) eager() bool { return f.LookAhead && f.Size <= selection.WholeBelow }
 
 // Files decides on read-ahead, for the files of several blocks that are being read.
 //

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/selection"
 	"farsnap/internal/model/tree"
 )
 
@@ -72,7 +73,7 @@ func Nearest(file tree.Ino, around []tree.Ino, list Lister, lacks func(tree.Stub
 	if at < 0 {
 		return nil
 	}
-	s.kind = kindOf(&entries[at])
+	s.kind = selection.KindOf(&entries[at])
 	s.take(slices.Concat(entries[at+1:], entries[:at]), 0)
 	for i := 1; i < len(around) && !s.done(); i++ {
 		s.take(s.read(around[i]), around[i-1])
@@ -83,7 +84,7 @@ func Nearest(file tree.Ino, around []tree.Ino, list Lister, lacks func(tree.Stub
 type search struct {
 	list  Lister
 	lacks func(tree.Stub) bool
-	kind  kind
+	kind  selection.Kind
 	found []block.ID
 
 	entries, files int // that are left
@@ -106,7 +107,7 @@ func (s *search) take(entries []tree.Entry, searched tree.Ino) {
 		for i := 0; i < len(entries) && s.files > 0 && s.bytes > 0; i++ {
 			if e := &entries[i]; e.IsDir() && e.Ino != searched {
 				dirs = append(dirs, e.Ino)
-			} else if e.IsRegular() && e.Size > 0 && e.Size <= fileStart && kindOf(e) == s.kind && s.lacks(e.Stub()) {
+			} else if e.IsRegular() && e.Size > 0 && e.Size <= selection.FileStart && selection.KindOf(e) == s.kind && s.lacks(e.Stub()) {
 				s.found = slices.AppendSeq(s.found, block.Data(e.Stub(), e.Holes))
 				s.files, s.bytes = s.files-1, s.bytes-e.Size
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"farsnap/internal/base/lru"
+	"farsnap/internal/model/selection"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
@@ -25,10 +26,6 @@ const (
 	loadingRebate = 4
 	// fileCost is what handling one more file is worth, in bytes.
 	fileCost = 2 << 10
-	// A fill takes the start of every file, which sets its price, and then the rest of
-	// those that aren't large.
-	fileStart  = 1 << 20
-	wholeBelow = 64 << 20
 	// A region costs unreadPenalty times as much if, since its last fill, fewer than one read
 	// in minHitShare found its file prefetched.
 	minHitShare   = 8
@@ -74,17 +71,6 @@ func (m Miss) needed() int {
 		return minMisses - 1
 	}
 	return minMisses
-}
-
-// Fill is an order to fetch the files of a subtree.
-type Fill struct {
-	Dir       tree.Ino
-	Since     uint64 // only contents that appeared after this snapshot
-	Long      bool   // only the long files
-	Followers int64  // views that wait for this one
-	Loading   bool   // as in Miss
-	// HydrateOnly leaves the files in the stores, since a list or read-ahead will bring them from there.
-	HydrateOnly bool
 }
 
 // region is the files under one directory: all of them, or the long ones.
@@ -169,7 +155,7 @@ func unmeasuredOf(regions []*region, misses int) (dirs []tree.Ino) {
 // like it could earn a fill, the region's measure and listing can share those waits. It returns the
 // directories to measure first, or else the one to list, which it names only once.
 func (rs *Regions) Foresee(m Miss, around []tree.Ino, spare, hits int64) (unmeasured []tree.Ino, list tree.Ino) {
-	if spare < fileStart {
+	if spare < selection.FileStart {
 		return nil, 0
 	}
 	regions := rs.open(m, around)
@@ -213,8 +199,8 @@ func (rs *Regions) Measured(dir tree.Ino, size *pb.MeasureReply) {
 
 // Choose returns the widest region around a miss that has earned its price. spare is the budget
 // for a fill, and hits is how many of the view's reads have found their file prefetched by one.
-func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fill, chosen bool) {
-	if spare < fileStart {
+func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill selection.Fill, chosen bool) {
+	if spare < selection.FileStart {
 		return fill, false
 	}
 	regions := rs.open(m, around)
@@ -236,7 +222,7 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill Fi
 			}
 		}
 		r.filling, r.filled, r.hits = true, m.Since == 0, hits
-		return Fill{Dir: r.dir, Since: m.Since, Long: m.Long, Followers: min(m.Crowd, maxCrowd) - 1, Loading: m.Loading, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
+		return selection.Fill{Dir: r.dir, Since: m.Since, Long: m.Long, Followers: min(m.Crowd, maxCrowd) - 1, Loading: m.Loading, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
 	}
 	return fill, false
 }
@@ -266,18 +252,16 @@ func (r *region) contents(long bool) (files, bytes int64) {
 	for bits, n := range r.size.Files[:min(len(r.size.Files), len(r.size.Bytes))] {
 		files += n
 		if all := r.size.Bytes[bits]; !long {
-			bytes += min(all, n*fileStart)
-		} else if isLong(all / max(n, 1)) {
+			bytes += min(all, n*selection.FileStart)
+		} else if selection.IsLong(all / max(n, 1)) {
 			bytes += all
 		}
 	}
 	return files, bytes
 }
 
-func isLong(size int64) bool { return size > opening && size <= wholeBelow }
-
 // Filled notes the end of a fill, and whether it brought much of what it asked for.
-func (rs *Regions) Filled(fill Fill, brought bool) {
+func (rs *Regions) Filled(fill selection.Fill, brought bool) {
 	r := rs.region(fill.Dir, fill.Long)
 	r.filling, r.misses, r.earned = false, 0, 0
 	r.rounds = min(r.rounds+1, maxRounds)

@@ -1,8 +1,6 @@
 package prefetch
 
 import (
-	"iter"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/selection"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
@@ -23,7 +22,7 @@ var (
 )
 
 // missesUntilFill waits for one file in each directory, and returns how many it took for env to be filled.
-func missesUntilFill(rs *Regions, m Miss, spare int64, hits func(misses int) int64) (int, Fill) {
+func missesUntilFill(rs *Regions, m Miss, spare int64, hits func(misses int) int64) (int, selection.Fill) {
 	for n := 1; n <= 4000; n++ {
 		around := []tree.Ino{firstDir + tree.Ino(n), env, home}
 		for _, dir := range rs.Credit(m, around) {
@@ -36,7 +35,7 @@ func missesUntilFill(rs *Regions, m Miss, spare int64, hits func(misses int) int
 			rs.Filled(fill, true)
 		}
 	}
-	return 0, Fill{}
+	return 0, selection.Fill{}
 }
 
 func noHits(int) int64 { return 0 }
@@ -48,16 +47,16 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 		miss   Miss
 		spare  int64
 		misses int
-		fill   Fill
+		fill   selection.Fill
 	}{
-		"cold":           {cold, 1 << 30, 22, Fill{Dir: env}},
-		"for a crowd":    {front, 1 << 30, 2, Fill{Dir: env, Followers: maxCrowd - 1}},
-		"hydrated":       {warm, 1 << 30, 1329, Fill{Dir: env}},
-		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, Fill{Dir: env}},
-		"small budget":   {warm, 8 << 20, 111, Fill{Dir: env}},
-		"no budget":      {cold, 0, 0, Fill{}},
-		"changed files":  {changed, 1 << 30, minMisses, Fill{Dir: env, Since: 4}},
-		"behind a front": {Miss{Cold: true, Waited: time.Hour, Crowd: 1, Following: true}, 1 << 30, 13, Fill{Dir: env, HydrateOnly: true}},
+		"cold":           {cold, 1 << 30, 22, selection.Fill{Dir: env}},
+		"for a crowd":    {front, 1 << 30, 2, selection.Fill{Dir: env, Followers: maxCrowd - 1}},
+		"hydrated":       {warm, 1 << 30, 1329, selection.Fill{Dir: env}},
+		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, selection.Fill{Dir: env}},
+		"small budget":   {warm, 8 << 20, 111, selection.Fill{Dir: env}},
+		"no budget":      {cold, 0, 0, selection.Fill{}},
+		"changed files":  {changed, 1 << 30, minMisses, selection.Fill{Dir: env, Since: 4}},
+		"behind a front": {Miss{Cold: true, Waited: time.Hour, Crowd: 1, Following: true}, 1 << 30, 13, selection.Fill{Dir: env, HydrateOnly: true}},
 	} {
 		misses, fill := missesUntilFill(NewRegions(), c.miss, c.spare, noHits)
 		assert.Equal(t, c.misses, misses, name)
@@ -90,7 +89,7 @@ func TestFillingBacksOffWhereItGoesUnread(t *testing.T) {
 		missesUntilFill(rs, warm, 8<<20, noHits)
 		during, _ := missesUntilFill(rs, warm, 8<<20, hits)
 		assert.Zero(t, during, "a fill is under way")
-		rs.Filled(Fill{Dir: env}, brought)
+		rs.Filled(selection.Fill{Dir: env}, brought)
 		misses, _ := missesUntilFill(rs, warm, 8<<20, hits)
 		return misses
 	}
@@ -108,65 +107,10 @@ func TestOnlySomeMissesSayAnythingOfTheirNeighbours(t *testing.T) {
 	assert.False(t, Miss{First: true, Following: true}.Counts(file, true))
 }
 
-func order(files []File) iter.Seq[block.ID] {
-	s := NewSelection(Fill{Dir: env})
-	for _, file := range files {
-		a := tree.Attr{FileID: tree.FileID{Ino: file.Ino}, Mode: 0o100644, Size: file.Size, Version: file.Version, Holes: file.Holes}
-		s.Add(&tree.Entry{Link: tree.Link{Parent: env}, Attr: a}, false)
-	}
-	return s.Blocks()
-}
-
-func TestAFillBeginsWithFilesLikeThoseReadAndNearThem(t *testing.T) {
-	s, ino := NewSelection(Fill{Dir: env}), firstDir
-	add := func(dir tree.Ino, name string, mode uint32, opened bool) tree.Ino {
-		ino++
-		s.Add(&tree.Entry{Link: tree.Link{Parent: dir, Name: name}, Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: mode, Size: 1}}, opened)
-		return ino
-	}
-	const dir, file = 0o40755, 0o100644
-	header, far, near := add(env, "z.h", file, false), add(add(env, "other", dir, false), "a.so", file, false), add(env, "b.so.2", file, false)
-	add(env, "libz.so.1.3", file, true)
-	var got []tree.Ino
-	for id := range s.Blocks() {
-		got = append(got, id.Stub.Ino)
-	}
-	assert.Equal(t, []tree.Ino{near, far, header}, got)
-}
-
-func TestAFillTakesSmallFilesFirstAndOnlyTheStartOfLargeOnes(t *testing.T) {
-	middling := tree.Stub{Ino: 9, Size: fileStart + 1}
-	ids := slices.Collect(order([]File{{Stub: large(5, 0).Stub}, {Stub: middling}, {Stub: small(1).Stub}, {Stub: middling}}))
-	want := block.Span(block.Span([]block.ID{small(1)}, middling, 0, fileStart), large(5, 0).Stub, 0, fileStart)
-	assert.Equal(t, append(want, block.ID{Stub: middling, Index: 4}), ids)
-}
-
-func TestAFillLeavesOutHoles(t *testing.T) {
-	file := File{Stub: tree.Stub{Ino: 9, Size: wholeBelow}, Holes: tree.HolesAt(tree.Range{Start: block.Size, End: wholeBelow - block.Size})}
-	assert.Equal(t, []block.ID{{Stub: file.Stub}, {Stub: file.Stub, Index: wholeBelow/block.Size - 1}}, slices.Collect(order([]File{file})))
-}
-
 func TestReadAheadLeavesOutAHoleThatEndsItsFile(t *testing.T) {
 	const size = 3*block.Size + 1
 	file := File{Stub: tree.Stub{Ino: 9, Size: size}, Holes: tree.HolesAt(tree.Range{Start: block.Size, End: size})}
 	assert.Equal(t, []block.ID{{Stub: file.Stub}}, stretch{file: file, to: blockEnd(size)}.blocks())
-}
-
-func TestAFillListsOnlyTheBlocksThatAreTaken(t *testing.T) {
-	files := make([]File, 60_000)
-	for i := range files {
-		files[i].Stub = tree.Stub{Ino: tree.Ino(i), Size: wholeBelow}
-	}
-	blocks := order(files)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for id := range blocks {
-		if id.Stub.Ino == 1000 {
-			break
-		}
-	}
-	runtime.ReadMemStats(&after)
-	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(8<<20))
 }
 
 func TestWaitsAddToTheBudgetUpToALimit(t *testing.T) {
@@ -193,31 +137,4 @@ func TestBudgets(t *testing.T) {
 	b.Lead(1500)
 	assert.EqualValues(t, 1600+7*240<<20, b.Spare(ReadAhead))
 	assert.EqualValues(t, 700+63*8<<20, b.Spare(Site))
-}
-
-func TestAFillLeavesOutForeignFilesThoughTheJobHasReadNoTwoAlike(t *testing.T) {
-	s := NewSelection(Fill{Dir: env})
-	for i := range tree.Ino(300) {
-		e := tree.Entry{Link: tree.Link{Parent: env, Name: "a.jpg"}, Attr: tree.Attr{FileID: tree.FileID{Ino: firstDir + i}, Mode: 0o100644, Size: 512 << 10}}
-		if i == 0 {
-			e.Name = "train.py"
-		}
-		s.Add(&e, i == 0)
-	}
-	assert.Empty(t, slices.Collect(s.Blocks()))
-}
-
-// BenchmarkOrderingAnEnvironment is the time from a fill's listing to its first block.
-func BenchmarkOrderingAnEnvironment(b *testing.B) {
-	for b.Loop() {
-		s := NewSelection(Fill{Dir: env})
-		for i := range tree.Ino(44_000) {
-			e := tree.Entry{Link: tree.Link{Parent: firstDir + i/11*11, Name: "a.py"}, Attr: tree.Attr{FileID: tree.FileID{Ino: firstDir + i}, Mode: 0o100644, Size: int64(i * 7919 % 65_521)}}
-			if i%11 == 0 {
-				e.Parent, e.Mode = env, 0o40755
-			}
-			s.Add(&e, i == 5)
-		}
-		s.Blocks()
-	}
 }

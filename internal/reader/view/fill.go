@@ -1,19 +1,22 @@
 package view
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"farsnap/internal/model/block"
+	"farsnap/internal/model/selection"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 const maxQueuedMisses = 1024
 
-// filling carries out what prefetch.Regions decides.
+// filling carries out what prefetch.Regions decides: with look-ahead by the site's plans (plan.go), and otherwise from what the stores have.
 type filling struct {
 	view      *View
 	forecast  *forecast
@@ -22,6 +25,7 @@ type filling struct {
 	misses    chan miss
 	crowd     func() int64
 	scouting  atomic.Bool
+	opened    openedFiles
 
 	sync.Mutex
 	*prefetch.Regions
@@ -76,19 +80,22 @@ func (f *filling) run() {
 // answer starts a fill, if a miss has earned one.
 func (f *filling) answer(m prefetch.Miss) {
 	v := f.view
-	around := v.ancestors(m.Dir)
+	around := v.regionsAround(m.Dir)
 	f.Lock()
 	unmeasured := f.Credit(m, around)
 	f.Unlock()
 	f.measure(unmeasured)
-	b := f.newBatcher()
+	account, run := prefetch.Site, f.takeHydrated
+	if v.looksAhead() {
+		account, run = prefetch.Link, f.followPlan
+	}
 	f.Lock()
-	fill, chosen := f.Choose(m, around, v.budget.Spare(b.account), v.stats.region.ReadBlocks.Load())
+	fill, chosen := f.Choose(m, around, v.budget.Spare(account), v.stats.region.ReadBlocks.Load())
 	f.Unlock()
 	if chosen {
 		v.background.Go(func() {
 			defer f.guide.runOver(fill.Dir)()
-			brought := b.run(fill)
+			brought := run(fill)
 			f.Lock()
 			defer f.Unlock()
 			f.Filled(fill, brought)
@@ -96,11 +103,11 @@ func (f *filling) answer(m prefetch.Miss) {
 	}
 }
 
-// scout measures and lists the region that a miss is about to earn, while the job waits for that anyway.
+// scout measures the region that a miss is about to earn, and has it listed here and at the site, while the job waits for that anyway.
 func (f *filling) scout(m prefetch.Miss) {
 	defer f.scouting.Store(false)
 	v := f.view
-	around := v.ancestors(m.Dir)
+	around := v.regionsAround(m.Dir)
 	foresee := func() ([]tree.Ino, tree.Ino) {
 		f.Lock()
 		defer f.Unlock()
@@ -112,7 +119,8 @@ func (f *filling) scout(m prefetch.Miss) {
 		_, dir = foresee()
 	}
 	if dir != 0 {
-		room := v.host.pages.room() // More would push out the first before the fill came to them.
+		f.prepare(dir)
+		room := v.host.pages.room() // More would push out the first before the job came to them.
 		v.walkGuessable(v.ctx, dir, func([]byte, *tree.Entry) bool { room--; return room > 0 })
 	}
 }
@@ -121,7 +129,7 @@ func (f *filling) scout(m prefetch.Miss) {
 func (f *filling) measure(dirs []tree.Ino) {
 	v := f.view
 	for _, dir := range dirs {
-		size, err := v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir)})
+		size, err := v.host.site.Catalog().Measure(v.ctx, &pb.MeasureRequest{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir)}, homeOf(dir))
 		if err != nil {
 			continue // The next miss asks again.
 		}
@@ -134,13 +142,41 @@ func (f *filling) measure(dirs []tree.Ino) {
 	}
 }
 
-// bring fetches blocks into memory as a fill would, as far as the budget and the room go.
-func (f *filling) bring(ids []block.ID) {
-	b := f.newBatcher()
-	for next := range b.batches(slices.Values(ids)) {
-		if !b.bring(next) {
-			break
+// regionsAround returns a directory and those above it, as far as the view shows all that lies below them.
+func (v *View) regionsAround(dir tree.Ino) []tree.Ino {
+	return slices.DeleteFunc(v.ancestors(dir), func(dir tree.Ino) bool {
+		ways, err := v.waysIn(v.ctx, dir)
+		return ways != nil || err != nil
+	})
+}
+
+// takeHydrated is the fill of a view without look-ahead. It needs no plan, since it brings nothing into the stores.
+func (f *filling) takeHydrated(fill selection.Fill) bool {
+	v, chosen := f.view, selection.New(fill)
+	v.walkGuessable(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) bool {
+		chosen.Add(e, f.hasOpened(e.Stub()))
+		return true
+	})
+	return f.newBatcher(site.Ask{HydratedOnly: true}, prefetch.Site).run(f.lacking(chosen.Blocks()))
+}
+
+// lacking leaves out the blocks that this machine has, and the start of each file that the job has opened.
+func (f *filling) lacking(ids iter.Seq[block.ID]) iter.Seq[block.ID] {
+	return func(yield func(block.ID) bool) {
+		for id := range ids {
+			there := f.view.host.hasLocal(id) || id.Index == 0 && f.hasOpened(id.Stub)
+			if !there && !yield(id) {
+				return
+			}
 		}
 	}
-	b.await(func() bool { return false })
+}
+
+// bring fetches blocks into memory, as far as the budget and the room go.
+func (f *filling) bring(ids []block.ID) {
+	ask, account := site.Ask{HydratedOnly: true}, prefetch.Site
+	if f.view.looksAhead() {
+		ask, account = site.Ask{}, prefetch.Link
+	}
+	f.newBatcher(ask, account).run(slices.Values(ids))
 }

@@ -23,12 +23,6 @@ type lookedAhead struct {
 	read  bool
 }
 
-func (f *forecast) has(id block.ID) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return id.Offset() < int64(f.files[id.Stub.Ino].bytes)
-}
-
 func (f *forecast) add(ids []block.ID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

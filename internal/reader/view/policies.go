@@ -97,6 +97,7 @@ func (p *policies) reading(ctx context.Context, e readEvent) readEvent {
 func (p *policies) opened(file tree.Ino) {
 	p.nearby.opened(file)
 	p.forecast.opened(file)
+	p.fills.opened.add(file)
 }
 
 // lacking is the event of a read whose blocks aren't all here, until done is called. The read calls

@@ -12,9 +12,7 @@ import (
 // tell them of other files. Call it before any read.
 func (v *View) Restrict(user access.User) { v.rights = user }
 
-func (v *View) mayGuess(a *tree.Attr) bool {
-	return v.rights.May(a, access.Read) && (!a.IsDir() || v.rights.May(a, access.Search))
-}
+func (v *View) mayGuess(a *tree.Attr) bool { return v.rights.MayOpen(a) }
 
 // mayGuessIn is for a directory that the job has come through.
 func (v *View) mayGuessIn(dir tree.Ino) bool {

@@ -55,6 +55,7 @@ type Site interface {
 	feed.Site
 	Catalog() pb.CatalogClient
 	Lists() pb.ListsClient
+	Plans() pb.PlansClient
 	Latest() *pb.Site
 	Answering() (catalog, store bool)
 	Hydrate(context.Context, site.Ask, []block.ID) (site.Outcome, error)

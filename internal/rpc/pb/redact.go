@@ -43,6 +43,10 @@ func redactOne(message proto.Message, uid uint32) {
 		if m.Owner.GetUid() != uid {
 			m.Path = nil
 		}
+	case *PlanReport:
+		if !slices.Contains(m.Users, uid) {
+			m.Path = nil
+		}
 	case *ReplicaReport: // It repeats the source's problems.
 		for _, p := range m.Problems {
 			if p.Public != "" || slices.ContainsFunc(m.Source.GetProblems(), func(q *Problem) bool { return proto.Equal(p, q) }) {

@@ -223,6 +223,7 @@ type ReplicaReport struct {
 	Control          *ControlReport       `protobuf:"bytes,12,opt,name=control,proto3" json:"control,omitempty"`
 	TreePath         *TreePath            `protobuf:"bytes,13,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"` // absent if this node has never heard from the source
 	Slow             []string             `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`                         // the addresses of nodes that answer this one, but late
+	Plans            []*PlanReport        `protobuf:"bytes,54,rep,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -351,6 +352,13 @@ func (x *ReplicaReport) GetTreePath() *TreePath {
 func (x *ReplicaReport) GetSlow() []string {
 	if x != nil {
 		return x.Slow
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetPlans() []*PlanReport {
+	if x != nil {
+		return x.Plans
 	}
 	return nil
 }
@@ -649,7 +657,7 @@ var File_farsnap_v4_replica_proto protoreflect.FileDescriptor
 const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v4/replica.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"\x1e\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x16farsnap/v4/plans.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
 	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\x8b\x04\n" +
 	"\fNodeHoldings\x122\n" +
@@ -668,7 +676,7 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\n" +
 	"sync_nanos\x18\x0e \x01(\x03R\tsyncNanos\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDiskJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xf9\x04\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xa7\x05\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +
@@ -685,7 +693,8 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\bproblems\x18\v \x03(\v2\x13.farsnap.v4.ProblemR\bproblems\x123\n" +
 	"\acontrol\x18\f \x01(\v2\x19.farsnap.v4.ControlReportR\acontrol\x121\n" +
 	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v4.TreePathR\btreePath\x12\x12\n" +
-	"\x04slow\x18\x0e \x03(\tR\x04slow\"\x1e\n" +
+	"\x04slow\x18\x0e \x03(\tR\x04slow\x12,\n" +
+	"\x05plans\x186 \x03(\v2\x16.farsnap.v4.PlanReportR\x05plans\"\x1e\n" +
 	"\bTreePath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\"\xc2\x01\n" +
 	"\x11CatalogNodeReport\x12\x12\n" +
@@ -741,9 +750,10 @@ var file_farsnap_v4_replica_proto_goTypes = []any{
 	(*SegmentRequest)(nil),    // 9: farsnap.v4.SegmentRequest
 	(*SourceReport)(nil),      // 10: farsnap.v4.SourceReport
 	(*ControlReport)(nil),     // 11: farsnap.v4.ControlReport
-	(*Empty)(nil),             // 12: farsnap.v4.Empty
-	(*HeadRequest)(nil),       // 13: farsnap.v4.HeadRequest
-	(*HeadReply)(nil),         // 14: farsnap.v4.HeadReply
+	(*PlanReport)(nil),        // 12: farsnap.v4.PlanReport
+	(*Empty)(nil),             // 13: farsnap.v4.Empty
+	(*HeadRequest)(nil),       // 14: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),         // 15: farsnap.v4.HeadReply
 }
 var file_farsnap_v4_replica_proto_depIdxs = []int32{
 	7,  // 0: farsnap.v4.NodeHoldings.snapshots:type_name -> farsnap.v4.Snapshot
@@ -761,20 +771,21 @@ var file_farsnap_v4_replica_proto_depIdxs = []int32{
 	8,  // 12: farsnap.v4.ReplicaReport.problems:type_name -> farsnap.v4.Problem
 	11, // 13: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
 	3,  // 14: farsnap.v4.ReplicaReport.tree_path:type_name -> farsnap.v4.TreePath
-	5,  // 15: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
-	1,  // 16: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
-	12, // 17: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
-	13, // 18: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
-	12, // 19: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
-	1,  // 20: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
-	2,  // 21: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
-	14, // 22: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
-	0,  // 23: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 15: farsnap.v4.ReplicaReport.plans:type_name -> farsnap.v4.PlanReport
+	5,  // 16: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
+	1,  // 17: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
+	13, // 18: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
+	14, // 19: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
+	13, // 20: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
+	1,  // 21: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
+	2,  // 22: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
+	15, // 23: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
+	0,  // 24: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_replica_proto_init() }
@@ -784,6 +795,7 @@ func file_farsnap_v4_replica_proto_init() {
 	}
 	file_farsnap_v4_common_proto_init()
 	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_plans_proto_init()
 	file_farsnap_v4_source_proto_init()
 	file_farsnap_v4_transfer_proto_init()
 	type x struct{}

@@ -1,7 +1,9 @@
-package prefetch
+// Package selection chooses which blocks of a subtree are worth fetching for a job, and in what order. It does no I/O.
+package selection
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -10,29 +12,58 @@ import (
 	"farsnap/internal/model/tree"
 )
 
+const (
+	// FileStart is how much of every file is taken first.
+	FileStart = 1 << 20
+	// WholeBelow is the longest file whose rest may follow.
+	WholeBelow = 64 << 20
+	// shortFile is the longest that read-ahead asks for at once.
+	shortFile = 4 << 20
+)
+
+// IsLong reports whether a file is one of those that Fill.Long means.
+func IsLong(size int64) bool { return size > shortFile && size <= WholeBelow }
+
+// Fill says which files of a subtree a job has earned.
+type Fill struct {
+	Dir       tree.Ino
+	Since     uint64 // only contents that appeared after this snapshot
+	Long      bool   // only the long files
+	Followers int64  // views that wait for this one
+	Loading   bool   // the job is loading a cold program
+	// HydrateOnly leaves the files in the stores, since a list or read-ahead will bring them from there.
+	HydrateOnly bool
+	// Shared keeps the files that the job has opened, for others that go by the same selection.
+	Shared bool
+}
+
 // Files are foreign to a job if they come to over foreignBytes, and under one byte in
 // familiarShare is in a file of a kind that it has read.
-const foreignBytes, familiarShare = wholeBelow, 64
+const foreignBytes, familiarShare = WholeBelow, 64
 
-// kind is what a file's name and mode say of its use.
-type kind struct {
+// Kind is what a file's name and mode say of its use.
+type Kind struct {
 	extension string // without a version, so that of libz.so.1.3 is "so"
 	program   bool   // it has no extension, and may be run
 }
 
-func kindOf(e *tree.Entry) kind {
+// String differs for any two kinds.
+func (k Kind) String() string { return fmt.Sprintf("%q %t", k.extension, k.program) }
+
+// KindOf returns that of a regular file.
+func KindOf(e *tree.Entry) Kind {
 	name := strings.TrimRight(e.Name, ".0123456789")
 	if dot := strings.LastIndexByte(name, '.'); dot > 0 {
-		return kind{extension: name[dot+1:]}
+		return Kind{extension: name[dot+1:]}
 	}
-	return kind{program: e.Mode&0o111 != 0}
+	return Kind{program: e.Mode&0o111 != 0}
 }
 
 // Selection chooses a fill's blocks from the files of its subtree.
 type Selection struct {
 	fill    Fill
 	folders map[tree.Ino]*folder
-	kinds   map[kind]*int // how many files of each the job has read
+	kinds   map[Kind]*int // how many files of each the job has read
 	files   int           // in all folders
 	// telling says that it has read any. Until then, no kind is foreign.
 	telling bool
@@ -57,11 +88,11 @@ type candidate struct {
 
 func (c candidate) familiar() bool { return *c.alike > 0 }
 
-// NewSelection returns an empty one.
-func NewSelection(fill Fill) *Selection {
-	s := &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[kind]*int{}}
+// New returns an empty one.
+func New(fill Fill) *Selection {
+	s := &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[Kind]*int{}}
 	if fill.Loading {
-		s.kinds[kind{extension: "so"}] = new(1)
+		s.kinds[Kind{extension: "so"}] = new(1)
 	}
 	return s
 }
@@ -73,22 +104,24 @@ func (s *Selection) Add(e *tree.Entry, opened bool) {
 		s.folders[e.Ino] = &folder{parent: in}
 		in.folders = append(in.folders, s.folders[e.Ino])
 	}
-	if !e.IsRegular() || e.Size == 0 || s.fill.Long && !isLong(e.Size) {
+	if !e.IsRegular() || e.Size == 0 || s.fill.Long && !IsLong(e.Size) {
 		return
 	}
-	k := kindOf(e)
+	k := KindOf(e)
 	alike := s.kinds[k]
 	if alike == nil {
 		alike = new(0)
-		s.kinds[kind{strings.Clone(k.extension), k.program}] = alike
+		s.kinds[Kind{strings.Clone(k.extension), k.program}] = alike
 	}
 	if opened {
 		*alike++
 		s.telling = true
-		for ; in != nil && !in.visited; in = in.parent {
-			in.visited = true
+		for up := in; up != nil && !up.visited; up = up.parent {
+			up.visited = true
 		}
-	} else if s.fill.Since == 0 || e.Version.Number > s.fill.Since {
+	}
+	changed := s.fill.Since == 0 || e.Version.Number > s.fill.Since
+	if changed && (!opened || s.fill.Shared) {
 		in.files = append(in.files, candidate{e.Stub(), e.Holes, 0, alike})
 		s.files++
 	}
@@ -117,8 +150,8 @@ func (s *Selection) gather(files []candidate, dir *folder, distance int) []candi
 func (s *Selection) withoutForeign(files []candidate, from int) []candidate {
 	var bytes, familiar int64
 	for _, file := range files[from:] {
-		if bytes += min(file.Size, wholeBelow); file.familiar() {
-			familiar += min(file.Size, wholeBelow)
+		if bytes += min(file.Size, WholeBelow); file.familiar() {
+			familiar += min(file.Size, WholeBelow)
 		}
 	}
 	if !s.telling || bytes <= foreignBytes || familiar*familiarShare >= bytes {
@@ -130,16 +163,16 @@ func (s *Selection) withoutForeign(files []candidate, from int) []candidate {
 // withRests returns the files that come whole. Waits for short files say little of long ones, which are most of a
 // data set's bytes. So those may add as much as the short ones have, for each view that a missing one would hold up.
 func (s *Selection) withRests(files []candidate) (whole []candidate) {
-	allowance := int64(wholeBelow)
+	allowance := int64(WholeBelow)
 	for _, file := range files {
-		if file.Size <= opening {
+		if file.Size <= shortFile {
 			allowance += file.Size * (1 + s.fill.Followers)
 		}
 	}
 	for _, file := range files {
-		if isLong(file.Size) && (file.Size <= allowance) {
+		if IsLong(file.Size) && (file.Size <= allowance) {
 			whole, allowance = append(whole, file), allowance-file.Size
-		} else if file.Size > fileStart && file.Size <= opening {
+		} else if file.Size > FileStart && file.Size <= shortFile {
 			whole = append(whole, file)
 		}
 	}
@@ -150,7 +183,7 @@ func (s *Selection) withRests(files []candidate) (whole []candidate) {
 // the rest of some. Small files of the kinds that the job reads come first: each saves a round
 // trip, so those give the most for their bytes. Long files come whole and by name, as they tend to be read.
 func (s *Selection) Blocks() iter.Seq[block.ID] {
-	files, start := s.gather(make([]candidate, 0, s.files), s.folders[s.fill.Dir], 0), int64(wholeBelow)
+	files, start := s.gather(make([]candidate, 0, s.files), s.folders[s.fill.Dir], 0), int64(WholeBelow)
 	s.folders = nil
 	if !s.fill.Long {
 		slices.SortFunc(files, func(a, b candidate) int {
@@ -162,7 +195,7 @@ func (s *Selection) Blocks() iter.Seq[block.ID] {
 			}
 			return cmp.Compare(a.Ino, b.Ino)
 		})
-		files, start = slices.CompactFunc(files, func(a, b candidate) bool { return a.Stub == b.Stub }), fileStart
+		files, start = slices.CompactFunc(files, func(a, b candidate) bool { return a.Stub == b.Stub }), FileStart
 	}
 	return func(yield func(block.ID) bool) {
 		span := func(file candidate, from, to int64) bool {
@@ -181,7 +214,7 @@ func (s *Selection) Blocks() iter.Seq[block.ID] {
 			}
 		}
 		for _, file := range s.withRests(files) {
-			if !span(file, start, wholeBelow) {
+			if !span(file, start, WholeBelow) {
 				return
 			}
 		}

@@ -1,0 +1,173 @@
+package view
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/selection"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
+	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
+)
+
+const (
+	// planPause follows a call that failed, on average.
+	planPause = 500 * time.Millisecond
+	// leaveTimeout is how long a view tries to leave a plan, which would otherwise wait for its lease to lapse.
+	leaveTimeout = time.Second
+	// maxLandings bounds the news of landed blocks that a view has yet to take. Any more is dropped.
+	maxLandings = 1024
+	// bestRatio is how well contents may compress, and so how many times its size may fit in the cache.
+	bestRatio = 4
+)
+
+// asking is a view's lease on the site's plan for a region. The plan chooses the blocks, and brings them into the
+// stores. The view pays for its part of that, and takes what has landed.
+type asking struct {
+	*filling
+	fill  selection.Fill
+	asker *pb.PlanAsker
+	known *pb.PlanState
+
+	landed   chan []block.ID // nil if the view takes nothing
+	takeable int64           // bytes, of which more would never fit in the cache
+	spent    int64           // on the link
+}
+
+// homeOf sends all calls about a directory to one catalog node.
+func homeOf(dir tree.Ino) site.Affinity { return site.Affinity{Key: uint64(dir)} }
+
+func (v *View) askerFor(dir tree.Ino) *pb.PlanAsker {
+	return &pb.PlanAsker{Snapshot: pb.FromVersion(v.version), Dir: uint64(dir), Id: rand.Uint64(), User: v.options.User, Job: v.job}
+}
+
+// prepare has the site list a region that the job is about to earn.
+func (f *filling) prepare(dir tree.Ino) {
+	v := f.view
+	_, _ = v.host.site.Plans().Prepare(v.ctx, v.askerFor(dir), homeOf(dir)) // Asking does as much.
+}
+
+// followPlan asks for a fill until it has landed, or the budget is spent. It reports whether that brought much.
+func (f *filling) followPlan(fill selection.Fill) bool {
+	v := f.view
+	a := &asking{filling: f, fill: fill, asker: v.askerFor(fill.Dir), known: &pb.PlanState{Wanted: pb.MaxPlanGrant}}
+	if fill.HydrateOnly {
+		a.run()
+		return fill.Long && a.spent > 0
+	}
+	a.landed, a.takeable = make(chan []block.ID, maxLandings), bestRatio*v.host.memory.Capacity()
+	running, ended := context.WithCancel(v.ctx)
+	v.background.Go(func() {
+		defer ended()
+		defer close(a.landed)
+		a.run()
+	})
+	brought := a.take(running)
+	<-running.Done()
+	return brought
+}
+
+// take brings into memory what lands. A front that is overtaken stops, since its list then brings what it needs.
+func (a *asking) take(running context.Context) bool {
+	follow, ledCrowd := a.guide.follow, a.fill.Followers > 0
+	leads := func() bool { return follow.Front() }
+	b := a.newBatcher(site.Ask{HydratedOnly: true}, unpaid)
+	for ids := range a.landed {
+		for next := range b.batches(a.lacking(slices.Values(ids))) {
+			overtaken := ledCrowd && !follow.isFront() && !follow.Await(running, leads)
+			if overtaken || !b.bringWhenRoom(next) {
+				return b.finish()
+			}
+		}
+	}
+	return b.finish()
+}
+
+func (a *asking) run() {
+	v := a.view
+	defer a.leave()
+	for joins := true; v.ctx.Err() == nil; {
+		request := &pb.PlanRequest{Asker: a.asker, Known: a.known, Grant: a.takeGrant(), Takes: a.takeable > 0}
+		if a.known.Settled && request.Grant == 0 {
+			return
+		}
+		if joins {
+			request.Wish = a.wish()
+		}
+		reply, err := v.host.site.Plans().Ask(v.ctx, request, homeOf(a.fill.Dir))
+		if reply.GetState() != nil {
+			a.hear(reply)
+		}
+		v.budget.Refund(prefetch.Link, request.Grant)
+		switch joins = reply.GetState() == nil; status.Code(err) {
+		case codes.OK:
+		case codes.ResourceExhausted, codes.Aborted:
+			monitor.Sleep(v.ctx, planPause/2+rand.N(planPause))
+		default:
+			return
+		}
+	}
+}
+
+// takeGrant takes from the budget what the next call may spend. Compression gives back most of what a batch
+// took, so while some are under way it waits for the price of a whole one.
+func (a *asking) takeGrant() int64 {
+	budget, least := &a.view.budget, int64(block.Size)
+	if a.known.Reserved > 0 {
+		least = pb.PlanBatchBytes
+	}
+	grant := budget.Take(prefetch.Link, a.known.Wanted)
+	if grant < least {
+		budget.Refund(prefetch.Link, grant)
+		return 0
+	}
+	return grant
+}
+
+func (a *asking) wish() *pb.PlanWish {
+	rights, fill := a.view.rights, a.fill
+	wish := &pb.PlanWish{Uid: rights.UID, Gids: rights.GIDs, Since: fill.Since, Long: fill.Long, Followers: fill.Followers, Loading: fill.Loading}
+	wish.SetOpened(a.opened.all())
+	return wish
+}
+
+// hear settles the view's account with a reply, and passes on its blocks.
+func (a *asking) hear(reply *pb.PlanReply) {
+	v, was, now := a.view, a.known, reply.State
+	spent := now.Spent
+	if now.Lease == was.Lease {
+		spent -= was.Spent
+	}
+	v.budget.Refund(prefetch.Link, was.Reserved-now.Reserved-spent)
+	v.stats.prefetchedWire.Add(spent)
+	a.known, a.spent = now, a.spent+spent
+	bought, _ := block.UnpackIDs(reply.Bought)
+	a.forecast.add(bought)
+	if landed, _ := block.UnpackIDs(reply.Landed); len(landed) > 0 {
+		for _, id := range landed {
+			a.takeable -= int64(id.Len())
+		}
+		select {
+		case a.landed <- landed:
+		default:
+		}
+	}
+}
+
+// leave doesn't hold up the view's end.
+func (a *asking) leave() {
+	v := a.view
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(v.ctx), leaveTimeout)
+		defer cancel()
+		_, _ = v.host.site.Plans().Leave(ctx, a.asker, homeOf(a.fill.Dir))
+	}()
+}
