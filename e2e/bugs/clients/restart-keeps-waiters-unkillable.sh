@@ -13,7 +13,7 @@ restart # This empties the agent's cache of listings.
 lab kill catalog-0
 
 background stat "$W/job/lib/f0" >/dev/null 2>&1
-within 20 grep -q request_wait_answer "/proc/$!/wchan" || broken "the first lookup didn't wait"
+within 20 grep -q request_wait_answer "/proc/$!/stack" || broken "the first lookup didn't wait"
 background stat "$W/job/lib/f0" >/dev/null 2>&1
 second=$!
 within 20 grep -q d_alloc_parallel "/proc/$second/stack" || broken "the second lookup didn't wait"

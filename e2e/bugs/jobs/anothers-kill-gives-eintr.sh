@@ -14,7 +14,7 @@ must test -d "$dir"
 must lab pause catalog-0
 background env LC_ALL=C stat "$dir/last" >/dev/null 2>"$W/said"
 first=$!
-must within 15 grep -qs request_wait_answer "/proc/$first/wchan"
+must within 15 grep -qs request_wait_answer "/proc/$first/stack"
 background stat "$dir/last" >/dev/null 2>&1
 second=$!
 must within 15 grep -qs '^State:.D' "/proc/$second/status"

@@ -11,7 +11,7 @@ lab kill worker-0
 
 background python3 -c 'import os, signal, sys; signal.signal(signal.SIGUSR1, print); os.stat(sys.argv[1])' "$W/at/file"
 waiter=$!
-within 30 grep -q request_wait_answer "/proc/$waiter/wchan" || broken "the process doesn't wait"
+within 30 grep -q request_wait_answer "/proc/$waiter/stack" || broken "the process doesn't wait"
 control || { kill -USR1 $waiter && sleep 1; }
 kill $waiter
 within 20 gone $waiter || bug "the process lives 20 s after SIGTERM"

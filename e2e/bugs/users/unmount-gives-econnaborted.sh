@@ -13,7 +13,7 @@ on_exit 'exec 7<&-'
 background /usr/bin/python3 -c 'import os; os.read(7, 4 << 20)' 2>"$W/error"
 reader=$!
 if ! control; then
-	within 30 grep -qE 'request_wait_answer|folio_|_page' "/proc/$reader/wchan" && sleep 3 || broken "the read doesn't wait"
+	within 30 grep -qE 'request_wait_answer|folio_|_page' "/proc/$reader/stack" && sleep 3 || broken "the read doesn't wait"
 	must on worker-0 unmount "$W/job" >/dev/null
 fi
 within 30 gone $reader || bug "the read still waits 30 s after the unmount"

@@ -109,7 +109,7 @@ func (c *census) anyOverdue(timeout time.Duration, match func(thread) bool) bool
 
 // waitsForPage knows the names of kernels before and since folios.
 func (t thread) waitsForPage() bool {
-	place := t.readStart("wchan")
+	place := t.channel()
 	return strings.Contains(place, "folio_") || strings.Contains(place, "_page")
 }
 

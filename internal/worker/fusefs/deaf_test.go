@@ -25,7 +25,7 @@ func TestAFatalSignalAfterACaughtOneEndsAWaitForAPage(t *testing.T) {
 				p := r.start("python3", "-c", script, r.top+"/cold0")
 				require.Eventually(t, func() bool {
 					file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/3", p.Process.Pid))
-					place, _ := thread(p.Process.Pid).read("wchan")
+					place := thread(p.Process.Pid).channel()
 					sleeps := thread(p.Process.Pid).waitsForPage() || strings.HasPrefix(place, "request_wait_answer")
 					return strings.HasSuffix(file, "/cold0") && sleeps && v.waiting.Load() > 0
 				}, soon, tick)

@@ -66,6 +66,28 @@ func (t thread) switches() string {
 	return field(status, "voluntary_ctxt_switches")
 }
 
+// channel names the function in which the thread sleeps, to which a compiler may have given a suffix.
+// It is empty if the thread runs, or the kernel won't say.
+func (t thread) channel() string {
+	if place := t.readStart("wchan"); place != "0" {
+		return place
+	}
+	return t.channelByStack() // Before 5.16, Linux with the ORC unwinder says 0 of every thread.
+}
+
+func (t thread) channelByStack() string {
+	sleep := t.switches()
+	if sleep == "" {
+		return ""
+	}
+	_, frame, _ := strings.Cut(t.readStart("stack"), "] ")
+	function, _, found := strings.Cut(frame, "+")
+	if !found || t.switches() != sleep {
+		return ""
+	}
+	return function
+}
+
 // within reports whether the kernel's stack has any of those functions.
 func (p position) within(functions ...string) bool {
 	return slices.ContainsFunc(functions, func(function string) bool { return strings.Contains(p.stack, function) })

@@ -170,22 +170,20 @@ func (t thread) dying() bool {
 }
 
 // outsideFUSE reports whether the thread surely waits for no answer: it has ended, or sleeps
-// in another part of the kernel. The place is "0" if the thread runs, or the kernel won't say.
-// A compiler may give a function's name a suffix.
+// in another part of the kernel.
 func (t thread) outsideFUSE() bool {
 	status, err := t.read("status")
 	if errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(field(status, "State"), "Z") {
 		return true
 	}
-	place, _ := t.read("wchan")
+	place := t.channel()
 	serves := strings.HasPrefix(place, "fuse_dev") // a mount of its own, as squashfuse does
-	return len(place) > 1 && !strings.HasPrefix(place, "request_wait_answer") && (serves || !strings.Contains(place, "fuse"))
+	return place != "" && !strings.HasPrefix(place, "request_wait_answer") && (serves || !strings.Contains(place, "fuse"))
 }
 
 // waitsForAnswer reports whether the thread sleeps until a request of its own is answered.
 func (t thread) waitsForAnswer() bool {
-	place, _ := t.read("wchan")
-	return strings.HasPrefix(place, "request_wait_answer")
+	return strings.HasPrefix(t.channel(), "request_wait_answer")
 }
 
 // isRoot reports whether the thread opens files as root.

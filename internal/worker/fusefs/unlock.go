@@ -262,8 +262,8 @@ func (t thread) killedBehindSeek() bool {
 }
 
 func (t thread) killedIn(functions ...string) bool {
-	place, _ := t.read("wchan")
-	if len(place) <= 1 || strings.HasPrefix(place, "request_wait_answer") {
+	place := t.channel()
+	if place == "" || strings.HasPrefix(place, "request_wait_answer") {
 		return false
 	}
 	if status, _ := t.read("status"); !strings.HasPrefix(field(status, "State"), "D") || !t.dying() {

@@ -229,8 +229,8 @@ func TestAThreadThatWaitsForRequestsOfItsOwnMountWaitsForNoAnswer(t *testing.T) 
 	require.Eventually(t, func() bool {
 		return slices.ContainsFunc(thread(os.Getpid()).siblings(), func(worker thread) bool {
 			before := worker.switches()
-			place, _ := worker.read("wchan")
-			return strings.HasPrefix(place, "fuse_dev") && worker.outsideFUSE() && before != "" && worker.switches() == before
+			sleeps := strings.HasPrefix(worker.channel(), "fuse_dev") && strings.HasPrefix(worker.channelByStack(), "fuse_dev")
+			return sleeps && worker.outsideFUSE() && before != "" && worker.switches() == before
 		})
 	}, soon, tick)
 }
