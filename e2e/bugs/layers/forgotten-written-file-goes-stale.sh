@@ -8,12 +8,6 @@ mkdir -p "$DATA/p/logs"
 echo 1 >"$DATA/p/logs/f"
 chown -R $ADA:$ADA "$DATA/p"
 site
-forget() {
-	local target
-	for target in $(findmnt -rn -o TARGET,FSTYPE | grep "^$LAB/.* $1" | cut -d' ' -f1); do
-		must mount -i --options-mode ignore -o "remount,nosuid,nodev,$2" "$target"
-	done
-}
 background job "echo 2 >>p/logs/f; $GATE; cat p/logs/f p/logs/f p/logs/f" >"$W/said" 2>&1
 running=$!
 at_gate

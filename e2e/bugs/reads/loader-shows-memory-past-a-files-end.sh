@@ -44,7 +44,7 @@ judge() {
 	wait "$running"
 	local status=$?
 	[ $status -ne 124 ] && [ $status -ne 137 ] || bug "$1: the job is stuck"
-	[ $status -eq 0 ] || [ "$1" = "may fail" ] || grep -q WRONG "$W/said" || bug "$1: $(tail -n 1 "$W/said")"
+	[ $status -eq 0 ] || grep -q WRONG "$W/said" || bug "$1: $(tail -n 1 "$W/said")"
 	! grep -q WRONG "$W/said" || bug "$1: $(grep WRONG "$W/said")"
 }
 job --look-ahead && judge front
@@ -57,6 +57,6 @@ if ! control; then
 	job
 	lab kill worker-0
 	must lab start worker-0
-	judge "may fail" # before Linux 6.9
+	judge "killed agent"
 fi
 held "every byte was right; $(grep -c CVE-2024-44947 "$LAB"/*/worker-0.log) agents left last pages out"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# With the link cut, a cold read waits. `unmount` fails it with ECONNABORTED, which docs/failures.md puts down to an old kernel.
+# With the link cut, a cold read waits. `unmount` fails it with ECONNABORTED, which docs/failures.md doesn't list.
 # Breaks MOUNT5, which promises ENOTCONN. In the control the read begins after the unmount.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source

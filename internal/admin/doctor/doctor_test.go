@@ -86,11 +86,13 @@ func TestClocksKernelsAndRoutesAreJudged(t *testing.T) {
 	for _, release := range []string{"5.4.0-generic", "6.1.0-18-amd64", "6.12.3"} {
 		r.kernel(release)
 	}
+	r.lastPages(errors.New("dirty"))
 	assertFinds(t, r, Warning, "a clock 1m0s from ours")
 	assertFinds(t, r, Warning, "expires on")
 	assertFinds(t, r, Failure, "can't be reached")
 	assertFinds(t, r, Failure, "5.4.0")
-	assertFinds(t, r, Warning, "6.1.0")
+	assertFinds(t, r, OK, "6.1.0-18-amd64 serves views, but can't bind one as an id-mapped mount")
+	assertFinds(t, r, Warning, "last page: dirty")
 	assertFinds(t, r, OK, "6.12.3")
 }
 

@@ -43,7 +43,7 @@ func (a *agent) buryLocked(m *mounted, device *os.File) {
 }
 
 func drainOrphan(survey *fusefs.Survey, id string, device *os.File, ended func()) {
-	warnOfDrain(id, fusefs.DrainOrphan(survey, device, mounts.DeviceOf(id), cachedPath(id), ended))
+	warnOfDrain(id, fusefs.DrainOrphan(survey, device, mounts.DeviceOf(id), cachedPath(id), fusefs.LedgerPath(id), ended))
 }
 
 func warnOfDrain(id string, err error) {

@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,7 +22,6 @@ import (
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 	"farsnap/internal/worker/agent"
-	"farsnap/internal/worker/mounts"
 )
 
 const (
@@ -187,10 +185,10 @@ func (r *rig) restart(t *testing.T) {
 	require.NoError(t, r.Start(t.Context(), worker))
 }
 
-func TestRestart(t *testing.T) {
-	r := newRig(t, numberedFiles(t))
+func TestRestart(t *testing.T) { onBothKernels(t, numberedFiles(t), testRestart) }
+
+func testRestart(t *testing.T, r *rig) {
 	view := r.mount(t, root)
-	resends := mounts.Version(mounts.Release()) >= mounts.ResendingKernel
 	same := func(t *testing.T, i int) {
 		ok(t, exec.Command("cmp", fmt.Sprint(view, "/dir/", i), fmt.Sprint(r.source, "/dir/", i)))
 	}
@@ -229,13 +227,7 @@ func TestRestart(t *testing.T) {
 		readBefore := blocked(t, "dd", "if="+view+"/dir/2", "iflag=direct", "bs=4k")
 		patient := blocked(t, "cmp", view+"/dir/3", r.source+"/dir/3")
 		require.NoError(t, r.Kill(worker))
-		waiting := []*background{blocked(t, "stat", view+"/absent")}
-		if resends {
-			waiting = append(waiting, readBefore)
-		} else {
-			assert.Equal(t, 1, readBefore.wait(t))
-		}
-		for _, reader := range waiting {
+		for _, reader := range []*background{blocked(t, "stat", view+"/absent"), readBefore} {
 			require.NoError(t, reader.Process.Kill())
 			assert.Equal(t, -1, reader.wait(t))
 		}
@@ -272,8 +264,6 @@ func TestRestart(t *testing.T) {
 				for !stop.Load() && assert.NoError(t, err) {
 					if _, err = unix.Pread(fd, got, 0); err == nil && !bytes.Equal(want, got) {
 						err = fmt.Errorf("wrong bytes in file %d", i)
-					} else if !resends && errors.Is(err, unix.ECONNABORTED) {
-						err = nil
 					}
 					reads.Add(1)
 				}

@@ -54,7 +54,7 @@ func (m *mounted) lieUnderLayer() {
 	m.fs.LieUnder(over)
 }
 
-// copiesPath is like ledgerPath, for the list of the files that a view's layer has copied.
+// copiesPath is like cachedPath, for the list of the files that a view's layer has copied.
 func copiesPath(view string) string { return "/run/farsnap-" + view + ".copies1" }
 
 // topFor returns the directory of which a use gets a copy: the view's top, or a writable layer's.

@@ -62,8 +62,8 @@ func (ls *loaders) guide(m *mounted, device *os.File) {
 			return nil
 		}
 		startedLoaders.Inc()
-		dismiss := m.fs.Admit(l)
-		return seatedLoader{l, m.fs, func() { dismiss(); ls.seats.Release(1) }}
+		m.fs.Admit(l)
+		return seatedLoader{l, m.fs, func() { ls.seats.Release(1) }}
 	})
 }
 

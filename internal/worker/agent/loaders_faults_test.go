@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/worker/mounts"
 )
 
 // variedFiles returns the contents of a program's files by their paths, which are in the order of its reads.
@@ -68,9 +67,6 @@ func checkFile(path string, want []byte, scratch *os.File) error {
 }
 
 func TestKillsOfTheLoaderAndTheAgentLeaveEveryByteRight(t *testing.T) {
-	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		t.Skip("this kernel fails the reads that an agent had in hand")
-	}
 	order, contents := variedFiles()
 	r := newRig(t, func(top string) {
 		for path, data := range contents {

@@ -209,9 +209,8 @@ func TestALoaderGoesAheadOfAJobOnAList(t *testing.T) {
 			assert.Eventually(t, func() bool { return len(r.loaders()) == 0 }, soon, tick)
 		})
 	}
-	t.Run("across a restart, on a kernel that fails an agent's last requests", func(t *testing.T) {
-		feignOldKernel(t)
-		r.restart(t)
+	t.Run("across a restart, on a kernel that can't send a request again", func(t *testing.T) {
+		r.onOldKernel(t)
 		p := r.runProgram(t, "")
 		rest := r.readUntilAhead(t, p, order)
 		old := r.loaders()

@@ -44,7 +44,8 @@ const (
 // rig is a lab with one worker, whose source is a plain directory.
 type rig struct {
 	*labtest.Lab
-	source string
+	source    string
+	oldKernel bool
 }
 
 // newRig starts a lab on the tree that fill makes.

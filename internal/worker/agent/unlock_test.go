@@ -18,7 +18,6 @@ import (
 
 	"farsnap/internal/base/config"
 	"farsnap/internal/base/testenv"
-	"farsnap/internal/worker/mounts"
 )
 
 func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
@@ -53,13 +52,13 @@ func TestAProcessBehindALookupCanBeKilledAfterARestart(t *testing.T) {
 }
 
 func TestAProcessBehindALookupCanBeKilledWithoutAnAgent(t *testing.T) {
-	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		t.Skip("this kernel keeps no request for the next agent")
-	}
-	r := newRig(t, func(top string) {
+	onBothKernels(t, func(top string) {
 		write(t, top+"/file", 0o644, root, []byte("hello"))
 		write(t, mkdir(t, top+"/lib", 0o755, root)+"/file", 0o644, root, []byte("hello"))
-	})
+	}, testKillsBehindALookup)
+}
+
+func testKillsBehindALookup(t *testing.T, r *rig) {
 	view := r.mount(t, root)
 	require.DirExists(t, view+"/lib")
 	require.NoError(t, r.Kill(worker))
@@ -91,11 +90,11 @@ func TestAProcessBehindALookupCanBeKilledWithoutAnAgent(t *testing.T) {
 }
 
 func TestAFatalSignalAfterACaughtOneEndsAWaitWithoutAnAgent(t *testing.T) {
-	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		t.Skip("this kernel keeps no request for the next agent")
-	}
 	testenv.NeedPrograms(t, "python3")
-	r := newRig(t, func(top string) { write(t, top+"/file", 0o644, root, []byte("hello")) })
+	onBothKernels(t, func(top string) { write(t, top+"/file", 0o644, root, []byte("hello")) }, testAFatalSignalAfterACaughtOne)
+}
+
+func testAFatalSignalAfterACaughtOne(t *testing.T, r *rig) {
 	view := r.mount(t, root)
 	ok(t, exec.Command("head", "-c0", view+"/file"))
 	require.NoError(t, r.Kill(worker))

@@ -129,6 +129,9 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	}
 	m.fs.KeepWalks(m.master + fusefs.WalksSuffix)
 	m.fs.KeepCached(cachedPath(m.id))
+	if err := m.fs.KeepLedger(fusefs.LedgerPath(m.id)); err != nil {
+		slog.Warn("requests that are under way when this agent ends will hang", "view", m.id, "error", err)
+	}
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
@@ -142,7 +145,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	}
 	a.views[m.id] = m
 	go func() {
-		a.serve(m, device)
+		m.fs.Serve(device)
 		a.keeper.Forget(m.id)
 		device.Close()
 		m.view.Close()
@@ -152,20 +155,6 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 			a.buryLocked(m, nil)
 		}
 	}()
-}
-
-// serve returns when the mount ends. A kernel that can't hand this agent's unanswered
-// requests to the next must fail them, or their processes would hang beyond SIGKILL.
-func (a *agent) serve(m *mounted, device *os.File) {
-	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		if clone, err := a.abortable(m, device); err != nil {
-			slog.Warn("requests that are under way when this agent ends will hang", "view", m.id, "error", err)
-		} else {
-			defer clone.Close()
-			device = clone
-		}
-	}
-	m.fs.Serve(device)
 }
 
 // resume takes up the views of the last agent, without waiting for the destination.
@@ -255,12 +244,13 @@ func (m *mounted) removeRecord() {
 	}
 }
 
-// cachedPath is like ledgerPath, for the list of the files that a view has read.
+// cachedPath is like fusefs.LedgerPath, for the list of the files that a view has read.
 func cachedPath(view string) string { return "/run/farsnap-" + view + ".cached1" }
 
 // removeFromMemory removes whichever files a view has there.
 func removeFromMemory(view string) {
-	_ = os.Remove(ledgerPath(view))
+	_ = os.Remove(fusefs.LedgerPath(view))
+	_ = os.Remove(abortedPath(view))
 	_ = os.Remove(cachedPath(view))
 	_ = os.Remove(copiesPath(view))
 }

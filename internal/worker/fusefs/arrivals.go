@@ -56,7 +56,7 @@ func (s *server) awaitArrivals(t thread, at position) {
 		}
 	}
 	_ = s.device.Control(func(device uintptr) { // It fails only once the mount has ended.
-		while(func() bool { return readable(device) })
+		while(func() bool { return readable(device) || s.fs.ledger.hasLeft() })
 	})
 	s.crew.mu.Lock()
 	all := slices.Collect(maps.Keys(s.crew.all))

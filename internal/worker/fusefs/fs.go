@@ -98,7 +98,7 @@ type FS struct {
 	overlays  func(thread int) []uint64
 	under     *underLayer // nil unless a layer lies over the view
 	device    atomic.Pointer[os.File]
-	ledger    *Ledger // nil unless requests fail with the agent
+	ledger    *ledger // nil if the kernel can send requests again
 	waiting   waiting
 	cached    cached
 	dev       uint64

@@ -65,7 +65,7 @@ func TestHandlesOutliveTheKernelsMemory(t *testing.T) {
 }
 
 func TestAnIDMappedMount(t *testing.T) {
-	if mounts.Version(mounts.Release()) < 6_012 {
+	if mounts.Version(mounts.Release()) < mounts.IDMappingKernel {
 		t.Skip("FUSE has id-mapped mounts from Linux 6.12 on")
 	}
 	v := newFakeView()

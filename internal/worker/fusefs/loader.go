@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
@@ -14,9 +13,6 @@ import (
 	"farsnap/internal/model/access"
 	"farsnap/internal/reader/view"
 )
-
-// opLoader is no operation. A line of a ledger that has it names a loader's thread.
-const opLoader = 1 << 31
 
 // lastPush is how long Drain waits for a loader that it has killed. Its pushes end once their pages' reads have failed.
 const lastPush = time.Second
@@ -33,18 +29,8 @@ type Loader interface {
 }
 
 // Admit has the requests of a loader answered without a wait, in place of any earlier one's. Its failures are no job's.
-// The caller calls dismiss once it has ended the loader.
-func (f *FS) Admit(l Loader) (dismiss func()) {
+func (f *FS) Admit(l Loader) {
 	f.loader.Store(&l) // It stays, for the requests that the loader leaves behind.
-	if f.ledger == nil {
-		return func() {}
-	}
-	f.ledger.exempt(l.Threads())
-	return func() {
-		if f.loader.Load() == &l {
-			f.ledger.exempt(nil)
-		}
-	}
 }
 
 // Push calls push, which has the admitted loader put pages of those nodes in the kernel. It fails once the mount is ending.
@@ -106,33 +92,4 @@ func (f *FS) dispatchAny(c *call, request, out []byte) (int, error) {
 		}
 	}
 	return f.dispatch(c, request, out)
-}
-
-// exempt lists the threads of a loader in place of the last one's. Aborted leaves out their requests.
-func (l *Ledger) exempt(threads []uint32) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.pages == nil {
-		return // It has been closed.
-	}
-	for _, text := range l.loader {
-		clear(text)
-	}
-	l.free, l.loader = append(l.free, l.loader...), nil
-	for _, t := range threads {
-		if len(l.free) > 0 || l.grow() == nil {
-			put(l.free[0], fuse.InHeader{Opcode: opLoader, Caller: fuse.Caller{Pid: t}})
-			l.loader, l.free = append(l.loader, l.free[0]), l.free[1:]
-		}
-	}
-}
-
-// loaderThreads returns those that a ledger lists.
-func loaderThreads(ledger []byte) (threads []uint32) {
-	for ; len(ledger) >= lineSize; ledger = ledger[lineSize:] {
-		if in := as[fuse.InHeader](ledger); in.Opcode == opLoader {
-			threads = append(threads, in.Pid)
-		}
-	}
-	return threads
 }

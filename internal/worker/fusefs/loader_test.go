@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -51,22 +50,4 @@ func TestALoadersFailuresReachNoJob(t *testing.T) {
 
 	r.fs.Admit(fakeLoader{me, true}) // A job's thread has got the id.
 	has("reused", reused)
-}
-
-func TestALoadersAbortedRequestFailsNoJob(t *testing.T) {
-	const loader, job = 10, 11
-	path := filepath.Join(t.TempDir(), "ledger")
-	l, err := OpenLedger(path, nil)
-	require.NoError(t, err)
-	defer l.close()
-	dismiss := (&FS{ledger: l}).Admit(fakeLoader{threads: []uint32{loader}})
-	for _, thread := range []uint32{loader, job} {
-		put(l.take().text, fuse.InHeader{Opcode: opLookup, NodeId: 5, Caller: fuse.Caller{Pid: thread}})
-	}
-	for want := 1; want <= 2; want++ {
-		jobs, err := Aborted(path)
-		require.NoError(t, err)
-		assert.Len(t, jobs, want)
-		dismiss()
-	}
 }

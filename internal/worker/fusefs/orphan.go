@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"farsnap/internal/model/tree"
@@ -16,17 +17,18 @@ func (noView) Turn() int { return 0 }
 
 func (noView) Stat(context.Context, tree.Ino) (tree.Entry, error) { return tree.Entry{}, errUnmounted }
 
-// DrainOrphan is Drain for a mount that nobody serves, given its device's number and its file of KeepCached.
+// DrainOrphan is Drain for a mount that nobody serves, given its device's number and its files of KeepCached and KeepLedger.
 // It fails requests until the mount ends, and then calls ended.
-func DrainOrphan(survey *Survey, device *os.File, dev uint64, cached string, ended func()) error {
+func DrainOrphan(survey *Survey, device *os.File, dev uint64, cached, ledger string, ended func()) error {
 	f := New(noView{}, tree.Snapshot{}, NewEntries(0))
 	f.dev = dev
 	f.KeepCached(cached)
+	err := f.KeepLedger(ledger)
 	f.device.Store(device)
 	f.end()
 	go func() {
 		f.Serve(device)
 		ended()
 	}()
-	return f.Drain(survey, true)
+	return errors.Join(err, f.Drain(survey, true))
 }

@@ -84,8 +84,9 @@ print(os.lseek(file, 5, getattr(os, sys.argv[2])))`, r.top+"/long", whence)
 		require.Eventually(t, func() bool { return sleepsIn(p, "llseek") && thread(seekers[0].Process.Pid).waitsForAnswer() }, soon, tick)
 	}
 	require.NoError(t, seekers[1].Process.Kill())
-	devices := map[string]int{filepath.Join(t.TempDir(), "walks"): int(r.device.Fd())}
-	require.Eventually(t, func() bool { return Unlock(devices) > 0 }, soon, tick)
+	mount := Unserved{Device: int(r.device.Fd()), Walks: filepath.Join(t.TempDir(), "walks"), Ledger: filepath.Join(t.TempDir(), "ledger")}
+	require.NoError(t, r.fs.KeepLedger(mount.Ledger))
+	require.Eventually(t, func() bool { return Unlock([]Unserved{mount}) > 0 }, soon, tick)
 	r.await(seekers[1])
 	assert.Equal(t, fmt.Sprintln(want), r.await(seekers[0]))
 }

@@ -222,7 +222,7 @@ func (t thread) mountTops() (inos []tree.Ino) {
 // holdIfSentBack has the first request of a second walk wait for what the first walk did.
 func (f *FS) holdIfSentBack(c *call) error {
 	u, t := &f.unlocker, thread(c.in.Pid)
-	if c.in.Unique&resent != 0 && !u.informed {
+	if f.isResent(c) && !u.informed {
 		u.note(t, walk{})
 		return nil
 	}

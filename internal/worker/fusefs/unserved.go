@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"slices"
 	"time"
@@ -10,29 +11,46 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/worker/mounts"
 )
 
 // Resend has the kernel take back the requests that were read from a device and never answered.
-// Until then, their processes can't even be killed. Kernels before 6.9 refuse.
+// Until then, their processes can't even be killed. Before Linux 6.9 they stay in the mount's ledger.
 func Resend(device int) error {
+	if !mounts.Resends() {
+		return errors.ErrUnsupported
+	}
 	notice, _ := binary.Append(nil, binary.NativeEndian,
 		fuse.OutHeader{Length: uint32(binary.Size(fuse.OutHeader{})), Status: -fuse.NOTIFY_RESEND})
 	_, err := unix.Write(device, notice)
 	return err
 }
 
-// Unlock does the work of the unlocker, endIfKilled and watchForDeaf for mounts that no agent serves,
-// and leaves every other request for the next agent. The devices go by the names of their files for
-// KeepWalks. It also answers the seeks that a killed thread may wait behind.
-// If it has freed any lock, it returns how soon it must look again, and otherwise 0.
-func Unlock(devices map[string]int) (again time.Duration) {
-	var asked []string
-	for walks, device := range devices {
-		poll := []unix.PollFd{{Fd: int32(device), Events: unix.POLLIN}}
-		if _, _ = unix.Poll(poll, 0); poll[0].Revents == unix.POLLIN {
-			asked = append(asked, walks)
-		}
+// Unserved is a mount that no agent serves, with its files of KeepWalks and KeepLedger.
+type Unserved struct {
+	Device        int
+	Walks, Ledger string
+}
+
+// isAsked reports whether any request may be waiting.
+func (u Unserved) isAsked() bool {
+	poll := []unix.PollFd{{Fd: int32(u.Device), Events: unix.POLLIN}}
+	if _, _ = unix.Poll(poll, 0); poll[0].Revents != 0 {
+		return poll[0].Revents == unix.POLLIN
 	}
+	l, err := openLedger(u.Ledger, 0)
+	if err != nil {
+		return false
+	}
+	defer l.close()
+	return l.takeLeft(uintptr(u.Device), 0) != nil
+}
+
+// Unlock does the work of the unlocker, endIfKilled and watchForDeaf for mounts that no agent serves,
+// and leaves every other request for the next agent. It also answers the seeks that a killed thread may wait behind.
+// If it has freed any lock, it returns how soon it must look again, and otherwise 0.
+func Unlock(all []Unserved) (again time.Duration) {
+	asked := slices.DeleteFunc(slices.Clone(all), func(u Unserved) bool { return !u.isAsked() })
 	if len(asked) == 0 {
 		return 0
 	}
@@ -43,8 +61,8 @@ func Unlock(devices map[string]int) (again time.Duration) {
 	if !locked && !behindSeek && len(deaf) == 0 {
 		return 0
 	}
-	for _, walks := range asked {
-		borrowRequests(devices[walks], walks, func(f *FS, requests []waiter) {
+	for _, u := range asked {
+		u.borrowRequests(func(f *FS, requests []waiter) {
 			requests = f.freeDeaf(deaf, requests)
 			if behindSeek && f.answerSeeks(requests) {
 				again = unlockInterval
@@ -57,28 +75,55 @@ func Unlock(devices map[string]int) (again time.Duration) {
 	return again
 }
 
-// borrowRequests shows all of a device's requests to fn, and puts back those that it hasn't answered.
-func borrowRequests(device int, walks string, fn func(*FS, []waiter)) {
+// borrowRequests shows all of the mount's requests to fn. Those that it hasn't answered are the next agent's.
+func (u Unserved) borrowRequests(fn func(*FS, []waiter)) {
 	// The top keeps its node's id, since only an agent knows its inode.
 	f := &FS{root: mountRoot}
-	if f.KeepWalks(walks); !f.unlocker.informed || Resend(device) != nil {
+	if f.KeepWalks(u.Walks); !f.unlocker.informed {
 		return
 	}
-	fd, err := unix.FcntlInt(uintptr(device), unix.F_DUPFD_CLOEXEC, 0)
+	fd, err := unix.FcntlInt(uintptr(u.Device), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return
 	}
 	f.device.Store(os.NewFile(uintptr(fd), "device"))
 	defer f.device.Load().Close()
-	defer func() { _ = Resend(device) }()
-	_ = unix.SetNonblock(device, true) // Serve undoes this.
+	_ = unix.SetNonblock(u.Device, true) // Serve undoes this.
 	b := bufferPool.Get().(*buffers)
 	defer b.release()
-	var requests []waiter
-	for _, err := unix.Read(device, b.request[:]); err == nil; _, err = unix.Read(device, b.request[:]) {
-		requests = append(requests, waiter{call: &call{in: *as[fuse.ReadIn](b.request[:])}})
+	if l, err := openLedger(u.Ledger, 0); err == nil {
+		defer l.close()
+		fn(f, l.listAll(uintptr(u.Device), b.request[:]))
+	} else if Resend(u.Device) == nil {
+		defer func() { _ = Resend(u.Device) }()
+		fn(f, readAll(u.Device, b.request[:]))
 	}
-	fn(f, requests)
+}
+
+func waiterOf(request []byte) waiter { return waiter{call: &call{in: *as[fuse.ReadIn](request)}} }
+
+func readAll(device int, room []byte) (requests []waiter) {
+	for _, err := unix.Read(device, room); err == nil; _, err = unix.Read(device, room) {
+		requests = append(requests, waiterOf(room))
+	}
+	return requests
+}
+
+// listAll returns the requests that were left, and those of the kernel's queue, which it adds to the ledger.
+func (l *ledger) listAll(device uintptr, room []byte) (requests []waiter) {
+	for text := l.takeLeft(device, 0); text != nil; text = l.takeLeft(device, 0) {
+		requests = append(requests, waiterOf(text))
+	}
+	for text := l.takeFree(); text != nil; text = l.takeFree() {
+		if _, errno := readListed(device, text, room); errno != 0 {
+			break
+		} else if needsAnswer(as[fuse.InHeader](text)) {
+			requests = append(requests, waiterOf(text))
+		} else {
+			l.release(text)
+		}
+	}
+	return requests
 }
 
 // freeDeaf fails the requests of dying threads, and returns the others. It kills a thread that has

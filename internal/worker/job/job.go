@@ -178,7 +178,7 @@ func (j *Job) awaitFailure(running context.Context, v *view, kill func()) error 
 	case <-reads.Failed.Done():
 	case <-running.Done():
 	}
-	failure, trusted := reads.Check(watching), v.grant.View.ReadTimeoutNanos > 0
+	failure, trusted := reads.Check(), v.grant.View.ReadTimeoutNanos > 0
 	switch {
 	case failure == nil, errors.Is(failure, ErrViewEnded) && trusted:
 		return nil

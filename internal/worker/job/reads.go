@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"os/signal"
 	"sync"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
-	"farsnap/internal/worker/mounts"
 )
 
 // abortedTime is ample for a mount without a connection to refuse a call.
@@ -86,37 +83,12 @@ func (r *Reads) ask(ctx context.Context, wait bool) error {
 	}
 }
 
-// Check returns the failure of any read that has returned by now. Where only
-// the next agent can tell, it waits for that until patience ends, and then fails.
-func (r *Reads) Check(patience context.Context) error {
-	if mounts.Version(mounts.Release()) < mounts.ResendingKernel {
-		return r.awaitVerdict(patience)
-	}
+// Check returns the failure of any read that has returned by now.
+func (r *Reads) Check() error {
 	ctx, cancel := context.WithTimeout(r.Failed, returnTimeout)
 	defer cancel()
 	if r.ask(ctx, false) != nil {
 		monitor.Sleep(ctx, abortedTime)
-	}
-	return context.Cause(r.Failed)
-}
-
-// awaitVerdict is Check for a kernel that fails reads when the agent ends. Only the next agent knows whose those were.
-func (r *Reads) awaitVerdict(patience context.Context) error {
-	ctx, cancel := signal.NotifyContext(r.Failed, unix.SIGINT, unix.SIGTERM)
-	defer cancel()
-	defer context.AfterFunc(patience, cancel)()
-	defer time.AfterFunc(returnTimeout, func() {
-		fmt.Fprintln(os.Stderr, "farsnap: still waiting for the agent to say whether the job's reads were whole")
-	}).Stop()
-	absent := func(err error) bool {
-		return errors.Is(err, unix.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, agent.ErrUnanswered)
-	}
-	err := r.ask(ctx, false)
-	for err != nil && monitor.Sleep(ctx, abortedTime) && absent(err) {
-		err = r.ask(ctx, false)
-	}
-	if err != nil && ctx.Err() != nil {
-		r.fail(errors.New("no agent has said whether the job's reads were whole"))
 	}
 	return context.Cause(r.Failed)
 }

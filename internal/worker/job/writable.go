@@ -15,7 +15,6 @@ import (
 
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
-	"farsnap/internal/worker/fusefs"
 )
 
 const (
@@ -60,7 +59,7 @@ func probe(tree int) error {
 	if err := unix.Fstatfs(tree, &stat); err != nil || stat.Type != unix.OVERLAYFS_SUPER_MAGIC {
 		return err
 	}
-	return unix.Fstatat(tree, fusefs.ProbePrefix+uuid.NewString(), &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
+	return unix.Fstatat(tree, ".farsnap-probe-"+uuid.NewString(), &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 // JudgeLayer returns an error if a copy has left something out, and warns of a layer that is full.

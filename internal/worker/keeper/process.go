@@ -140,7 +140,7 @@ func (s *store) add(name string, device *os.File) error {
 }
 
 // requeue puts back the requests that a dead agent read and never answered. On kernels
-// that refuse, the agent has the kernel fail them instead.
+// that refuse, they stay in the mounts' ledgers.
 func (s *store) requeue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -153,11 +153,11 @@ func (s *store) requeue() {
 func (s *store) unlock() (again time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	devices := map[string]int{}
+	var all []fusefs.Unserved
 	for name, device := range s.devices {
-		devices[filepath.Join(s.views, name+fusefs.WalksSuffix)] = device
+		all = append(all, fusefs.Unserved{Device: device, Walks: filepath.Join(s.views, name+fusefs.WalksSuffix), Ledger: fusefs.LedgerPath(name)})
 	}
-	return fusefs.Unlock(devices)
+	return fusefs.Unlock(all)
 }
 
 // prune drops the devices whose mounts have ended, and returns how many are left.

@@ -18,7 +18,7 @@ import (
 
 func TestTheProbeGivesAVerdict(t *testing.T) {
 	testenv.NeedFUSE(t)
-	err := probe()
+	err := Probe()
 	t.Log(mounts.Release(), err)
 	if err != nil {
 		require.ErrorContains(t, err, errDirty.Error())

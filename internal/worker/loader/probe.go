@@ -31,14 +31,15 @@ var errDirty = errors.New("a pushed page keeps its old bytes past the end of its
 
 // ZeroesLastPages reports whether the kernel is known to clear the rest of a file's last page as that is pushed.
 var ZeroesLastPages = sync.OnceValue(func() bool {
-	err := probe()
+	err := Probe()
 	if err != nil {
 		slog.Info("loaders leave out each file's last page, so jobs start more slowly; a kernel with the fix for CVE-2024-44947 spares that", "reason", err)
 	}
 	return err == nil
 })
 
-func probe() error {
+// Probe returns why the kernel isn't known to do that, or nil.
+func Probe() error {
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)

@@ -14,8 +14,9 @@ const (
 	OldestKernel = 5_008
 	// ResultsKernel can restrict a tree of mounts before it is attached.
 	ResultsKernel = 5_012
-	// ResendingKernel can queue again the requests that a dead agent had read.
-	ResendingKernel = 6_009
+	resendingKernel = 6_009
+	// IDMappingKernel can bind a FUSE mount with its users mapped.
+	IDMappingKernel = 6_012
 )
 
 // iocClone is FUSE_DEV_IOC_CLONE.
@@ -34,6 +35,9 @@ func Version(release string) int {
 	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor)
 	return major*1000 + minor
 }
+
+// Resends reports whether the running kernel can queue again the requests that a dead agent had read.
+func Resends() bool { return Version(Release()) >= resendingKernel }
 
 // Clone returns another device of the same mount. When that closes, the requests that
 // were read from it and not answered fail with ECONNABORTED, and the mount lives on.

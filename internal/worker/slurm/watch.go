@@ -161,7 +161,7 @@ type stepReads struct {
 func (r stepReads) check() error {
 	patience, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
-	failure := r.Check(patience)
+	failure := r.Check()
 	if failure != nil && !errors.Is(failure, job.ErrViewEnded) {
 		if found, err := findJob(patience, r.job); err == nil { // Without the note, the job is still ended after its grace.
 			_ = addComment(patience, r.job, found, fmt.Sprint(failedReadNote, found.restarts))
