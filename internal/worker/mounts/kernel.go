@@ -13,7 +13,7 @@ const (
 	// OldestKernel tells which mount a file is in.
 	OldestKernel = 5_008
 	// ResultsKernel can restrict a tree of mounts before it is attached.
-	ResultsKernel = 5_012
+	ResultsKernel   = 5_012
 	resendingKernel = 6_009
 	// IDMappingKernel can bind a FUSE mount with its users mapped.
 	IDMappingKernel = 6_012
