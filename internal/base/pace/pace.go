@@ -49,7 +49,7 @@ type Judge struct {
 
 	lagging   bool
 	evidence  time.Duration // against the verdict
-	condemned Pace          // the disk's at the time
+	condemned Pace          // the disk's cost at the time, and its longest wait
 	peers     Pace          // the last that was known
 	probation Patience
 }
@@ -71,9 +71,13 @@ func (j *Judge) Observe(own, peers Pace, step time.Duration, now time.Time) (lag
 			j.probation.Double(now, probation, longestProbation)
 		}
 	case peers != Pace{}:
+		if j.evidence == 0 {
+			j.condemned = Pace{}
+		}
+		j.condemned = Pace{Cost: own.Cost, Wait: max(j.condemned.Wait, own.Wait)}
 		j.weigh(j.lags(own), step)
 		if j.evidence >= proof {
-			j.lagging, j.evidence, j.condemned = true, 0, own
+			j.lagging, j.evidence = true, 0
 		}
 	}
 	return j.lagging
@@ -95,5 +99,7 @@ func (j *Judge) lags(own Pace) bool {
 func (j *Judge) hasRecovered(own Pace) bool {
 	cheap := own.Cost <= max(j.peers.Cost*3/2, j.condemned.Cost/2)
 	prompt := own.Cost <= max(2*j.peers.Wait, j.Harmless/4) // Peers with only small writes have high costs too.
-	return cheap && prompt
+	// On a machine that is short of CPU no probe is that prompt, and idle peers don't show it.
+	better := own.Cost <= min(j.condemned.Cost/2, j.condemned.Wait/waitFactor, j.Harmless)
+	return cheap && prompt || better
 }

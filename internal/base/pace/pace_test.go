@@ -80,6 +80,16 @@ func TestALaggardIsTakenBackOnlyOnceItIsBetter(t *testing.T) {
 	}
 }
 
+func TestAMendedDiskIsTakenBackOnAStarvedMachine(t *testing.T) {
+	// Small writes have high costs, and the last step may have seen only the start of one.
+	for probe, want := range map[time.Duration]time.Duration{240 * ms: probation, 500 * ms: time.Hour, time.Second: time.Hour} {
+		c := newCourt()
+		c.Observe(Pace{Cost: time.Minute, Wait: time.Second}, sound, step, c.now)
+		c.until(true, Pace{Cost: time.Minute, Wait: 500 * ms}, sound)
+		assert.Equal(t, want, c.until(false, Pace{Cost: probe, Wait: probe}, Pace{}), probe)
+	}
+}
+
 func TestADiskThatLagsOnlyUnderLoadIsTriedEverMoreRarely(t *testing.T) {
 	c := newCourt()
 	var out time.Duration

@@ -69,7 +69,7 @@ func (s *Set) judge(d *Disk, own, peers pace.Pace) {
 	}
 }
 
-// probedPace takes the better of a laggard's last probe and its other work, of which it may have little or none.
+// probedPace takes the better of a laggard's probes and its other work, of which it may have little or none.
 func (d *Disk) probedPace(work pace.Pace) pace.Pace {
 	probed := time.Duration(d.probed.Load())
 	if work.Cost > 0 && work.Cost < probed {

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"farsnap/internal/base/monitor"
@@ -13,6 +14,9 @@ const (
 	firstProbe, longestProbe = 100 * time.Millisecond, 5 * time.Second
 	lagProbe                 = 3 * time.Second
 )
+
+// A laggard is judged by the best of its last bestOf probes, since a busy CPU can only add to their times.
+const bestOf = 3
 
 // WriteFailure says why a frame can't be written just now, if it can't. Whoever heeds
 // that needn't try, since the Disk finds out by itself when it is over.
@@ -28,6 +32,7 @@ func (d *Disk) WriteFailure() error {
 // probeWrites takes the frames' way while they go elsewhere. Writes that fail are tried with
 // a page of padding, and a disk that lags is timed with a batch of it.
 func (d *Disk) probeWrites(w *writer) {
+	var costs []int64
 	for rest := firstProbe; monitor.Sleep(d.ctx, rest); {
 		switch failure := d.failure.Load(); {
 		case failure != nil:
@@ -39,10 +44,11 @@ func (d *Disk) probeWrites(w *writer) {
 			rest = lagProbe
 			size := alignUp(d.batchLimit())
 			if took, err := w.probe(size); err == nil {
-				d.probed.Store(int64(took) * maxBatchBytes / int64(size))
+				costs = append(costs[max(len(costs)+1-bestOf, 0):], int64(took)*maxBatchBytes/int64(size))
+				d.probed.Store(slices.Min(costs))
 			}
 		default:
-			rest = firstProbe
+			rest, costs = firstProbe, nil
 		}
 	}
 }
