@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// These bound a store's searches on average, however many stores and readers there are. The first is for those
-	// that are only due again. The second is for those that the source's answer calls for, since a reader waits for each.
-	searchCallsPerTick, promptCallsPerTick = 8, 512
+	// This bounds the searches that the source's answer calls for, however many stores and readers there are.
+	// It is far laxer than timing.searchRest, since a reader waits for each.
+	promptCallsPerTick = 512
 	// A block is searched for again after half its age, within these many ticks.
 	minSearchTicks, maxWaitedSearchTicks, maxSearchTicks = 2, 16, 240
 	// A source that answers pings, but has sent this store nothing for so many ticks, counts as unreachable.
@@ -78,7 +78,7 @@ func (s *Store) search(ctx context.Context) {
 			s.blindSpots.Add(1)
 		}
 		calls := time.Duration(s.runRound(ctx, s.flights.due(tick, unreachable)))
-		next.Reset(max(tick, calls*tick/searchCallsPerTick))
+		next.Reset(max(tick, calls*s.timing.searchRest))
 		monitor.Sleep(ctx, calls*tick/promptCallsPerTick)
 	}
 }

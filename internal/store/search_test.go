@@ -165,11 +165,11 @@ func TestWhatTheSiteHasDoesNotWaitForASourceInDoubt(t *testing.T) {
 	r.eventually("the source's answer", ended.Load)
 }
 
-// At the pace of repeated searches these would take minutes, far past the rig's limit.
+// Three waits for a repeated search would pass the rig's limit, and so would a tick's rest after each search.
 func TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick = time.Second })
-	lost := files(200, 100)
+	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick, r.timing.searchRest = time.Second, 4*time.Second })
+	lost := files(30, 100)
 	r.doom(lost, driver.ErrGone)
 	ctx, cancel := context.WithTimeout(r.ctx, hang)
 	defer cancel()

@@ -41,6 +41,7 @@ type timing struct {
 	copyLate             time.Duration // after which a fresh block's readers go on without its second copy
 	reuseLate            time.Duration // after which a fetch that a reader is blocked on goes on without another version's block, or a copy's
 	linkLost             time.Duration // after which others fetch for a store that doesn't reach the source
+	searchRest           time.Duration // after each call of a search, before one that is only due again
 	release              time.Duration // between looks at the pins
 	reclaim              time.Duration // between searches for dead contents
 	scrub                time.Duration // between checks of all kept frames
@@ -54,7 +55,7 @@ const scrubAllEvery = 14
 var usualTiming = timing{
 	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
 	copyLate: 500 * time.Millisecond, reuseLate: 2 * time.Second, linkLost: 5 * time.Second,
-	release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
+	searchRest: time.Second / 16, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 	restAfter: func(pass time.Duration) time.Duration { return min(pass, time.Minute) },
 }
 
