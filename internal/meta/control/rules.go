@@ -98,15 +98,21 @@ func deleteRule(tx *quorum.Tx, key string) {
 func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 	err := n.member.Do(ctx, func(tx *quorum.Tx) error {
 		now := max(revision(tx), getInt(tx, rulesKey)) + 1
-		putInt(tx, rulesKey, now)
-		markUnwitnessed(tx, rulesKey)
+		late := false
 		for _, rule := range slices.Concat(change.Put, change.Remove) {
 			key := rulesOfPrefix + strconv.Itoa(int(rule.Owner.GetUid()))
-			if putInt(tx, key, now); getInt(tx, key) > change.Seen {
-				return status.Error(codes.Aborted, "that user's rules have changed meanwhile")
-			}
+			putInt(tx, key, now)
+			late = late || getInt(tx, key) > change.Seen
 		}
 		all := maps.Collect(quorum.List[pb.Rule](tx, rulePrefix))
+		if late && isMade(tx, all, change) {
+			// Were its caller to make it anew, witnesses that are slower than one attempt would never catch up.
+			return checkRulesKnown(tx)
+		} else if late {
+			return status.Error(codes.Aborted, "that user's rules have changed meanwhile")
+		}
+		putInt(tx, rulesKey, now)
+		markUnwitnessed(tx, rulesKey)
 		for _, rule := range change.Remove {
 			deleteRule(tx, rule.Key())
 		}
@@ -124,6 +130,17 @@ func (n *Node) ChangeRules(ctx context.Context, change *pb.RuleChange) error {
 		return err
 	}
 	return n.awaitWitnessed(ctx, rulesKey)
+}
+
+// isMade reports whether the rules are as the change would leave them, as after an earlier attempt at it.
+func isMade(tx *quorum.Tx, all map[string]*pb.Rule, change *pb.RuleChange) bool {
+	remains := func(rule *pb.Rule) bool { return all[rule.Key()] != nil }
+	differs := func(rule *pb.Rule) bool {
+		stored := all[rule.Key()]
+		return stored == nil || stored.Changed <= change.Seen || stored.Fixed != rule.Fixed || !slices.Equal(stored.Gids, rule.Gids) ||
+			!bytes.Equal(stored.SourcePath, rule.SourcePath) || !bytes.Equal(pathsOf(tx, rule.Key()), rule.Paths)
+	}
+	return !slices.ContainsFunc(change.Remove, remains) && !slices.ContainsFunc(change.Put, differs)
 }
 
 // PromiseRoom sets the pb.Rule.PromisedBytes, FittedIn and Arrivals of those rules that still exist. It wakes nobody, since only a new leader reads them.

@@ -47,6 +47,21 @@ func TestALateChangeOfRulesChangesNothing(t *testing.T) {
 	require.Len(t, n.rules().ByKey, 1)
 }
 
+func TestASecondAttemptAtAChangeOnlyWaitsForTheFirst(t *testing.T) {
+	t.Parallel()
+	n := newCluster(t, 1, time.Hour).nodes[0]
+	rule := []*pb.Rule{{Owner: alice, Name: []byte("env"), Paths: []byte("a")}}
+	for _, change := range []*pb.RuleChange{{Put: rule}, {Remove: rule}} {
+		require.NoError(t, n.changeRules(change))
+		made := n.rules().Changed
+		require.NoError(t, settle(func() error { return n.ChangeRules(n.c.ctx, change) }))
+		require.Equal(t, made, n.rules().Changed)
+
+		other := &pb.RuleChange{Seen: change.Seen, Put: []*pb.Rule{{Owner: alice, Name: []byte("env"), Paths: []byte("b")}}}
+		requireRefusal(t, settle(func() error { return n.ChangeRules(n.c.ctx, other) }), codes.Aborted, "meanwhile")
+	}
+}
+
 func TestAReplacedRuleKeepsThePromiseThatTheLeaderMade(t *testing.T) {
 	t.Parallel()
 	n := newCluster(t, 1, time.Hour).nodes[0]
