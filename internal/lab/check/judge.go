@@ -68,7 +68,7 @@ func Judge(paths []string, truth Truth, skew time.Duration) (*Report, error) {
 		r.Paths[e.What] += int64(e.Number)
 	}
 	r.Snapshots, r.FailedCalls = len(t.snapshots()), len(t.failures)
-	r.Passed = true
+	r.Passed = !t.endedEarly()
 	for _, p := range promises {
 		found := p.check(t)
 		untested := found.count == 0 && !t.canTest(p.name)

@@ -250,6 +250,9 @@ func TestEachCheckFailsOnItsOwnKindOfBadRecord(t *testing.T) {
 		{"a mount fails where no lab watches its agent", "", func(s *sample) { v := s.addView(0); v.Mount, v.Err = true, "refused" }},
 		{"a crash", "no-crash", func(s *sample) { s.note(event{Kind: crashed}) }},
 		{"a client never finishes", "recovers", func(s *sample) { s.note(event{Kind: clientStarted, Who: "worker-0/1"}) }},
+		{"a run ends at its first violation", "hints-only", func(s *sample) {
+			s.events = []event{{Kind: faultPlanned, What: kill}, {Kind: heldUp}, {Kind: givenUp}}
+		}},
 		{"the lab stays broken", "recovers", func(s *sample) { s.note(event{Kind: stuck}) }},
 		{"a hold stays", "no-leak", func(s *sample) { s.note(event{Kind: leaked}) }},
 		{"a fault never happened", "enough-load", func(s *sample) { s.note(event{Kind: faultPlanned, What: "kill"}) }},

@@ -65,7 +65,10 @@ func (r *rig) isKept(ctx context.Context) error {
 
 // removeRule returns once most of its files can be evicted. Clients may read the others again.
 func (r *rig) removeRule(ctx context.Context) error {
-	if err := r.await(ctx, healTimeout, func(ctx context.Context) error { return r.asOperator(ctx, nil, "keep", "--remove", smallTree) }); err != nil {
+	// One try has all of the time. If it were cut short after it had done its work, the next would find no rule.
+	removing, cancel := context.WithTimeout(ctx, healTimeout)
+	defer cancel()
+	if err := r.asOperator(removing, nil, "keep", "--remove", smallTree); err != nil {
 		return err
 	}
 	return r.await(ctx, healTimeout, func(ctx context.Context) error {

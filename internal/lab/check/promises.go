@@ -30,10 +30,18 @@ const (
 // labOnly has the checks that rest on the lab's own record.
 var labOnly = []string{"applied-stays", "no-starting-over", "hydrated-stays", "kept-stays", "browses-offline", "hints-only", "users-apart", "true-status", "no-crash", "no-leak"}
 
+// needTheEnd has the checks of which a run that ends early says nothing.
+var needTheEnd = []string{"recovers", "no-leak", "enough-load"}
+
+// endedEarly reports whether the lab stopped at a violation, which another check has.
+func (t *trial) endedEarly() bool { return len(t.events[givenUp])+len(t.events[stuck]) > 0 }
+
 // canTest reports whether the records could show that a promise was broken.
 func (t *trial) canTest(name string) bool {
 	if name == "jobs-start" {
 		return slices.ContainsFunc(t.views, t.mustOpen)
+	} else if t.endedEarly() && slices.Contains(needTheEnd, name) {
+		return false
 	}
 	return t.inLab() || !slices.Contains(labOnly, name)
 }
@@ -286,6 +294,9 @@ func (t *trial) recovers() findings {
 			f.add("%s: %s waited %v with no fault", c.view, c.Question, wait)
 		}
 	}
+	if t.endedEarly() {
+		return f
+	}
 	for _, name := range t.unfinished {
 		f.add("%s couldn't open and read a last view within %v", name, healTimeout)
 	}
@@ -296,6 +307,9 @@ func (t *trial) recovers() findings {
 }
 
 func (t *trial) enoughLoad() (f findings) {
+	if t.endedEarly() {
+		return f
+	}
 	r := &t.report
 	need := func(what string, have, least int64) {
 		if have < least {

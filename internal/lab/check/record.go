@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -88,12 +90,16 @@ const (
 	startedOver  eventKind = "started over"  // Who scanned or pulled all of snapshot Number
 	crashed      eventKind = "crashed"       // Who ended by itself, saying What
 	stuck        eventKind = "stuck"         // the lab didn't recover: What
+	givenUp      eventKind = "given up"      // the run ended at its first violation
 	leaked       eventKind = "leaked"        // What outlasted all jobs
 	heldUp       eventKind = "held up"       // Who, a bad member of a crowd, kept others waiting: What
 	intruded     eventKind = "intruded"      // Who, a user, did What to another
 	misreported  eventKind = "misreported"   // status said What, which was untrue
 	unkept       eventKind = "unkept"        // a rule of `keep` fell short: What
 )
+
+// damning are the kinds that fail a run, whatever else happens.
+var damning = []eventKind{crashed, stuck, leaked, heldUp, intruded, misreported, unkept}
 
 type event struct {
 	Kind      eventKind
@@ -110,6 +116,7 @@ type recorder struct {
 	zstd    *zstd.Encoder
 	encoder *gob.Encoder
 	err     error
+	damned  atomic.Bool // it has such an event
 }
 
 func newRecorder(path string) (*recorder, error) {
@@ -137,6 +144,9 @@ func (r *recorder) add(e entry) {
 func (r *recorder) note(e event) {
 	if e.At.IsZero() {
 		e.At = time.Now()
+	}
+	if slices.Contains(damning, e.Kind) {
+		r.damned.Store(true)
 	}
 	r.add(entry{Event: &e})
 }

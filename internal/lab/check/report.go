@@ -120,7 +120,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, c := range r.Checks {
 		if c.Untested {
-			fmt.Fprintf(w, "--    %-17s not tested by clients alone\n", c.Name)
+			fmt.Fprintf(w, "--    %-17s not tested by these records\n", c.Name)
 			continue
 		} else if c.Violations == 0 {
 			fmt.Fprintf(w, "ok    %-17s %s\n", c.Name, c.Promise)

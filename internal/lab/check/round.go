@@ -21,9 +21,15 @@ const (
 	mostAtOnce = 6
 )
 
+// errBroken ends a run whose verdict is certain.
+var errBroken = errors.New("a promise is broken, so the other faults are left out")
+
 // round has some faults at once, each on a process of its own, and heals them.
 // It leaves every process running.
 func (r *rig) round(ctx context.Context, faults []fault) (err error) {
+	if r.record.damned.Load() {
+		return errBroken
+	}
 	// What one loss leaves must be copied again before the next.
 	careful := slices.ContainsFunc(faults, func(f fault) bool { return f.lossy || f.alone })
 	if r.rand.IntN(3) == 0 || careful {

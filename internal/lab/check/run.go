@@ -102,6 +102,10 @@ func (r *rig) exercise(ctx context.Context, deck []fault) error {
 	if errors.As(err, new(notRecovered)) && ctx.Err() == nil {
 		r.record.note(event{Kind: stuck, Who: "the lab", What: err.Error()})
 		return nil
+	} else if errors.Is(err, errBroken) {
+		r.say("%v", errBroken)
+		r.record.note(event{Kind: givenUp})
+		return nil
 	} else if err != nil {
 		return err
 	}
