@@ -19,6 +19,7 @@ type space struct {
 	owed        atomic.Int64  // of the capacity, to the store's other disks
 	someUnread  atomic.Bool
 	regrouping  atomic.Bool // see Set.Grouped
+	removal     progress    // of segments
 
 	mu       sync.Mutex
 	freed    sync.Cond
@@ -181,6 +182,7 @@ func (s *space) remove(seg *segment, evicted int64) {
 	delete(s.dirty, seg)
 	s.pooled[seg.pool] -= seg.size
 	s.evicted += evicted
+	s.removal.step()
 	s.freed.Broadcast()
 }
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/block"
 )
 
 func TestAStalledWriteLeavesItsCallersBufferAlone(t *testing.T) {
@@ -31,4 +35,31 @@ func TestAStalledWriteLeavesItsCallersBufferAlone(t *testing.T) {
 	require.Eventually(t, func() bool { return !d.Lacks(ids[0]) || !d.Lacks(ids[1]) }, time.Minute, time.Millisecond)
 	assert.True(t, d.Lacks(ids[1]))
 	assert.Equal(t, 1, present(t, d, ids))
+}
+
+func TestASlowBatchThatGetsOnDoesNotStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		slow   []errorfs.OpKind
+		blocks int
+	}{
+		"it has several steps":  {[]errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileSyncData}, 1},
+		"it waits for eviction": {[]errorfs.OpKind{errorfs.OpRemove}, 2 * MinCapacity / block.Size},
+	} {
+		testenv.Synctest(t, func(t *testing.T) {
+			d := mustOpen(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if slices.Contains(test.slow, op.Kind) && strings.HasSuffix(op.Path, segmentSuffix) {
+					time.Sleep(stallLimit * 2 / 3)
+				}
+				return nil
+			})), "/s", MinCapacity)
+			defer d.Close()
+			done := make(chan error, test.blocks)
+			for _, id := range fresh(test.blocks, block.Size) {
+				d.Put(frameOf(id), 1, Bulk, func(err error) { done <- err })
+			}
+			for range test.blocks {
+				require.NoError(t, <-done, name)
+			}
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,6 +134,9 @@ type writer struct {
 	passing bool
 	buf     []byte // of whoever has a batch under way, which is one at a time
 
+	progress   progress
+	awaitsRoom atomic.Bool
+
 	mu     sync.Mutex
 	seg    *segment // nil between segments
 	file   vfs.File
@@ -148,7 +152,7 @@ func (w *writer) serve(l *lane) {
 		}
 		started := time.Now()
 		staging := w.stage(batch) // A batch that stalls is answered early, and its callers then reuse their frames.
-		w.d.watched(l, batch, func() error {
+		w.watched(l, batch, func() error {
 			if staging != nil {
 				return staging
 			}
@@ -180,7 +184,7 @@ func (w *writer) admit(batch []write) error {
 	var err error
 	if slices.ContainsFunc(batch, func(wr write) bool { return !wr.fits }) {
 		size = int64(batchSize(batch))
-		err = w.d.space.reserve(size)
+		err = w.reserve(size)
 	}
 	if err == nil {
 		err = w.commit(batch)
@@ -291,6 +295,7 @@ func (w *writer) allocate() (err error) {
 }
 
 func (w *writer) writeLocked(buf []byte) error {
+	defer w.progress.step()
 	n, err := w.file.Write(buf)
 	w.offset += int64(n)
 	w.d.space.grow(w.seg, n)
@@ -301,6 +306,7 @@ func (w *writer) writeLocked(buf []byte) error {
 }
 
 func (w *writer) createLocked() error {
+	defer w.progress.step()
 	d := w.d
 	seg := d.space.create(w)
 	file, err := d.opts.FS.Create(d.path(seg.name()), vfs.WriteCategoryUnspecified)
