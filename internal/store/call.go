@@ -181,10 +181,11 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 
 // done reports a block that is wanted without its frame. Read-ahead's are named: if this store
 // fails, a stand-in would otherwise fetch what the job has since read, ahead of what it waits for.
+// So are a plan's, which its askers take as they land.
 func (c *call) done(id block.ID) {
 	reply := c.out.Fields()
 	reply.DoneBytes += int64(id.Len())
-	if c.class == pb.Class_CLASS_AHEAD {
+	if c.class == pb.Class_CLASS_AHEAD || c.class == pb.Class_CLASS_LOOK_AHEAD {
 		reply.Done = id.Append(reply.Done)
 	}
 }

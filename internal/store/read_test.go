@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -44,8 +45,10 @@ func TestHydrateAndHydratedOnly(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1)
 	warm, cold := files(20, 300<<10), files(5, 10)
-	_, err := r.worker.Hydrate(r.ctx, site.Ask{Job: "warm"}, warm)
+	var landed atomic.Int64
+	_, err := r.worker.Hydrate(r.ctx, site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: "warm", Landed: func(ids []block.ID) { landed.Add(int64(len(ids))) }}, warm)
 	require.NoError(t, err)
+	assert.EqualValues(t, len(warm), landed.Load())
 	assert.Equal(t, 1, r.copiesOf(warm))
 	outcome, err := r.tryRead(r.ctx, site.Ask{HydratedOnly: true}, slices.Concat(warm, cold))
 	require.NoError(t, err)

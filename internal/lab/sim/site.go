@@ -169,6 +169,8 @@ func (n *node) readFrom(ctx context.Context, store *node, ask site.Ask, ids []bl
 			if err := n.receive(ctx, store, batch, bytes, deliver); err != nil {
 				return o, left, err
 			}
+		} else if ask.Landed != nil {
+			ask.Landed(batch)
 		}
 		left = rest
 	}

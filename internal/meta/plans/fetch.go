@@ -29,11 +29,11 @@ var askedBytes = promauto.NewCounter(prometheus.CounterOpts{
 
 // fetching is what a plan has asked of the stores.
 type fetching struct {
-	asked map[blockKey]*batch
+	asked map[blockKey]bool // true once it has landed, or the stores have given up
 	// opened are the files that an asker's job has opened. Their readers fetch what they need of them.
 	opened   map[tree.Ino]bool
 	nextCall time.Time
-	landings int64
+	landings int64 // of whole batches
 
 	askedBytes, landedBytes, wireBytes int64
 }
@@ -45,16 +45,6 @@ type blockKey struct {
 }
 
 func keyOf(id block.ID) blockKey { return blockKey{id.Stub.Ino, id.Index} }
-
-type batch struct {
-	length int64
-	landed bool // or the stores have given up
-}
-
-func (p *plan) hasLandedLocked(id block.ID) bool {
-	b := p.asked[keyOf(id)]
-	return b == nil || b.landed
-}
 
 // wanted returns the most that one call could buy.
 func (o *order) wanted() int64 {
@@ -68,55 +58,78 @@ func (o *order) wanted() int64 {
 func (p *plan) buyLocked(a *asker, grant int64) (bought []block.ID) {
 	o := a.order
 	for calls := 0; calls < pb.MaxPlanGrant/pb.PlanBatchBytes && o.out < batchesOut; calls++ {
-		b := &batch{}
-		ids := p.cutLocked(o, b, min(grant, pb.PlanBatchBytes))
+		ids, length := p.cutLocked(o, min(grant, pb.PlanBatchBytes))
 		if len(ids) == 0 {
 			break
 		}
-		p.startLocked(a, b, ids)
-		bought, grant = append(bought, ids...), grant-b.length
+		p.startLocked(a, ids, length)
+		bought, grant = append(bought, ids...), grant-length
 	}
 	return bought
 }
 
-// cutLocked puts the next blocks of an order in a batch, but for those that nobody need ask for.
-func (p *plan) cutLocked(o *order, b *batch, most int64) (ids []block.ID) {
+// cutLocked returns the next batch of an order. It passes over the blocks that nobody need ask for.
+func (p *plan) cutLocked(o *order, most int64) (ids []block.ID, length int64) {
 	for ; o.asked < len(o.blocks); o.asked++ {
 		id := o.blocks[o.asked]
-		if p.asked[keyOf(id)] != nil || p.opened[id.Stub.Ino] {
+		landed, asked := p.asked[keyOf(id)]
+		switch {
+		case landed, !asked && p.opened[id.Stub.Ino]:
+			o.landed = append(o.landed, int32(o.asked))
 			continue
+		case asked:
+		case len(ids) == batchBlocks || length+int64(id.Len()) > most:
+			return ids, length
+		default:
+			p.asked[keyOf(id)] = false
+			ids, length = append(ids, id), length+int64(id.Len())
 		}
-		if len(ids) == batchBlocks || b.length+int64(id.Len()) > most {
-			break
-		}
-		p.asked[keyOf(id)] = b
-		ids, b.length = append(ids, id), b.length+int64(id.Len())
+		o.awaited[keyOf(id)] = int32(o.asked)
 	}
-	return ids
+	return ids, length
 }
 
 // startLocked charges a batch to an asker at its full length, and once it has landed at what has crossed for it.
-func (p *plan) startLocked(a *asker, b *batch, ids []block.ID) {
+func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
 	o, now := a.order, time.Now()
 	delay := max(p.nextCall.Sub(now), 0)
 	p.nextCall = now.Add(delay + time.Duration(len(ids))*blockGap)
 	o.out++
-	a.reserved += b.length
-	p.askedBytes += b.length
+	a.reserved += length
+	p.askedBytes += length
 	p.claim.grow(int64(len(ids)) * askedCost)
-	askedBytes.Add(float64(b.length))
+	askedBytes.Add(float64(length))
+	ask := site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: a.job}
+	// Under load all batches end together, so askers would take nothing until the link had finished.
+	ask.Landed = func(some []block.ID) { p.Update(func() { p.landLocked(some) }) }
 	go func() {
 		monitor.Sleep(p.ctx, delay)
 		// A job that opens what couldn't be fetched asks for that itself, and hears why.
-		outcome, _ := p.service.stores.Hydrate(p.ctx, site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: a.job}, ids)
+		outcome, _ := p.service.stores.Hydrate(p.ctx, ask, ids)
 		p.Update(func() {
-			b.landed = true
+			p.landLocked(ids)
 			o.out--
-			a.reserved -= b.length
+			a.reserved -= length
 			a.spent += outcome.PulledWireBytes
 			p.landings++
-			p.landedBytes += b.length
 			p.wireBytes += outcome.PulledWireBytes
 		})
 	}()
+}
+
+func (p *plan) landLocked(ids []block.ID) {
+	for _, id := range ids {
+		key := keyOf(id)
+		if landed, asked := p.asked[key]; landed || !asked {
+			continue
+		}
+		p.asked[key] = true
+		p.landedBytes += int64(id.Len())
+		for _, o := range p.orders {
+			if at, awaited := o.awaited[key]; awaited {
+				o.landed = append(o.landed, at)
+				delete(o.awaited, key)
+			}
+		}
+	}
 }

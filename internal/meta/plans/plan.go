@@ -3,6 +3,7 @@ package plans
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -16,7 +17,7 @@ import (
 
 const (
 	// blockCost is a block's place in an order, and askedCost its place in plan.asked.
-	blockCost, askedCost = 48, 48
+	blockCost, askedCost = 88, 40
 	// maxTold is the most blocks that one reply says have landed.
 	maxTold = 1 << 14
 )
@@ -45,9 +46,11 @@ type order struct {
 	made   bool
 	err    error // why it wasn't
 	blocks []block.ID
-	// The stores have been asked for the blocks before asked, and have those before landed.
-	asked, landed int
-	out           int // batches under way
+	// The stores have been asked for the blocks before asked. The position of each of those is in awaited, or else in landed.
+	asked   int
+	awaited map[blockKey]int32
+	landed  []int32 // as they came
+	out     int     // batches under way
 }
 
 type asker struct {
@@ -63,7 +66,7 @@ type asker struct {
 
 func newPlan(s *Service, at subtree, user uint32) *plan {
 	p := &plan{service: s, subtree: at, claim: s.room.claim(user), orders: map[taste]*order{}, askers: map[uint64]*asker{}}
-	p.asked, p.opened = map[blockKey]*batch{}, map[tree.Ino]bool{}
+	p.asked, p.opened = map[blockKey]bool{}, map[tree.Ino]bool{}
 	p.ctx, p.cancel = context.WithCancel(s.ctx)
 	time.AfterFunc(leaseTime, func() { p.Update(p.endIfUnwantedLocked) }) // It may only have been prepared.
 	return p
@@ -219,7 +222,7 @@ func (p *plan) enrol(a *asker, w wish) (unmade *order) {
 		p.opened[file] = true
 	}
 	if p.orders[w.taste] == nil {
-		unmade = &order{taste: w.taste, claim: p.service.room.claim(a.user)}
+		unmade = &order{taste: w.taste, claim: p.service.room.claim(a.user), awaited: map[blockKey]int32{}}
 		p.orders[w.taste] = unmade
 	}
 	a.order = p.orders[w.taste]
@@ -255,13 +258,12 @@ func (p *plan) answer(ctx context.Context, r *pb.PlanRequest) *pb.PlanReply {
 
 func (p *plan) tellLocked(a *asker, told int, takes bool) (state *pb.PlanState, landed []byte) {
 	o := a.order
-	for o.landed < o.asked && p.hasLandedLocked(o.blocks[o.landed]) {
-		o.landed++
-	}
-	from, to := min(max(told, 0), o.landed), o.landed
+	from, to := min(max(told, 0), len(o.landed)), len(o.landed)
 	if takes {
 		to = min(to, from+maxTold)
-		landed = block.PackIDs(o.blocks[from:to])
+		for _, at := range slices.Sorted(slices.Values(o.landed[from:to])) {
+			landed = o.blocks[at].Append(landed)
+		}
 	}
 	return &pb.PlanState{
 		Lease: a.lease, Landings: p.landings, Told: int64(to), Spent: a.spent, Reserved: a.reserved,

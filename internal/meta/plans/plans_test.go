@@ -36,7 +36,7 @@ type rig struct {
 
 	mu       sync.Mutex
 	listed   int
-	cut      bool
+	cut      bool // only the first block of a batch lands
 	out      int
 	asked    map[block.ID]int
 	byJob    map[string]int64
@@ -113,6 +113,9 @@ func (r *rig) Hydrate(ctx context.Context, ask site.Ask, ids []block.ID) (o site
 		crossed = nil
 	}
 	r.mu.Unlock()
+	if r.cut {
+		ask.Landed(ids[:1])
+	}
 	select {
 	case <-crossed:
 	case <-ctx.Done():
@@ -242,8 +245,8 @@ func TestJobsThatOpenOtherKindsGetOtherOrders(t *testing.T) {
 		tables := r.addFiles(r.add(top, "tables", dirMode, 0).Ino, ".csv", 400, block.Size)
 		a, b := r.view(alice, 1<<30, images[0]), r.view(alice, 1<<30, tables[0])
 		together(a, b)
-		assert.Equal(t, images, a.landed)
-		assert.Equal(t, tables, b.landed)
+		assert.ElementsMatch(t, images, a.landed)
+		assert.ElementsMatch(t, tables, b.landed)
 	})
 }
 
@@ -281,8 +284,9 @@ func TestAPlanEndsWithItsLastAsker(t *testing.T) {
 		for range batchesOut {
 			payer.ask()
 		}
-		silent.ask()
 		assert.Equal(t, batchesOut, r.batchesOut())
+		silent.ask()
+		assert.Len(t, silent.landed, batchesOut, "a block needn't wait for its batch")
 		payer.leave()
 		payer.leave()
 		assert.Equal(t, batchesOut, r.batchesOut(), "what one has bought goes on for the other")

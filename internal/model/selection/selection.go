@@ -88,6 +88,12 @@ type candidate struct {
 
 func (c candidate) familiar() bool { return *c.alike > 0 }
 
+// bulk is a coarse size. Within one, files go by inode: neighbours share their stores, and their place at the source.
+func (c candidate) bulk() int {
+	bulk, _ := slices.BinarySearch([]int64{64 << 10, FileStart, shortFile}, c.Size)
+	return bulk
+}
+
 // New returns an empty one.
 func New(fill Fill) *Selection {
 	s := &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[Kind]*int{}}
@@ -190,8 +196,8 @@ func (s *Selection) Blocks() iter.Seq[block.ID] {
 			switch {
 			case a.distance != b.distance:
 				return a.distance - b.distance
-			case a.Size != b.Size:
-				return cmp.Compare(a.Size, b.Size)
+			case a.bulk() != b.bulk():
+				return a.bulk() - b.bulk()
 			}
 			return cmp.Compare(a.Ino, b.Ino)
 		})

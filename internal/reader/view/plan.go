@@ -23,8 +23,8 @@ const (
 	planPause = 500 * time.Millisecond
 	// leaveTimeout is how long a view tries to leave a plan, which would otherwise wait for its lease to lapse.
 	leaveTimeout = time.Second
-	// maxLandings bounds the news of landed blocks that a view has yet to take. Any more is dropped.
-	maxLandings = 1024
+	// landingGap lets landed blocks gather between two calls.
+	landingGap = 10 * time.Millisecond
 	// bestRatio is how well contents may compress, and so how many times its size may fit in the cache.
 	bestRatio = 4
 )
@@ -37,9 +37,12 @@ type asking struct {
 	asker *pb.PlanAsker
 	known *pb.PlanState
 
-	landed   chan []block.ID // nil if the view takes nothing
-	takeable int64           // bytes, of which more would never fit in the cache
-	spent    int64           // on the link
+	takeable int64 // bytes, of which more would never fit in the cache
+	spent    int64 // on the link
+
+	mu     monitor.Monitor
+	landed []block.ID // and not yet taken
+	ended  bool
 }
 
 // homeOf sends all calls about a directory to one catalog node.
@@ -63,11 +66,11 @@ func (f *filling) followPlan(fill selection.Fill) bool {
 		a.run()
 		return fill.Long && a.spent > 0
 	}
-	a.landed, a.takeable = make(chan []block.ID, maxLandings), bestRatio*v.host.memory.Capacity()
+	a.takeable = bestRatio * v.host.memory.Capacity()
 	running, ended := context.WithCancel(v.ctx)
 	v.background.Go(func() {
 		defer ended()
-		defer close(a.landed)
+		defer a.mu.Update(func() { a.ended = true })
 		a.run()
 	})
 	brought := a.take(running)
@@ -80,7 +83,7 @@ func (a *asking) take(running context.Context) bool {
 	follow, ledCrowd := a.guide.follow, a.fill.Followers > 0
 	leads := func() bool { return follow.Front() }
 	b := a.newBatcher(site.Ask{HydratedOnly: true}, unpaid)
-	for ids := range a.landed {
+	for ids := a.nextLanded(); ids != nil; ids = a.nextLanded() {
 		for next := range b.batches(a.lacking(slices.Values(ids))) {
 			overtaken := ledCrowd && !follow.isFront() && !follow.Await(running, leads)
 			if overtaken || !b.bringWhenRoom(next) {
@@ -89,6 +92,15 @@ func (a *asking) take(running context.Context) bool {
 		}
 	}
 	return b.finish()
+}
+
+// nextLanded returns nil once nothing more will land.
+func (a *asking) nextLanded() (ids []block.ID) {
+	a.mu.Await(a.view.ctx, func() bool {
+		ids, a.landed = a.landed, nil
+		return ids != nil || a.ended
+	})
+	return ids
 }
 
 func (a *asking) run() {
@@ -109,6 +121,9 @@ func (a *asking) run() {
 		v.budget.Refund(prefetch.Link, request.Grant)
 		switch joins = reply.GetState() == nil; status.Code(err) {
 		case codes.OK:
+			if len(reply.Landed) > 0 && len(reply.Bought) == 0 && !a.known.Settled {
+				monitor.Sleep(v.ctx, landingGap)
+			}
 		case codes.ResourceExhausted, codes.Aborted:
 			monitor.Sleep(v.ctx, planPause/2+rand.N(planPause))
 		default:
@@ -155,10 +170,7 @@ func (a *asking) hear(reply *pb.PlanReply) {
 		for _, id := range landed {
 			a.takeable -= int64(id.Len())
 		}
-		select {
-		case a.landed <- landed:
-		default:
-		}
+		a.mu.Update(func() { a.landed = append(a.landed, landed...) })
 	}
 }
 

@@ -272,7 +272,7 @@ type PlanState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         uint64                 `protobuf:"fixed64,1,opt,name=lease,proto3" json:"lease,omitempty"`      // with another, the rest starts again from zero
 	Landings      int64                  `protobuf:"varint,2,opt,name=landings,proto3" json:"landings,omitempty"` // of the plan's batches
-	Told          int64                  `protobuf:"varint,3,opt,name=told,proto3" json:"told,omitempty"`         // how far along its order it has heard of landed blocks
+	Told          int64                  `protobuf:"varint,3,opt,name=told,proto3" json:"told,omitempty"`         // the blocks of its order that it has heard have landed
 	Spent         int64                  `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`       // the bytes that have crossed for its batches
 	Reserved      int64                  `protobuf:"varint,5,opt,name=reserved,proto3" json:"reserved,omitempty"` // the length of those that are under way
 	Wanted        int64                  `protobuf:"varint,6,opt,name=wanted,proto3" json:"wanted,omitempty"`     // the most that it could buy now
@@ -364,7 +364,7 @@ type PlanReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         *PlanState             `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`   // absent if the asker must join
 	Bought        []byte                 `protobuf:"bytes,2,opt,name=bought,proto3" json:"bought,omitempty"` // block.PackIDs, by this call
-	Landed        []byte                 `protobuf:"bytes,3,opt,name=landed,proto3" json:"landed,omitempty"` // block.PackIDs, in its order
+	Landed        []byte                 `protobuf:"bytes,3,opt,name=landed,proto3" json:"landed,omitempty"` // block.PackIDs, the most useful first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

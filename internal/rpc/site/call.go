@@ -174,6 +174,11 @@ func (c *call) take(reply *pb.BlockReply) error {
 		}
 		return nil
 	}
+	var done []block.ID
+	err := c.settleInto(&done, reply.Done)
+	if c.ask.Landed != nil && len(done) > 0 {
+		c.ask.Landed(done)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	o := &c.outcome
@@ -181,8 +186,7 @@ func (c *call) take(reply *pb.BlockReply) error {
 	o.Marked = o.Marked || reply.Marked
 	o.PulledBytes += reply.PulledBytes
 	o.PulledWireBytes += reply.PulledWireBytes
-	return errors.Join(c.settleInto(&o.Missing, reply.Missing), c.settleInto(&o.Gone, reply.Gone), c.settleInto(&o.Failed, reply.Failed),
-		c.settleInto(new([]block.ID), reply.Done))
+	return errors.Join(err, c.settleInto(&o.Missing, reply.Missing), c.settleInto(&o.Gone, reply.Gone), c.settleInto(&o.Failed, reply.Failed))
 }
 
 func (c *call) settleInto(list *[]block.ID, packed []byte) error {
