@@ -206,6 +206,7 @@ func TestAnEchoIsListedNoLongerThanItsBasis(t *testing.T) {
 				t.Parallel()
 				d, echo, basis := mustOpen(t, vfs.Default, t.TempDir(), 256<<20), version(2)[0], version(1)[0]
 				defer func() { assert.NoError(t, d.Close()) }()
+				d.PauseTidying() // The basis must stay in its segment, half of which may be dead.
 				for n, id := range []block.ID{basis, echo} {
 					putVersion(t, d, []block.ID{id}, block.Plain)
 					mustLabel(t, d, claimOfVersion(n), []block.ID{id})
