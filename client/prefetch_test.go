@@ -3,7 +3,7 @@ package client_test
 import (
 	"math/rand/v2"
 	"path/filepath"
-	"sync"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,29 +75,23 @@ func TestAReadingListOutlivesARestart(t *testing.T) {
 
 func TestTheManyReadersOfALargeFileTakeItAsAFeed(t *testing.T) {
 	s := up(t, 1_000_000)
-	var readers sync.WaitGroup
 	var views []*client.FS
+	var files []readerAt
+	var want synthetic.Entry
 	for range 10 {
 		fsys, truth := s.open(client.Options{CacheSize: 64 << 20})
-		want, err := truth.Lookup(synthetic.BigText)
-		require.NoError(t, err)
 		file, err := fsys.Open(synthetic.BigText)
 		require.NoError(t, err)
-		views = append(views, fsys)
-		readers.Go(func() {
-			p := make([]byte, 300_000)
-			for offset := int64(0); offset < 60<<20; offset += int64(len(p)) {
-				_, err := file.(readerAt).ReadAt(p, offset)
-				assert.True(t, err == nil && want.Has(p, offset), "at %d: %v", offset, err)
-			}
-		})
+		want, err = truth.Lookup(synthetic.BigText)
+		require.NoError(t, err)
+		views, files = append(views, fsys), append(files, file.(readerAt))
 	}
-	readers.Wait()
-	fed := 0
-	for _, fsys := range views {
-		if fsys.Stats().Prefetch.FileFeed.ReadBytes > 0 {
-			fed++
+	unfed := func(fsys *client.FS) bool { return fsys.Stats().Prefetch.FileFeed.ReadBytes == 0 }
+	p := make([]byte, 300_000)
+	for offset := int64(0); offset < 60<<20 || slices.ContainsFunc(views, unfed); offset += int64(len(p)) {
+		for _, file := range files {
+			_, err := file.ReadAt(p, offset)
+			require.True(t, err == nil && want.Has(p, offset), "at %d: %v", offset, err)
 		}
 	}
-	assert.Equal(t, 2, fed, "all but the first eight")
 }

@@ -24,11 +24,14 @@ const (
 	cpuPerListing                  = 0.8
 	sourceTimePerBlock             = 50e-6 // of all its cores
 
+	// loaderCores is what a reader and its loader can use together.
+	loaderCores = 3
+
 	// agentsPart is the part of a read's CPU that a turn makes nicer.
 	agentsPart = 0.5
 
 	// Lengths on the wire, for a byte of the shared set. Other files don't compress.
-	storedRatio, packedRatio = 1 / 2.8, 0.44
+	storedRatio, packedRatio = 1 / 2.8, 0.33
 
 	lanRoundTrip = 500 * time.Microsecond
 	// coldDelay is the link's round trip, a read at the source and a sync at the store.
@@ -41,6 +44,9 @@ const (
 	// readQuantum is how much CPU a reader uses before it pays, in seconds.
 	readQuantum = 0.02
 )
+
+// speeds has the rate of each twentieth of a rented cluster's machines, over the median's.
+var speeds = [...]float64{.2, .33, .43, .47, .62, .72, .8, .86, .92, .98, 1.04, 1.1, 1.15, 1.2, 1.27, 1.35, 1.43, 1.5, 1.6, 1.8}
 
 // turnWeight returns the weight of a reader and its mount's thread, which take turns to run. Each
 // step of a nice value is worth a factor of 1.25 in Linux.

@@ -219,12 +219,15 @@ func (p *process) awake(ctx context.Context) error {
 }
 
 // work starts a thread on so many CPU-seconds.
-func (p *process) work(cpu, weight float64) <-chan struct{} {
+func (p *process) work(cpu, weight float64) <-chan struct{} { return p.workOn(1, cpu, weight) }
+
+// workOn is work that up to so many cores can share.
+func (p *process) workOn(cores, cpu, weight float64) <-chan struct{} {
 	share := 1.0
 	if p.is(crawling) {
 		share = float64(crawlRun) / float64(crawlPeriod)
 	}
-	return p.cpu.start(cpu, weight*share, share)
+	return p.cpu.start(cpu, weight*share, cores*share)
 }
 
 func (p *process) count(peer *process, add Load) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -30,6 +31,15 @@ type Result struct {
 	Abandoned               int64            // packs, as they were being sent
 	// Loading is how many workers still lacked shared files at the end of each second.
 	Loading []int
+	// Last has the workers that took longest for those, from the very last.
+	Last []Laggard
+}
+
+// Laggard is what a late worker has handled, and its machine's network in bytes a second.
+type Laggard struct {
+	Took time.Duration
+	Rate float64
+	Load
 }
 
 func (b *burst) result() *Result {
@@ -40,6 +50,7 @@ func (b *burst) result() *Result {
 	r.Loading = make([]int, time.Since(b.start)/time.Second)
 	for _, w := range b.workers {
 		stats := w.view.Stats()
+		r.Last = append(r.Last, Laggard{time.Duration(w.shared.Load()), w.nic.rate, roleOf([]*node{w.node}).Most})
 		r.StoreWaits, r.ReadByViews = r.StoreWaits+stats.StoreWaits, r.ReadByViews+stats.ReadBytes
 		r.SiteBytes, r.ListBytes = r.SiteBytes+stats.SiteBytes, r.ListBytes+stats.Prefetch.List.ReadBytes
 		for i := range r.Loading {
@@ -48,6 +59,8 @@ func (b *burst) result() *Result {
 			}
 		}
 	}
+	slices.SortFunc(r.Last, func(a, b Laggard) int { return cmp.Compare(b.Took, a.Took) })
+	r.Last = r.Last[:min(len(r.Last), 4)]
 	for _, file := range b.workers[0].files {
 		r.SharedBytes += file.Size
 	}
@@ -114,5 +127,8 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "store: most %v; mean %v\nworker: most %v; mean %v\n", r.Store.Most, r.Store.Mean, r.Worker.Most, r.Worker.Mean)
 	fmt.Fprintf(&s, "a worker's shared files %d MB; link: shared %d MB, own %d MB; reads that asked a store %d; from the site %.2f times the bytes read\n",
 		r.SharedBytes/1e6, r.LinkShared/1e6, r.LinkOwn/1e6, r.StoreWaits, float64(r.SiteBytes)/float64(r.ReadByViews))
+	for _, l := range r.Last {
+		fmt.Fprintf(&s, "late: %.1f s on %.0f MB/s: %v\n", l.Took.Seconds(), l.Rate/1e6, l.Load)
+	}
 	return s.String()
 }

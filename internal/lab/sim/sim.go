@@ -61,6 +61,12 @@ type Scenario struct {
 
 	// Slow is the part of the stores and of the workers' machines that have half the cores and network.
 	Slow float64
+	// Uneven gives those machines the speeds that a rented cluster's had, from a fifth of the usual to nearly twice.
+	Uneven bool
+	// Mounts is how many workers share a machine.
+	Mounts int
+	// Loaders lets a reader use several cores.
+	Loaders bool
 
 	// SharedOnly has workers stop once they have the shared files.
 	SharedOnly bool
@@ -85,6 +91,7 @@ type Scenario struct {
 func (s *Scenario) setDefaults() {
 	s.SharedOnly = s.SharedOnly || s.CheckpointMB > 0
 	s.Workers, s.Stores, s.Files, s.Coarse = cmp.Or(s.Workers, 1500), cmp.Or(s.Stores, 56), cmp.Or(s.Files, 5e6), cmp.Or(s.Coarse, 1)
+	s.Mounts = cmp.Or(s.Mounts, mountsPerMachine)
 	s.LinkMBps, s.Listing, s.Diff = cmp.Or(s.LinkMBps, 350), cmp.Or(s.Listing, 1.4), cmp.Or(s.Diff, 14)
 	s.Timeout, s.StrikeAt, s.NiceWorth = cmp.Or(s.Timeout, 180), cmp.Or(s.StrikeAt, 0.3), cmp.Or(s.NiceWorth, 0.3)
 }
@@ -155,6 +162,9 @@ func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 		rate := machineRate
 		if random.Float64() < s.Slow {
 			count, rate = count/2, rate/2
+		} else if s.Uneven {
+			speed := speeds[random.IntN(len(speeds))]
+			count, rate = count*min(math.Sqrt(speed), 1), rate*speed
 		}
 		return &machine{cpu: cores{count: count}, nic: line{rate: rate}, cpuPerByte: cpuPerByte}
 	}
@@ -172,7 +182,7 @@ func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 	w.ring = place.NewRing(places)
 	var m *machine
 	for i := range s.Workers {
-		if i%mountsPerMachine == 0 {
+		if i%s.Mounts == 0 {
 			m = newMachine(workerCores, workerCPUPerByte)
 		}
 		n := &node{process: newProcess(ctx, m), world: w, number: i}

@@ -100,8 +100,8 @@ func TestEachOfManyProgramsGetsAList(t *testing.T) {
 func TestAPopularFileLeavesAStoreAFewTimes(t *testing.T) {
 	r := play(t, Scenario{Workers: 48, Stores: 3, Files: 100_000, CheckpointMB: 80, Listing: 0.3})
 	t.Logf("\n%v", r)
-	// Each store has one direct reader, four workers and a store below it, and 16 who read the file's start.
-	assert.Less(t, r.Store.Mean.Out, 10*r.SharedBytes)
+	// The stores send it to four workers and to each other, and its start to the first readers.
+	assert.Less(t, r.Store.Mean.Out, 4*r.SharedBytes)
 	assert.Less(t, r.LinkOwn, r.SharedBytes+1e6)
 	assert.Less(t, r.Shared.Max, 60.0)
 }

@@ -121,7 +121,11 @@ func (r *reader) pay() bool {
 	if !r.burst.EqualShares {
 		weight = turnWeight(r.burst.NiceWorth * float64(r.view.Turn()))
 	}
-	<-r.work(r.owed, weight)
+	cores := 1.0
+	if r.burst.Loaders {
+		cores = loaderCores
+	}
+	<-r.workOn(cores, r.owed, weight)
 	r.owed = 0
 	return r.awake(r.ctx) == nil
 }

@@ -305,7 +305,7 @@ func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
 }
 
 func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
-	for _, size := range []struct{ workers, stores, depth int }{{60, 3, 8}, {375, 56, 4}, {2500, 256, 6}, {10_000, 56, 20}} {
+	for _, size := range []struct{ workers, stores, depth int }{{60, 3, 6}, {375, 56, 9}, {2500, 256, 10}, {10_000, 56, 17}} {
 		tracker, now := newTracker(), time.Now()
 		depth, rank, children := map[string]int{}, map[string]int64{}, map[string]int{}
 		roots := 0
@@ -322,19 +322,35 @@ func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
 			}
 			require.LessOrEqual(t, depth[address]/1000, size.depth, "the mean number of workers above it")
 		}
-		assert.Equal(t, max(seatsPerStore*size.stores, minRoots), roots)
+		assert.Equal(t, max(size.stores/storesPerSeat, minRoots), roots)
 		for parent, n := range children {
 			require.LessOrEqual(t, n, 4*parents, "%s of %v", parent, size)
 		}
 	}
 }
 
-func TestAFileGetsAFeedOnlyOnceItIsPopular(t *testing.T) {
-	tracker, now, feed := newTracker(), time.Now(), list.Feed{File: files(1, 1)[0].Stub}
-	for i := range directReaders + 1 {
-		assert.Equal(t, i < directReaders, tracker.join(feed, 0, fmt.Sprint(i), 3, now).Direct)
+func TestAFileIsPopularOnlyWhileManyStreamTheSamePartAtOnce(t *testing.T) {
+	s, now, file := newStreams(), time.Now(), files(1, 1)[0].Stub
+	popular := func(reader uint64, from int64) bool {
+		return s.isPopular(file, &pb.JoinRequest{Feed: &pb.Segment{From: from}, Reader: reader, ReadingMillis: 1000}, now)
 	}
-	assert.True(t, tracker.join(feed, 0, "late", 3, now.Add(2*seatLifetime)).Direct)
+	for i := range uint64(3 * fileCrowd) {
+		now = now.Add(300 * time.Millisecond)
+		require.False(t, popular(i, 0), "in turn")
+	}
+	now = now.Add(time.Minute)
+	for i := range uint64(3 * fileCrowd) {
+		require.False(t, popular(i, int64(i+1)*startBlocks), "each has its own part")
+		require.False(t, popular(0, 0), "one asks again")
+	}
+	for i := range uint64(fileCrowd) {
+		require.Equal(t, i == fileCrowd-1, popular(i, 16))
+	}
+	assert.True(t, popular(0, 0))
+	now = now.Add(seatLifetime / 2)
+	assert.True(t, popular(100, 0))
+	now = now.Add(seatLifetime / 2)
+	assert.False(t, popular(101, 0), "latecomers don't keep it so")
 }
 
 func TestAWorkerOnAllInterfacesIsListedWhereItCallsFrom(t *testing.T) {
@@ -363,7 +379,7 @@ func TestFeedsShareTheSeatsAtTheStores(t *testing.T) {
 			}
 		}
 	}
-	assert.LessOrEqual(t, roots, 2*seatsPerStore*56+30*minRoots)
+	assert.LessOrEqual(t, roots, 2*56/storesPerSeat+30*minRoots)
 }
 
 func TestAFrontMayHaveReadTheLastBlockLongBefore(t *testing.T) {
@@ -438,7 +454,7 @@ func TestAWorkersParentsAreOfItsOwnWave(t *testing.T) {
 			require.Equal(t, fmt.Sprint(i%list.Waves), parent[:1])
 		}
 	}
-	assert.Equal(t, [...]int{56, 14, 14, 14}, roots)
+	assert.Equal(t, [...]int{56 / storesPerSeat, minRoots, minRoots, minRoots}, roots)
 }
 
 func TestAFrontThatOnlyRepeatsAListJoinsIt(t *testing.T) {
@@ -482,7 +498,7 @@ func TestWavesDoNotMultiplyTheSeatsOfManyFeeds(t *testing.T) {
 			}
 		}
 	}
-	assert.LessOrEqual(t, roots, 3*seatsPerStore*56+30*minRoots)
+	assert.LessOrEqual(t, roots, 3*56/storesPerSeat+30*minRoots)
 }
 
 func TestOnlyTheFrontThatNamedALargeFileTakesItBack(t *testing.T) {

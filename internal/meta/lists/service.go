@@ -50,12 +50,13 @@ type Service struct {
 	renewals map[uint64]chan struct{} // by the new list's id; closed at the end
 
 	tracker *tracker
+	streams *streams
 	pools   *pools
 }
 
 // New returns a service without lists. home reaches the home node, which may be this one.
 func New(home pb.ListsClient) *Service {
-	return &Service{id: rand.Uint64(), home: home, lists: newLibrary(), renewals: map[uint64]chan struct{}{}, tracker: newTracker(), pools: newPools()}
+	return &Service{id: rand.Uint64(), home: home, lists: newLibrary(), renewals: map[uint64]chan struct{}{}, tracker: newTracker(), streams: newStreams(), pools: newPools()}
 }
 
 // Register serves s.

@@ -25,21 +25,21 @@ import (
 //
 // Each wave of views has its own tree. In one tree, a late job's worker would fetch the whole feed
 // at once for an early child, and every machine's network would be full while the first wave
-// loads. The first wave has most of the seats at the stores, and the others a quarter as many.
+// loads. The first wave has the most seats at the stores, and the others a quarter as many.
 const (
-	// The stores have seatsPerStore each for one feed. Each further feed at the same time gets
-	// half as many as the last, so that all together get twice that, and minRoots at least. More would
-	// slow the stores, which make the packs and take in the link.
-	seatsPerStore = 1
+	// A feed has one seat for each storesPerSeat stores. Each further feed at the same time gets half as many
+	// as the last, and minRoots at least. Every pack needs frames from nearly every store, so one store that
+	// is kept busy with sending packs would set the pace of the whole crowd.
+	storesPerSeat = 8
 	minRoots      = parents
 	parents       = 4
-	// maxChildren is three times a seat's mean, which chance would now and then exceed in a large tree.
+	// seatsPerPlace share a place in each pack's tree of stores, so that few stores handle a pack.
+	seatsPerPlace = 4
+	// maxChildren is nearly three times a seat's mean, which chance would now and then exceed in a large tree.
 	maxChildren = 4 * parents
-	// Each level has 4/3 as many workers as the one above, so a parent sends 4/3 of what it
+	// Each level has 3/2 as many workers as the one above, so a parent sends 3/2 of what it
 	// receives. Wider trees are shallower, but load their upper machines more.
-	growthOver, growthUnder = 4, 3
-	// Up to directReaders workers, or one for each store, read a file without a feed.
-	directReaders = 8
+	growthOver, growthUnder = 3, 2
 
 	// seatLifetime is how long a worker is given new children. Its packs go soon after.
 	seatLifetime = time.Minute
@@ -65,10 +65,9 @@ type audience struct {
 	roots int // seats at the stores; zero until it has a feed
 	// A feed that began beside another has one tree. With a tree for each wave, 30 programs would
 	// have 16 seats each, however few the stores.
-	oneTree  bool
-	arrivals int
-	fed      int // the arrivals that have stores as parents
-	latest   time.Time
+	oneTree bool
+	fed     int // the arrivals that have stores as parents
+	latest  time.Time
 }
 
 type tracker struct {
@@ -91,7 +90,11 @@ func (s *Service) Join(ctx context.Context, r *pb.JoinRequest) (*pb.JoinReply, e
 			return nil, err
 		}
 	}
-	return s.tracker.join(feed, int(uint32(r.Wave)%list.Waves), address, max(int(r.Stores), 1), time.Now()), nil
+	now := time.Now()
+	if feed.List == 0 && !s.streams.isPopular(feed.File, r, now) {
+		return &pb.JoinReply{Direct: true}, nil
+	}
+	return s.tracker.join(feed, int(uint32(r.Wave)%list.Waves), address, max(int(r.Stores), 1), now), nil
 }
 
 // reachable returns the address at which others reach a calling worker that listens at this one.
@@ -114,13 +117,10 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 		a = &audience{}
 		t.feeds.Add(feed, a)
 	}
-	a.arrivals, a.latest = a.arrivals+1, now
-	if feed.List == 0 && a.arrivals <= max(directReaders, stores) {
-		return &pb.JoinReply{Direct: true}
-	}
+	a.latest = now
 	if a.roots == 0 {
 		t.recent = slices.DeleteFunc(t.recent, func(began time.Time) bool { return now.Sub(began) > feedLength })
-		a.roots = max(seatsPerStore*stores>>len(t.recent), minRoots)
+		a.roots = max(stores/storesPerSeat>>len(t.recent), minRoots)
 		a.oneTree = len(t.recent) > 0
 		t.recent = append(t.recent[max(len(t.recent)-bits.UintSize, 0):], now)
 	}
@@ -143,7 +143,7 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 		reply.Parents, reply.Level = seats.parentsOfNext(roots, address)
 	} else {
 		// A small crowd takes each pack from the top of its tree, and no other store handles it.
-		reply.Store = uint32(max(a.fed-1, 0) / seatsPerStore)
+		reply.Store = uint32(a.fed / seatsPerPlace)
 		a.fed++
 	}
 	a.waves[number] = seats

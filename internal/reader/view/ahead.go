@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"farsnap/internal/model/block"
-	"farsnap/internal/model/list"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/prefetch"
 	"farsnap/internal/rpc/pb"
@@ -19,11 +18,6 @@ const (
 	maxAhead = 128
 	// The rest of a file may take minutes, so it leaves most of those calls to others.
 	maxAheadForRest = maxAhead / 8
-	// feedFile is the shortest file whose streams may be worth a feed.
-	feedFile = 32 << 20
-	// feedPause is how long a view does without the feed of a file whose pack was late. A pack
-	// waits for all of its blocks, so each cold one would hold up the hydrated ones beside it.
-	feedPause = 20 * time.Second
 )
 
 var classes = [...]pb.Class{
@@ -42,9 +36,7 @@ type readingAhead struct {
 	fetch prefetch.Fetcher // fetchLocked, bound once
 	calls int
 	holes tree.Holes // of the file that Files is being told of
-
-	lateFile tree.Ino // whose pack was last late
-	lateAt   time.Time
+	feeding
 }
 
 // reading notes a read, and sets its class. A reading list fetches ahead of one that is listed.
@@ -97,12 +89,19 @@ func (r *readingAhead) isCold(ino tree.Ino) bool {
 // begin at once, so that the next read waits for them. A prefetch that fails is dropped: its
 // reader will meet the error.
 func (r *readingAhead) fetchLocked(urgency prefetch.Urgency, ids []block.ID) int {
+	if urgency == prefetch.Opening && r.askFirstLocked(ids) {
+		return len(ids)
+	}
+	return r.startLocked(urgency, ids)
+}
+
+func (r *readingAhead) startLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	v := r.view
-	file, rising := ids[0].Stub, ids[0].Index <= ids[len(ids)-1].Index
+	file := ids[0].Stub
 	if r.calls >= maxAhead || urgency == prefetch.Rest && r.calls >= maxAheadForRest {
 		return 0
-	} else if urgency == prefetch.Near && rising && r.mayFeed(ids) && v.host.feeds.Popular(list.Feed{File: file}) {
-		return r.feedLocked(ids)
+	} else if taken := r.feedLocked(urgency, ids); taken > 0 {
+		return taken
 	}
 	account := urgency.Account()
 	taken := v.budget.Take(account, int64(len(ids))*block.Size)
@@ -129,20 +128,6 @@ func (r *readingAhead) fetchLocked(urgency prefetch.Urgency, ids []block.ID) int
 	return count
 }
 
-// mayFeed reports whether blocks, which are in order, could come from their file's feed. A pack
-// would bring the holes in its segment across the link.
-func (r *readingAhead) mayFeed(ids []block.ID) bool {
-	file := ids[0].Stub
-	if file.Size < feedFile || file.Ino == r.lateFile && time.Since(r.lateAt) < feedPause {
-		return false
-	}
-	span := tree.Range{Start: list.FileSegment(ids[0]).From * block.Size, End: min(list.FileSegment(ids[len(ids)-1]).To*block.Size, file.Size)}
-	for data := range r.holes.Data(span) {
-		return data == span
-	}
-	return false
-}
-
 func (r *readingAhead) goLocked(ino tree.Ino, call func() (cold bool)) {
 	r.calls++
 	go func() {
@@ -154,31 +139,4 @@ func (r *readingAhead) goLocked(ino tree.Ino, call func() (cold bool)) {
 			r.FoundCold(ino)
 		}
 	}()
-}
-
-// feedLocked takes the segments that have the blocks from a popular file's feed. That spends
-// no budget: the file's first readers, who have no feed, bring it across the link.
-func (r *readingAhead) feedLocked(ids []block.ID) int {
-	v := r.view
-	first, last := ids[0], ids[len(ids)-1]
-	next := first
-	for next.Index <= last.Index {
-		segment := list.FileSegment(next)
-		if flying := v.host.claim(segment.FileBlocks()[next.Index-segment.From:]); len(flying) > 0 {
-			r.goLocked(first.Stub.Ino, func() bool {
-				end := sync.OnceFunc(func() { v.host.flights.endAll(flying) })
-				defer end()
-				defer time.AfterFunc(v.hintWait(v.host.site.Stretch(flightWait)), func() {
-					r.Lock()
-					defer r.Unlock()
-					r.lateFile, r.lateAt = first.Stub.Ino, time.Now()
-					end()
-				}).Stop()
-				_, _ = v.bringPack(want{tally: &v.stats.fileFeed}, segment)
-				return false
-			})
-		}
-		next.Index = segment.To
-	}
-	return len(ids) + int(next.Index-last.Index-1)
 }

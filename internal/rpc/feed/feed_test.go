@@ -50,6 +50,7 @@ type world struct {
 	workers []*Worker
 	faults  map[string]fault
 	read    atomic.Int64 // blocks, from their owners
+	joins   atomic.Int64
 	cold    func(block.ID) bool
 
 	mu   sync.Mutex
@@ -62,7 +63,7 @@ func newWorld(t *testing.T, stores, workers int) *world {
 		address := fmt.Sprint("store-", i)
 		w.stores, w.servers[address] = append(w.stores, address), NewRoot(t.Context(), w, w, address, 1<<30, func(int) {})
 	}
-	for range max(8, stores) {
+	for range 7 {
 		require.False(t, w.joined(NewWorker(t.Context(), w, w)), "the first readers go to the stores")
 	}
 	for i := range workers {
@@ -77,9 +78,10 @@ func newWorld(t *testing.T, stores, workers int) *world {
 func workerAddress(i int) string { return fmt.Sprint("192.0.2.1:", 1000+i) }
 
 func (w *world) joined(worker *Worker) bool {
-	worker.Popular(list.Feed{File: popular})
+	worker.Popular(block.ID{Stub: popular})
 	synctest.Wait()
-	return worker.Popular(list.Feed{File: popular})
+	joined, _ := worker.Popular(block.ID{Stub: popular})
+	return joined
 }
 
 func (w *world) MayRepeat() bool { return !w.inDebt.Load() }
@@ -89,6 +91,7 @@ func (*world) Stretch(d time.Duration) time.Duration { return d }
 func (w *world) HomeLists() pb.ListsClient { return w }
 
 func (w *world) Join(ctx context.Context, r *pb.JoinRequest, _ ...grpc.CallOption) (*pb.JoinReply, error) {
+	w.joins.Add(1)
 	return w.lists.Join(ctx, r)
 }
 
@@ -155,7 +158,10 @@ func (w *world) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, h
 }
 
 // run has every worker take the file, four packs at a time, and returns how long the last took.
-func (w *world) run() time.Duration {
+func (w *world) run() time.Duration { return w.take(segments) }
+
+// take is run for the file's first segments.
+func (w *world) take(segments int64) time.Duration {
 	started := time.Now()
 	var readers sync.WaitGroup
 	for _, worker := range w.workers {
@@ -236,6 +242,74 @@ func TestABadParentCostsAMoment(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFilesFirstReadersMoveToItsFeedOnceACrowdHasCome(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		w := newWorld(t, 2, 0)
+		time.Sleep(time.Minute)
+		first := NewWorker(t.Context(), w, w)
+		for range 200 {
+			require.False(t, w.joined(first))
+			require.False(t, w.joined(NewWorker(t.Context(), w, w)), "these read it in turn")
+			time.Sleep(streamPause / 3)
+		}
+		assert.Less(t, w.joins.Load(), int64(7+200+15), "a long stream asks seldom")
+		time.Sleep(streamPause / 3)
+		for range 7 {
+			w.joined(NewWorker(t.Context(), w, w))
+		}
+		for began := time.Now(); !w.joined(first); time.Sleep(streamPause / 2) {
+			require.Less(t, time.Since(began), 2*lastAskGap)
+		}
+	})
+}
+
+func TestAWorkerThatIsBehindPassesNothingOnAndHoldsUpNobody(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		w := newWorld(t, 4, 30)
+		slow := w.workers[5]
+		w.workers = slices.Delete(w.workers, 5, 6)
+		slow.parents.network = stuck{w}
+		for n := range int64(segments) {
+			go func() {
+				_, _ = slow.Get(t.Context(), list.FileSegment(block.ID{Stub: popular, Index: (segments - 1 - n) * list.FileSegmentBlocks}), "job", 0)
+			}()
+			synctest.Wait()
+		}
+		started := time.Now()
+		w.take(segments - lineWidth)
+		assert.Less(t, time.Since(started), minStall, "nobody has had to give up on it")
+		assert.Zero(t, w.sent[workerAddress(5)])
+	})
+}
+
+// stuck is the network of a worker to which packs come very slowly.
+type stuck struct{ *world }
+
+func (stuck) Fetch(ctx context.Context, _ Peer, _ *pb.PackRequest, heard func(bool)) ([]byte, error) {
+	for monitor.Sleep(ctx, hop) {
+		heard(true)
+	}
+	return nil, ctx.Err()
+}
+
+func TestAWorkersHydratedPacksDoNotWaitBehindColdOnes(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		w := newWorld(t, 1, 5)
+		w.cold = func(id block.ID) bool { return id.Index >= list.FileSegmentBlocks }
+		get := func(n int64) error {
+			_, err := w.workers[4].Get(t.Context(), list.FileSegment(block.ID{Stub: popular, Index: n * list.FileSegmentBlocks}), "job", 0)
+			return err
+		}
+		for n := range int64(lineWidth) {
+			go func() { _ = get(n + 1) }()
+		}
+		synctest.Wait()
+		started := time.Now()
+		require.NoError(t, get(0))
+		assert.Less(t, time.Since(started), 2*heartbeatInterval)
+	})
 }
 
 func TestAWorkerDoesOnlySoMuchForOthers(t *testing.T) {

@@ -32,7 +32,10 @@ const (
 	packOverhead  = 1 << 10
 )
 
-var errBusy = status.Error(codes.ResourceExhausted, "this machine is passing on all that it may")
+var (
+	errBusy   = status.Error(codes.ResourceExhausted, "this machine is passing on all that it may")
+	errBehind = status.Error(codes.FailedPrecondition, "this machine has yet to come to that pack")
+)
 
 // flight is one pack, on its way or landed.
 type flight struct {
@@ -52,8 +55,8 @@ type Packs struct {
 	site     Site
 	capacity int64
 	fetch    func(context.Context, list.Segment, string) (*Pack, error)
-	// maySend, if set, says whether a child may have a pack that has been sent so many times.
-	maySend func(segment list.Segment, rank int64, sends int) bool
+	// maySend, if set, may refuse a child. It gets the pack's flight, if there is one, and runs under mu.
+	maySend func(list.Segment, *pb.PackRequest, *flight) error
 	sent    func(bytes int)
 	gauge   *gauge // nil on a worker
 
@@ -170,12 +173,10 @@ func (p *Packs) Answer(ctx context.Context, request *pb.PackRequest, heartbeat f
 func (p *Packs) admit(segment list.Segment, request *pb.PackRequest) (*flight, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	sends := 0
-	if f := p.findLocked(segment); f != nil {
-		sends = f.sends
-	}
-	if p.maySend != nil && !p.maySend(segment, request.Rank, sends) {
-		return nil, errBusy
+	if p.maySend != nil {
+		if err := p.maySend(segment, request, p.findLocked(segment)); err != nil {
+			return nil, err
+		}
 	}
 	f, err := p.joinLocked(segment, request.Job)
 	if err == nil {

@@ -65,6 +65,8 @@ type route struct {
 	stores  []string // in order, after the workers
 	// last says that nobody else will bring the pack, so that even a parent that is being avoided is asked.
 	last bool
+	// delayed, if set, is called whenever a parent says that it is still waiting for the pack.
+	delayed func()
 }
 
 // parents is what a machine knows of those from which it takes packs. It is safe for concurrent use.
@@ -81,14 +83,19 @@ func newParents(network Network, s Site) *parents {
 	return &parents{network: network, site: s, known: lru.New[Peer, *parent](maxPeers)}
 }
 
-// fetch asks one parent after another, each at most twice.
+// fetch asks one parent after another. It first tries the workers that are ready, then waits for one that is behind, and
+// then goes to the stores. If it has nobody else, it tries them all once more.
 func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job string) (pack *Pack, err error) {
 	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: r.rank, Job: job}
-	var tried []*parent
-	again := false
+	var tried, behind []*parent
+	now, again := route{workers: r.workers}, false
 	for err = errSlowParent; err != nil && ctx.Err() == nil; {
-		p := ps.choose(r, tried)
-		if p == nil && r.last && !again && status.Code(err) != codes.Unavailable {
+		p := ps.choose(now, tried)
+		if p == nil && !request.Insist {
+			now, request.Insist = r, true
+			tried = slices.DeleteFunc(tried, func(p *parent) bool { return slices.Contains(behind, p) })
+			continue
+		} else if p == nil && r.last && !again && status.Code(err) != codes.Unavailable {
 			tried, again = nil, true // The first may have waited for a fault further up, which has passed.
 			continue
 		} else if p == nil {
@@ -98,11 +105,13 @@ func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job
 		started := time.Now()
 		var bytes []byte
 		only := again && len(tried) == len(r.workers)+len(r.stores)
-		if bytes, err = ps.ask(ctx, p, request, r.level, only); err == nil {
+		if bytes, err = ps.ask(ctx, p, request, r, only); err == nil {
 			pack, err = open(ps.network, segment, bytes)
 		}
 		ps.judge(p, time.Since(started), err)
-		if p.Role == pki.Store && status.Code(err) == codes.NotFound {
+		if status.Code(err) == codes.FailedPrecondition {
+			behind = append(behind, p)
+		} else if p.Role == pki.Store && status.Code(err) == codes.NotFound {
 			break // Another store would do no better.
 		}
 	}
@@ -160,12 +169,12 @@ func (ps *parents) findLocked(addresses []string, role pki.Role) (found []*paren
 
 // ask fetches from one parent, and gives up if it is silent, or slow and not the only one left.
 // Time is counted in ticks, so that a stall of this process isn't held against the parent.
-func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, level int, only bool) ([]byte, error) {
+func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, r route, only bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var silent, waited time.Duration
 	var tick *time.Timer
-	stalled := errWaitingParent
+	stalled, level := errWaitingParent, r.level
 	ps.mu.Lock()
 	signs := p.signs
 	tick = time.AfterFunc(heartbeatInterval, func() {
@@ -195,6 +204,9 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	ps.mu.Unlock()
 	defer tick.Stop()
 	bytes, err := ps.network.Fetch(ctx, p.Peer, request, func(sending bool) {
+		if !sending && r.delayed != nil {
+			r.delayed()
+		}
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		p.signs++
@@ -222,8 +234,8 @@ func (ps *parents) judge(p *parent, took time.Duration, err error) {
 		p.took, p.backOff, p.lost, p.atFault = cmp.Or(p.took, took), 0, 0, false
 		p.took += (took - p.took) / 4
 		ps.took += (min(took, 2*ps.took+minSilence) - ps.took) / 16 // A fault further up says little of the rest.
-	case status.Code(err) == codes.ResourceExhausted:
-		p.lost += untried // It has sent its share of that pack.
+	case status.Code(err) == codes.ResourceExhausted, status.Code(err) == codes.FailedPrecondition:
+		p.lost += untried // It has sent its share of that pack, or is behind.
 	case status.Code(err) == codes.NotFound: // The fault lies further up.
 	default:
 		p.atFault = p.atFault || !errors.Is(err, errWaitingParent)

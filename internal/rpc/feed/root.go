@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -23,8 +21,6 @@ const (
 	// The stores form a tree for each segment, in the order in which it ranks them. The first
 	// gathers the frames from their owners, so each owner sends a frame once.
 	storeChildren = 4
-	// coldWait is how long a pack waits for blocks that are crossing the link.
-	coldWait = time.Second
 )
 
 // root is a store's part in feeds.
@@ -87,67 +83,31 @@ func (r *root) fetch(ctx context.Context, segment list.Segment, job string) (*Pa
 // gather reads a segment's frames from their owners. It brings a cold block across the link
 // only if a job has just opened its file.
 func (r *root) gather(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
-	var mu sync.Mutex
-	var frames []block.Frame
-	add := func(frame block.Frame) {
-		mu.Lock()
-		defer mu.Unlock()
-		frames = append(frames, slices.Clone(frame))
-	}
+	g := &gathering{site: r.site, ask: site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, got: map[block.ID]block.Frame{}}
+	fresh, crowd := true, 0 // A file's readers are short of network, if of anything, and need no more than the small codec.
 	if segment.List == 0 {
-		if err := r.readFile(ctx, segment, job, add); err != nil {
+		g.ids = segment.FileBlocks()
+		if segment.From > 0 {
+			g.ask.Class = pb.Class_CLASS_AHEAD
+		}
+	} else {
+		reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
+		if err != nil {
 			return nil, err
 		}
-		return r.pack(ctx, segment, frames, 0) // Its readers are short of network, if of anything.
+		ids, err := block.UnpackIDs(reply.Blocks)
+		if err != nil {
+			return nil, err
+		}
+		g.ids, _ = block.Cut(ids, list.SegmentBytes)
+		fresh, crowd = reply.Fresh, int(reply.Crowd)
 	}
-	reply, err := r.site.HomeLists().Blocks(ctx, pb.FromSegment(segment))
+	err := g.readHydrated(ctx)
+	if err == nil && fresh {
+		err = g.readCold(ctx, segment.List == 0)
+	}
 	if err != nil {
 		return nil, err
 	}
-	ids, err := block.UnpackIDs(reply.Blocks)
-	if err != nil {
-		return nil, err
-	}
-	ids, _ = block.Cut(ids, list.SegmentBytes)
-	outcome, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job, HydratedOnly: true}, ids, add)
-	if err != nil {
-		return nil, err
-	}
-	if reply.Fresh && len(outcome.Missing) > 0 {
-		ctx, cancel := site.WithTimeout(ctx, coldWait, r.site.Stretch)
-		defer cancel()
-		_, _ = r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_WAITED, Job: job}, outcome.Missing, add) // What is late is left out.
-	}
-	sortAs(frames, ids)
-	return r.pack(ctx, segment, frames, int(reply.Crowd))
-}
-
-// sortAs puts frames in the order of their list, where a file's blocks, and files that are alike, lie together.
-func sortAs(frames []block.Frame, ids []block.ID) {
-	places := make(map[block.ID]int, len(ids))
-	for at, id := range ids {
-		places[id] = at
-	}
-	slices.SortFunc(frames, func(a, b block.Frame) int { return places[a.ID()] - places[b.ID()] })
-}
-
-// readFile reads the blocks of a file's segment, which its readers need next. It waits for the first for as long
-// as that takes. It then leaves out those that are still cold after coldWait, so that they don't hold up the rest.
-func (r *root) readFile(ctx context.Context, segment list.Segment, job string, add func(block.Frame)) error {
-	ids := segment.FileBlocks()
-	outcome, err := r.site.Read(ctx, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job, HydratedOnly: true}, ids, add)
-	if err != nil || len(outcome.Missing) == 0 {
-		return err
-	}
-	cold, cancel := context.WithCancel(ctx)
-	defer cancel()
-	hurry := sync.OnceFunc(func() { time.AfterFunc(r.site.Stretch(coldWait), cancel) })
-	if len(outcome.Missing) < len(ids) {
-		hurry()
-	}
-	_, err = r.site.Read(cold, site.Ask{Class: pb.Class_CLASS_AHEAD, Job: job}, outcome.Missing, func(frame block.Frame) { add(frame); hurry() })
-	if cold.Err() != nil {
-		return ctx.Err()
-	}
-	return err
+	return r.pack(ctx, segment, g.frames(), crowd)
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,12 +19,8 @@ import (
 
 const (
 	// maxSends bounds what a worker sends to a multiple of what it receives.
-	maxSends = 4
-	// A worker leaves a feed that its own jobs haven't used for membership. From then on its
-	// machine does nothing for it.
-	membership  = time.Minute
-	maxJoined   = 1024
-	joinTimeout = 5 * time.Second
+	maxSends  = 4
+	maxJoined = 1024
 )
 
 var servedBytes atomic.Int64
@@ -44,13 +39,6 @@ type Site interface {
 	Stretch(time.Duration) time.Duration
 	MayRepeat() bool
 	Read(context.Context, site.Ask, []block.ID, func(block.Frame)) (site.Outcome, error)
-}
-
-// member is a worker's place in one feed.
-type member struct {
-	joined chan struct{} // closed when place is set
-	place  *pb.JoinReply
-	used   time.Time // guarded by Worker.mu
 }
 
 // Worker is a worker's part in feeds. It is safe for concurrent use.
@@ -83,60 +71,20 @@ func (w *Worker) Offer(address string, bytes int64) {
 
 // Get returns a segment's pack, for a view with that turn.
 func (w *Worker) Get(ctx context.Context, segment list.Segment, job string, turn int) (*Pack, error) {
-	w.join(segment.Feed, list.WaveOf(turn))
+	w.join(segment, list.WaveOf(turn))
 	return w.Packs.Get(ctx, segment, job)
 }
 
-// Popular reports whether so many workers read a file that it is best taken as a feed. It
-// doesn't wait, so it says no until the home node has answered.
-func (w *Worker) Popular(feed list.Feed) bool { return w.join(feed, 0).hasParents() }
-
-func (m *member) hasParents() bool {
-	if m == nil {
-		return false
-	}
-	select {
-	case <-m.joined:
-		return !m.place.Direct
-	default:
-		return false
-	}
+// Popular reports whether so many workers stream a file that it is best taken as a feed, from the given block on.
+// If so, relayed says that other workers bring it. It doesn't wait, so it says no until the home node has answered.
+func (w *Worker) Popular(next block.ID) (popular, relayed bool) {
+	m := w.join(list.FileSegment(next), 0)
+	return m.hasParents(), m.isRelayed()
 }
 
-func (w *Worker) member(feed list.Feed) *member {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if m, found := w.members.Peek(feed); found && time.Since(m.used) < membership {
-		return m
-	}
-	return nil
-}
-
-func (w *Worker) join(feed list.Feed, wave int) *member {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	m, found := w.members.Get(feed)
-	if !found || time.Since(m.used) >= membership {
-		m = &member{joined: make(chan struct{})}
-		w.members.Add(feed, m)
-		go func() {
-			defer close(m.joined)
-			m.place = w.findPlace(feed, wave)
-		}()
-	}
-	m.used = time.Now()
-	return m
-}
-
-func (w *Worker) findPlace(feed list.Feed, wave int) *pb.JoinReply {
-	ctx, cancel := site.WithTimeout(w.ctx, joinTimeout, w.site.Stretch)
-	defer cancel()
-	request := &pb.JoinRequest{Feed: pb.FromSegment(list.Segment{Feed: feed}), Wave: int32(wave), Address: *w.address.Load(), Stores: int32(len(w.site.Stores(block.ID{})))}
-	place, err := w.site.HomeLists().Join(ctx, request)
-	if err != nil {
-		return &pb.JoinReply{Direct: feed.List == 0, Store: rand.Uint32()}
-	}
-	return place
+// Ask returns a channel that is closed once Popular has the home node's answer.
+func (w *Worker) Ask(next block.ID) (answered <-chan struct{}) {
+	return w.join(list.FileSegment(next), 0).joined
 }
 
 func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*Pack, error) {
@@ -150,7 +98,16 @@ func (w *Worker) fetch(ctx context.Context, segment list.Segment, job string) (*
 	}
 	stores := storesOf(m.place, order)
 	level := depth(slices.Index(order, stores[0])) + 1 + int(m.place.Level)
-	return w.parents.fetch(ctx, route{rank: m.place.Rank, level: level, workers: m.place.Parents, stores: stores, last: true}, segment, job)
+	r := route{rank: m.place.Rank, level: level, workers: m.place.Parents, stores: stores, last: true}
+	if m.isRelayed() {
+		leave, err := m.line.enter(ctx, segment)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+		r.delayed = leave // It may be cold, and those behind it hydrated.
+	}
+	return w.parents.fetch(ctx, r, segment, job)
 }
 
 // storesOf returns a worker's store for a segment, and the one that stands in for it. The first workers
@@ -171,7 +128,13 @@ func storesOf(place *pb.JoinReply, order []string) []string {
 //	Each would now wait for the other.
 //
 // A child can ask before its parent has heard its own rank. It has then joined later.
-func (w *Worker) mayPassOn(segment list.Segment, rank int64, sends int) bool {
+func (w *Worker) mayPassOn(segment list.Segment, request *pb.PackRequest, f *flight) error {
 	m := w.member(segment.Feed)
-	return m != nil && sends < maxSends && (!m.hasParents() || m.place.Rank < rank)
+	switch {
+	case m == nil || f != nil && f.sends >= maxSends || m.hasParents() && m.place.Rank >= request.Rank:
+		return errBusy
+	case !request.Insist && m.line.delays(segment, f != nil):
+		return errBehind
+	}
+	return nil
 }

@@ -643,12 +643,15 @@ func (x *SegmentBlocks) GetCrowd() int32 {
 
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Feed  *Segment               `protobuf:"bytes,1,opt,name=feed,proto3" json:"feed,omitempty"` // from and to don't count
+	Feed  *Segment               `protobuf:"bytes,1,opt,name=feed,proto3" json:"feed,omitempty"` // from is where the worker began to stream a file; to doesn't count
 	// The IP address and port at which the worker serves Feed; empty if it doesn't. An
 	// unspecified address stands for the one that the call comes from.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Stores        int32  `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // in the site
-	Wave          int32  `protobuf:"varint,4,opt,name=wave,proto3" json:"wave,omitempty"`     // list.WaveOf its turn; zero for a file
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Stores  int32  `protobuf:"varint,3,opt,name=stores,proto3" json:"stores,omitempty"` // in the site
+	Wave    int32  `protobuf:"varint,4,opt,name=wave,proto3" json:"wave,omitempty"`     // list.WaveOf its turn; zero for a file
+	// A worker that streams a file without a feed keeps asking. It counts as a reader for so long after each call.
+	ReadingMillis uint32 `protobuf:"varint,5,opt,name=reading_millis,json=readingMillis,proto3" json:"reading_millis,omitempty"`
+	Reader        uint64 `protobuf:"fixed64,6,opt,name=reader,proto3" json:"reader,omitempty"` // random, and the same in each of those calls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,9 +714,23 @@ func (x *JoinRequest) GetWave() int32 {
 	return 0
 }
 
+func (x *JoinRequest) GetReadingMillis() uint32 {
+	if x != nil {
+		return x.ReadingMillis
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
 type JoinReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Direct  bool                   `protobuf:"varint,1,opt,name=direct,proto3" json:"direct,omitempty"`  // so few want the file that the stores serve it best
+	Direct  bool                   `protobuf:"varint,1,opt,name=direct,proto3" json:"direct,omitempty"`  // so few read the file at once that the stores serve it best
 	Parents []string               `protobuf:"bytes,2,rep,name=parents,proto3" json:"parents,omitempty"` // workers
 	// The store that it asks if there are none, or none will do: a position in each segment's
 	// order of the stores, modulo their number.
@@ -910,10 +927,12 @@ func (x *PoolMembers) GetSum() uint64 {
 }
 
 type PackRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	Rank          int64                  `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"` // the caller's
-	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Segment *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	Rank    int64                  `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"` // the caller's
+	Job     string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	// Without this, a worker refuses with FAILED_PRECONDITION if the pack would wait behind others of its own.
+	Insist        bool `protobuf:"varint,4,opt,name=insist,proto3" json:"insist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +986,13 @@ func (x *PackRequest) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *PackRequest) GetInsist() bool {
+	if x != nil {
+		return x.Insist
+	}
+	return false
 }
 
 type PackPiece struct {
@@ -1086,12 +1112,14 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\rSegmentBlocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x14\n" +
-	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"|\n" +
+	"\x05crowd\x18\x03 \x01(\x05R\x05crowd\"\xbb\x01\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x04feed\x18\x01 \x01(\v2\x13.farsnap.v4.SegmentR\x04feed\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06stores\x18\x03 \x01(\x05R\x06stores\x12\x12\n" +
-	"\x04wave\x18\x04 \x01(\x05R\x04wave\"}\n" +
+	"\x04wave\x18\x04 \x01(\x05R\x04wave\x12%\n" +
+	"\x0ereading_millis\x18\x05 \x01(\rR\rreadingMillis\x12\x16\n" +
+	"\x06reader\x18\x06 \x01(\x06R\x06reader\"}\n" +
 	"\tJoinReply\x12\x16\n" +
 	"\x06direct\x18\x01 \x01(\bR\x06direct\x12\x18\n" +
 	"\aparents\x18\x02 \x03(\tR\aparents\x12\x14\n" +
@@ -1105,11 +1133,12 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\vPoolMembers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\tR\x03own\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"b\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"z\n" +
 	"\vPackRequest\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v4.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
-	"\x03job\x18\x03 \x01(\tR\x03job\"9\n" +
+	"\x03job\x18\x03 \x01(\tR\x03job\x12\x16\n" +
+	"\x06insist\x18\x04 \x01(\bR\x06insist\"9\n" +
 	"\tPackPiece\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x05R\x06length2\xb2\x02\n" +

@@ -1,0 +1,157 @@
+package view
+
+import (
+	"sync"
+	"time"
+
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/prefetch"
+)
+
+const (
+	// feedFile is the shortest file whose streams may be worth a feed.
+	feedFile = 32 << 20
+	// askWait is the longest that the opening of such a file waits to hear whether it is.
+	askWait = 100 * time.Millisecond
+	// A feed is taken further ahead than a stream from the stores, since one slow store makes some of its packs
+	// late for the whole crowd. The lead is leadFactor times what the feed has brought, up to maxFeedLead.
+	leadFactor, maxFeedLead = 4, 128 << 20
+	// feedPause is how long a view does without the feed of a file whose packs have stopped. A pack
+	// waits for all of its blocks, so each cold one would hold up the hydrated ones beside it.
+	feedPause = 20 * time.Second
+)
+
+// feeding is a view's use of popular files' feeds. It is guarded by the lock of readingAhead.
+type feeding struct {
+	fedFile  tree.Ino // the latest
+	fedBytes int64    // of that
+	packsOut int64
+	lastPack time.Time
+
+	lateFile tree.Ino // whose packs last stopped
+	lateAt   time.Time
+}
+
+// askFirstLocked reports whether it has put off the opening of a file until the home node has said if the file is
+// popular. One store has all of an opening, and would take seconds to send it to a whole crowd.
+func (r *readingAhead) askFirstLocked(ids []block.ID) bool {
+	v, holes := r.view, r.holes
+	affordable := v.budget.Spare(prefetch.Opening.Account()) >= int64(len(ids))*block.Size
+	if r.calls >= maxAhead || !affordable || !isFirstSegment(ids[len(ids)-1]) || !r.mayFeed(ids[0], ids[len(ids)-1]) {
+		return false
+	}
+	answered := v.host.feeds.Ask(ids[0])
+	r.goLocked(ids[0].Stub.Ino, func() bool {
+		select {
+		case <-answered:
+		case <-time.After(v.hintWait(askWait)):
+		}
+		r.Lock()
+		defer r.Unlock()
+		r.holes = holes
+		r.startLocked(prefetch.Opening, ids)
+		return false
+	})
+	return true
+}
+
+func isFirstSegment(id block.ID) bool { return id.Index < list.FileSegmentBlocks }
+
+// feedLocked is a prefetch.Fetcher that takes on nothing unless the file is popular. That spends
+// no budget: the feed brings the file across the link once, for a whole crowd.
+func (r *readingAhead) feedLocked(urgency prefetch.Urgency, ids []block.ID) int {
+	first, last := ids[0], ids[len(ids)-1]
+	opens, goesOn := urgency == prefetch.Opening && isFirstSegment(last), urgency == prefetch.Far && r.fedFile == first.Stub.Ino
+	if streams := opens || goesOn || urgency == prefetch.Near; !streams || !r.mayFeed(first, last) {
+		return 0
+	}
+	popular, relayed := r.view.host.feeds.Popular(first)
+	switch {
+	case !popular:
+		return 0
+	case urgency == prefetch.Far && relayed: // The few at the top of the tree keep the link full.
+		return len(ids)
+	case urgency == prefetch.Far:
+		return 0
+	}
+	if r.fedFile != first.Stub.Ino {
+		r.fedFile, r.fedBytes = first.Stub.Ino, 0
+	}
+	r.fedBytes += int64(len(ids)) * block.Size
+	next := first
+	for next.Index <= last.Index {
+		next = r.takePackLocked(next)
+	}
+	taken := len(ids) + int(next.Index-last.Index-1)
+	end := min(next.Offset()+min(leadFactor*r.fedBytes, maxFeedLead), first.Stub.Size)
+	for next.Offset() < end && r.hasRoomToLead() && r.mayFeed(next, next) {
+		next = r.takePackLocked(next)
+	}
+	return taken
+}
+
+// hasRoomToLead leaves most of the cache and of the view's calls to others.
+func (r *readingAhead) hasRoomToLead() bool {
+	cache := r.view.host.memory
+	return r.calls < maxAhead/2 && cache.UnreadBytes()+(r.packsOut+1)*list.SegmentBytes <= cache.Capacity()/3
+}
+
+// mayFeed reports whether the blocks from first to last could come from their file's feed. A pack
+// would bring the holes in its segment across the link.
+func (r *readingAhead) mayFeed(first, last block.ID) bool {
+	file := first.Stub
+	if file.Size < feedFile || first.Index > last.Index || file.Ino == r.lateFile && time.Since(r.lateAt) < feedPause {
+		return false
+	}
+	span := tree.Range{Start: list.FileSegment(first).From * block.Size, End: min(list.FileSegment(last).To*block.Size, file.Size)}
+	for data := range r.holes.Data(span) {
+		return data == span
+	}
+	return false
+}
+
+// takePackLocked starts to bring the segment that has a block, unless all from there on are here or on their way.
+// It returns the block after the segment.
+func (r *readingAhead) takePackLocked(id block.ID) (next block.ID) {
+	segment := list.FileSegment(id)
+	if flying := r.view.host.claim(segment.FileBlocks()[id.Index-segment.From:]); len(flying) > 0 {
+		r.packsOut++
+		r.goLocked(id.Stub.Ino, func() bool {
+			r.bringPack(segment, flying)
+			return false
+		})
+	}
+	return block.ID{Stub: id.Stub, Index: segment.To}
+}
+
+// bringPack ends the flights of a segment's blocks once it has come, or no pack has for a while.
+func (r *readingAhead) bringPack(segment list.Segment, flying []block.ID) {
+	v := r.view
+	end := sync.OnceFunc(func() { v.host.flights.endAll(flying) })
+	defer end()
+	patience, landed := v.hintWait(v.host.site.Stretch(flightWait)), false
+	var late *time.Timer
+	r.Lock()
+	late = time.AfterFunc(patience, func() {
+		r.Lock()
+		defer r.Unlock()
+		if left := patience - time.Since(r.lastPack); !landed && left > 0 {
+			late.Reset(left)
+		} else if !landed {
+			r.lateFile, r.lateAt = segment.File.Ino, time.Now()
+			end()
+		}
+	})
+	r.Unlock()
+	_, err := v.bringPack(want{tally: &v.stats.fileFeed}, segment)
+	r.Lock()
+	defer r.Unlock()
+	late.Stop()
+	landed = true
+	r.packsOut--
+	if err == nil {
+		r.lastPack = time.Now()
+	}
+}
