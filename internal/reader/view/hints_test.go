@@ -48,7 +48,10 @@ func TestAReadOfAHydratedBlockOutlastsAnothersStuckFetch(t *testing.T) {
 
 func TestAFeedIsNotAskedForHolesOrAfterALatePack(t *testing.T) {
 	file := tree.Stub{Ino: 5, Size: feedFile + 1}
-	at := func(index int64) []block.ID { return []block.ID{{Stub: file, Index: index}} }
+	at := func(index int64) (first, last block.ID) {
+		id := block.ID{Stub: file, Index: index}
+		return id, id
+	}
 	r := readingAhead{holes: tree.HolesAt(tree.Range{Start: list.SegmentBytes + block.Size, End: list.SegmentBytes + 2*block.Size})}
 	assert.True(t, r.mayFeed(at(3)))
 	assert.False(t, r.mayFeed(at(list.FileSegmentBlocks+5)))
