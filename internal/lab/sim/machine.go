@@ -219,7 +219,7 @@ func (p *process) awake(ctx context.Context) error {
 }
 
 // work starts a thread on so many CPU-seconds.
-func (p *process) work(cpu, weight float64) <-chan struct{} { return p.workOn(1, cpu, weight) }
+func (p *process) work(cpu float64) <-chan struct{} { return p.workOn(1, cpu, 1) }
 
 // workOn is work that up to so many cores can share.
 func (p *process) workOn(cores, cpu, weight float64) <-chan struct{} {
@@ -258,7 +258,7 @@ func (p *process) send(ctx context.Context, to *process, bytes int64, heard func
 	p.count(to, Load{Out: bytes})
 	to.count(p, Load{In: bytes})
 	n := float64(bytes)
-	sent, received := p.work(cpuPerCall+n*p.cpuPerByte, 1), to.work(cpuPerCall+n*to.cpuPerByte, 1)
+	sent, received := p.work(cpuPerCall+n*p.cpuPerByte), to.work(cpuPerCall+n*to.cpuPerByte)
 	started, arrival := time.Now(), later(p.nic.join(n), to.nic.join(n))
 	if bytes <= shortMessage {
 		arrival = time.Now()

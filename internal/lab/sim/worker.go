@@ -61,7 +61,7 @@ func (w *worker) Over(context.Context) bool { return false }
 func (w *worker) run() {
 	launched := w.burst.start.Add(w.launch)
 	sleepUntil(w.ctx, launched)
-	w.work(cpuPerListing, 1) // Its time is part of the listing's.
+	w.work(cpuPerListing) // Its time is part of the listing's.
 	if !sleepUntil(w.ctx, launched.Add(w.listing)) || !w.readShared() {
 		return
 	}
