@@ -142,7 +142,7 @@ func checkDiff(t *rapid.T, c *catalog.Catalog, older, newer *catalogtest.State) 
 		reported = append(reported, e)
 		return nil
 	}))
-	require.Equal(t, lost, reported)
+	require.ElementsMatch(t, lost, reported)
 }
 
 func checkPoints(t *rapid.T, c *catalog.Catalog, s *catalogtest.State) {

@@ -22,7 +22,8 @@ type Subtree struct {
 // been in all snapshots at once, so its cost doesn't grow with their number. It is
 // for one goroutine, and must be closed as a Reader must.
 type Finder struct {
-	cur      *cursor
+	cur      *cursor // for files, which may then come in order
+	dirCur   *cursor
 	subtrees []Subtree
 	byTop    map[tree.Ino][]int
 	dirs     map[tree.Ino][]stay
@@ -43,10 +44,15 @@ func (c *Catalog) NewFinder(subtrees []Subtree) (*Finder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Finder{cur: cur, subtrees: subtrees, byTop: map[tree.Ino][]int{}, dirs: map[tree.Ino][]stay{}, within: map[tree.Ino][]int{}}
+	dirCur, err := cur.clone()
+	if err != nil {
+		cur.close()
+		return nil, err
+	}
+	f := &Finder{cur: cur, dirCur: dirCur, subtrees: subtrees, byTop: map[tree.Ino][]int{}, dirs: map[tree.Ino][]stay{}, within: map[tree.Ino][]int{}}
 	for i, s := range subtrees {
 		if _, err := cur.snapshot(s.Snapshot); err != nil {
-			cur.close()
+			f.Close()
 			return nil, err
 		}
 		f.byTop[s.Top] = append(f.byTop[s.Top], i)
@@ -55,12 +61,15 @@ func (c *Catalog) NewFinder(subtrees []Subtree) (*Finder, error) {
 }
 
 // Close ends the finder's use.
-func (f *Finder) Close() { f.cur.close() }
+func (f *Finder) Close() {
+	f.dirCur.close()
+	f.cur.close()
+}
 
 // Find returns the indexes, in order, of the subtrees in which the inode number
 // has a name, counting only snapshots from number since on.
 func (f *Finder) Find(ino tree.Ino, since uint64) (found []int, err error) {
-	stays, err := f.stays(ino)
+	stays, err := f.cur.stays(ino)
 	for _, s := range stays {
 		if s.since = max(s.since, since); s.since < s.until && err == nil {
 			var within []int
@@ -146,16 +155,16 @@ func (f *Finder) dirStays(dir tree.Ino) (stays []stay, err error) {
 	if len(f.dirs) == maxKnownDirs {
 		clear(f.dirs)
 	}
-	if stays, err = f.stays(dir); err == nil {
+	if stays, err = f.dirCur.stays(dir); err == nil {
 		f.dirs[dir] = stays
 	}
 	return stays, err
 }
 
-func (f *Finder) stays(ino tree.Ino) (stays []stay, err error) {
+func (c *cursor) stays(ino tree.Ino) (stays []stay, err error) {
 	var last []byte
 	var replaced uint64
-	err = f.cur.each(numbered(nil, FilesSpace, ino), numbered(nil, FilesSpace, ino+1), func(stored, value []byte) bool {
+	err = c.each(numbered(nil, FilesSpace, ino), numbered(nil, FilesSpace, ino+1), func(stored, value []byte) bool {
 		key, written := splitVersion(stored)
 		if !bytes.Equal(key, last) {
 			last, replaced = append(last[:0], key...), math.MaxUint64
