@@ -568,7 +568,7 @@ type SyncReply struct {
 	BaseUnknown bool `protobuf:"varint,3,opt,name=base_unknown,json=baseUnknown,proto3" json:"base_unknown,omitempty"`
 	// The newest head ever acknowledged. A destination below it was restored.
 	Acknowledged uint64 `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// While the source is over its budget: the holds that can be evacuated, oldest
+	// While the source is over its budget: the holds that can be evacuated, the best to lose
 	// first, and how many of them would bring it back under.
 	Evacuate      []uint64 `protobuf:"varint,5,rep,packed,name=evacuate,proto3" json:"evacuate,omitempty"`
 	EvacuateCount uint32   `protobuf:"varint,8,opt,name=evacuate_count,json=evacuateCount,proto3" json:"evacuate_count,omitempty"`

@@ -110,8 +110,8 @@ func (st *Meter) grownSinceOldestHold() (grown int64) {
 	return grown
 }
 
-// ToEvacuate names the holds of a destination's pins below its head, and says
-// how many of them must go. A busy source always has a release under way, so this
+// ToEvacuate names the holds of a destination's pins below its head, in the order in which they should go, and says
+// how many must. A busy source always has a release under way, so this
 // doesn't wait for new figures: it takes the least that the holds can still cost.
 func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint32) {
 	held, budget := s.cost()
@@ -135,8 +135,14 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 		}
 		excess -= space.Snapshots[snapshot.UUID].Last
 	}
-	if count = max(count, s.dueForQuotas(holds, space), s.dueByAge(holds)); !over && count == 0 {
+	oldest := max(s.dueForQuotas(holds, space), s.dueByAge(holds))
+	if count = max(count, oldest); !over && count == 0 {
 		return nil, 0
+	} else if oldest == 0 && s.Meter.Last.Held >= 0 {
+		if run := s.richestRun(holds, space, space.Held-budget, int(count)/2); run != nil {
+			others := slices.DeleteFunc(holds, func(hold uint64) bool { return slices.Contains(run, hold) })
+			return slices.Concat(run, others), uint32(len(run))
+		}
 	}
 	return holds, count
 }
