@@ -16,7 +16,7 @@ import (
 
 // A store whose disks all lag (package disk) is left out of cold reads as a dead one is: the next in a block's
 // order fetches it, and another takes the second copy. It keeps its place otherwise, so nothing is moved, and it
-// still serves what it has and takes evacuated data. Once it keeps up again, a repair pass gives it what it has missed.
+// still serves what it has. Once it keeps up again, a repair pass gives it what it has missed.
 
 // paceLife is how long a store's word on its pace counts. Heartbeats bring those of a few in that time, however many there are.
 const paceLife = 2 * time.Second
@@ -59,16 +59,10 @@ func (s *Store) givesWay() bool {
 	return s.disk.Lags() && slices.ContainsFunc(s.roster.Load().members, member.standsIn)
 }
 
-// fetcherOf is above, without the laggards, which would refuse. A block that must be on
-// this disk must probably be on theirs too, so they are asked for that, or both would fetch it.
+// fetcherOf is above, without the laggards, which would refuse.
 func (s *Store) fetcherOf(r *roster, f *flight) *peer {
 	owner := r.above(f.id)
 	if owner == nil || !owner.lagging.Load() {
-		return owner
-	}
-	s.flights.mu.Lock()
-	defer s.flights.mu.Unlock()
-	if f.needed {
 		return owner
 	}
 	return r.first(f.id, func(m member) bool { return m.peer == nil || m.active() && !m.lagging.Load() })

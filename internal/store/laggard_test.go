@@ -60,6 +60,12 @@ func TestColdBlocksGoRoundALaggardAndCrossOnceWithTwoCopies(t *testing.T) {
 	assert.Zero(t, laggard.countOf(ids))
 	assert.EqualValues(t, len(ids), r.reads.Load()-before)
 
+	before, evacuated := r.reads.Load(), files(100, 100)
+	r.evacuate(evacuated, r.pin())
+	r.awaitTwoCopies(evacuated)
+	assert.Zero(t, laggard.countOf(evacuated))
+	assert.EqualValues(t, len(evacuated), r.reads.Load()-before)
+
 	mend()
 	r.eventually("it to be taken back", func() bool { return !laggard.disk.Lags() })
 	owned := r.ordered(ids, laggard)

@@ -293,7 +293,7 @@ func TestAFirstCopyDoesNotWaitForASilentStore(t *testing.T) {
 	Keeper{r.worker}.Release(ctx)
 	require.Positive(t, Keeper{r.worker}.Capacity(ctx))
 	require.NoError(t, ctx.Err())
-	_, took, err := k.call(ctx, k.ring.Order(ids[0])[0], ids, false)
+	_, took, err := k.call(ctx, target{store: k.ring.Order(ids[0])[0]}, ids, false)
 	require.NoError(t, err)
 	assert.False(t, took)
 }

@@ -256,6 +256,9 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	if request.OnlyLook {
 		return stream.Send(&pb.BlockReply{Missing: block.PackIDs(v.s.disk.Unlabelled(claim, ids))})
 	}
+	if request.UnlessLagging && v.s.givesWay() && len(v.s.disk.Unlabelled(claim, ids)) > 0 {
+		return status.Errorf(codes.Aborted, "the disk of store %q lags the others", v.s.name)
+	}
 	terms := disk.Terms{PastUserShare: request.Repair, Trusting: request.Trusting}
 	err = v.s.evacuation.keep(stream.Context(), claim, terms, request.Holder, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
 	if errors.Is(err, disk.ErrKeptShare) {

@@ -616,7 +616,8 @@ type KeepRequest struct {
 	Holder     string                 `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`                            // in a repair, the address of the store that asks, which has the blocks
 	// Unless zero, the caller will give up its own copy on this answer, and the store must know the same revision of the site.
 	Revision      int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
-	OnlyLook      bool  `protobuf:"varint,45,opt,name=only_look,json=onlyLook,proto3" json:"only_look,omitempty"` // keep nothing more; list what isn't kept for this claim in `missing`
+	UnlessLagging bool  `protobuf:"varint,10,opt,name=unless_lagging,json=unlessLagging,proto3" json:"unless_lagging,omitempty"` // the caller may have another place, so a store whose disks lag answers ABORTED if it would have to write
+	OnlyLook      bool  `protobuf:"varint,45,opt,name=only_look,json=onlyLook,proto3" json:"only_look,omitempty"`                // keep nothing more; list what isn't kept for this claim in `missing`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +713,13 @@ func (x *KeepRequest) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *KeepRequest) GetUnlessLagging() bool {
+	if x != nil {
+		return x.UnlessLagging
+	}
+	return false
 }
 
 func (x *KeepRequest) GetOnlyLook() bool {
@@ -1490,7 +1498,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"inodeSteps\x12\x14\n" +
 	"\x05whole\x18P \x01(\bR\x05whole\"!\n" +
 	"\rHoldingsReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x85\x02\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xac\x02\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x16\n" +
@@ -1501,7 +1509,9 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\vone_machine\x18\a \x01(\bR\n" +
 	"oneMachine\x12\x16\n" +
 	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\x12\x1b\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\x12%\n" +
+	"\x0eunless_lagging\x18\n" +
+	" \x01(\bR\runlessLagging\x12\x1b\n" +
 	"\tonly_look\x18- \x01(\bR\bonlyLook\"\xe6\x01\n" +
 	"\vStoreFrames\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\fR\x06frames\x12\x17\n" +
