@@ -60,7 +60,7 @@ A store frees nothing of a claim that it has been asked to label since it put it
 |---|---|
 | [Overtaken tries fill the stores](bugs/overtaken-tries-fill-the-stores.md) | An overtaken try keeps its number, so the next finds its labels. One that had only labelled again is given up |
 | [An eviction between two tries](bugs/eviction-between-two-tries-loses-a-rescued-file.md) | What has changed is saved first, in a try of its own |
-| [A restart leaves part of a rescue](bugs/restart-leaves-a-partial-rescue.md) | Still open. We expected ranges to end it, but the labels of a partial try and of a whole one that a restore has forgotten look alike under any name |
+| [A restart leaves part of a rescue](bugs/restart-leaves-a-partial-rescue.md) | Left open here, and closed later by the witnesses. We expected ranges to end it, but the labels of a partial try and of a whole one that a restore has forgotten look alike under any name |
 
 Saving the changes first broke `gapped-tries-fill-the-stores` twice. `copied_to` now rises early in a try, so its expiry could come during the try, which used up the one cut of the rest that follows.
 And an overtaken try still added a set of labels for good.

@@ -11,7 +11,7 @@ A pin is *endangered* if its hold is gone, or has had half of `kept_for`.
 3. What is whole stays. Room goes to whoever needed it first.
 4. A hold goes only for two copies.
 
-One exception to 2: a pin whose hold is gone gives back nothing from before the catalog nodes last all restarted. That may have been a restore, which has made it forget a move that has the only copies.
+One exception to 2: a pin whose hold is gone gives back nothing from before a restart of all catalog nodes that [may have been a restore](bugs/restart-leaves-a-partial-rescue.md). That could have made it forget a move that has the only copies.
 Revisions rise across restores, so those moves have lower numbers than any since.
 
 ## How

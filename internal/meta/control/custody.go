@@ -47,6 +47,7 @@ func thisSpan(tx *quorum.Tx) *pb.Span {
 func passRevision(tx *quorum.Tx, theirs int64) {
 	if behind := theirs - thisSpan(tx).Epoch; behind >= 0 {
 		putInt(tx, leadKey, getInt(tx, leadKey)+behind+1)
+		doubtTries(tx)
 	}
 }
 

@@ -124,6 +124,7 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 		} else if !proven && unvouched(tx) && (slices.ContainsFunc(listed, stores.restored) || inEpoch(tx, passedKey)) {
 			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
+		vouchForTries(tx, recalls(custody, intact) && !fromBackup(tx))
 		setVouched(tx)
 	}
 	return nil

@@ -18,8 +18,8 @@ func (n *Node) BeginMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	return n.beginMove(ctx, pins, false, toHead)
 }
 
-// BeginRescue is BeginMove for pins whose holds are gone. A move from before this state's
-// founding gets a new number, or AbandonRescue would spare all that this try adds.
+// BeginRescue is BeginMove for pins whose holds are gone. A move that a restore may have
+// overtaken gets a new number, or AbandonRescue would spare all that this try adds.
 func (n *Node) BeginRescue(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error) {
 	return n.beginMove(ctx, pins, true, toHead)
 }
@@ -49,7 +49,7 @@ func (n *Node) beginMove(ctx context.Context, pins []*pb.Pin, rescue bool, route
 				if superseded(tx, pin) {
 					end(tx, pin, false)
 				} else if next, moves := route(pin.Hold, head); moves {
-					if rescue && pin.Move < thisSpan(tx).Epoch {
+					if rescue && pin.Move < rememberedFrom(tx) {
 						pin.Move = 0
 					}
 					setRoute(pin, next, revision(tx))
@@ -82,6 +82,7 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 	left := map[string]*pb.Pin{} // their own snapshots, by id
 	err := n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		if arrived {
+			witnessTry(tx)
 			pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = pin.NextHold == 0, false, nil, 0
 		}
 		if arrived && pin.NextHold != 0 {
@@ -112,10 +113,10 @@ func (n *Node) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) { abandon(tx, pin, pin.Moved) })
 }
 
-// AbandonRescue is AbandonMove for pins whose holds are gone. It spares the moves from before this
-// state's founding, since a restore may have made the pins forget that those have the only copies.
+// AbandonRescue is AbandonMove for pins whose holds are gone. It spares the moves from before what
+// may have been a restore, since the pins may have forgotten that those have the only copies.
 func (n *Node) AbandonRescue(ctx context.Context, moving []*pb.Pin) error {
-	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) { abandon(tx, pin, max(pin.Moved, thisSpan(tx).Epoch)) })
+	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) { abandon(tx, pin, max(pin.Moved, rememberedFrom(tx))) })
 }
 
 func abandon(tx *quorum.Tx, pin *pb.Pin, after int64) {
@@ -129,7 +130,16 @@ func abandon(tx *quorum.Tx, pin *pb.Pin, after int64) {
 // Their other files are in the next hold, which therefore stays until a later try has done as much.
 func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		witnessTry(tx)
 		pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = false, &pb.Moves{After: pin.Move - 1, Last: revision(tx)}, pin.NextHold
+	})
+}
+
+// NoteChangesCopied records that the pins' first copies have gained, under their own numbers, all that the next hold lacks. The try goes on.
+func (n *Node) NoteChangesCopied(ctx context.Context, moving []*pb.Pin) error {
+	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		witnessTry(tx)
+		pin.CopiedTo = pin.NextHold
 	})
 }
 
@@ -147,6 +157,7 @@ func (n *Node) PauseFirstCopies(ctx context.Context, moving []*pb.Pin) error {
 }
 
 func extendFirstCopies(tx *quorum.Tx, pin *pb.Pin) {
+	witnessTry(tx)
 	pin.FirstCopies = cmp.Or(pin.FirstCopies, &pb.Moves{After: pin.Move - 1}) // Otherwise it has inherited them.
 	pin.FirstCopies.Last, pin.CopiedTo = revision(tx), pin.NextHold
 }
@@ -156,11 +167,12 @@ func extendFirstCopies(tx *quorum.Tx, pin *pb.Pin) {
 func (n *Node) NoteAllCopied(ctx context.Context, moving []*pb.Pin, allRead bool) error {
 	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		if !allRead && pin.HasCopiedAll() { // Or each try would add its labels.
-			abandon(tx, pin, max(pin.Moved, thisSpan(tx).Epoch))
+			abandon(tx, pin, max(pin.Moved, rememberedFrom(tx)))
 			return
 		} else if allRead || pin.FirstCopies == nil {
 			pin.FirstCopies = &pb.Moves{After: pin.Move - 1}
 		}
+		witnessTry(tx)
 		pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), 0, 0
 	})
 }

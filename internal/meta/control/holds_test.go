@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -89,4 +91,34 @@ func TestARescueGivesUpNoMoveThatARestoreMayHaveHidden(t *testing.T) {
 	require.NoError(t, settle(func() error { return n.AbandonRescue(c.ctx, moving) }))
 	require.True(t, n.pins().Pins[0].HasAbandoned(moving[0].Move))
 	require.False(t, n.pins().Pins[0].HasAbandoned(forgotten))
+}
+
+func TestARescueGivesUpATryFromBeforeARestartOnlyIfThatWasNoRestore(t *testing.T) {
+	for name, restored := range map[string]bool{"a restart": false, "a restore that hides a first copy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, stores := witnessed(t, 1)
+			n.sourceAgrees()
+			n.c.eventually(func(t *assert.CollectT) { n.do(func(tx *quorum.Tx) { assert.True(t, inEpoch(tx, vouchedKey)) }) })
+			ctx, pins := n.c.ctx, []*pb.Pin{n.pin("job")}
+			n.publish(1, 2)
+			var cut, again []*pb.Pin
+			require.NoError(t, settle(func() (err error) { cut, err = n.BeginMove(ctx, pins); return err }))
+			if restored {
+				restore := n.backUpRunning()
+				n.awaitVouched()
+				before := stores[0].header().Revision
+				require.NoError(t, settle(func() error { return n.NoteFirstCopies(ctx, cut) }))
+				require.NoError(t, n.awaitWitnessed(ctx, triedKey))
+				require.Greater(t, stores[0].header().Revision, before)
+				restore()
+			}
+			n.stop()
+			n.c.start(n)
+			n.awaitVouched()
+			require.NoError(t, settle(func() (err error) { again, err = n.BeginRescue(ctx, pins); return err }))
+			require.NoError(t, settle(func() error { return n.AbandonRescue(ctx, again) }))
+			require.Equal(t, restored, n.pins().Pins[0].ReliesOn(cut[0].Move, true))
+		})
+	}
 }

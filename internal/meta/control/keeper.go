@@ -172,12 +172,12 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 	}
 	header.Confirmed = k.confirmed
 	latest := k.record // Only the rounds change it.
-	mark, asked := marks[followedKey]
+	asked := func(key string) bool { return marks[key] != 0 && marks[key] != k.pending[key].mark }
 	newHeader := latest == nil || !sameHeader(latest.header, header)
 	if newHeader {
 		k.edition++
 	}
-	if newHeader || asked && mark != k.pending[followedKey].mark || latest.pages != k.pager.pages {
+	if newHeader || asked(followedKey) || asked(triedKey) || latest.pages != k.pager.pages {
 		// The state must know of a copy before any store has it, or a restart would look like a restore.
 		if err := do(func(tx *quorum.Tx) {
 			custody := getCustody(tx)

@@ -167,6 +167,7 @@ func (n *Node) dismissWitnesses(ctx context.Context) error {
 		custody.Voters, custody.NextVoters = nil, nil
 		tx.Put(custodyKey, custody)
 		n.beginAmnesia(tx)
+		vouchForTries(tx, false)
 		setVouched(tx)
 		return true, nil
 	})
@@ -178,6 +179,7 @@ func (n *Node) startGrace(tx *quorum.Tx, restore *pb.Restore) {
 	lifetime := n.lifetime(tx)
 	restore.UntilUptimeNanos = int64(uptime(tx) + lifetime + tick(lifetime))
 	tx.Put(restoreKey, restore)
+	doubtTries(tx)
 	if !inEpoch(tx, vouchedKey) {
 		putInt(tx, lossKey, 1)
 	}

@@ -59,6 +59,7 @@ type Control interface {
 	BeginRescue(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	BeginWholeMove(ctx context.Context, pins []*pb.Pin) ([]*pb.Pin, error)
 	NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error
+	NoteChangesCopied(ctx context.Context, moving []*pb.Pin) error
 	ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	PauseFirstCopies(ctx context.Context, moving []*pb.Pin) error
 	NoteAllCopied(ctx context.Context, moving []*pb.Pin, allRead bool) error
@@ -113,10 +114,13 @@ type slice struct {
 	uncopied   bool            // its first copy isn't whole
 	exposed    atomic.Bool     // it has a first copy, and only the next hold has its other files
 	gapped     atomic.Bool     // its first copy lacks unreadable blocks, for which the second may wait for ever
+	caughtUp   bool            // its earlier first copies have got what that adds to them
 	stranded   bool            // it has a first copy, and has given up the second
 }
 
-func slicesOf(pins []*pb.Pin) (all []*slice) {
+func slicesOf(pins []*pb.Pin) []*slice { return slicesBy(pins, routeOf) }
+
+func slicesBy(pins []*pb.Pin, routeOf func(*pb.Pin) route) (all []*slice) {
 	byRoute := map[route]*slice{}
 	for _, pin := range pins {
 		s := byRoute[routeOf(pin)]
@@ -251,16 +255,14 @@ func (e *Evacuator) move(parent context.Context, s *slice) error {
 	}
 	s.leave()
 	if abandon := e.abandoner(parent, s, err); abandon != nil {
-		// Sparing a try keeps a label for each of the pins' blocks. So it is only for when those stay anyway, or an expiring head would stop copyChanges.
-		spare := s.gapped.Load() && (s.repeatsFirstCopy() || errors.Is(err, errHeadExpires) || e.leadsToExpiringHead(s))
 		moving, failed := s.pins, error(nil)
-		if spare {
+		if s.gapped.Load() {
 			moving, failed = e.spareGappedCopy(parent, s)
 		}
 		if failed == nil {
 			failed = e.giveBack(parent, abandon, moving)
 		}
-		if s.stranded = copied && failed == nil; failed == nil && s.uncopied && !spare {
+		if s.stranded = copied && failed == nil; failed == nil && s.uncopied && !s.gapped.Load() {
 			e.copyChanges(ctx, s.behind())
 		}
 		return cmp.Or(failed, err)

@@ -154,6 +154,11 @@ func (w *world) NoteFirstCopies(_ context.Context, pins []*pb.Pin) error {
 	return nil
 }
 
+func (w *world) NoteChangesCopied(context.Context, []*pb.Pin) error {
+	w.step("changes noted")
+	return nil
+}
+
 func (w *world) ExtendFirstCopies(_ context.Context, pins []*pb.Pin) error {
 	for _, pin := range pins {
 		pin.CopiedTo = pin.NextHold

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
@@ -33,8 +32,37 @@ func (e *Evacuator) copyOnce(ctx context.Context, s *slice) error {
 	}
 	err = e.Control.NoteFirstCopies(ctx, pins)
 	s.exposed.Store(exposed && err == nil)
-	s.gapped.Store(s.uncopied && err == nil)
+	if s.uncopied && err == nil {
+		s.caughtUp = e.keepChanges(ctx, s)
+		s.gapped.Store(true) // From now on the try can be overtaken.
+	}
 	return err
+}
+
+// keepChanges follows a first copy with a gap, whose labels go when its try is given up. What it has added to the earlier first copies
+// is labelled under their number too, and so is never without a label. It reports whether that is done for all of the pins.
+func (e *Evacuator) keepChanges(ctx context.Context, s *slice) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
+	defer cancel()
+	behind, byNumber := s.behind(), map[int64][]*pb.Pin{}
+	for _, pin := range behind {
+		byNumber[pin.FirstCopies.GetLast()] = append(byNumber[pin.FirstCopies.GetLast()], pin)
+	}
+	delete(byNumber, 0)
+	var kept atomic.Int64
+	note := func(pins []*pb.Pin, err error) {
+		if err == nil && e.Control.NoteChangesCopied(ctx, pins) == nil {
+			kept.Add(int64(len(pins)))
+		}
+	}
+	for number, pins := range byNumber {
+		if slices.ContainsFunc(s.lots, func(l *lot) bool { return l.move.Number > number }) {
+			e.shipChanges(ctx, pins, number, note)
+		} else { // This try has such a number itself.
+			note(pins, nil)
+		}
+	}
+	return kept.Load() == int64(len(behind))
 }
 
 // leadsToExpiringHead reports whether the site may delete the slice's next hold before any snapshot shows which of its files will change.
@@ -87,11 +115,11 @@ func (s *slice) shipOnce(ctx context.Context) error {
 
 // behind returns the pins whose first copies lack what has changed up to the next hold.
 func (s *slice) behind() []*pb.Pin {
-	return slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return pin.CopiedTo == 0 || pin.CopiedTo >= s.to })
+	return slices.DeleteFunc(slices.Clone(s.pins), func(pin *pb.Pin) bool { return s.caughtUp || pin.CopiedTo == 0 || pin.CopiedTo >= s.to })
 }
 
-// spareGappedCopy comes before a try is abandoned, and returns the pins to abandon. A first copy with a gap replaces no earlier
-// one, but may be all that is left of some files, so it is added to that. This ends the try, and another is begun to be abandoned.
+// spareGappedCopy comes before a try is abandoned, and returns the pins to abandon. Where keepChanges has failed, this
+// try's labels may be all that is left of some files, so they all stay. That ends the try, and another is begun to be abandoned.
 func (e *Evacuator) spareGappedCopy(ctx context.Context, s *slice) ([]*pb.Pin, error) {
 	behind := s.behind()
 	if len(behind) == 0 {
@@ -111,7 +139,8 @@ func (s *slice) repeatsFirstCopy() bool {
 
 // addsNothing reports whether this try has only labelled again, with a gap, what earlier first copies have.
 func (s *slice) addsNothing() bool {
-	return s.gapped.Load() && !s.repeatsFirstCopy() && !slices.ContainsFunc(s.pins, func(pin *pb.Pin) bool { return pin.CopiedTo < s.to })
+	isNew := func(pin *pb.Pin) bool { return pin.CopiedTo == 0 }
+	return s.gapped.Load() && !s.repeatsFirstCopy() && len(s.behind()) == 0 && !slices.ContainsFunc(s.pins, isNew)
 }
 
 // splitBehind returns the endangered pins whose next try gets a new number, and whose first copies lack what has changed of late.
@@ -137,36 +166,41 @@ func (e *Evacuator) catchUp(ctx context.Context, behind []*pb.Pin) {
 }
 
 // copyChanges adds to the pins' first copies, in a try of its own, only the files that have changed since. It also follows a copyOnce
-// that met unreadable blocks or lacked room, as it may for the new labels alone. The try that it goes with reports any trouble.
+// that lacked room, as it may for the new labels alone. The try that it goes with reports any trouble.
 func (e *Evacuator) copyChanges(ctx context.Context, behind []*pb.Pin) {
 	if len(behind) == 0 {
 		return
 	}
 	moving, _ := e.Control.BeginMove(ctx, behind)
-	byID := map[string]*pb.Pin{}
-	var shifted []*pb.Pin
-	for _, pin := range moving {
-		byID[pin.Id], pin = pin, proto.CloneOf(pin)
-		pin.Hold, shifted = cmp.Or(pin.CopiedTo, pin.Hold), append(shifted, pin)
-	}
-	all := slicesOf(shifted)
+	e.shipChanges(ctx, moving, 0, func(pins []*pb.Pin, err error) {
+		if err == nil {
+			_ = e.Control.ExtendFirstCopies(ctx, pins)
+		} else if store.LacksRoom(err) {
+			_ = e.giveBack(ctx, e.Control.AbandonRescue, pins)
+		}
+	})
+}
+
+// shipChanges makes one copy of what the pins' first copies and their next holds both lack. It labels that with a number,
+// or for 0 with that of their try, and tells ended of each slice.
+func (e *Evacuator) shipChanges(ctx context.Context, moving []*pb.Pin, number int64, ended func([]*pb.Pin, error)) {
+	all := slicesBy(moving, func(pin *pb.Pin) route {
+		rest := routeOf(pin)
+		rest.from = cmp.Or(pin.CopiedTo, pin.Hold)
+		return rest
+	})
 	lots, done := e.divide(ctx, all)
 	defer done()
+	for _, l := range lots {
+		l.move.Number = cmp.Or(number, l.move.Number)
+	}
 	e.prepare(ctx, all, lots)
 	var copying sync.WaitGroup
 	for _, s := range all {
 		copying.Go(func() {
 			err := s.shipOnce(ctx)
 			s.leave()
-			var pins []*pb.Pin
-			for _, id := range s.pinIDs() {
-				pins = append(pins, byID[id])
-			}
-			if err == nil {
-				_ = e.Control.ExtendFirstCopies(ctx, pins)
-			} else if store.LacksRoom(err) {
-				_ = e.giveBack(ctx, e.Control.AbandonRescue, pins)
-			}
+			ended(s.pins, err)
 		})
 	}
 	copying.Wait()

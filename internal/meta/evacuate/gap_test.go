@@ -17,14 +17,16 @@ import (
 func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		headExpires bool
+		full        bool  // for labels under the earlier number
 		copiedTo    int   // 1 is the snapshot before the head
 		move        int64 // of the last try, unless that was given up
 		want        []string
 	}{
-		"the head expires":            {headExpires: true, copiedTo: 1, move: 3, want: []string{"one copy", "extended", "abandoned", "abandoned the recent"}},
-		"after a try that was paused": {copiedTo: 1, move: 2, want: []string{"one copy", "two copies", "extended", "abandoned"}},
+		"the head expires":            {headExpires: true, copiedTo: 1, move: 3, want: []string{"one copy", "changes noted", "abandoned", "abandoned the recent"}},
+		"after a try that was paused": {copiedTo: 1, move: 2, want: []string{"one copy", "changes noted", "two copies", "abandoned"}},
 		"after one that was given up": {copiedTo: 1, want: []string{"one copy", "extended", "one copy", "two copies", "abandoned"}},
-		"after a crash":               {copiedTo: 1, move: 3, want: []string{"one copy", "two copies", "abandoned", "one copy", "extended"}},
+		"after a crash":               {copiedTo: 1, move: 3, want: []string{"one copy", "changes noted", "two copies", "abandoned"}},
+		"no room to label them again": {copiedTo: 1, move: 3, full: true, want: []string{"one copy", "two copies", "extended", "abandoned"}},
 		"nothing new":                 {copiedTo: 2, want: []string{"one copy", "two copies", "abandoned"}},
 		"it has copied all":           {want: []string{"one copy", "two copies", "abandoned"}},
 	} {
@@ -44,7 +46,8 @@ func TestAFirstCopyWithAGapIsRecordedBeforeItsTryIsGivenUp(t *testing.T) {
 		}
 		w.say(word, pin.NextHold)
 		w.answer = func(_ context.Context, _ uint32, ids []block.ID) (store.Shortfall, error) {
-			if w.hasDone("two copies") && !w.hasDone("abandoned") {
+			again := len(ids) == 1 // The try itself has both files.
+			if c.full && again || w.hasDone("two copies") && !w.hasDone("abandoned") {
 				return store.Shortfall{}, store.ErrNoRoom
 			}
 			return store.Shortfall{Unreadable: ids[:1]}, nil

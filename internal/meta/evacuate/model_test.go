@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -248,12 +249,47 @@ func (m *model) try() {
 		defer m.spoilAFile(stores)()
 	}
 	e := &Evacuator{Catalog: m.catalog, Control: m.control, Stores: stores, Leader: m}
+	if word, _ := m.Known(); strings.HasSuffix(fault, "no room for two") && !whole {
+		e.Control = evicting{m.control, m, word, stores.unreadable}
+	}
 	if whole {
 		e.MoveWhole(ctx, pins)
 	} else {
 		e.Move(ctx, pins)
 	}
 	require.NotErrorIs(m, ctx.Err(), context.DeadlineExceeded)
+}
+
+// evicting evicts all that it can the moment that a try for which one copy fits is given up. An endangered pin must still have that copy.
+type evicting struct {
+	Control
+	*model
+	word       *pb.SyncReply
+	unreadable tree.Stub
+}
+
+func (e evicting) AbandonMove(ctx context.Context, moving []*pb.Pin) error {
+	defer e.checkFirstCopies(moving)
+	return e.Control.AbandonMove(ctx, moving)
+}
+
+func (e evicting) AbandonRescue(ctx context.Context, moving []*pb.Pin) error {
+	defer e.checkFirstCopies(moving)
+	return e.Control.AbandonRescue(ctx, moving)
+}
+
+func (e evicting) checkFirstCopies(moving []*pb.Pin) {
+	copies := e.survivors(e.lastIno)
+	for _, j := range e.jobs {
+		if !slices.ContainsFunc(moving, func(pin *pb.Pin) bool { return pin.Id == j.Id }) || !endangers(e.word, j.Hold) {
+			continue
+		}
+		for id := range j.reach {
+			if !j.lost[id] && id.Stub != e.unreadable && !e.states[e.head].Has(id.Stub) {
+				assert.Positive(e, copies[id], "copies of %v, for %v", id, j.Pin)
+			}
+		}
+	}
 }
 
 func roomForOne(move store.Move) error {
