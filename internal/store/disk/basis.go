@@ -84,7 +84,7 @@ func (d *Disk) mayTurnUp(id block.ID) bool {
 
 // dropIfBaseless is for an echo whose basis went without a drop, as with a lost segment, or which was listed again afterwards.
 func (d *Disk) dropIfBaseless(id block.ID, at location) bool {
-	if at.length != block.EchoSize || !mayEcho(id) {
+	if !isEchoAt(id, at) {
 		return false
 	}
 	basis, isEcho := d.basisOf(id)

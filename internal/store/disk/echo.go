@@ -23,6 +23,20 @@ const (
 
 func mayEcho(id block.ID) bool { return id.Stub.Size > echoedFile && !id.IsMap() }
 
+func isEchoAt(id block.ID, at location) bool { return at.length == block.EchoSize && mayEcho(id) }
+
+// brokenEchoes returns those of some blocks that are echoes, and can't be read.
+func (d *Disk) brokenEchoes(seen []sighting) map[block.ID]bool {
+	broken := map[block.ID]bool{}
+	for _, s := range seen {
+		if isEchoAt(s.id, s.at) {
+			_, _, reads := d.Get(s.id)
+			broken[s.id] = !reads
+		}
+	}
+	return broken
+}
+
 // findEchoes returns those that could replace the frames of some of the blocks.
 func (d *Disk) findEchoes(ids []block.ID) map[block.ID]block.Frame {
 	echoes, others := map[block.ID]block.Frame{}, map[tree.Stub][]tree.Stub{}

@@ -76,6 +76,22 @@ func TestEqualVersionsThatArriveTogetherTakeTheRoomOfOne(t *testing.T) {
 	assert.Equal(t, evacuatedCost(block.MaxFrameSize)+4*evacuatedCost(block.EchoSize), d.claims.bytes.Load())
 }
 
+func TestACopyThatComesLateLeavesAnEchoAlone(t *testing.T) {
+	d := mustOpen(t, vfs.Default, t.TempDir(), 256<<20)
+	defer d.Close()
+	for n := range 2 {
+		putVersion(t, d, version(n + 1)[:1], block.Plain)
+		mustLabel(t, d, claimOfVersion(n), version(n + 1)[:1])
+	}
+	echo, shared := version(2)[:1], d.claims.bytes.Load()
+	putVersion(t, d, echo, block.Plain)
+	for _, seg := range d.space.all() {
+		require.NoError(t, d.empty(seg, true))
+	}
+	requireVersion(t, d, echo)
+	assert.Equal(t, shared, d.claims.bytes.Load())
+}
+
 func TestALabelledEchoAlwaysReads(t *testing.T) {
 	for seed := range uint64(3) {
 		dir, random, labelled, echoes := t.TempDir(), rand.New(rand.NewPCG(seed, 3)), map[int]bool{}, 0

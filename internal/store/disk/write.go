@@ -262,16 +262,27 @@ func (w *writer) commit(batch []write) error {
 		}
 		return nil
 	})
+	isNew, broken := w != w.d.carry[w.pool], w.d.brokenEchoes(seen)
+	var late []location
 	w.d.edit(func(x *index) {
+		late = nil
 		for i, r := range added {
 			moves[i] = relocation{r.id, x.current(seen[i]), w.seg.locationOf(r, batch[i].use)}
-			if moves[i].from.use.Marked() && w != w.d.carry[w.pool] { // A copy that comes late mustn't undo the mark.
-				moves[i].to.use.Job = markedJob
+			m := &moves[i]
+			if isNew && m.from.use.Marked() { // A copy that comes late mustn't undo the mark.
+				m.to.use.Job = markedJob
+			}
+			if isNew && isEchoAt(m.id, m.from) && !broken[m.id] { // Nor an echo.
+				late = append(late, m.to)
+				m.to.salt, m.to.offset, m.to.length = m.from.salt, m.from.offset, m.from.length
 			}
 		}
 		x.relocate(moves)
 	})
 	w.d.noteReplaced(moves)
+	for _, at := range late {
+		w.d.space.addDead(at)
+	}
 	w.rows = rows
 	return nil
 }
