@@ -14,7 +14,7 @@ func diskName(d disk.Part) string { return strings.TrimSuffix("its disk "+d.Dir,
 // lagRemedy gives up no evacuated data, of which this may be the only copy.
 func lagRemedy(d disk.Part) string {
 	replace := "replace the disk with an empty one"
-	if d.Kept > 0 {
+	if d.Evacuated > 0 {
 		replace = "copy the disk's files to another, mount that in its place,"
 	}
 	return "take other load off that disk and its machine; or stop the store, " + replace + " and start it. The store takes a disk back once it keeps up"

@@ -108,7 +108,7 @@ func TestADiskThatReturnsTakesNoMoreOfTheEvacuatedShare(t *testing.T) {
 	})
 	r.settle()
 	assert.Equal(t, "serving", n.Report().Disks[1].State)
-	assert.InEpsilon(t, r.nodes[1].disk.Stats().Kept, n.disk.Stats().Kept, 0.02)
+	assert.InEpsilon(t, r.nodes[1].disk.Stats().Evacuated, n.disk.Stats().Evacuated, 0.02)
 	assert.Empty(t, n.disk.Remove(ids))
 	r.nodes[1].wipe()
 	n.mustServe(t, ids)

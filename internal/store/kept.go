@@ -78,7 +78,7 @@ func (e *evacuation) keep(ctx context.Context, claim disk.Claim, terms disk.Term
 				err = e.disk.Stats().ReadFailure
 			}
 		} else if !repair && e.disk.WriteFailure() != nil && e.disk.ShareSpent() {
-			return disk.ErrKeptShare // Or the move would wait for this store, and keep the room that it lacks.
+			return disk.ErrDiskShare // Or the move would wait for this store, and keep the room that it lacks.
 		}
 	}
 	return err
@@ -408,7 +408,7 @@ func (e *evacuation) scrubEvacuated(ctx context.Context) {
 		}
 		doubts := e.disk.Stats().Doubts // What comes up during the pass may be behind it.
 		e.disk.DropTwins(ctx)
-		if e.auditor.verify(ctx, e.disk.WalkKept, nil, func(*pb.StoreAudit) error { return nil }) == nil {
+		if e.auditor.verify(ctx, e.disk.WalkLabelled, nil, func(*pb.StoreAudit) error { return nil }) == nil {
 			e.scrubbed.Store(doubts)
 			last = time.Now()
 		} else {

@@ -70,7 +70,7 @@ func (r *rig) keptBytes() int64 { return r.total((*pb.StoreReport).GetKeptBytes)
 
 // labelled returns the blocks that have a label on this store.
 func (n *node) labelled() (ids []block.ID) {
-	assert.NoError(n.r, n.disk.WalkKept(func(page []block.ID) error { ids = append(ids, page...); return nil }))
+	assert.NoError(n.r, n.disk.WalkLabelled(func(page []block.ID) error { ids = append(ids, page...); return nil }))
 	return ids
 }
 

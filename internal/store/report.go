@@ -87,7 +87,7 @@ func (s *Store) Report() *pb.StoreReport {
 	stats, r := s.disk.Stats(), s.roster.Load()
 	fetches, oldest := s.flights.waits()
 	report := &pb.StoreReport{
-		Name: s.name, CapacityBytes: s.capacity, UsableBytes: stats.Usable, UsedBytes: stats.Used, KeptBytes: stats.Kept, KeptLimitBytes: stats.KeptLimit,
+		Name: s.name, CapacityBytes: s.capacity, UsableBytes: stats.Usable, UsedBytes: stats.Used, KeptBytes: stats.Evacuated, KeptLimitBytes: stats.EvacuatedLimit,
 		Hits: s.counts[hits].Load(), Misses: s.counts[misses].Load(), Merged: s.counts[merged].Load(),
 		FetchedBytes: s.counts[fetchedBytes].Load(), FetchedWireBytes: s.counts[fetchedWireBytes].Load(),
 		PeerBytes: s.counts[peerBytes].Load(), ServedBytes: s.counts[servedBytes].Load(),
@@ -112,7 +112,7 @@ func (s *Store) Report() *pb.StoreReport {
 	if keeps && len(r.members) == 1 && lacksSecondStore(r.site) {
 		problem(OneStoreRemedy, "has the only copy of some evacuated data")
 	}
-	if stats.Kept > stats.KeptLimit {
+	if stats.Evacuated > stats.EvacuatedLimit {
 		problem("raise node.store.capacity, or end old pins", "keeps more evacuated data than its capacity allows")
 	}
 	if oldest > longWait {

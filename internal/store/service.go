@@ -261,7 +261,7 @@ func (v service) Keep(request *pb.KeepRequest, stream pb.Store_KeepServer) error
 	}
 	terms := disk.Terms{PastUserShare: request.Repair, Trusting: request.Trusting}
 	err = v.s.evacuation.keep(stream.Context(), claim, terms, request.Holder, ids, func(r *pb.Reply) error { return stream.SendMsg(r) })
-	if errors.Is(err, disk.ErrKeptShare) {
+	if errors.Is(err, disk.ErrDiskShare) {
 		return status.Errorf(codes.ResourceExhausted, "store %q: %v", v.s.name, err)
 	} else if errors.Is(err, disk.ErrUserShare) {
 		return status.Errorf(codes.OutOfRange, "store %q: %v", v.s.name, err)

@@ -29,7 +29,7 @@ func (d *Disk) echoesAmong(all []resident) map[block.ID][]resident {
 }
 
 func (d *Disk) hasUnlabelledEcho(id block.ID) bool {
-	unlabelled := slices.DeleteFunc(d.Versions(id.Stub.Ino), func(v tree.Stub) bool { return d.kept(block.ID{Stub: v, Index: id.Index}) })
+	unlabelled := slices.DeleteFunc(d.Versions(id.Stub.Ino), func(v tree.Stub) bool { return d.labelled(block.ID{Stub: v, Index: id.Index}) })
 	return len(d.echoesOf(id, unlabelled)) > 0
 }
 
@@ -45,10 +45,10 @@ func (d *Disk) withoutBases(going []resident) []resident {
 }
 
 // coverBases adds to covered the blocks without a label that have an echo which a rule covers.
-func (d *Disk) coverBases(all []resident, areKept []bool, covered map[block.ID]bool) {
+func (d *Disk) coverBases(all []resident, areLabelled []bool, covered map[block.ID]bool) {
 	var others []resident
 	for i, r := range all {
-		if !areKept[i] && !covered[r.id] {
+		if !areLabelled[i] && !covered[r.id] {
 			others = append(others, r)
 		}
 	}
@@ -79,7 +79,7 @@ func (d *Disk) echoesGoingWith(going []resident) (all []resident) {
 
 // mayTurnUp reports whether a frame that counts may lie in a file which the index lacks as yet.
 func (d *Disk) mayTurnUp(id block.ID) bool {
-	return d.indexing.Load() || d.unread() != nil && d.kept(id)
+	return d.indexing.Load() || d.unread() != nil && d.labelled(id)
 }
 
 // dropIfBaseless is for an echo whose basis went without a drop, as with a lost segment, or which was listed again afterwards.
@@ -93,7 +93,7 @@ func (d *Disk) dropIfBaseless(id block.ID, at location) bool {
 	} else if _, ok := d.basisRow(basis); ok || d.mayTurnUp(basis) || !d.dropAt(id, at) {
 		return false
 	}
-	if d.kept(id) {
+	if d.labelled(id) {
 		d.doubts.Add(1)
 	}
 	return true

@@ -24,11 +24,11 @@ func (d *Disk) Has(id block.ID) (Use, bool) {
 }
 
 // Lacks reports whether the block is known not to be on the disk. Neither Has nor Lacks
-// holds of one that may be kept in a file which can't be read just now.
+// holds of one that may have a label, and lie in a file which can't be read just now.
 func (d *Disk) Lacks(id block.ID) bool {
 	indexing := d.indexing.Load()
 	_, has := d.Has(id)
-	return !has && !indexing && !d.indexing.Load() && (d.unread() == nil || !d.kept(id))
+	return !has && !indexing && !d.indexing.Load() && (d.unread() == nil || !d.labelled(id))
 }
 
 // Get returns a checked frame. One that is damaged is dropped. One that only can't be read
@@ -101,11 +101,11 @@ func (d *Disk) Note(id block.ID, job uint32) (use Use) {
 // Remove drops those of the blocks that aren't evacuated or an echo's basis, and returns them.
 // Their space comes back when half of their segment is dead, or when it is evicted.
 func (d *Disk) Remove(ids []block.ID) (removed []block.ID) {
-	d.keepMu.Lock()
-	defer d.keepMu.Unlock()
+	d.labelMu.Lock()
+	defer d.labelMu.Unlock()
 	var going []resident
-	for i, isKept := range d.whichKept(ids) {
-		if at, _, ok := d.locate(ids[i]); ok && !isKept {
+	for i, isLabelled := range d.whichLabelled(ids) {
+		if at, _, ok := d.locate(ids[i]); ok && !isLabelled {
 			going = append(going, resident{id: ids[i], at: at})
 		}
 	}
@@ -147,7 +147,7 @@ func (d *Disk) dropAt(id block.ID, at location) bool {
 func (d *Disk) drop(all ...resident) []block.ID {
 	echoes := d.echoesGoingWith(all)
 	dropped := d.unlist(slices.Concat(echoes, all))
-	if len(echoes) > 0 && slices.Contains(d.whichKept(idsOf(echoes)), true) {
+	if len(echoes) > 0 && slices.Contains(d.whichLabelled(idsOf(echoes)), true) {
 		d.doubts.Add(1)
 	}
 	return dropped

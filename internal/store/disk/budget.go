@@ -9,10 +9,10 @@ package disk
 //
 // The figures are percentages of the capacity.
 const (
-	budgetPercent = 70
-	keptPercent   = 40
-	markedPercent = 50
-	sharedPercent = 50
+	budgetPercent    = 70
+	evacuatedPercent = 40
+	markedPercent    = 50
+	sharedPercent    = 50
 	// Rules are promised that much less than marked blocks may take, since stores fill unevenly.
 	unevenPercent = 10
 )
@@ -28,14 +28,14 @@ func ruleRoom(capacity, labelled int64) int64 {
 
 // RuleSlack is what marked blocks may take beyond RuleRoom, as far as evacuated ones have lowered that.
 func (s Stats) RuleSlack() int64 {
-	return max(min(markedLimit(s.Usable, s.Kept), ruleRoom(s.Usable, 0))-s.RuleRoom, 0)
+	return max(min(markedLimit(s.Usable, s.Evacuated), ruleRoom(s.Usable, 0))-s.RuleRoom, 0)
 }
 
 // RuleShortage is how much more RuleRoom the disk would have, if it could use all of its capacity.
-func (p Part) RuleShortage() int64 { return max(ruleRoom(p.Capacity, p.Kept)-p.RuleRoom, 0) }
+func (p Part) RuleShortage() int64 { return max(ruleRoom(p.Capacity, p.Evacuated)-p.RuleRoom, 0) }
 
 func (s *space) jobsLimitLocked() int64 {
-	return s.ceiling/100*budgetPercent - s.pooled[kept] - s.pooled[marked]
+	return s.ceiling/100*budgetPercent - s.pooled[evacuated] - s.pooled[marked]
 }
 
 // Where shared blocks and light jobs both want more than there is, each gets half.

@@ -5,7 +5,7 @@
 // an index that is behind, damaged or missing is rebuilt from the files. So
 // Pebble runs without a log, and a frame is durable after one sync.
 //
-// The order of locks is Disk.echoMu, Disk.keepMu, writer.mu, Disk.indexMu, Disk.editMu, and
+// The order of locks is Disk.echoMu, Disk.labelMu, writer.mu, Disk.indexMu, Disk.editMu, and
 // then any one of the others.
 package disk
 
@@ -101,14 +101,14 @@ type Disk struct {
 	indexing atomic.Bool             // some segments are yet to be added to the index
 	dangling atomic.Int64            // reasons for dropDangling
 
-	echoMu sync.Mutex // versions that arrive together take turns, so that the later find the first
-	keepMu sync.Mutex // no label is added while a segment is being emptied
-	claims claims
-	saved  int64 // of the share, as Terms.HandOver says; guarded by keepMu
+	echoMu  sync.Mutex // versions that arrive together take turns, so that the later find the first
+	labelMu sync.Mutex // no label is added while a segment is being emptied
+	claims  claims
+	saved   int64 // of the share, as Terms.HandOver says; guarded by labelMu
 
-	regroupMu  sync.Mutex // comes before the other locks
-	keptToSend pager
-	keptUnsent []block.ID
+	regroupMu      sync.Mutex // comes before the other locks
+	labelledToSend pager
+	labelledUnsent []block.ID
 
 	space          space
 	lanes          [lanes]*lane
@@ -232,30 +232,30 @@ func (d *Disk) Close() error {
 
 // Stats describe a Disk. Sizes are in bytes.
 type Stats struct {
-	Used, Kept, KeptLimit int64
-	Usable                int64 // the capacity, or less if the file system has less room
-	Evicted               int64 // since Open
-	RuleRoom              int64 // what the rules of `farsnap keep` may count on
-	Shed                  int64 // of the evicted, what such a rule covered
-	Damaged               int64 // frames, labels and indexes found damaged since Open
-	Doubts                int64 // rises whenever a kept frame may have been lost
-	LateBatches           int64 // that were written after their callers had been told of a stall
-	LabelsAdded           int64 // rises whenever Claims gains one
-	Changes               int64 // rises whenever a disk of a Set goes out of use, or comes into it
-	Recoveries            int64 // rises whenever one of several disks takes writes again
-	Unverified            bool  // there has been damage since the last NoteVerified
-	Indexing              bool  // the index, and so the digests, are being brought up to date
-	Failure               error // why the disk can't be written, if it can't
-	ReadFailure           error // why some of it can't be read
+	Used, Evacuated, EvacuatedLimit int64
+	Usable                          int64 // the capacity, or less if the file system has less room
+	Evicted                         int64 // since Open
+	RuleRoom                        int64 // what the rules of `farsnap keep` may count on
+	Shed                            int64 // of the evicted, what such a rule covered
+	Damaged                         int64 // frames, labels and indexes found damaged since Open
+	Doubts                          int64 // rises whenever an evacuated frame may have been lost
+	LateBatches                     int64 // that were written after their callers had been told of a stall
+	LabelsAdded                     int64 // rises whenever Claims gains one
+	Changes                         int64 // rises whenever a disk of a Set goes out of use, or comes into it
+	Recoveries                      int64 // rises whenever one of several disks takes writes again
+	Unverified                      bool  // there has been damage since the last NoteVerified
+	Indexing                        bool  // the index, and so the digests, are being brought up to date
+	Failure                         error // why the disk can't be written, if it can't
+	ReadFailure                     error // why some of it can't be read
 }
 
 // Stats returns the present figures.
 func (d *Disk) Stats() Stats {
-	s := Stats{Kept: d.claims.charged(), KeptLimit: d.keptLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load(), LateBatches: d.lateBatches.Load()}
+	s := Stats{Evacuated: d.claims.charged(), EvacuatedLimit: d.evacuatedLimit(), Damaged: d.damaged.Load(), Doubts: d.doubts.Load(), LateBatches: d.lateBatches.Load()}
 	s.Unverified = s.Damaged > d.verified.Load()
 	s.Used, s.Evicted = d.space.figures()
 	s.Usable, s.LabelsAdded = d.space.usable(), d.claims.added.Load()
-	s.RuleRoom, s.Shed = ruleRoom(s.Usable, s.Kept), d.shed.Load()
+	s.RuleRoom, s.Shed = ruleRoom(s.Usable, s.Evacuated), d.shed.Load()
 	if err := d.WriteFailure(); err != nil {
 		s.Failure = err
 	} else if err := d.homeless.Load(); err != nil {

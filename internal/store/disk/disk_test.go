@@ -86,7 +86,7 @@ func glob(t *testing.T, dir, pattern string) []string {
 }
 
 // Power is lost at random moments, with a random part of the unsynced data.
-// Kept blocks always survive, and so do the others until the disk has evicted.
+// Evacuated blocks always survive, and so do the others until the disk has evicted.
 func TestConfirmedWritesSurvivePowerLoss(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -216,7 +216,7 @@ func TestLabelsAndIndexRestoreEachOther(t *testing.T) {
 	d := mustOpen(t, vfs.Default, dir, MinCapacity)
 	require.NoError(t, put(d, Bulk, ids))
 	mustLabel(t, d, "pin", ids)
-	keptBytes := d.Stats().Kept
+	labelledBytes := d.Stats().Evacuated
 	for _, pattern := range []string{"*.keep", "index/*", "index/*.sst"} {
 		require.NoError(t, d.Close())
 		for _, path := range glob(t, dir, pattern) {
@@ -226,11 +226,11 @@ func TestLabelsAndIndexRestoreEachOther(t *testing.T) {
 		require.NoError(t, put(d, Bulk, fresh(100, block.Size)))
 		assert.Empty(t, d.Remove(ids))
 		assert.Equal(t, len(ids), present(t, d, ids), pattern)
-		assert.Equal(t, keptBytes, d.Stats().Kept)
+		assert.Equal(t, labelledBytes, d.Stats().Evacuated)
 	}
 	require.NoError(t, alone(d).Release("pin"))
 	assert.Len(t, d.Remove(ids), len(ids), "they stay, as hydrated blocks")
-	assert.Zero(t, d.Stats().Kept)
+	assert.Zero(t, d.Stats().Evacuated)
 	require.NoError(t, d.Close())
 }
 
@@ -348,7 +348,7 @@ func TestADiskThatFilledWhileItWasClosedOpensAndReads(t *testing.T) {
 			return nil
 		})), "/s", MinCapacity)
 		assert.Equal(t, len(ids), present(t, d, ids))
-		assert.Empty(t, d.Remove(ids), "they are still kept")
+		assert.Empty(t, d.Remove(ids), "they are still evacuated")
 		assert.Zero(t, d.Stats().Damaged)
 		require.NoError(t, d.Close())
 	}
@@ -377,7 +377,7 @@ func TestAnIndexInMemoryIsReportedUntilTheDiskTakesIt(t *testing.T) {
 	_, err := mem.Stat(d.path(indexDir))
 	assert.NoError(t, err)
 	assert.Equal(t, len(ids), present(t, d, ids))
-	assert.Empty(t, d.Remove(ids), "they are still kept")
+	assert.Empty(t, d.Remove(ids), "they are still evacuated")
 	assert.Zero(t, d.Stats().Damaged)
 }
 

@@ -47,7 +47,7 @@ func (d *Disk) findEchoes(ids []block.ID) map[block.ID]block.Frame {
 		} else if _, sought := others[id.Stub]; !sought {
 			others[id.Stub] = d.labelledVersions(id.Stub)
 		}
-		if len(others[id.Stub]) == 0 || d.kept(id) || d.hasUnlabelledEcho(id) {
+		if len(others[id.Stub]) == 0 || d.labelled(id) || d.hasUnlabelledEcho(id) {
 			continue
 		}
 		for _, basis := range d.basesFor(id, others[id.Stub]) {
@@ -79,7 +79,7 @@ func (d *Disk) basesFor(id block.ID, versions []tree.Stub) (bases []block.ID) {
 	seen := 0
 	for _, version := range versions {
 		other := block.ID{Stub: version, Index: id.Index}
-		if other.Len() != id.Len() || !d.kept(other) {
+		if other.Len() != id.Len() || !d.labelled(other) {
 			continue
 		} else if basis, isEcho := d.basisOf(other); isEcho {
 			other = basis
@@ -128,7 +128,7 @@ func (d *Disk) sortRowsLocked(all *label, fresh map[block.ID]block.Frame) (whole
 	}
 	for _, r := range all.rows {
 		id, isFresh := fresh[r.id].Basis()
-		if isFresh && !isBasis[r.id] && !d.kept(r.id) && d.kept(id) {
+		if isFresh && !isBasis[r.id] && !d.labelled(r.id) && d.labelled(id) {
 			if basis, ok := d.basisRow(id); ok {
 				echoed.addEcho(labelRow{r.id, block.EchoSize}, basis)
 				continue
@@ -158,11 +158,11 @@ func (d *Disk) writeEchoesLocked(l *label, fresh map[block.ID]block.Frame) {
 func (d *Disk) carryEvacuatedLocked(writes []write) error {
 	var m mover
 	for _, w := range writes {
-		if err := m.add(d.carry[kept], w); err != nil {
+		if err := m.add(d.carry[evacuated], w); err != nil {
 			return err
 		}
 	}
-	return m.flush(d.carry[kept])
+	return m.flush(d.carry[evacuated])
 }
 
 // resolve returns the frame that an echo stands for. An echo that has lost its basis is dropped.
@@ -177,7 +177,7 @@ func (d *Disk) resolve(by reader, buf []byte, echo block.Frame, at location) (_ 
 			return frame, false
 		}
 	}
-	if !d.dropAt(echo.ID(), at) || !d.kept(echo.ID()) {
+	if !d.dropAt(echo.ID(), at) || !d.labelled(echo.ID()) {
 		return nil, false // Without a label, its basis was only evicted.
 	}
 	d.noteDamage("the basis of an echo", block.ErrDamaged)

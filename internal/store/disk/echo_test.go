@@ -135,7 +135,7 @@ func TestALabelledEchoAlwaysReads(t *testing.T) {
 			require.NoError(t, alone(d).Release(claimOfVersion(n)))
 		}
 		require.Zero(t, d.claims.charged())
-		require.NoError(t, alone(d).WalkKept(func(ids []block.ID) error { return fmt.Errorf("%v have labels", ids) }))
+		require.NoError(t, alone(d).WalkLabelled(func(ids []block.ID) error { return fmt.Errorf("%v have labels", ids) }))
 		require.Zero(t, d.Stats().Damaged)
 		require.NoError(t, d.Close())
 	}
@@ -166,7 +166,7 @@ func TestAnEchoKeepsItsBytesWhenItsBasisIsMended(t *testing.T) {
 
 func TestAnEchoOfOtherBytesIsDamageAndNoAnswer(t *testing.T) {
 	d, echo, basis := echoAndBasis(t)
-	require.NoError(t, d.carry[kept].append([]write{{frame: block.Seal(nil, basis, versionData(version(1)[1]), block.Plain)}}))
+	require.NoError(t, d.carry[evacuated].append([]write{{frame: block.Seal(nil, basis, versionData(version(1)[1]), block.Plain)}}))
 	doubts := d.Stats().Doubts
 	missing, err := d.Label(claimOfVersion(5), []block.ID{echo}, Terms{})
 	require.NoError(t, err)
@@ -277,7 +277,7 @@ func TestARuleThatCoversAnEchoKeepsItsBasis(t *testing.T) {
 }
 
 func coverMarks(d *Disk) {
-	d.keepMu.Lock()
+	d.labelMu.Lock()
 	d.opts.Covered = coverAll
-	d.keepMu.Unlock()
+	d.labelMu.Unlock()
 }

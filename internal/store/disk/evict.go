@@ -60,8 +60,8 @@ type resident struct {
 // empty moves out of a segment what is to stay, and deletes it. If nearly all is
 // to stay, the segment itself changes pools.
 func (d *Disk) empty(seg *segment, pressed bool) error {
-	d.keepMu.Lock()
-	defer d.keepMu.Unlock()
+	d.labelMu.Lock()
+	defer d.labelMu.Unlock()
 	if w := d.space.writerOf(seg); w != nil {
 		w.seal(seg)
 	}
@@ -86,7 +86,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 	from, size := d.space.describe(seg)
 	residents, bytes := d.judge(seg, rows, from, pressed)
 	d.recost(residents)
-	for _, to := range []pool{kept, marked, protected, probation} {
+	for _, to := range []pool{evacuated, marked, protected, probation} {
 		if pressed && bytes[to] >= size-size/8 {
 			if to != probation {
 				d.unshare(residents)
@@ -105,7 +105,7 @@ func (d *Disk) empty(seg *segment, pressed bool) error {
 			d.dropIfBaseless(r.id, at)
 		}
 	}
-	if unread != nil && (!pressed || d.mayHaveKept(seg)) {
+	if unread != nil && (!pressed || d.mayHaveLabelled(seg)) {
 		return errUnreadable
 	}
 	if d.generation() != generation {
@@ -141,19 +141,19 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 		}
 	}
 	covered := d.covered(residents)
-	areKept := d.whichKept(idsOf(residents))
+	areLabelled := d.whichLabelled(idsOf(residents))
 	if pressed {
-		d.coverBases(residents, areKept, covered)
+		d.coverBases(residents, areLabelled, covered)
 	}
 	var shed map[block.ID]bool
 	if pressed && from == marked {
 		shed = d.toShed(seg, residents, covered)
 	}
-	for i, isKept := range areKept {
+	for i, isLabelled := range areLabelled {
 		at, to := residents[i].at, from
 		switch {
-		case isKept:
-			to = kept
+		case isLabelled:
+			to = evacuated
 		case shed[residents[i].id]:
 			to, residents[i].shed = pools, true
 		case covered[residents[i].id]:
@@ -164,7 +164,7 @@ func (d *Disk) judge(seg *segment, rows []row, from pool, pressed bool) (residen
 			to = probation
 		case pressed:
 			to = pools
-		case from == kept || from == marked:
+		case from == evacuated || from == marked:
 			to = probation
 		}
 		residents[i].to = to
@@ -202,7 +202,7 @@ func (d *Disk) move(residents []resident, pressed bool) (stays error) {
 			if err := movers[r.to].add(d.carry[r.to], write{frame: frame, use: Use{Job: r.at.use.Job}}); err != nil {
 				return err
 			}
-		} else if _, listed := d.Has(r.id); listed && (r.to == kept || !pressed) {
+		} else if _, listed := d.Has(r.id); listed && (r.to == evacuated || !pressed) {
 			stays = errUnreadable
 		} else if listed && r.to == marked {
 			d.shed.Add(int64(r.at.length))
@@ -242,14 +242,14 @@ func (m *mover) add(w *writer, wr write) error {
 	return nil
 }
 
-// flush fails only if kept frames can't be moved. Others can be fetched again,
+// flush fails only if evacuated frames can't be moved. Others can be fetched again,
 // and a full disk needs their room.
 func (m *mover) flush(w *writer) error {
 	if len(m.batch) == 0 {
 		return nil
 	}
 	err := w.append(m.batch)
-	if err != nil && w.pool == kept {
+	if err != nil && w.pool == evacuated {
 		return err
 	}
 	for _, wr := range m.batch {
@@ -266,7 +266,7 @@ func (m *mover) flush(w *writer) error {
 // victim chooses the next segment to empty, or none. Pressed says that the disk
 // is full; otherwise the segment is mostly dead, and all that lives is to stay.
 // The protected pool is passed over if it is to be spared and there is another.
-func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool) {
+func (s *space) victim(labelledBytes int64, spare bool) (seg *segment, pressed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.wanted = s.pressedLocked(); !s.wanted {
@@ -276,7 +276,7 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 	in := func(some ...pool) *segment {
 		return s.firstLocked(func(seg *segment) bool { return slices.Contains(some, seg.pool) && seg.size > 0 })
 	}
-	if seg := in(marked); s.overflowLocked(keptBytes) && seg != nil {
+	if seg := in(marked); s.overflowLocked(labelledBytes) && seg != nil {
 		s.reviewed += seg.size
 		return seg, true
 	}
@@ -284,8 +284,8 @@ func (s *space) victim(keptBytes int64, spare bool) (seg *segment, pressed bool)
 	if s.pooled[protected] > s.sharedLimitLocked() && !spare {
 		order = []pool{protected, probation}
 	}
-	if s.pooled[kept] > keptBytes+keptBytes/4+2*s.segmentSize {
-		order = append([]pool{kept}, order...)
+	if s.pooled[evacuated] > labelledBytes+labelledBytes/4+2*s.segmentSize {
+		order = append([]pool{evacuated}, order...)
 	}
 	for _, p := range order {
 		if seg := in(p); seg != nil && p == probation {

@@ -46,12 +46,12 @@ func TestFrozen(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		var keptBytes int64
+		var labelledBytes int64
 		for i, id := range ids {
 			frame, use, ok := d.Get(id)
 			require.True(t, ok)
 			if i < 2 {
-				keptBytes += evacuatedCost(uint32(len(frame)))
+				labelledBytes += evacuatedCost(uint32(len(frame)))
 			}
 			contents, err := frame.Contents(nil)
 			require.NoError(t, err)
@@ -67,13 +67,13 @@ func TestFrozen(t *testing.T) {
 			require.True(t, frame.ID() == echo && bytes.Equal(data[0], contents))
 			require.Empty(t, d.Remove([]block.ID{basis, echo}))
 			all, claims[echoClaim] = slices.Concat(ids, []block.ID{basis, echo}), 1
-			keptBytes += evacuatedCost(uint32(len(frame))) + evacuatedCost(block.EchoSize)
+			labelledBytes += evacuatedCost(uint32(len(frame))) + evacuatedCost(block.EchoSize)
 		}
 		requireDigests(t, alone(d), all)
 		require.Equal(t, claims, d.Claims())
 		require.Empty(t, d.Remove(ids[:2]))
 		require.Zero(t, d.Stats().Damaged)
-		require.Equal(t, keptBytes, d.claims.bytes.Load())
+		require.Equal(t, labelledBytes, d.claims.bytes.Load())
 		return d.Close()
 	}
 	frozen.Format{

@@ -18,18 +18,18 @@ import (
 // moment. So a segment's or a label's key, written last, vouches for the keys
 // that came from it.
 const (
-	blockPrefix     = 'b' // ID -> location
-	claimPrefix     = 'c' // ID, claim -> the length at which the frame is counted
-	digestPrefix    = 'd' // group -> Digest
-	extentPrefix    = 'e' // salt -> extent
-	memberPrefix    = 'g' // group, ID -> nothing
-	groupedKey      = 'v' // -> place.Grouping; present once the last three are made
-	keptBytesKey    = 't' // -> the size of all labelled frames
-	oldKeptBytesKey = 'k' // present until the totals of an earlier release have been made again
-	tallyPrefix     = 'j' // salt -> tallyRows
-	labelPrefix     = 'l' // name -> a copy of the label file
-	userBytesPrefix = 'u' // user -> the size of the frames that they have labelled
-	segmentPrefix   = 's' // salt -> segmentState; present once all rows are indexed
+	blockPrefix         = 'b' // ID -> location
+	claimPrefix         = 'c' // ID, claim -> the length at which the frame is counted
+	digestPrefix        = 'd' // group -> Digest
+	extentPrefix        = 'e' // salt -> extent
+	memberPrefix        = 'g' // group, ID -> nothing
+	groupedKey          = 'v' // -> place.Grouping; present once the last three are made
+	labelledBytesKey    = 't' // -> the size of all labelled frames
+	oldLabelledBytesKey = 'k' // present until the totals of an earlier release have been made again
+	tallyPrefix         = 'j' // salt -> tallyRows
+	labelPrefix         = 'l' // name -> a copy of the label file
+	userBytesPrefix     = 'u' // user -> the size of the frames that they have labelled
+	segmentPrefix       = 's' // salt -> segmentState; present once all rows are indexed
 
 	// editRows bounds the blocks in one edit in the background, since urgent writes wait for it.
 	editRows = 128

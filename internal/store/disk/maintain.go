@@ -67,10 +67,10 @@ func (d *Disk) survey(refused bool) {
 	} else if usage, err := d.opts.FS.GetDiskUsage(d.dir); err == nil {
 		free = int64(min(usage.AvailBytes, math.MaxInt64))
 	}
-	// A capacity that was lowered under what is kept must still leave room for cold reads.
+	// A capacity that was lowered under the evacuated data must still leave room for cold reads.
 	var least int64
-	if kept := d.claims.bytes.Load(); d.claims.charged() > d.keptLimit() {
-		least = kept + kept/4 + other + max(d.opts.Capacity/4, MinCapacity/2)
+	if evacuated := d.claims.bytes.Load(); d.claims.charged() > d.evacuatedLimit() {
+		least = evacuated + evacuated/4 + other + max(d.opts.Capacity/4, MinCapacity/2)
 	}
 	if d.excess.Store(max(least-d.opts.Capacity, 0)); d.opts.owed != nil {
 		d.space.owed.Store(min(d.opts.owed(), d.opts.Capacity/4*3, d.opts.Capacity-MinCapacity))

@@ -21,8 +21,8 @@ const reviewPart = 32
 
 // Mark has eviction ask Options.Covered about the blocks. It returns those that it has found.
 func (d *Disk) Mark(ids []block.ID) (found []block.ID) {
-	d.keepMu.Lock()
-	defer d.keepMu.Unlock()
+	d.labelMu.Lock()
+	defer d.labelMu.Unlock()
 	var changed []block.ID
 	for some := range slices.Chunk(ids, editRows) {
 		d.edit(func(x *index) {
@@ -77,8 +77,8 @@ func (d *Disk) reviewMarks() {
 }
 
 func (d *Disk) unmarkUncovered(all []resident) {
-	d.keepMu.Lock() // So no Mark comes between the question and the change.
-	defer d.keepMu.Unlock()
+	d.labelMu.Lock() // So no Mark comes between the question and the change.
+	defer d.labelMu.Unlock()
 	covered := d.covered(all)
 	for _, r := range all {
 		if !covered[r.id] {

@@ -224,6 +224,6 @@ func TestDisksShareOneBudgetForMarks(t *testing.T) {
 
 func TestRulesGetSlackOnlyForRoomThatEvacuationHasTaken(t *testing.T) {
 	for labelled, slack := range map[int64]int64{0: 0, 250: 50, 400: 100} {
-		assert.Equal(t, slack, Stats{Usable: 1000, Kept: labelled, RuleRoom: ruleRoom(1000, labelled)}.RuleSlack())
+		assert.Equal(t, slack, Stats{Usable: 1000, Evacuated: labelled, RuleRoom: ruleRoom(1000, labelled)}.RuleSlack())
 	}
 }

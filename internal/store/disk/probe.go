@@ -75,7 +75,7 @@ func (w *writer) probe(size int) (time.Duration, error) {
 	return took, err
 }
 
-// probeReads has the kept frames of a store's only disk checked once that seems to have failed. An idle one wouldn't show it.
+// probeReads has the evacuated frames of a store's only disk checked once that seems to have failed. An idle one wouldn't show it.
 func (d *Disk) probeReads() {
 	for failed := false; monitor.Sleep(d.ctx, checkInterval); {
 		if d.claims.bytes.Load() == 0 || d.unreadable.Load() != nil {

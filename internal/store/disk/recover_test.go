@@ -73,7 +73,7 @@ func TestLabelsStayListedInOrderWhileTheIndexMovesToTheDisk(t *testing.T) {
 	var listed []block.ID
 	require.NoError(t, alone(d).Labelled("pin", 0, func(some []block.ID) error { listed = append(listed, some...); return nil }))
 	assert.Equal(t, ids, listed)
-	assert.Equal(t, before.Kept, d.Stats().Kept)
+	assert.Equal(t, before.Evacuated, d.Stats().Evacuated)
 	assert.Greater(t, d.Stats().Doubts, before.Doubts)
 }
 
@@ -88,7 +88,7 @@ func TestARebuildForgetsALabelWhoseFileIsDamaged(t *testing.T) {
 	d.generation().fail(syscall.ENOSPC)
 	d.generation()
 	assert.Empty(t, d.Claims())
-	assert.Zero(t, d.Stats().Kept)
+	assert.Zero(t, d.Stats().Evacuated)
 	assert.Positive(t, d.Stats().Damaged)
 }
 

@@ -45,23 +45,23 @@ func (d *Disk) endRegrouping() {
 }
 
 // Sender gives blocks to other stores, and returns those that this one no longer needs.
-type Sender func(ids []block.ID, kept bool) (sent []block.ID, _ error)
+type Sender func(ids []block.ID, evacuated bool) (sent []block.ID, _ error)
 
-// regroupKept comes last, since those frames stay until their labels follow, and so free no room.
-func (d *Disk) regroupKept(send Sender) (err error) {
-	if d.keptToSend == nil {
-		d.keptToSend = d.pages(claimPrefix)
+// regroupLabelled comes last, since those frames stay until their labels follow, and so free no room.
+func (d *Disk) regroupLabelled(send Sender) (err error) {
+	if d.labelledToSend == nil {
+		d.labelledToSend = d.pages(claimPrefix)
 	}
-	if len(d.keptUnsent) == 0 {
-		if d.keptUnsent, err = d.keptToSend(); err != nil {
+	if len(d.labelledUnsent) == 0 {
+		if d.labelledUnsent, err = d.labelledToSend(); err != nil {
 			return err
-		} else if len(d.keptUnsent) == 0 {
+		} else if len(d.labelledUnsent) == 0 {
 			d.endRegrouping()
 			return nil
 		}
 	}
-	if _, err = send(d.keptUnsent, true); err == nil {
-		d.keptUnsent = nil
+	if _, err = send(d.labelledUnsent, true); err == nil {
+		d.labelledUnsent = nil
 	}
 	return err
 }
@@ -74,7 +74,7 @@ func (d *Disk) regroup(send Sender) error {
 	if d.indexing.Load() {
 		return ErrIndexing
 	} else if seg == nil {
-		return d.regroupKept(send)
+		return d.regroupLabelled(send)
 	}
 	if w := d.space.writerOf(seg); w != nil {
 		w.seal(seg)
@@ -90,8 +90,8 @@ func (d *Disk) regroup(send Sender) error {
 		}
 	}
 	var hydrated []block.ID
-	for i, isKept := range d.whichKept(ids) {
-		if !isKept {
+	for i, isLabelled := range d.whichLabelled(ids) {
+		if !isLabelled {
 			hydrated = append(hydrated, ids[i])
 		}
 	}
@@ -116,7 +116,7 @@ func (b *bay) regrouping() bool {
 }
 
 // Regroup gives send the next blocks of each disk, at once, and drops those that it returns
-// unless they are kept. If send fails, it will get the others again.
+// unless they are evacuated. If send fails, it will get the others again.
 func (s *Set) Regroup(send Sender) error {
 	var disks errgroup.Group
 	for _, b := range s.bays {

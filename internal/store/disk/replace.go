@@ -9,7 +9,7 @@ import (
 )
 
 // Replace stores a frame in place of one that passes its checksum but has the wrong
-// bytes, kept or not. It returns once the new one is synced.
+// bytes, evacuated or not. It returns once the new one is synced.
 func (d *Disk) Replace(frame block.Frame) error {
 	if err := d.spoil(frame.ID()); err != nil {
 		return err
@@ -18,7 +18,7 @@ func (d *Disk) Replace(frame block.Frame) error {
 	d.Put(frame, 0, Bulk, func(err error) { written <- err })
 	err := <-written
 	if err != nil {
-		d.doubts.Add(1) // A kept block may now be missing.
+		d.doubts.Add(1) // An evacuated block may now be missing.
 	}
 	return err
 }
@@ -26,8 +26,8 @@ func (d *Disk) Replace(frame block.Frame) error {
 // spoil drops a block and overwrites its header, so that an index rebuilt from the
 // segments can't bring it back.
 func (d *Disk) spoil(id block.ID) error {
-	d.keepMu.Lock() // Eviction neither moves the frame nor deletes its segment meanwhile.
-	defer d.keepMu.Unlock()
+	d.labelMu.Lock() // Eviction neither moves the frame nor deletes its segment meanwhile.
+	defer d.labelMu.Unlock()
 	at, seg, ok := d.locate(id)
 	if !ok {
 		return nil

@@ -42,7 +42,7 @@ type pool int
 const (
 	probation pool = iota // all that is new
 	protected             // read by several jobs
-	kept                  // labelled
+	evacuated             // labelled
 	marked                // covered by a rule
 	pools
 )

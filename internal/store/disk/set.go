@@ -191,7 +191,7 @@ func (s Stats) counts() Stats {
 }
 
 func (s *Stats) add(o Stats) {
-	s.Used, s.Kept, s.KeptLimit, s.Usable = s.Used+o.Used, s.Kept+o.Kept, s.KeptLimit+o.KeptLimit, s.Usable+o.Usable
+	s.Used, s.Evacuated, s.EvacuatedLimit, s.Usable = s.Used+o.Used, s.Evacuated+o.Evacuated, s.EvacuatedLimit+o.EvacuatedLimit, s.Usable+o.Usable
 	s.Evicted, s.Damaged, s.Doubts, s.LabelsAdded = s.Evicted+o.Evicted, s.Damaged+o.Damaged, s.Doubts+o.Doubts, s.LabelsAdded+o.LabelsAdded
 	s.LateBatches += o.LateBatches
 	s.RuleRoom, s.Shed, s.Recoveries = s.RuleRoom+o.RuleRoom, s.Shed+o.Shed, s.Recoveries+o.Recoveries

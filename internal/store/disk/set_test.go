@@ -119,7 +119,7 @@ func TestSeveralDisksActAsOne(t *testing.T) {
 	assert.True(t, s.Lacks(ids[30]))
 	requireDigests(t, s.Set, ids)
 	require.NoError(t, s.Release("pin"))
-	assert.Zero(t, s.Stats().Kept)
+	assert.Zero(t, s.Stats().Evacuated)
 }
 
 func TestABadDiskCostsOnlyItsShare(t *testing.T) {
@@ -181,11 +181,11 @@ func TestWritesAndLabelsGoRoundADiskThatTakesNone(t *testing.T) {
 	missing, err := s.Label("pin", ids, Terms{})
 	require.NoError(t, err)
 	assert.Empty(t, missing)
-	kept := s.Stats().Kept
+	evacuated := s.Stats().Evacuated
 	s.fault.Store(nil)
 	_, err = s.Label("pin", ids, Terms{})
 	require.NoError(t, err)
-	assert.Equal(t, kept, s.Stats().Kept)
+	assert.Equal(t, evacuated, s.Stats().Evacuated)
 	require.NoError(t, s.Close())
 	require.NoError(t, os.RemoveAll(s.dirs[0]))
 	s.dirs = s.dirs[1:]

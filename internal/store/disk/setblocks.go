@@ -204,7 +204,7 @@ func (b *bay) needsAllLent() bool {
 }
 
 // Replace stores a frame in place of one that passes its checksum but has the wrong
-// bytes, kept or not. It returns once the new one is synced.
+// bytes, evacuated or not. It returns once the new one is synced.
 func (s *Set) Replace(frame block.Frame) (err error) {
 	found := false
 	for _, b := range s.bays {
@@ -279,8 +279,8 @@ func (s *Set) Unseen() error {
 	return nil
 }
 
-// WalkKept is Walk for the labelled blocks, present or not.
-func (s *Set) WalkKept(fn func([]block.ID) error) error {
+// WalkLabelled is Walk for the labelled blocks, present or not.
+func (s *Set) WalkLabelled(fn func([]block.ID) error) error {
 	return s.list(func(d *Disk) pager { return d.pages(claimPrefix) }).each(fn)
 }
 

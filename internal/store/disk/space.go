@@ -81,7 +81,7 @@ func (s *space) poke() {
 }
 
 func (s *space) usedLocked() int64 {
-	return s.pooled[probation] + s.pooled[protected] + s.pooled[kept] + s.pooled[marked] + s.other
+	return s.pooled[probation] + s.pooled[protected] + s.pooled[evacuated] + s.pooled[marked] + s.other
 }
 
 // limitLocked is how far new frames may fill the disk. The rest is for moving

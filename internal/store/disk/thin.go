@@ -8,7 +8,7 @@ import (
 
 // Thin makes room for that many bytes without evicting, and reports whether there is. It goes
 // through the segments from the oldest, and drops the blocks that spare returns of each, unless
-// they are kept. The next call goes on from there, or starts again if this one found too little.
+// they are evacuated. The next call goes on from there, or starts again if this one found too little.
 //
 // While busy holds, it is enough that so many bytes have gone since the call, dropped or evicted.
 // Other writes may take the room faster than it is made, and add segments faster than they are gone through.

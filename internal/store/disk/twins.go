@@ -13,7 +13,7 @@ import (
 func (s *Set) DropTwins(ctx context.Context) {
 	for _, b := range s.bays {
 		if len(s.bays) > 1 { // A label that had stalled may still be under way.
-			_, _ = ask(b, forWrites, func(d *Disk) (any, error) { d.keepMu.Lock(); defer d.keepMu.Unlock(); return nil, nil })
+			_, _ = ask(b, forWrites, func(d *Disk) (any, error) { d.labelMu.Lock(); defer d.labelMu.Unlock(); return nil, nil })
 		}
 	}
 	for _, b := range s.bays {

@@ -82,7 +82,7 @@ func (d *Disk) retryReads() {
 	}
 }
 
-// indexLateLocked adds a segment to the index that is in use. The caller holds keepMu.
+// indexLateLocked adds a segment to the index that is in use. The caller holds labelMu.
 func (d *Disk) indexLateLocked(seg *segment) {
 	if w := d.space.writerOf(seg); w != nil {
 		w.seal(seg)
@@ -101,12 +101,12 @@ func (d *Disk) indexUnread() {
 		if d.ctx.Err() != nil {
 			return
 		}
-		d.keepMu.Lock()
+		d.labelMu.Lock()
 		d.indexLateLocked(seg)
-		d.keepMu.Unlock()
+		d.labelMu.Unlock()
 	}
-	d.keepMu.Lock()
-	defer d.keepMu.Unlock()
+	d.labelMu.Lock()
+	defer d.labelMu.Unlock()
 	_ = d.view(func(x *index) error { // A broken index is rebuilt, which does the same.
 		left, _ := d.space.unread()
 		d.indexing.Store(slices.ContainsFunc(left, func(seg *segment) bool { return errors.Is(d.space.whyUnread(seg), ErrIndexing) }))
@@ -121,8 +121,8 @@ func (d *Disk) indexUnread() {
 	}
 }
 
-// mayHaveKept reports whether a labelled frame is in the segment, or could be.
-func (d *Disk) mayHaveKept(seg *segment) bool {
+// mayHaveLabelled reports whether a labelled frame is in the segment, or could be.
+func (d *Disk) mayHaveLabelled(seg *segment) bool {
 	_, unread := d.space.unread()
 	return d.pages(claimPrefix).each(func(ids []block.ID) error {
 		for _, id := range ids {
