@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -59,10 +58,10 @@ func (f *FS) users(survey *Survey, public bool) []*namespace {
 	if public {
 		return survey.namespaces()
 	}
-	top := fmt.Sprintf(" %d:%d /%s", unix.Major(f.dev), unix.Minor(f.dev), Top)
+	dev := fmt.Sprintf("%d:%d", unix.Major(f.dev), unix.Minor(f.dev))
 	return slices.DeleteFunc(slices.Clone(survey.namespaces()), func(n *namespace) bool {
-		table, _ := n.processes[0].read("mountinfo")
-		return !strings.Contains(table, top) && f.overlays(int(n.processes[0])) == nil
+		showsLayer := f.under != nil && f.overlays(int(n.processes[0])) != nil
+		return !showsLayer && !slices.Contains(n.tops, dev)
 	})
 }
 

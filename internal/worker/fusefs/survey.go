@@ -18,6 +18,7 @@ type Survey struct{ namespaces func() []*namespace }
 // namespace has the processes with the same mounts.
 type namespace struct {
 	processes []thread
+	tops      []string // the devices, as "0:52", of which it shows Top or something below that
 	open      func() openFiles
 }
 
@@ -29,7 +30,37 @@ type openFiles struct {
 type openFile struct{ dev, mount, ino uint64 }
 
 // NewSurvey returns one that looks only when it is first asked.
-func NewSurvey() *Survey { return &Survey{sync.OnceValue(findNamespaces)} }
+func NewSurvey() *Survey { return &Survey{sync.OnceValue(looks.next)} }
+
+// looker makes one look at a time, so that many short jobs beside many long ones can't take more than a core.
+type looker struct {
+	looking sync.Mutex
+
+	mu      sync.Mutex
+	pending func() []*namespace // the look that has yet to begin, if anyone waits for it
+}
+
+var looks looker
+
+// next returns a look that began after this call did.
+func (l *looker) next() []*namespace {
+	l.mu.Lock()
+	if l.pending == nil {
+		l.pending = sync.OnceValue(l.look)
+	}
+	look := l.pending
+	l.mu.Unlock()
+	return look()
+}
+
+func (l *looker) look() []*namespace {
+	l.looking.Lock()
+	defer l.looking.Unlock()
+	l.mu.Lock()
+	l.pending = nil
+	l.mu.Unlock()
+	return findNamespaces()
+}
 
 func findNamespaces() (all []*namespace) {
 	byName := map[string]*namespace{}
@@ -38,12 +69,24 @@ func findNamespaces() (all []*namespace) {
 		if err != nil {
 			continue
 		} else if byName[name] == nil {
-			n := &namespace{}
+			n := &namespace{tops: process.shownTops()}
 			n.open, byName[name], all = sync.OnceValue(n.findOpen), n, append(all, n)
 		}
 		byName[name].processes = append(byName[name].processes, process)
 	}
 	return all
+}
+
+// shownTops parses little, since each job's table lists the masters of all others.
+func (t thread) shownTops() (devices []string) {
+	table, _ := t.read("mountinfo") // The thread may have ended.
+	for {
+		before, after, found := strings.Cut(table, " /"+Top)
+		if !found {
+			return devices
+		}
+		devices, table = append(devices, strings.Clone(before[strings.LastIndexByte(before, ' ')+1:])), after
+	}
 }
 
 func (n *namespace) findOpen() openFiles {
