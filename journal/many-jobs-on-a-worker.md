@@ -1,0 +1,21 @@
+# Many jobs on one worker
+
+A short job cost the agent twenty times as much beside 200 standing ones as alone. A view that ends looks for processes that still use it, in the table of every mount namespace.
+Each job's namespace has a copy of all other jobs' masters, so that is 200 tables of up to 220 lines. It read each twice, and parsed it once.
+
+CPU of the agent for each of 40 jobs, eight at a time, on two cores of a busy machine. One run each:
+
+| | Alone | Beside 200 |
+|---|---|---|
+| Before | 23 ms | 486 ms |
+| Each table is read once, and parsed only for a view under a layer. Views that end together share a look | 23 ms | 118 ms; 153 under a profiler |
+
+The two changes weren't measured apart. Looks no longer overlap, so they take one core at most.
+
+**It isn't level.** Half of what is left is the kernel printing those tables, and a tenth is the agent reading its own. A writable job still parses them all.
+
+| Option, not built | |
+|---|---|
+| Keep masters out of the table that jobs copy, in a namespace of the keeper's | It makes every table short, and a job's start cheaper too. But the look still visits each process, and views of the released agent have their masters in the old place |
+| Unmount first, and look only if the connection lives on | Level. But `run` gives its view back while it still holds the namespace, and without a mount the connection can be ended only through `fusectl` |
+| Skip the namespaces that are older than the view | A guess: a process can attach a view in the namespace that it has |
