@@ -62,8 +62,9 @@ func (s *server) awaitArrivals(t thread, at position) {
 	all := slices.Collect(maps.Keys(s.crew.all))
 	s.crew.mu.Unlock()
 	for _, h := range all {
-		if state := h.state.Load(); state&reading != 0 { // A worker that sleeps there has taken nothing.
-			while(func() bool { return thread(state&^reading).switches() == "" && h.state.Load() == state })
+		if state := h.state.Load(); state&reading != 0 {
+			// One that sleeps anywhere else may have taken a request, and be waiting for the runtime's leave to run.
+			while(func() bool { return !thread(state&^reading).waitsForRequest() && h.state.Load() == state })
 		}
 		while(func() bool { return thread(h.state.Load()) == t })
 	}

@@ -41,6 +41,9 @@ func newHalfRig(t *testing.T, fate func(context.Context, *fakeView) error) (*rig
 	return r, failures
 }
 
+// fileRead names the frames of a read. Linux 5.10 has only the second.
+var fileRead = []string{"fuse_file_read", "generic_file_read_iter"}
+
 func lost(context.Context, *fakeView) error { return view.ErrGone }
 
 // python runs code with the file open as f, and B the size of a block.
@@ -121,7 +124,7 @@ func TestAReaderOfAnotherViewWaitsForAnotherFileThoughTheSizesMatch(t *testing.T
 	reader := r.python("os.pread(f, B, 4 * B)")
 	defer func() { _ = reader.Process.Kill() }()
 	var at position
-	require.Eventually(t, func() bool { at = thread(reader.Process.Pid).settle(); return at.within("fuse_file_read") }, soon, tick)
+	require.Eventually(t, func() bool { at = thread(reader.Process.Pid).settle(); return at.within(fileRead...) }, soon, tick)
 	c := &call{}
 	c.in.Pid, c.in.NodeId, c.entry.Ino, c.entry.Size = uint32(reader.Process.Pid), 77, 77, 8*block.Size
 	assert.True(t, New(newFakeView(), tree.Snapshot{}, NewEntries(MaxEntriesBytes)).waitsForOtherFile(c, at))
@@ -150,7 +153,7 @@ func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 	begun, fresh := r.python("os.read(f, 2 * B)"), r.python("os.pread(f, B, 4 * B)")
 	require.Eventually(t, func() bool {
 		return thread(idle.Process.Pid).settle().within("sigtimedwait") &&
-			thread(begun.Process.Pid).settle().within("fuse_file_read") && thread(fresh.Process.Pid).settle().within("fuse_file_read")
+			thread(begun.Process.Pid).settle().within(fileRead...) && thread(fresh.Process.Pid).settle().within(fileRead...)
 	}, soon, tick)
 	require.NoError(t, r.fs.Drain(NewSurvey(), true))
 	require.NoError(t, mounts.Abort(viewID(t)))

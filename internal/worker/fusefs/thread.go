@@ -186,6 +186,9 @@ func (t thread) waitsForAnswer() bool {
 	return strings.HasPrefix(t.channel(), "request_wait_answer")
 }
 
+// waitsForRequest reports whether the thread sleeps in a read of a FUSE device.
+func (t thread) waitsForRequest() bool { return strings.HasPrefix(t.channel(), "fuse_dev") }
+
 // isRoot reports whether the thread opens files as root.
 func (t thread) isRoot() bool {
 	user, known := t.user()
