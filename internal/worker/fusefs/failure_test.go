@@ -42,7 +42,7 @@ func newHalfRig(t *testing.T, fate func(context.Context, *fakeView) error) (*rig
 }
 
 // fileRead names the frames of a read. Linux 5.10 has only the second.
-var fileRead = []string{"fuse_file_read", "generic_file_read_iter"}
+var fileRead = []string{"fuse_file_read", "generic_file_buffered_read"}
 
 func lost(context.Context, *fakeView) error { return view.ErrGone }
 
