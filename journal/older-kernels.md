@@ -79,3 +79,9 @@ So `--writable` needs no refusal.
 
 On the host's clock, with a load of 300 on 32 cores, a lab didn't start: its keeper took over 10 s. With QEMU's `-icount shift=0` the machine's clock counts a nanosecond for each instruction, and real time only while it idles.
 Three scripts then took 19 s by that clock, and 2 minutes of a core. They held with 40% of one. What costs is starting programs, so a script that polls with `farsnap status` is slow there.
+
+## One core found a race of every kernel
+
+`TestFailedReadAheadHarmsNoReaderOfOtherPages` failed on 5.10, and I looked for a difference in the kernel. It was the machine's one core: with `GOMAXPROCS=1` it failed 6 times of 15 on 7.3.
+`awaitArrivals` took any sleeping worker for one that had read nothing, but a worker that has a request also sleeps while it waits for a processor. A sound reader then got `SIGBUS`.
+Now the worker must sleep in the read of the device, and 15 runs of 15 pass.
