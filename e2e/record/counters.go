@@ -25,7 +25,8 @@ func (r *run) counters() map[string]bool {
 		"store_peer_bytes_total":                 false,
 		"store_reused_bytes_total":               false,
 		"store_damaged_total":                    false,
-		"store_matched_bytes_total":              r.extras,
+		"store_matched_bytes_total":              r.extras || r.clones,
+		"plan_asked_bytes_total":                 r.clones,
 		"store_unmatched_bytes_total":            false,
 	}
 }

@@ -19,6 +19,7 @@ type status struct {
 		Witness           bool
 		Disks             []storeDisk
 	}
+	Plans  []struct{ Node, Path string }
 	Source struct {
 		Scanned int64 `json:"files_scanned"`
 		Stale   bool
