@@ -267,7 +267,7 @@ func TestBlocksOfAnEndedPinAreNotReportedLost(t *testing.T) {
 
 func TestALossIsReportedThoughTheSourceIsSlowToConfirmIt(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1)
+	r := newRig(t, 2, 1, func(r *rig) { r.timing.tick = time.Second / 4 }) // Or a slow source would count as hung.
 	ids, pin := files(2, 10_000), r.pin()
 	r.evacuate(ids, pin)
 	r.nodes[0].wipe()
