@@ -48,8 +48,8 @@ func (t *term) fetchLocked() {
 		if t.turns[q] == nil {
 			t.turns[q] = semaphore.NewWeighted(batchesOut)
 		}
-		if r.feeding = true; r.flying == 0 {
-			r.fetched = 0
+		if r.feeding = true; len(r.flying) == 0 {
+			r.fetched, r.flying = 0, map[uint64]int{}
 		}
 		f := &feeder{term: t, queue: q, rule: r, account: account, turns: t.turns[q]}
 		t.running.Go(func() { f.run(ctx) })
@@ -66,8 +66,9 @@ type feeder struct {
 	account string
 	turns   *semaphore.Weighted
 
-	batch []block.ID
-	bytes int64
+	batch   []block.ID
+	bytes   int64
+	tookAll uint64 // of that snapshot
 }
 
 func (f *feeder) run(ctx context.Context) {
@@ -86,6 +87,9 @@ func (f *feeder) run(ctx context.Context) {
 	f.flush(ctx)
 	f.mu.Update(func() {
 		r := f.rule
+		if !f.hydratedOnly && ctx.Err() == nil {
+			r.sentIn = max(r.sentIn, f.tookAll)
+		}
 		if r.feeding = false; f.hydratedOnly && ctx.Err() == nil && len(r.unfetched) == 0 {
 			r.secured = true
 			r.wantAll()
@@ -98,6 +102,9 @@ func (f *feeder) next(ctx context.Context) (files []file, more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if ctx.Err() != nil || !f.rule.mayFetch() {
+		if f.rule.counted() {
+			f.tookAll = f.index.snapshot.Number
+		}
 		return nil, false
 	}
 	f.readLocked(func() (err error) {
@@ -112,7 +119,12 @@ func (f *feeder) flush(ctx context.Context) (sent bool) {
 	if f.batch, f.bytes = nil, 0; len(ids) == 0 || f.turns.Acquire(ctx, 1) != nil {
 		return false
 	}
-	f.mu.Update(func() { f.rule.flying++ })
+	var before uint64
+	r := f.rule
+	f.mu.Update(func() {
+		before = r.sentIn
+		r.flying[before]++
+	})
 	f.running.Go(func() {
 		defer f.turns.Release(1)
 		if f.hydratedOnly {
@@ -123,7 +135,12 @@ func (f *feeder) flush(ctx context.Context) (sent bool) {
 		} else {
 			f.mark(ctx, ids)
 		}
-		f.mu.Update(func() { f.rule.flying, f.rule.fetched, f.rule.stalled = f.rule.flying-1, f.rule.fetched+bytes, nil })
+		f.mu.Update(func() {
+			r.fetched, r.stalled = r.fetched+bytes, nil
+			if r.flying[before]--; r.flying[before] == 0 {
+				delete(r.flying, before)
+			}
+		})
 	})
 	return true
 }

@@ -312,7 +312,7 @@ func TestHydratedFilesAreMarkedBeforeColdOnesAreFetched(t *testing.T) {
 	s.fit()
 	t.Cleanup(s.running.Wait)
 	require.Eventually(t, func() (done bool) {
-		s.mu.Update(func() { s.workLocked(t.Context()); done = s.ordered[0].flying == batchesOut })
+		s.mu.Update(func() { s.workLocked(t.Context()); done = s.ordered[0].flying[0] == batchesOut })
 		_, marked := stores.marked.Load(s.files["1b"])
 		return done && marked
 	}, time.Minute, time.Millisecond)

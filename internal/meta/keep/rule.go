@@ -41,9 +41,10 @@ type rule struct {
 
 	ctx      context.Context // of its fetches; nil while it has no room
 	stop     context.CancelFunc
-	secured  bool // what was hydrated when it got its room has been marked
-	feeding  bool // a goroutine is taking from unfetched
-	flying   int  // batches
+	secured  bool           // what was hydrated when it got its room has been marked
+	feeding  bool           // a goroutine is taking from unfetched
+	sentIn   uint64         // the last snapshot of which all has been put into batches
+	flying   map[uint64]int // batches, by what sentIn was when they left
 	fetched  int64
 	failure  error // why some batch of this pass was left unfinished
 	stalled  error // why the last try of one that is under way has failed
@@ -130,10 +131,29 @@ func (r *rule) report() *pb.RuleReport {
 		report.State, report.Problem = pb.RuleState_RULE_STATE_FAILING, r.problem(failure.Error(), "it tries again by itself; mend the stores or the source")
 	case !r.counted() || r.ctx == nil:
 		report.State = pb.RuleState_RULE_STATE_COUNTING
-	case len(r.unfetched) > 0 || r.feeding || r.flying > 0:
+	case len(r.unfetched) > 0 || r.feeding || len(r.flying) > 0:
 		report.State = pb.RuleState_RULE_STATE_FETCHING
 	}
 	return report
+}
+
+// reportAfter is report for a caller who has waited since that snapshot, or with 0 for one who hasn't.
+func (r *rule) reportAfter(snapshot uint64) *pb.RuleReport {
+	report := r.report()
+	if snapshot != 0 && r.keptIn() > snapshot && report.Problem == nil {
+		report.State = pb.RuleState_RULE_STATE_KEPT
+	}
+	return report
+}
+
+// keptIn returns the last snapshot whose files have all been marked or replaced. While
+// batches outlast the interval between snapshots, that is never the head.
+func (r *rule) keptIn() uint64 {
+	last := r.sentIn
+	for before := range r.flying {
+		last = min(last, before)
+	}
+	return last
 }
 
 func (r *rule) problem(why, remedy string) *pb.Problem {

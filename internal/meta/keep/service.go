@@ -72,7 +72,7 @@ func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesR
 		}
 		report := &pb.RuleReport{Rule: rule}
 		if r := t.rules[key]; r != nil && current {
-			report = r.report()
+			report = r.reportAfter(request.After)
 		}
 		if report.State == pb.RuleState_RULE_STATE_KEPT && len(shed) > 0 {
 			report.State, report.Problem = pb.RuleState_RULE_STATE_FAILING, shed[0]

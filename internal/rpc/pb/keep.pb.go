@@ -319,8 +319,10 @@ func (x *RuleChange) GetRemove() []*Rule {
 }
 
 type RulesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"` // whose; root gets everyone's
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uid   uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"` // whose; root gets everyone's
+	// Unless 0, a rule also counts as kept once it has caught up with a later snapshot than this, though newer files are on their way.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (*RulesRequest) Descriptor() ([]byte, []int) {
 func (x *RulesRequest) GetUid() uint32 {
 	if x != nil {
 		return x.Uid
+	}
+	return 0
+}
+
+func (x *RulesRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
 	}
 	return 0
 }
@@ -830,9 +839,10 @@ const file_farsnap_v4_keep_proto_rawDesc = "" +
 	"RuleChange\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x03R\x04seen\x12\"\n" +
 	"\x03put\x18\x02 \x03(\v2\x10.farsnap.v4.RuleR\x03put\x12(\n" +
-	"\x06remove\x18\x03 \x03(\v2\x10.farsnap.v4.RuleR\x06remove\" \n" +
+	"\x06remove\x18\x03 \x03(\v2\x10.farsnap.v4.RuleR\x06remove\"6\n" +
 	"\fRulesRequest\x12\x10\n" +
-	"\x03uid\x18\x01 \x01(\rR\x03uid\"\xf4\x01\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xf4\x01\n" +
 	"\n" +
 	"RulesReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +

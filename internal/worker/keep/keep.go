@@ -186,7 +186,7 @@ func (t *Task) find(listed *pb.RulesReply, wanted [][]string) (*pb.RulesReply, e
 // change ties a change to a list of the rules, so that an attempt which arrives late does nothing.
 func (t *Task) change(ctx context.Context, plan func(*pb.RulesReply) (*pb.RuleChange, error)) error {
 	for {
-		listed, err := t.list(ctx)
+		listed, err := t.list(ctx, 0)
 		if err != nil {
 			return err
 		}
@@ -201,8 +201,8 @@ func (t *Task) change(ctx context.Context, plan func(*pb.RulesReply) (*pb.RuleCh
 	}
 }
 
-func (t *Task) list(ctx context.Context) (*pb.RulesReply, error) {
-	return t.Rules.List(ctx, &pb.RulesRequest{Uid: t.Owner.Uid}, grpc.MaxCallRecvMsgSize(pb.RuleStateBytes))
+func (t *Task) list(ctx context.Context, after uint64) (*pb.RulesReply, error) {
+	return t.Rules.List(ctx, &pb.RulesRequest{Uid: t.Owner.Uid, After: after}, grpc.MaxCallRecvMsgSize(pb.RuleStateBytes))
 }
 
 func is(states ...pb.RuleState) func(*pb.RuleReport) bool {
@@ -211,14 +211,18 @@ func is(states ...pb.RuleState) func(*pb.RuleReport) bool {
 
 // await returns the chosen rules once none is in any of those states.
 func (t *Task) await(ctx context.Context, chosen func(*pb.Rule) bool, busy ...pb.RuleState) (*pb.RulesReply, error) {
+	var since uint64 // New snapshots may bring new files for ever.
 	for rest := firstPoll; ; rest = min(rest+rest/4, longestPoll) {
-		listed, err := t.list(ctx)
+		listed, err := t.list(ctx, since)
 		if err != nil {
 			return nil, err
 		}
 		listed.Rules = slices.DeleteFunc(listed.Rules, func(r *pb.RuleReport) bool { return !chosen(r.Rule) })
 		if !slices.ContainsFunc(listed.Rules, is(busy...)) {
 			return listed, nil
+		}
+		if slices.ContainsFunc(listed.Rules, is(pb.RuleState_RULE_STATE_FETCHING)) { // So the leader has the head.
+			since = cmp.Or(since, listed.Snapshot)
 		}
 		t.Progress(reportOf(listed))
 		monitor.Sleep(ctx, rest)
