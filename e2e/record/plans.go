@@ -18,7 +18,7 @@ const clones, cloneFiles = 3, 100
 // planLife is how long a plan may outlast its last job.
 const planLife = 15 * time.Second
 
-func cloneFile(clone, i int) string { return fmt.Sprintf("clones/c%d/p%d/m%d", clone, i/20, i) }
+func cloneFile(clone, i int) string { return fmt.Sprintf("%s/c%d/p%d/m%d", programDir, clone, i/20, i) }
 
 // writeClones makes them all cold.
 func (t *tree) writeClones() {
