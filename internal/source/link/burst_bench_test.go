@@ -3,10 +3,8 @@ package link_test
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -62,25 +60,30 @@ func onCores(b *testing.B, from, to int, start func()) {
 }
 
 func newFirstSeconds(b *testing.B) *firstSeconds {
-	stores, err := strconv.Atoi(cmp.Or(os.Getenv("STORES"), "56"))
-	require.NoError(b, err)
-	return newPinnedLab(b, synthetic.Spec{Files: 6_000_000}, min(sourceCores, (runtime.NumCPU()+3)/4), stores, linkRate)
+	return newPinnedLab(b, synthetic.Spec{Files: 6_000_000}, min(sourceCores, (runtime.NumCPU()+3)/4), setting(b, "STORES", 56), linkRate)
 }
 
 func newPinnedLab(b *testing.B, spec synthetic.Spec, sourceCores, stores int, linkRate config.Rate) *firstSeconds {
+	return newLab(b, spec, lab.Options{Stores: stores, Copies: 1, Rate: linkRate, StoreCache: 64 << 20}, sourceCores)
+}
+
+// newLab completes the options. With no cores of its own, the source shares all.
+func newLab(b *testing.B, spec synthetic.Spec, options lab.Options, sourceCores int) *firstSeconds {
 	spec.Seed = uint64(time.Now().UnixNano()) % 1e6
 	f, ctx := &firstSeconds{b: b}, b.Context()
 	var err error
 	f.model, err = synthetic.New(spec)
 	require.NoError(b, err)
-	f.Cluster, err = lab.Create(labtest.Dir(b), lab.Options{
-		Synthetic: &config.Synthetic{Files: spec.Files, Seed: spec.Seed, Similar: spec.Similar, Changes: []int64{3_000_000}},
-		RTT:       config.Duration(60 * time.Millisecond), Rate: linkRate, Catalogs: 1, Stores: stores, Copies: 1,
-		StoreCache: 64 << 20, Interval: config.Duration(time.Hour), Program: labtest.Program(b),
-	})
+	options.Synthetic = &config.Synthetic{Files: spec.Files, Seed: spec.Seed, Similar: spec.Similar, Changes: []int64{3_000_000}}
+	options.RTT, options.Interval = config.Duration(60*time.Millisecond), config.Duration(time.Hour)
+	options.Catalogs = 1
+	if options.Program == "" {
+		options.Program = labtest.Program(b)
+	}
+	f.Cluster, err = lab.Create(labtest.Dir(b), options)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, f.Down()) })
-	onCores(b, 0, sourceCores, func() { require.NoError(b, f.Start(ctx, lab.Source)) })
+	onCores(b, 0, cmp.Or(sourceCores, runtime.NumCPU()), func() { require.NoError(b, f.Start(ctx, lab.Source)) })
 	onCores(b, sourceCores, runtime.NumCPU(), func() { require.NoError(b, f.Start(ctx, lab.All)) })
 	require.NoError(b, f.AwaitSnapshot(ctx, 1))
 
