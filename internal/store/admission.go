@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"time"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/base/strain"
@@ -17,39 +16,11 @@ type admission struct {
 	gate    *admit.Gate
 	bank    *admit.Bank
 	waiting waitingRoom
-
-	// Under strain, prefetch gathers before each step that calls other stores.
-	lookLater  admit.Batch[*flight]
-	referLater admit.Batch[referred]
-	copyLater  admit.Batch[func()]
 }
 
 func (s *Store) openAdmission() {
 	s.gate, s.bank = admit.NewGate(s.strain.Now), admit.NewBank(s.strain.Now)
 	s.waiting.free, s.waiting.taken = maxWaiting, map[waiter]int64{}
-	s.lookLater.Run = func(flights []*flight) {
-		s.spawn(func() { s.lookAndFetch(flights, errand{class: pb.Class_CLASS_LOOK_AHEAD}, nil) })
-	}
-	s.referLater.Run = func(all []referred) {
-		for _, r := range all {
-			s.refer(r.flight, r.Referral, pb.Class_CLASS_LOOK_AHEAD)
-		}
-	}
-	s.copyLater.Run = func(all []func()) {
-		for _, queue := range all {
-			queue()
-		}
-	}
-}
-
-// linger returns how long a block of that class should wait for others just now. Only look-ahead comes from many
-// views at once. A rule, a warm or an evacuation brings its own batches, and would only fall behind the next snapshot.
-func (s *Store) linger(class pb.Class) time.Duration {
-	if class != pb.Class_CLASS_LOOK_AHEAD {
-		return 0
-	}
-	_, peak := s.strain.Delay()
-	return admit.Linger(peak)
 }
 
 func laneOf(request *pb.BlockRequest, withFrames, forwarded bool) admit.Lane {

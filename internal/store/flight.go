@@ -40,6 +40,7 @@ type flights struct {
 	mu      sync.Mutex
 	byID    map[block.ID]*flight
 	windows windows
+	asked   int // flights that wait for the source's answer
 	// answered is when the source last answered a fetch. If that ended a silence, resumed is set until the next search.
 	answered time.Time
 	resumed  bool
@@ -65,6 +66,10 @@ type flight struct {
 	waiters []*call   // some may have left
 	waiting int
 	needed  bool // on this disk, whichever other store has it
+
+	awaited bool     // by a job, so it lingers nowhere
+	hurry   []func() // ends its lingering
+	asked   bool
 
 	evicts  bool // even if that takes an eviction
 	fetch   *link.Fetch
@@ -104,7 +109,7 @@ func (s *Store) join(c *call) {
 			if f != nil {
 				merges++
 			} else if w.take(c, cold[0]) || fs.passedLocked(c, cold[0]) && w.squeeze(c, cold[0]) {
-				f = &flight{id: cold[0], first: c, window: w, class: c.class, job: c.job, since: now}
+				f = &flight{id: cold[0], first: c, window: w, awaited: c.hurries(), class: c.class, job: c.job, since: now}
 				fs.byID[f.id] = f
 				started = append(started, f)
 			} else {
@@ -162,9 +167,16 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 	if c.jobHash != f.first.jobHash && c.jobHash != 0 {
 		f.other = c.jobHash
 	}
+	hurried := c.hurries() && !f.awaited
+	if hurried {
+		f.awaited = true
+		for _, hurry := range f.hurry {
+			hurry()
+		}
+	}
 	if c.class <= f.class {
 		f.shareLocked(c)
-		return false
+		return hurried
 	}
 	f.class, f.job, f.also, f.since = c.class, c.job, nil, now
 	if f.fetch != nil {
@@ -172,6 +184,9 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 	}
 	return true
 }
+
+// hurries reports whether a job waits for the call's blocks, or is about to.
+func (c *call) hurries() bool { return c.awaited() || c.class.Awaited() }
 
 // maxAlsoStreams bounds the places of a block that a crowd streams, where one of them soon has its turn.
 const maxAlsoStreams = 8
@@ -211,6 +226,7 @@ func (s *Store) leave(c *call) {
 
 func (fs *flights) removeLocked(f *flight) {
 	delete(fs.byID, f.id)
+	fs.setAskedLocked(f, false)
 	f.window.give(f.first.holder(), f.id)
 	if f.fetch != nil {
 		f.fetch.Cancel()
@@ -268,10 +284,25 @@ func (fs *flights) landing(id block.ID) bool {
 	return f != nil && f.decided.Load()
 }
 
+func (fs *flights) setAskedLocked(f *flight, asked bool) {
+	if asked && !f.asked {
+		fs.asked++
+	} else if f.asked && !asked {
+		fs.asked--
+	}
+	f.asked = asked
+}
+
 func (fs *flights) count() int {
+	_, all := fs.progress()
+	return all
+}
+
+// progress returns how many flights wait for the source's answer, and how many there are.
+func (fs *flights) progress() (asked, all int) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	return len(fs.byID)
+	return fs.asked, len(fs.byID)
 }
 
 // waits returns how many flights there are, and the age of the oldest that a

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,80 +13,89 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-const (
-	// maxQueuedCopies bounds the second copies that wait. Past it, a repair pass
-	// finds them.
-	maxQueuedCopies = 1 << 18
-	copiers         = 16
-	// A batch has up to copyBatch blocks, and waits for no more once their contents have copyBytes.
-	copyBatch, copyBytes = 1024, 4 * putBytes
-	// copyLinger is how long blocks wait for their neighbours. A copy costs two calls and a sync, whatever its size.
-	copyLinger = 3 * time.Millisecond
-)
+// maxQueuedCopies bounds the second copies that wait. Past it, a repair pass finds them.
+const maxQueuedCopies = 1 << 18
 
-// freshBlock has just crossed the link.
+// freshBlock has just come from the source, or been copied from its original, and is on this store's disk.
 type freshBlock struct {
-	id      block.ID
-	offered func() // to its other holders, whether or not they took it
+	s         *Store
+	id        block.ID
+	holders   []*peer
+	unoffered atomic.Int32 // of those
+	late      *time.Timer
+
+	released sync.Once
+	answer   func()
+	exposed  int64 // 1 if it was answered early
 }
 
-// queueCopy calls answer once the block has been offered to its other holders. It can be fetched
-// again, so its readers go on after that much patience, and at once while another copy is late,
-// or a holder's last was. The store then reports a repair.
-func (s *Store) queueCopy(id block.ID, linger, patience time.Duration, answer func()) {
+// queueCopy calls answer once the block has been offered to its other holders. It can be fetched again, so its readers
+// go on when that is late, and at once while another copy is late, or a holder's last was. The store then reports a repair.
+//
+// Unless a reader is blocked on it, a second store isn't late while it keeps up with this one's own
+// write. Or fetches that saturate all disks would outrun their copies for good.
+func (s *Store) queueCopy(f *flight, ownWrite time.Duration, answer func()) {
 	r := s.roster.Load()
-	holders := r.freshHolders(id, s.timing.copiesLost)
-	if r.site.GetCopies() <= 1 && len(holders) == 0 {
+	b := &freshBlock{s: s, id: f.id, holders: r.freshHolders(f.id, s.timing.copiesLost), answer: answer}
+	if len(b.holders) == 0 || s.uncopied.Load() >= maxQueuedCopies {
+		r.owe([]block.ID{f.id}, s.timing.copiesLost)
 		answer()
 		return
 	}
-	var once sync.Once
-	var exposed int64
-	release := func(early int64) {
-		once.Do(func() {
-			exposed = early
-			s.exposed.Add(early)
-			answer()
-			answer = nil // It holds the frame, which a long queue mustn't.
-		})
-	}
-	markSlow := func(slow bool) {
-		for _, p := range holders {
-			p.slow.Store(slow)
-		}
-	}
-	late := time.AfterFunc(linger+patience, func() {
-		s.late.Add(1)
-		markSlow(true)
-		s.spawn(func() { release(1) })
-	})
-	if s.late.Load() > 0 || slices.ContainsFunc(holders, func(p *peer) bool { return p.slow.Load() }) {
-		release(1)
+	if s.late.Load() > 0 || slices.ContainsFunc(b.holders, func(p *peer) bool { return p.slow.Load() }) {
+		b.release(1)
 	}
 	s.uncopied.Add(1)
-	fresh := freshBlock{id, func() {
-		if late.Stop() {
-			markSlow(false)
-		} else {
-			s.late.Add(-1)
-		}
-		release(0)
-		s.exposed.Add(-exposed)
-		s.uncopied.Add(-1)
-	}}
-	queue := func() {
-		select {
-		case s.copies <- fresh:
-		default:
-			r.owe([]block.ID{id}, s.timing.copiesLost)
-			fresh.offered()
-		}
+	b.unoffered.Store(int32(len(b.holders)))
+
+	s.flights.mu.Lock()
+	defer s.flights.mu.Unlock()
+	linger := s.lingerLocked(f.boundLocked(nil))
+	patience := linger + s.timing.copyLate
+	if f.class != pb.Class_CLASS_WAITED {
+		patience += ownWrite
 	}
-	if linger > 0 {
-		s.copyLater.Add(linger, queue)
+	b.late = time.AfterFunc(patience, b.overdue)
+	f.hurry = f.hurry[:0]
+	for _, p := range b.holders {
+		f.hurry = append(f.hurry, s.seconds.Add(f.boundLocked(p), b, sizeInBatch(f.id), linger))
+	}
+}
+
+func (b *freshBlock) release(early int64) {
+	b.released.Do(func() {
+		b.exposed = early
+		b.s.exposed.Add(early)
+		b.answer()
+		b.answer = nil // It holds the frame, which a long queue mustn't.
+	})
+}
+
+func (b *freshBlock) markSlow(slow bool) {
+	for _, p := range b.holders {
+		p.slow.Store(slow)
+	}
+}
+
+func (b *freshBlock) overdue() {
+	b.s.late.Add(1)
+	b.markSlow(true)
+	b.s.work(func() { b.release(1) })
+}
+
+// offered is called for each holder, whether or not it took the block.
+func (b *freshBlock) offered() {
+	if b.unoffered.Add(-1) > 0 {
+		return
+	}
+	if b.late.Stop() {
+		b.markSlow(false)
 	} else {
-		queue()
+		b.s.late.Add(-1)
 	}
+	b.release(0)
+	b.s.exposed.Add(-b.exposed)
+	b.s.uncopied.Add(-1)
 }
 
 // owe leaves the blocks' copies to a repair pass, which takes them to their usual holders.
@@ -96,55 +105,20 @@ func (r *roster) owe(ids []block.ID, lostAfter time.Duration) {
 	}
 }
 
-// nextCopies waits for a batch, and returns none once ctx has ended. One copier gathers at a time,
-// or each would take one block of those that were synced together.
-func (s *Store) nextCopies(ctx context.Context) (batch []freshBlock) {
-	s.gathering.Lock()
-	defer s.gathering.Unlock()
-	var linger <-chan time.Time
-	for bytes := 0; len(batch) < copyBatch; {
-		if len(batch) > 0 && len(s.copies) == 0 && (bytes >= copyBytes || s.flights.count() <= int(s.uncopied.Load())) {
-			break
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-linger:
-			return batch
-		case fresh := <-s.copies:
-			if batch, bytes = append(batch, fresh), bytes+fresh.id.Len(); linger == nil {
-				linger = time.After(copyLinger)
-			}
-		}
+// putSeconds gives fresh blocks to another holder. It doesn't ask what that lacks, since pullCopies did so before the fetch.
+func (s *Store) putSeconds(p *peer, batch []*freshBlock) {
+	r, ids := s.roster.Load(), make([]block.ID, len(batch))
+	for i, b := range batch {
+		ids[i] = b.id
 	}
-	return batch
-}
-
-// copyFresh gives fresh blocks to their other holders. It doesn't ask what they lack, since
-// pullCopies did so before the fetch.
-func (s *Store) copyFresh(ctx context.Context) {
-	for batch := s.nextCopies(ctx); batch != nil; batch = s.nextCopies(ctx) {
-		r, shares := s.roster.Load(), map[*peer][]block.ID{}
-		for _, fresh := range batch {
-			for _, p := range r.freshHolders(fresh.id, s.timing.copiesLost) {
-				shares[p] = append(shares[p], fresh.id)
-			}
-		}
-		// In an outage, what a full store would evict for them can't be fetched again.
-		terms := func() *pb.StoreFrames {
-			return &pb.StoreFrames{IfRoom: !s.link.Answers(ctx), Thin: r.retiring, Fresh: true}
-		}
-		var offers sync.WaitGroup
-		for p, share := range shares {
-			offers.Go(func() {
-				if err := s.copier.give(ctx, p, share, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
-					r.owe(share, s.timing.copiesLost)
-				}
-			})
-		}
-		offers.Wait()
-		for _, fresh := range batch {
-			fresh.offered()
-		}
+	// In an outage, what a full store would evict for them can't be fetched again.
+	terms := func() *pb.StoreFrames {
+		return &pb.StoreFrames{IfRoom: !s.link.Answers(s.ctx), Thin: r.retiring, Fresh: true}
+	}
+	if err := s.copier.give(s.ctx, p, ids, noRest, terms); err != nil && status.Code(err) != codes.ResourceExhausted {
+		r.owe(ids, s.timing.copiesLost)
+	}
+	for _, b := range batch {
+		b.offered()
 	}
 }

@@ -83,7 +83,7 @@ func TestReadersGoOnWithoutALateCopyAndTheStoreIsRepairing(t *testing.T) {
 
 	assert.True(t, c.owner.roster.Load().others()[0].slow.Load())
 	answered := false
-	c.owner.queueCopy(c.ids[0], 0, time.Millisecond, func() { answered = true })
+	c.owner.queueCopy(&flight{id: c.ids[0]}, 0, func() { answered = true })
 	assert.True(t, answered, "while one copy is late, nobody waits for the next")
 	c.finish()
 }
@@ -96,7 +96,7 @@ func TestNobodyWaitsForAStoreUntilItsCopiesAreOnTimeAgain(t *testing.T) {
 	second := owner.roster.Load().others()[0]
 	second.slow.Store(true)
 	var answered atomic.Bool
-	owner.queueCopy(files(1, 100)[0], 0, time.Hour, func() { answered.Store(true) })
+	owner.queueCopy(&flight{id: files(1, 100)[0]}, 0, func() { answered.Store(true) })
 	assert.True(t, answered.Load())
 	r.eventually("a copy that is on time to clear the mark", func() bool { return !second.slow.Load() })
 }

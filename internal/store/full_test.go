@@ -178,7 +178,7 @@ func TestQueuedCopiesCostFullStoresNoBlockWhileTheLinkIsCut(t *testing.T) {
 	for _, n := range r.nodes {
 		for _, id := range ids {
 			if _, has := n.disk.Has(id); has {
-				n.queueCopy(id, 0, n.timing.copyLate, func() {})
+				n.queueCopy(&flight{id: id}, 0, func() {})
 			}
 		}
 	}

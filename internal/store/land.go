@@ -34,7 +34,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		return
 	}
 	s.flights.mu.Lock()
-	priority, needed, class := f.priorityLocked(), fromSource || f.evicts, f.class
+	priority, needed := f.priorityLocked(), fromSource || f.evicts
 	s.flights.mu.Unlock()
 	backlog := func(bytes int) {
 		if priority == disk.Bulk {
@@ -53,7 +53,8 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		s.reclaimer.suspects.note(f.id)
 		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
 		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
-			s.queueCopy(f.id, s.linger(class), s.patienceFor(f, time.Since(queued)), answer)
+			s.queueCopy(f, time.Since(queued), answer)
+			s.moveOn()
 		} else {
 			answer()
 		}
@@ -65,15 +66,4 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		s.end(f, frame, false, nil)
 		settled()
 	}
-}
-
-// patienceFor returns how long a flight waits for its second copy. Unless a reader is blocked on it, a second store
-// isn't slow while it keeps up with this one. Or fetches that saturate all disks would outrun their copies for good.
-func (s *Store) patienceFor(f *flight, ownWrite time.Duration) time.Duration {
-	s.flights.mu.Lock()
-	defer s.flights.mu.Unlock()
-	if f.class == pb.Class_CLASS_WAITED {
-		return s.timing.copyLate
-	}
-	return s.timing.copyLate + ownWrite
 }

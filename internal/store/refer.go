@@ -1,11 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
 
-	"farsnap/internal/base/monitor"
+	"farsnap/internal/base/lru"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/site"
@@ -13,16 +14,16 @@ import (
 	"farsnap/internal/store/link"
 )
 
-// For a copy of what it has sent before, the source answers with a block.Referral. The store reads the
-// first copy as any reader would, from the one or two stores that should have it, and waits if it is
-// still on its way there. With the right digest it lands like any frame, under its own stub. Otherwise
-// the store asks the source again, and names the copy that it missed.
+// For a copy of what it has sent before, the source answers with a block.Referral. The store gathers those by the
+// owner of the original, and reads each batch as any reader would. It waits for originals that are still on their way.
+// Whoever has an original sends its digest along, and works that out once for all copies. With the right digest
+// it lands like any frame, under the copy's own stub. Otherwise the store asks the source again, and names what it missed.
 
 const (
-	// Referrals wait referLinger for others, so that neighbours share a call, and go in batches of referBytes.
-	referLinger, referBytes = time.Millisecond, 4 << 20
 	// maxReferrals is how many a flight follows. The second is to a copy that has just taken a lost one's place.
 	maxReferrals = 2
+	// digestsCached are those of a few environments, among few stores. Each takes about 200 bytes.
+	digestsCached = 1 << 16
 )
 
 // referred is a flight and the source's answer to it.
@@ -31,70 +32,73 @@ type referred struct {
 	block.Referral
 }
 
-// referrals has the batch that is being gathered.
-type referrals struct {
-	mu   sync.Mutex
-	open *referralBatch
+func (s *Store) referLocked(f *flight) {
+	referral := f.fetch.Referral()
+	owner := s.roster.Load().first(referral.First, func(m member) bool { return m.peer == nil || m.active() })
+	b := f.boundLocked(owner)
+	hurry := s.originals.Add(b, referred{f, referral}, sizeInBatch(f.id), s.lingerLocked(b))
+	f.hurry = append(f.hurry[:0], hurry)
 }
 
-type referralBatch struct {
-	byFirst map[block.ID][]referred
-	bytes   int
-	waited  bool
-	awaited bool // if only by a stream
-}
-
-func (s *Store) refer(f *flight, referral block.Referral, class pb.Class) {
-	rs := &s.referrals
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if rs.open == nil || rs.open.bytes >= referBytes {
-		batch := &referralBatch{byFirst: map[block.ID][]referred{}}
-		rs.open = batch
-		s.spawn(func() {
-			if s.flights.count() > 1 {
-				monitor.Sleep(s.ctx, referLinger)
-			}
-			rs.mu.Lock()
-			if rs.open == batch {
-				rs.open = nil
-			}
-			rs.mu.Unlock()
-			s.follow(batch)
-		})
+// copyOriginals lands the flights, or fetches them again.
+func (s *Store) copyOriginals(copies []referred) {
+	var ids []block.ID
+	byOriginal, waited, awaited := map[block.ID][]referred{}, false, false
+	s.flights.mu.Lock()
+	for _, c := range copies {
+		if byOriginal[c.First] == nil {
+			ids = append(ids, c.First)
+		}
+		byOriginal[c.First] = append(byOriginal[c.First], c)
+		waited, awaited = waited || c.class == pb.Class_CLASS_WAITED, awaited || c.awaited
 	}
-	b := rs.open
-	b.byFirst[referral.First] = append(b.byFirst[referral.First], referred{f, referral})
-	b.bytes += f.id.Len()
-	b.waited = b.waited || class == pb.Class_CLASS_WAITED
-	b.awaited = b.awaited || class.Awaited()
-}
-
-// follow lands the batch's flights, or fetches them again.
-func (s *Store) follow(b *referralBatch) {
-	ids := make([]block.ID, 0, len(b.byFirst))
-	for id := range b.byFirst {
-		ids = append(ids, id)
-	}
-	s.readAtSite(site.Ask{HydratedOnly: true, Arriving: true, Awaited: b.awaited}, ids, b.waited, func(frame block.Frame) {
-		for _, r := range b.byFirst[frame.ID()] {
-			if candidate := candidateFor(r.id, frame); candidate != nil && candidate.Digest == r.Digest {
-				s.counts.add(matchedBytes, r.id.Len())
-				s.land(r.flight, candidate.Confirmed(), true)
+	s.flights.mu.Unlock()
+	ask := site.Ask{HydratedOnly: true, Arriving: true, Awaited: awaited, Digests: true}
+	ask.Signed = func(original block.Frame, digest []byte) {
+		for _, c := range byOriginal[original.ID()] {
+			if bytes.Equal(digest, c.Digest[:]) && c.id.Len() == c.First.Len() {
+				s.counts.add(matchedBytes, c.id.Len())
+				s.land(c.flight, original.CopyAs(c.id), true)
 			}
 		}
-	})
+	}
+	s.readAtSite(ask, ids, waited, func(block.Frame) {})
 	s.flights.mu.Lock()
 	defer s.flights.mu.Unlock()
-	for _, all := range b.byFirst {
-		for _, r := range all {
-			if !r.decided.Load() {
-				s.counts.add(unmatchedBytes, r.id.Len())
-				r.misses++
-				s.fetchLocked(r.flight, link.Terms{Referable: r.misses < maxReferrals, Missed: &r.First})
-			}
+	for _, c := range copies {
+		if !c.decided.Load() {
+			s.counts.add(unmatchedBytes, c.id.Len())
+			c.misses++
+			s.fetchLocked(c.flight, link.Terms{Referable: c.misses < maxReferrals, Missed: &c.First})
 		}
 	}
+}
+
+// digestCache has the digests of originals. A frame's header tells it from one that has replaced it.
+type digestCache struct {
+	mu       sync.Mutex
+	byHeader *lru.Cache[[block.HeaderSize]byte, block.Digest]
+}
+
+// of returns the digest of a frame's contents, or none if it doesn't unpack.
+func (c *digestCache) of(frame []byte) ([]byte, error) {
+	header := [block.HeaderSize]byte(frame)
+	c.mu.Lock()
+	digest, known := c.byHeader.Get(header)
+	c.mu.Unlock()
+	if known {
+		return digest[:], nil
+	}
+	scratch := wire.Buffers().Get(block.ScratchSize)
+	defer wire.Buffers().Put(scratch)
+	if data, err := block.Frame(frame).Contents(*scratch); err == nil {
+		digest = block.DigestOf(data)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.byHeader.Add(header, digest)
+		return digest[:], nil
+	}
+	return nil, nil
 }
 
 // readAtSite lends deliver the blocks that the site has. It gives up on stores that
@@ -125,8 +129,12 @@ func candidateFor(id block.ID, frame block.Frame) *block.Candidate {
 }
 
 // joinArriving has the call wait for a block that the source has been asked for, and reports whether it has.
-// This comes before the look at the disk, where a flight that has ended has left its frame.
+// This comes before the look at the disk, where a flight that has ended has left its frame. An original needn't
+// have its second copy, since a copy gets its own.
 func (c *call) joinArriving(id block.ID) bool {
+	if c.s.hot.peek(id) != nil {
+		return false
+	}
 	fs := &c.s.flights
 	fs.mu.Lock()
 	defer fs.mu.Unlock()

@@ -3,8 +3,11 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +15,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 type copyOf struct {
@@ -89,4 +93,83 @@ func TestACopyIsReadThoughTheFirstIsLostOrWrong(t *testing.T) {
 	r.nodes[0].kill()
 	r.read("job", copyFiles(set, 1, true))
 	assert.Positive(t, r.nodes[1].counts[unmatchedBytes].Load()+r.nodes[2].counts[unmatchedBytes].Load())
+}
+
+func TestACopyThatWasReadOutlivesItsOriginalTheLinkAndThePower(t *testing.T) {
+	t.Parallel()
+	for _, class := range []pb.Class{pb.Class_CLASS_LOOK_AHEAD, waited} {
+		t.Run(class.String(), func(t *testing.T) {
+			t.Parallel()
+			r, set := newRig(t, 0, 2, patientReuse), mixedFiles()
+			for range 3 {
+				n := r.plan()
+				n.useCrashableDisk()
+				n.start()
+			}
+			r.settle()
+			originals, copies := copyFiles(set, 1, true), copyFiles(set, 2, true)
+			r.read("job", originals)
+			_, err := r.tryRead(r.ctx, site.Ask{Class: class, Job: "another"}, copies)
+			require.NoError(t, err)
+			var synced []vfs.FS
+			for _, n := range r.nodes {
+				synced = append(synced, n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
+			}
+			assert.EqualValues(t, mixedBytes, r.total((*pb.StoreReport).GetFetchedBytes), "only the originals have crossed")
+
+			r.wan.Cut()
+			for i, n := range r.nodes {
+				n.fs = synced[i]
+				n.kill()
+			}
+			for _, n := range r.nodes {
+				n.start()
+			}
+			r.settle()
+			for _, n := range r.nodes {
+				_, err = n.rpc.Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(originals)})
+				require.NoError(t, err)
+			}
+			require.Len(t, r.missing(originals), len(originals))
+			r.read("job", copies)
+		})
+	}
+}
+
+func TestAReaderEndsTheLingeringOfItsBlock(t *testing.T) {
+	t.Parallel()
+	var linger atomic.Int64
+	r := newRig(t, 2, 2, patientReuse, func(r *rig) {
+		r.timing.copyLate = time.Hour
+		r.timing.linger = func(int, int) time.Duration { return time.Duration(linger.Load()) }
+	})
+	r.settle()
+	owner, set := r.nodes[0], files(100, 3000)
+	r.read("job", copyFiles(set, 1, true))
+	var aCopy []block.ID
+	for len(aCopy) == 0 {
+		aCopy = r.ordered(copyFiles(set, 2, true), owner)
+	}
+	fresh := r.ordered(files(2000, 100), owner)
+	wanted, endless := []block.ID{aCopy[0], fresh[0]}, fresh[1:2] // While that is on its way, more may come.
+	resume, resumeEndless := r.stall(wanted), r.stall(endless)
+	var prefetch sync.WaitGroup
+	prefetch.Go(func() {
+		_, err := r.worker.Hydrate(r.ctx, site.Ask{Job: "warm"}, slices.Concat(wanted, endless))
+		assert.NoError(t, err)
+	})
+	asked := func(count int) func() bool {
+		return func() bool { asked, _ := owner.flights.progress(); return asked == count }
+	}
+	r.eventually("all to be asked for", asked(3))
+	linger.Store(int64(time.Hour))
+	resume()
+	r.eventually("the copy and the second copy to linger", func() bool { return asked(1)() && owner.uncopied.Load() == 1 })
+	assert.Zero(t, r.copiesOf(wanted[:1]))
+	assert.Equal(t, 1, r.copiesOf(wanted[1:]))
+
+	r.read("job", wanted)
+	assert.Equal(t, 2, r.copiesOf(wanted))
+	resumeEndless()
+	prefetch.Wait() // With nothing more to come, the last doesn't linger.
 }

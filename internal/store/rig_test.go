@@ -48,7 +48,7 @@ const (
 var testTiming = timing{
 	tick: 25 * time.Millisecond, keptLost: 200 * time.Millisecond, copiesLost: 200 * time.Millisecond,
 	release: 25 * time.Millisecond, reclaim: 250 * time.Millisecond, scrub: time.Hour, linkLost: time.Hour, copyLate: usualTiming.copyLate,
-	searchRest: 3 * time.Millisecond, reuseLate: usualTiming.reuseLate, restAfter: usualTiming.restAfter,
+	searchRest: 3 * time.Millisecond, reuseLate: usualTiming.reuseLate, restAfter: usualTiming.restAfter, linger: usualLinger,
 }
 
 var noise = sync.OnceValue(func() []byte {

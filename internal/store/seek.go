@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,6 +37,8 @@ type errand struct {
 	passedOver bool // the reader has waited for the owner already
 }
 
+func (e errand) lingers() bool { return !e.awaited && !e.class.Awaited() && !e.passedOver }
+
 // seek sets flights going. The route of a block that this store lacks:
 //
 //  1. If a store before this one in the block's order is up, forward the request to it, so that
@@ -53,8 +56,8 @@ func (s *Store) seek(all []*flight, e errand) {
 		byOwner[owner] = append(byOwner[owner], f)
 	}
 	for owner, flights := range byOwner {
-		if linger := s.linger(e.class); owner == nil && linger > 0 {
-			s.lookLater.Add(linger, flights...)
+		if owner == nil && e.lingers() {
+			s.lookLater(flights, e.class)
 			continue
 		}
 		s.spawn(func() {
@@ -88,24 +91,30 @@ func (s *Store) forward(owner *peer, flights []*flight, e errand) (answered bool
 }
 
 func (s *Store) pullCopies(flights []*flight, e errand, silent *peer) {
-	r, byHolder := s.roster.Load(), map[*peer][]*flight{}
+	type look struct {
+		*peer
+		job string
+	}
+	r, looks := s.roster.Load(), map[look][]*flight{}
 	for _, f := range flights {
 		for _, p := range r.likely(f.id) {
+			l := look{peer: p}
+			if !p.regrouped.Load() { // If this store is full they stay there, where eviction must know of their readers.
+				l.job = cmp.Or(e.job, f.first.job)
+			}
 			if p != silent {
-				byHolder[p] = append(byHolder[p], f)
+				looks[l] = append(looks[l], f)
 			}
 		}
 	}
 	var calls sync.WaitGroup
-	for p, flights := range byHolder {
+	for p, flights := range looks {
 		// A store that is still handing over may have the only copies of very many.
-		timeout, request := peerTimeout, &pb.BlockRequest{HydratedOnly: true, Awaited: e.awaited}
-		if !p.regrouped.Load() {
-			request.Job = e.job // If this store is full they stay there, where eviction must know of their readers.
-		} else if (e.class == pb.Class_CLASS_WAITED || e.passedOver) && p.settled.Load() {
+		timeout, request := peerTimeout, &pb.BlockRequest{HydratedOnly: true, Awaited: e.awaited, Job: p.job}
+		if (e.class == pb.Class_CLASS_WAITED || e.passedOver) && p.regrouped.Load() && p.settled.Load() {
 			timeout = sourceHedge
 		}
-		calls.Go(func() { s.pull(p, flights, request, timeout) })
+		calls.Go(func() { s.pull(p.peer, flights, request, timeout) })
 	}
 	calls.Wait()
 }
@@ -122,6 +131,7 @@ func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 }
 
 func (s *Store) fetchLocked(f *flight, terms link.Terms) {
+	s.flights.setAskedLocked(f, true)
 	f.fetch = s.link.FetchUnless(terms, f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
 	for _, job := range f.also {
 		f.fetch.Share(job)
@@ -129,16 +139,13 @@ func (s *Store) fetchLocked(f *flight, terms link.Terms) {
 }
 
 func (s *Store) fetched(f *flight, frame block.Frame, err error) {
+	defer s.moveOn()
 	s.flights.mu.Lock()
 	s.flights.noteAnswerLocked(silentTicks * s.timing.tick)
+	s.flights.setAskedLocked(f, false)
 	if errors.Is(err, link.ErrReferred) {
-		referral, class := f.fetch.Referral(), f.class
+		s.referLocked(f)
 		s.flights.mu.Unlock()
-		if linger := s.linger(class); linger > 0 {
-			s.referLater.Add(linger, referred{f, referral})
-		} else {
-			s.refer(f, referral, class)
-		}
 		return
 	} else if err != nil {
 		f.refusal, f.search = err, searchTimer{}

@@ -84,6 +84,10 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	if lane == admit.Prefetch {
 		defer v.s.bank.Lend(debtor{wire.ConnectionOf(stream.Context()), request.Job}, len(ids))()
 	}
+	prove := v.s.id.Prove
+	if request.Digests {
+		prove = v.s.digested.of
+	}
 	c := v.s.newCall(request.Class, request.Job, func(r *pb.Reply) error {
 		if lane == admit.Prefetch || lane == admit.Begun {
 			r.Fields().Credit = int32(v.s.bank.Credit())
@@ -92,7 +96,7 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 			r.Fields().Unchecked = true
 		}
 		if request.Signed {
-			if err := r.Prove(v.s.id.Prove); err != nil {
+			if err := r.Prove(prove); err != nil {
 				return err
 			}
 		}

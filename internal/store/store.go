@@ -47,6 +47,8 @@ type timing struct {
 	scrub                time.Duration // between checks of all kept frames
 	// restAfter gives the rest that follows a pass to restore second copies.
 	restAfter func(pass time.Duration) time.Duration
+	// linger gives how long prefetch waits for a fuller batch.
+	linger func(flights, stores int) time.Duration
 }
 
 // scrubAllEvery is how many checks of the kept frames there are to one of all frames.
@@ -57,6 +59,7 @@ var usualTiming = timing{
 	copyLate: 500 * time.Millisecond, reuseLate: 2 * time.Second, linkLost: 5 * time.Second,
 	searchRest: time.Second / 16, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 	restAfter: func(pass time.Duration) time.Duration { return min(pass, time.Minute) },
+	linger:    usualLinger,
 }
 
 // Store is one store node. Its own methods are the path of a read, and its place in the site.
@@ -79,12 +82,11 @@ type Store struct {
 	fetchers fetchers
 	flights  flights
 	admission
-	versions  versionCache
-	referrals referrals
-	copies    chan freshBlock // fetched from the source, and not yet offered to others
-	shared    chan block.ID   // read by a second job, which their other holders have yet to hear
-	gathering sync.Mutex      // for taking from copies
-	late      atomic.Int64    // the uncopied blocks that have waited for timing.copyLate
+	gathering
+	versions versionCache
+	digested digestCache
+	shared   chan block.ID // read by a second job, which their other holders have yet to hear
+	late     atomic.Int64  // the uncopied blocks that have waited for timing.copyLate
 
 	changed    chan struct{} // see StateChanged
 	heartbeats atomic.Uint64 // see pb.StoreHeartbeat.sequence
@@ -126,12 +128,14 @@ func open(cfg *config.Config, id *wire.Identity, fs vfs.FS, t timing) (_ *Store,
 			id: id, name: node.Name, address: node.Advertise, timing: t, hot: newHotCache(int64(node.Store.CacheSize) - packBytes),
 		},
 		capacity: int64(node.Store.Capacity), firstRun: rand.Uint64() | 1,
-		copies: make(chan freshBlock, maxQueuedCopies), changed: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
+		changed: make(chan struct{}, 1), shared: make(chan block.ID, maxQueuedShares),
 	}
 	s.assemble()
 	s.flights.byID, s.flights.refused = map[block.ID]*flight{}, make(chan struct{}, 1)
 	s.openAdmission()
+	s.openGathering()
 	s.versions.byStub = lru.New[tree.Stub, cachedVersions](versionsCached)
+	s.digested.byHeader = lru.New[[block.HeaderSize]byte, block.Digest](digestsCached)
 	s.fetchers.load(node.Dir)
 	s.machine, s.rack, s.finder = node.Machine, node.Rack, sources.Open(cfg, id)
 	s.roster.Store(&roster{})
@@ -189,9 +193,6 @@ func (s *Store) Run(ctx context.Context) error {
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
-	for range copiers {
-		tasks.Go(func() { s.copyFresh(ctx) })
-	}
 	tasks.Wait()
 	return nil
 }
@@ -211,6 +212,20 @@ func (s *Store) Close() error {
 	s.site.Close()
 	s.running.Wait()
 	return s.disk.Close()
+}
+
+// work runs fn, unless the store is closing. Close waits for it.
+func (s *Store) work(fn func()) {
+	s.flights.mu.Lock()
+	open := s.ctx.Err() == nil
+	if open {
+		s.running.Add(1)
+		defer s.running.Done()
+	}
+	s.flights.mu.Unlock()
+	if open {
+		fn()
+	}
 }
 
 // spawn runs fn on a goroutine that Close waits for.

@@ -32,10 +32,15 @@ func (f Frame) CandidateFor(id ID, scratch []byte) (*Candidate, error) {
 	if err != nil || len(data) != id.Len() {
 		return nil, ErrDamaged
 	}
+	return &Candidate{DigestOf(data), f.CopyAs(id)}, nil
+}
+
+// CopyAs returns the frame of another block, which the caller knows to have f's contents.
+func (f Frame) CopyAs(id ID) Frame {
 	frame := slices.Clone(f)
 	id.Append(frame[:idAt])
 	binary.BigEndian.PutUint64(frame, xxh3.Hash(frame[idAt:]))
-	return &Candidate{DigestOf(data), frame}, nil
+	return frame
 }
 
 // Confirmed returns the frame of a candidate that the source has confirmed.

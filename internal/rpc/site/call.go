@@ -36,7 +36,7 @@ func (c *call) request() *pb.BlockRequest {
 	ask := c.ask
 	request := &pb.BlockRequest{
 		Ids: block.PackIDs(c.ids), Class: ask.Class, Job: ask.Job, Awaited: ask.Awaited,
-		HydratedOnly: ask.HydratedOnly, Arriving: ask.Arriving, Signed: ask.Signed != nil,
+		HydratedOnly: ask.HydratedOnly, Arriving: ask.Arriving, Signed: ask.Signed != nil, Digests: ask.Digests,
 		PartSkip: int32(ask.Part.Skip), PartLength: int32(ask.Part.Length),
 	}
 	if c.second {

@@ -29,6 +29,8 @@ type Ask struct {
 	Awaited bool
 	// Signed, if set, is lent each frame of a Read after deliver, with a store's proof of it.
 	Signed func(frame block.Frame, proof []byte)
+	// Digests has that proof be the block.Digest of the frame's contents.
+	Digests bool
 	// Landed, if set, is told of blocks that a Hydrate of look-ahead has brought, while it waits for the others.
 	Landed func([]block.ID)
 	// Part, unless zero, lets a store send just that of each block, in a partial frame.

@@ -49,19 +49,6 @@ func TestUnderStrainStreamsAndPrefetchGetFewTurns(t *testing.T) {
 	})
 }
 
-func TestABatchRunsWhenItsFirstItemHasLingered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ran := make(chan []int, 2)
-		b, began := Batch[int]{Run: func(items []int) { ran <- items }}, time.Now()
-		b.Add(time.Second, 1, 2)
-		b.Add(time.Hour, 3)
-		assert.Equal(t, []int{1, 2, 3}, <-ran)
-		b.Add(time.Second, 4)
-		assert.Equal(t, []int{4}, <-ran)
-		assert.Equal(t, 2*time.Second, time.Since(began))
-	})
-}
-
 func TestCreditFallsUnderStrainAndReturnsWithinSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay time.Duration
