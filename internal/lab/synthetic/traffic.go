@@ -5,6 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -13,6 +16,9 @@ const (
 	trafficLine = "format 1 bytes %19d distinct %19d\n"
 	// maxTracked bounds the reads that are remembered: about 40 whole shared sets.
 	maxTracked = 1 << 21
+	// So many reads are shown at once, and so many more in each second. The rest are shown within showDelay,
+	// since a write for each would have all of the source's readers wait in one line.
+	promptReads, promptRate, showDelay = 10_000, 1000, 10 * time.Millisecond
 )
 
 // Traffic is how much of the shared set a source has read since it started. The
@@ -41,10 +47,12 @@ type meter struct {
 	file *os.File
 	seen map[uint64]struct{}
 	Traffic
+	prompt *rate.Limiter
+	behind bool
 }
 
 func (m *meter) open(stateDir string) (err error) {
-	m.seen = map[uint64]struct{}{}
+	m.seen, m.prompt = map[uint64]struct{}{}, rate.NewLimiter(promptRate, promptReads)
 	if m.file, err = os.Create(filepath.Join(stateDir, trafficFile)); err != nil {
 		return err
 	}
@@ -63,7 +71,19 @@ func (m *meter) count(file *Entry, offset int64, n int) {
 		m.seen[read] = struct{}{}
 		m.Distinct += int64(n)
 	}
-	_ = m.show() // A read doesn't fail for want of a statistic.
+	if m.prompt.Allow() {
+		_ = m.show() // A read doesn't fail for want of a statistic.
+	} else if !m.behind {
+		m.behind = true
+		time.AfterFunc(showDelay, m.catchUp)
+	}
+}
+
+func (m *meter) catchUp() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.behind = false
+	_ = m.show()
 }
 
 func (m *meter) show() error {
