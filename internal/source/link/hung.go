@@ -67,7 +67,7 @@ func (s *Server) giveUpIfStuckLocked(now time.Time) {
 			answer := reply{ticket: r.ticket, err: errDoubt}
 			r.doubted = true
 			s.addLoadLocked(se, load{inFlight: answer.size()})
-			se.chooseLane(r.express()).post(answer)
+			se.chooseLane(r.express()).post(answer, false)
 		}
 	}
 	for _, f := range s.hung {

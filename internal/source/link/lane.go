@@ -16,6 +16,9 @@ import (
 // batchSize is the size at which a batch takes no more replies.
 const batchSize = 128 << 10
 
+// replyLinger is how long a batch of prefetch waits for more. A message costs both ends as much as several copies do.
+const replyLinger = 10 * time.Millisecond
+
 // lane is one connection of a session. Server.mu guards it.
 type lane struct {
 	ctx     context.Context // its call's
@@ -36,6 +39,7 @@ type lane struct {
 type replyBatch struct {
 	replies replies // once they are sent, only their tickets may be used
 	bytes   int64
+	linger  *time.Timer // unless nil, the sender isn't woken for it until then
 
 	sent        time.Time
 	link, store load // when it was sent
@@ -109,19 +113,26 @@ func (l *lane) openLocked() *replyBatch {
 	return nil
 }
 
-func (l *lane) post(answer reply) {
+// post adds a reply, which may wait for others if more are about to follow.
+func (l *lane) post(answer reply, more bool) {
 	size := answer.size()
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	p := l.openLocked()
-	if p == nil {
+	opened := p == nil
+	if opened {
 		p = &replyBatch{}
 		l.outbox, l.unacked = append(l.outbox, p), append(l.unacked, p)
-		defer monitor.Signal(l.wake)
 	}
 	p.replies = append(p.replies, answer)
 	p.bytes += size
 	l.bytes += size
-	l.mu.Unlock()
+	switch {
+	case !more || p.bytes >= batchSize:
+		monitor.Signal(l.wake)
+	case opened:
+		p.linger = time.AfterFunc(replyLinger, func() { monitor.Signal(l.wake) })
+	}
 }
 
 func (s *Server) send(se *session, l *lane, stream pb.Link_CarryServer) error {
@@ -150,6 +161,9 @@ func (s *Server) takeBatch(se *session, l *lane) replies {
 	}
 	p := l.outbox[0]
 	l.outbox, p.sent = l.outbox[1:], time.Now()
+	if p.linger != nil {
+		p.linger.Stop()
+	}
 	l.awaited++
 	s.events.add(func(time.Time) {
 		l.used, p.link, p.store = true, s.load, se.load

@@ -54,6 +54,6 @@ func (s *Server) padLocked(now time.Time) bool {
 	s.probe.left -= answer.size()
 	s.linkCap.spend(now, answer.size())
 	s.addLoadLocked(se, load{inFlight: answer.size()})
-	se.chooseLane(false).post(answer)
+	se.chooseLane(false).post(answer, false)
 	return true
 }

@@ -105,6 +105,13 @@ func (s *Server) vacateLocked(r *request) {
 	s.addLoadLocked(r.session, load{inFlight: -r.cost, reading: -r.cost})
 }
 
+// moreFollowsLocked reports whether nobody waits for a reply, and only the source's own work holds up its store's next.
+func (s *Server) moreFollowsLocked(r *request) bool {
+	se := r.session
+	linkHasRoom := s.inFlight-s.reading < s.window.provenLimit()/2 && s.linkCap.rate == 0
+	return !r.class.Awaited() && linkHasRoom && (se.reading > 0 || len(se.requests) > 0)
+}
+
 // settleLocked accounts for a block at its true size, and hands it to a lane.
 func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 	if r.aside {
@@ -141,7 +148,7 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 		s.postponeLocked(r, now)
 	}
 	if !silent {
-		r.session.chooseLane(r.express()).post(answer)
+		r.session.chooseLane(r.express()).post(answer, s.moreFollowsLocked(r))
 	}
 	r.session.unpark()
 }

@@ -46,9 +46,11 @@ type generation struct {
 	numbers map[file]uint32 // of the files that have several blocks
 }
 
-// successor is a copy that will take the place of the file that its key has.
+// successor is a copy that will take the place of the file that its key has, unless another has by then.
+// So the copies of those seconds share one original, whose look-up and digest serve them all.
 type successor struct {
 	key  key
+	of   tree.Stub
 	file file
 	due  time.Time
 }
@@ -58,12 +60,15 @@ func (t *table) match(own key, f file, now time.Time, suits func(file) bool) boo
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for ; len(t.successors) > 0 && now.After(t.successors[0].due); t.successors = t.successors[1:] {
-		t.replaceLocked(t.successors[0].key, t.successors[0].file)
+		next := &t.successors[0]
+		if present, g := t.getLocked(next.key); g == nil || present.stub == next.of {
+			t.setLocked(g, next.key, next.file)
+		}
 	}
 	first, g := t.getLocked(own)
 	if g != nil && first.stub != f.stub && suits(first) {
 		if len(t.successors) < t.limit/bytesPerSuccessor {
-			t.successors = append(t.successors, successor{own, f, now.Add(settled)})
+			t.successors = append(t.successors, successor{own, first.stub, f, now.Add(settled)})
 		}
 		return true
 	}

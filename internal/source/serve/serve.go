@@ -63,6 +63,8 @@ type Files struct {
 	holds  atomic.Pointer[Holds]
 	damage damage
 	failed failures
+
+	originals originals
 }
 
 // Update replaces what is known of the holds.
