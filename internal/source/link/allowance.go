@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"time"
 
 	"farsnap/internal/rpc/pb"
@@ -41,13 +42,32 @@ func (a allowances) take(o owner, class pb.Class, bytes int64) bool {
 	if job > jobAllowance/4*quarters || user > userAllowance/4*quarters {
 		return false
 	}
-	a.jobs[o], a.users[o.user] = job, user
+	a.jobs[o] = job
+	if !paysLater(class) {
+		a.users[o.user] = user
+	}
 	return true
 }
 
-func (a allowances) refund(o owner, bytes int64) {
+// paysLater reports whether a user pays for blocks only as they are sent. Their jobs may ask for dozens of similar
+// environments at once, of which little will cross. The stores' windows bound what that can overdraw.
+func paysLater(class pb.Class) bool { return class == pb.Class_CLASS_LOOK_AHEAD }
+
+// refund is for a block that take has charged for, and whose bytes won't cross.
+func (a allowances) refund(o owner, class pb.Class, bytes int64) {
 	repay(a.jobs, o, bytes*a.machines)
-	repay(a.users, o.user, bytes*a.machines)
+	if !paysLater(class) {
+		repay(a.users, o.user, bytes*a.machines)
+	}
+}
+
+// settle is for such a block that has been read.
+func (a allowances) settle(r *request, answer reply) {
+	if answer.err == nil && paysLater(r.class) {
+		a.users[r.owner.user] += r.cost * a.machines
+	} else if errors.Is(answer.err, errReferred) {
+		a.refund(r.owner, r.class, r.cost-answer.size())
+	}
 }
 
 func (a allowances) refill(elapsed time.Duration) {

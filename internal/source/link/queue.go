@@ -303,7 +303,7 @@ func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request], now time.T
 func (s *Server) withdrawLocked(r *request) {
 	s.dequeueLocked(r)
 	if r.urgent {
-		s.allowances.refund(r.owner, r.cost)
+		s.allowances.refund(r.owner, r.class, r.cost)
 	}
 }
 

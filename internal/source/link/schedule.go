@@ -141,6 +141,9 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 	} else if errors.Is(answer.err, errReferred) {
 		s.ledger.referred(r, size)
 	}
+	if r.urgent {
+		s.allowances.settle(r, answer)
+	}
 	silent := errors.Is(answer.err, errStillDoubt)
 	if silent || errors.Is(answer.err, errDoubt) {
 		r.doubted = true

@@ -231,6 +231,26 @@ func TestWhatIsUrgentForTooLongRanksAsAStream(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatCrossesUsesUpAUsersLookAhead(t *testing.T) {
+	for name, answer := range map[string]reply{"copies": {err: errReferred}, "new": {}} {
+		d := newDesk(t)
+		askAll := func() (urgent int) {
+			for job := range 30 {
+				if d.ask(lookAhead, fmt.Sprint("1:", d.tickets, job), fileBlocks(noise, job+1, 512<<20)); d.session.requests[d.tickets].urgent {
+					urgent++
+				}
+			}
+			for _, r := range d.session.requests {
+				d.dequeueLocked(r)
+				d.allowances.settle(r, answer)
+			}
+			return urgent
+		}
+		assert.Equal(t, 30, askAll(), name)
+		assert.Equal(t, map[string]int{"copies": 30, "new": 0}[name], askAll(), name)
+	}
+}
+
 func TestWithdrawnRequestsCostNoAllowance(t *testing.T) {
 	d := newDesk(t)
 	d.ask(lookAhead, "1:job", fileBlocks(noise, 1, 8<<30))
