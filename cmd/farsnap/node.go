@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"farsnap/internal/admin/daemon"
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/node"
 )
 
@@ -21,6 +22,9 @@ it keeps the tree and the pins; with [node.store], file contents. It may have bo
 				return err
 			}
 			node.LimitMemory(cfg)
+			if cfg.Node != nil && cfg.Node.Catalog != nil {
+				goruntime.KeepSpare()
+			}
 			return daemon.Run(cmd.Context(), daemon.Node, cfg, node.Run)
 		},
 	})

@@ -340,7 +340,7 @@ func BenchmarkBurstOf1500(b *testing.B) {
 	for _, stores := range []int{0, 16, 256} {
 		b.Run(fmt.Sprint(stores, " stores"), func(b *testing.B) {
 			c := newCluster(b, 3, time.Hour)
-			c.nodes[0].addStores(stores)
+			c.nodes[0].enrolAll(c.newStores(stores)...)
 			for round := 0; b.Loop(); round++ {
 				burst(b, c, fmt.Sprint(round, "-"), 300)
 			}

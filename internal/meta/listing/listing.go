@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -20,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -46,7 +46,8 @@ type Service struct {
 	unreadable *cache[subtree, bool]
 	pageIDs    atomic.Uint64
 
-	walking, lookingUp chan struct{} // see walk.admit
+	// See walk.admit. A turn for each core leaves the process's spare processors to pins and cached answers.
+	walking, lookingUp chan struct{}
 }
 
 // New returns a service that caches up to cacheBytes of its answers. It calls nothing dead
@@ -60,8 +61,8 @@ func New(c *catalog.Catalog, cacheBytes int64, settled func() (head uint64, err 
 		packs:      newCache[string, []byte](forPacks),
 		measures:   newCache[subtree, *pb.MeasureReply](forMeasures),
 		unreadable: newCache[subtree, bool](forMeasures),
-		walking:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)), // Some wait for the disk.
-		lookingUp:  make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
+		walking:    make(chan struct{}, goruntime.Cores()),
+		lookingUp:  make(chan struct{}, goruntime.Cores()),
 	}
 }
 
