@@ -103,6 +103,30 @@ func TestPagesHoldTheTree(t *testing.T) {
 	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 }
 
+func TestABackwardWalkGetsTheLastDirectoryFirst(t *testing.T) {
+	c, worker, store := serve(t)
+	model := catalogtest.New(1)
+	first := model.Fill("\x01", tree.PageEntries+1)
+	last := model.Fill("\xff", 10)
+	s := model.Fold(t, c, catalog.Full)
+	all := request(s, tree.WithAttrs, maxBudget, tree.Root)
+	all.Backwards = true
+	reply, err := worker.List(ctx, all)
+	pages := unpack(t, reply, err)
+	checkTree(t, s, tree.WithAttrs, pages)
+
+	root := pages[slices.IndexFunc(pages, func(p *tree.Page) bool { return p.Dir == tree.Root })]
+	few := request(s, tree.WithAttrs, root.Len()+1, tree.Root)
+	few.Backwards = true
+	reply, err = NewRelay(store, 1<<20).List(ctx, few)
+	var dirs []tree.Ino
+	for _, p := range unpack(t, reply, err) {
+		dirs = append(dirs, p.Dir)
+	}
+	assert.Contains(t, dirs, last)
+	assert.NotContains(t, dirs, first)
+}
+
 // One service keeps its cache while the catalog goes through all that can happen to it.
 func TestCachedPagesAreRightInEverySnapshot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

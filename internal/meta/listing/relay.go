@@ -103,7 +103,7 @@ func (r *Relay) List(ctx context.Context, req *pb.ListRequest) (*pb.ListReply, e
 		case f.err != nil:
 			return nil, f.err
 		case other == nil:
-			f.packs, f.err = r.fetch(ctx, &f, req.Walk, max(g.entriesLeft, 1))
+			f.packs, f.err = r.fetch(ctx, &f, req, max(g.entriesLeft, 1))
 			continue
 		}
 		select {
@@ -205,10 +205,10 @@ func (r *Relay) endLocked(f fetch) {
 }
 
 // fetch returns packs that have the first of f's pages, or an error.
-func (r *Relay) fetch(ctx context.Context, f *fetch, walk uint64, budget int) (packs []*relayedPack, err error) {
+func (r *Relay) fetch(ctx context.Context, f *fetch, asked *pb.ListRequest, budget int) (packs []*relayedPack, err error) {
 	req := pb.NewListRequest(f.snapshot, f.starts, f.detail, budget)
-	req.Walk = walk
-	reply, err := r.catalog.List(ctx, req, site.Affinity{Key: walk})
+	req.Walk, req.Backwards = asked.Walk, asked.Backwards
+	reply, err := r.catalog.List(ctx, req, site.Affinity{Key: req.Walk})
 	if status.Code(err) == codes.DataLoss {
 		return []*relayedPack{{pages: []relayedPage{{PageStart: f.starts[0]}}, size: 2 * indexBytes}}, nil
 	} else if err != nil {

@@ -49,12 +49,13 @@ func (o *outline) nextGroup() uint32 { return (o.askers.Add(1) - 1) / groupSize 
 // tour goes through pages in the order of a reply, and comes to each only once.
 type tour struct {
 	// add returns nil if it leaves the page out.
-	add     func(tree.PageStart) *outline
-	visited map[tree.PageStart]bool // of the request's starts, which may lie below each other
+	add       func(tree.PageStart) *outline
+	visited   map[tree.PageStart]bool // of the request's starts, which may lie below each other
+	backwards bool
 }
 
 func newTour(req *pb.ListRequest, add func(tree.PageStart) *outline) tour {
-	t := tour{add, make(map[tree.PageStart]bool, len(req.Starts))}
+	t := tour{add, make(map[tree.PageStart]bool, len(req.Starts)), req.GetBackwards()}
 	for _, start := range req.Starts {
 		t.visited[start.Tree()] = false
 	}
@@ -78,9 +79,18 @@ func (t tour) visit(start tree.PageStart) {
 			break
 		}
 	}
-	for _, p := range pages {
-		for _, dir := range p.dirs {
-			t.visit(tree.PageStart{Dir: dir})
+	for i := range pages {
+		dirs := pages[t.nth(i, len(pages))].dirs
+		for j := range dirs {
+			t.visit(tree.PageStart{Dir: dirs[t.nth(j, len(dirs))]})
 		}
 	}
+}
+
+// nth returns the index that the tour takes at step i of n.
+func (t tour) nth(i, n int) int {
+	if t.backwards {
+		return n - 1 - i
+	}
+	return i
 }

@@ -92,3 +92,39 @@ func TestAPolicysListingIsNoWalk(t *testing.T) {
 	assert.EqualValues(t, 5, w.plan(pageMiss{dir: 5, listing: true}, maxListBudget).top)
 	assert.Zero(t, w.plan(pageMiss{dir: 5, listing: true, guess: true}, maxListBudget).top)
 }
+
+func TestAWalkIsFetchedAheadInItsOwnDirection(t *testing.T) {
+	const top, room = 5, 1 << 20
+	for _, backwards := range []bool{false, true} {
+		var w walkState
+		w.init()
+		now := time.Now()
+		list := func(parent, dir tree.Ino, name string, entries int) {
+			w.saw(&tree.Entry{Link: tree.Link{Parent: parent, Name: name}, Attr: tree.Attr{FileID: tree.FileID{Ino: dir}}})
+			w.listed(pageMiss{dir: dir, listing: true, at: now}, entries)
+		}
+		names := []string{"a", "b"}
+		if backwards {
+			names = []string{"b", "a"}
+		}
+		list(tree.Root, top, "top", 2)
+		w.plan(pageMiss{dir: top, listing: true, at: now}, maxListBudget)
+		list(top, 6, names[0], 10)
+		_, due := w.beginPrefetch(room, now)
+		require.False(t, due, "a few listings are no walk")
+
+		list(top, 7, names[1], minWalk)
+		_, due = w.beginPrefetch(room, now.Add(listQuiet))
+		require.False(t, due, "the job has stopped")
+		ahead := 0
+		for m, due := w.beginPrefetch(room, now); due; m, due = w.beginPrefetch(room, now) {
+			plan := w.plan(m, maxListBudget)
+			require.Equal(t, backwards, plan.backwards)
+			require.Len(t, plan.path, 1, "it stays below the top")
+			w.brought(m, plan.budget, true, now)
+			ahead += plan.budget
+		}
+		assert.GreaterOrEqual(t, ahead, walkLead*minWalk)
+		assert.Less(t, ahead, walkLead*minWalk+2*maxListBudget)
+	}
+}

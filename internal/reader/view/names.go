@@ -53,6 +53,7 @@ func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.En
 		}
 		return e, cmp.Or(err, fs.ErrNotExist)
 	}
+	inDebt := v.walk.lookupDebt.Add(-lookupWorth) > v.host.pages.usualRoom()
 	key, p := v.host.pages.around(dirKey{v.version, dir}, name)
 	if p == nil && key.After != "" && !v.earnsPage(dir) {
 		return v.lookupRemote(ctx, dir, name)
@@ -71,6 +72,9 @@ func (v *View) lookup(ctx context.Context, dir tree.Ino, name string) (e tree.En
 			}
 		}
 		// The page isn't cached, or is cached without attributes.
+		if inDebt {
+			return v.lookupRemote(ctx, dir, name)
+		}
 		p, err = v.page(ctx, key.PageStart, tree.WithAttrs, false)
 		if err != nil {
 			return e, err

@@ -67,6 +67,9 @@ func newPageCache(capacity int64) *pageCache {
 // room returns how many entries surely fit, beside others.
 func (c *pageCache) room() int64 { return c.capacity / 256 }
 
+// usualRoom returns how many entries with attributes fill the cache.
+func (c *pageCache) usualRoom() int64 { return c.capacity / 64 }
+
 // get returns nil unless the page is cached with at least that detail.
 func (c *pageCache) get(key pageKey, detail tree.Detail) *tree.Page {
 	c.mu.Lock()
@@ -150,12 +153,13 @@ func (c *pageCache) seekLocked(dir dirKey, past func(mark) bool) mark {
 
 // listCall is one call for pages. Whoever gets one must end it.
 type listCall struct {
-	cache   *pageCache
-	version tree.Version
-	detail  tree.Detail
-	starts  []tree.PageStart
-	room    int // for more starts
-	done    chan struct{}
+	cache     *pageCache
+	version   tree.Version
+	detail    tree.Detail
+	starts    []tree.PageStart
+	room      int // for more starts
+	backwards bool
+	done      chan struct{}
 }
 
 // begin returns a page if it is cached. Otherwise it returns the end of a call that
@@ -183,16 +187,16 @@ func (l *listCall) ask(key pageKey) {
 	l.starts, l.room, l.cache.asked[key] = append(l.starts, key.PageStart), l.room-1, l.done
 }
 
-// widen adds up to room missing pages, those nearest to a directory first. The path
+// widen adds missing pages, those nearest to a directory first. The plan's path
 // leads up from there, and the search stays below its last parent.
-func (l *listCall) widen(from tree.Ino, path []ancestor, room int) {
+func (l *listCall) widen(from tree.Ino, plan listPlan) {
 	c := l.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.room = room
+	l.room, l.backwards = plan.budget/8, plan.backwards
 	missed := slices.Contains(l.starts, tree.PageStart{Dir: from})
 	l.search(tree.PageStart{Dir: from}, 0)
-	for i, dir := range path {
+	for i, dir := range plan.path {
 		if _, p := c.aroundLocked(dirKey{l.version, dir.Parent}, dir.Name); p != nil {
 			open := l.openOf(p)
 			if i == 0 && missed && !slices.Contains(*open, dir.ino) {
@@ -200,7 +204,7 @@ func (l *listCall) widen(from tree.Ino, path []ancestor, room int) {
 				*open = nil
 				open = l.openOf(p)
 			}
-			// A walk goes on with the siblings that follow.
+			// A walk goes on with the siblings that follow, or with those before.
 			at := slices.Index(*open, dir.ino) + 1
 			*open = append((*open)[at:], (*open)[:at]...)
 			l.search(p.PageStart, 0)
@@ -237,7 +241,9 @@ func (l *listCall) search(start tree.PageStart, depth int) (complete bool) {
 			break
 		}
 		open := l.openOf(p)
+		l.turn(*open)
 		*open = slices.DeleteFunc(*open, func(dir tree.Ino) bool { return l.search(tree.PageStart{Dir: dir}, depth+1) })
+		l.turn(*open)
 		complete = complete && len(*open) == 0
 		if !p.More {
 			return complete
@@ -245,6 +251,13 @@ func (l *listCall) search(start tree.PageStart, depth int) (complete bool) {
 		key.PageStart = p.Next()
 	}
 	return false
+}
+
+// turn puts directories from name order into the walk's, or back.
+func (l *listCall) turn(dirs []tree.Ino) {
+	if l.backwards {
+		slices.Reverse(dirs)
+	}
 }
 
 // end caches what the call brought, if anything, and wakes its waiters.

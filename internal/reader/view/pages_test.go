@@ -186,6 +186,25 @@ func TestListingsComeInBulkWithinABudget(t *testing.T) {
 		assert.Less(t, got.Entries, 200_000+got.Calls*(256+tree.PageEntries), "the credit, and then the least budget")
 	})
 
+	t.Run("lookups all over a tree that is far too large for the cache", func(t *testing.T) {
+		const lookups, cacheBytes = 2000, 4 << 20
+		v, looked := b.open(cacheBytes), 0
+		for l, want := range truth {
+			e, err := v.Lookup(t.Context(), l.Parent, l.Name)
+			require.NoError(t, err)
+			e.Version = tree.Version{}
+			require.Equal(t, want, e.Attr)
+			if looked++; looked == lookups {
+				break
+			}
+		}
+		before := v.ListStats()
+		assert.Less(t, before.Entries, int64(cacheBytes/64+20*lookups))
+		reads := b.truth.SharedReads()
+		b.start(v, reads)
+		assert.Greater(t, v.ListStats().Calls, before.Calls, "lookups that lie together bring pages again")
+	})
+
 	t.Run("a lookup after a listing of names", func(t *testing.T) {
 		v, share := b.open(256<<20), b.truth.Slices()[0].Shares[0]
 		var links []tree.Link

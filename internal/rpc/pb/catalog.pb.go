@@ -34,6 +34,7 @@ type ListRequest struct {
 	// The top directory of the walk that this call is part of, or 0 for lookups
 	// and sweeps. Those don't queue behind walks.
 	Walk          uint64 `protobuf:"varint,5,opt,name=walk,proto3" json:"walk,omitempty"`
+	Backwards     bool   `protobuf:"varint,6,opt,name=backwards,proto3" json:"backwards,omitempty"` // the walk takes a directory's last subdirectory first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +102,13 @@ func (x *ListRequest) GetWalk() uint64 {
 		return x.Walk
 	}
 	return 0
+}
+
+func (x *ListRequest) GetBackwards() bool {
+	if x != nil {
+		return x.Backwards
+	}
+	return false
 }
 
 // PageStart names a full run of a directory's entries: it starts right after
@@ -800,14 +808,15 @@ var File_farsnap_v4_catalog_proto protoreflect.FileDescriptor
 const file_farsnap_v4_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v4/catalog.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\xb8\x01\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\xd6\x01\n" +
 	"\vListRequest\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12-\n" +
 	"\x06starts\x18\x02 \x03(\v2\x15.farsnap.v4.PageStartR\x06starts\x12\x16\n" +
 	"\x06budget\x18\x03 \x01(\x05R\x06budget\x12\x1d\n" +
 	"\n" +
 	"names_only\x18\x04 \x01(\bR\tnamesOnly\x12\x12\n" +
-	"\x04walk\x18\x05 \x01(\x04R\x04walk\"3\n" +
+	"\x04walk\x18\x05 \x01(\x04R\x04walk\x12\x1c\n" +
+	"\tbackwards\x18\x06 \x01(\bR\tbackwards\"3\n" +
 	"\tPageStart\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"=\n" +
