@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -41,8 +42,14 @@ func newHalfRig(t *testing.T, fate func(context.Context, *fakeView) error) (*rig
 	return r, failures
 }
 
-// fileRead names the frames of a read. Linux 5.10 has only the second.
-var fileRead = []string{"fuse_file_read", "generic_file_buffered_read"}
+// inRead returns where a process sleeps, and whether that is in a read of "half".
+func inRead(p *process) (at position, found bool) {
+	t := thread(p.Process.Pid)
+	at = t.settle()
+	fd, _, reads := at.systemCall().source()
+	path, _ := os.Readlink(t.link(fd))
+	return at, reads && strings.HasSuffix(path, "/half")
+}
 
 func lost(context.Context, *fakeView) error { return view.ErrGone }
 
@@ -124,7 +131,7 @@ func TestAReaderOfAnotherViewWaitsForAnotherFileThoughTheSizesMatch(t *testing.T
 	reader := r.python("os.pread(f, B, 4 * B)")
 	defer func() { _ = reader.Process.Kill() }()
 	var at position
-	require.Eventually(t, func() bool { at = thread(reader.Process.Pid).settle(); return at.within(fileRead...) }, soon, tick)
+	require.Eventually(t, func() (found bool) { at, found = inRead(reader); return found }, soon, tick)
 	c := &call{}
 	c.in.Pid, c.in.NodeId, c.entry.Ino, c.entry.Size = uint32(reader.Process.Pid), 77, 77, 8*block.Size
 	assert.True(t, New(newFakeView(), tree.Snapshot{}, NewEntries(MaxEntriesBytes)).waitsForOtherFile(c, at))
@@ -152,8 +159,9 @@ func TestNoReadIsCutShortByTheEndOfItsMount(t *testing.T) {
 	idle := r.python("signal.pthread_sigmask(0, [1]); os.read(f, 1); signal.sigwait([1]); os.read(f, 2 * B)")
 	begun, fresh := r.python("os.read(f, 2 * B)"), r.python("os.pread(f, B, 4 * B)")
 	require.Eventually(t, func() bool {
-		return thread(idle.Process.Pid).settle().within("sigtimedwait") &&
-			thread(begun.Process.Pid).settle().within(fileRead...) && thread(fresh.Process.Pid).settle().within(fileRead...)
+		_, begunWaits := inRead(begun)
+		_, freshWaits := inRead(fresh)
+		return begunWaits && freshWaits && thread(idle.Process.Pid).settle().within("sigtimedwait")
 	}, soon, tick)
 	require.NoError(t, r.fs.Drain(NewSurvey(), true))
 	require.NoError(t, mounts.Abort(viewID(t)))
