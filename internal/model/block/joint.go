@@ -26,16 +26,24 @@ type joiner struct {
 	contents []byte
 }
 
-var joiners = sync.Pool{New: func() any {
-	return &joiner{must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(jointWindow), zstd.WithEncoderConcurrency(1))), make([]byte, JointScratchSize)}
-}}
+var joiners, thoroughJoiners = joinersOf(zstd.SpeedDefault), joinersOf(zstd.SpeedBetterCompression)
 
-// Join moves the contents of the compressed frames into a joint, in their order and as far as they fit.
-// It puts a frame that is Joined in the place of each.
-func Join(frames []Frame) Joint {
-	j := joiners.Get().(*joiner)
-	defer joiners.Put(j)
+func joinersOf(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return &joiner{must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(jointWindow), zstd.WithEncoderConcurrency(1))), make([]byte, JointScratchSize)}
+	}}
+}
+
+// Join moves the contents of the compressed frames into a joint, in their order and as far as they fit. It puts a frame
+// that is Joined in the place of each. A thorough one has 5% fewer bytes, and takes two to five times as long.
+func Join(frames []Frame, thorough bool) Joint {
+	pool := joiners
+	if thorough {
+		pool = thoroughJoiners
+	}
+	j := pool.Get().(*joiner)
+	defer pool.Put(j)
 	length, packed := 0, 0
 	for i, frame := range frames {
 		id := frame.ID()

@@ -34,7 +34,7 @@ func joined(n int) Arrival {
 		id := smallFile(n*packFiles + i)
 		a.Frames = append(a.Frames, block.Seal(nil, id, contentsOf(id), block.Fast))
 	}
-	a.Joint = block.Join(a.Frames)
+	a.Joint = block.Join(a.Frames, false)
 	a.Size = int64(len(a.Joint))
 	return a
 }

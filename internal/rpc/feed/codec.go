@@ -15,6 +15,8 @@ import (
 const (
 	// largeCrowd is how many followers repay the dearer codecs, at 0.3 to 0.7 CPU-seconds each.
 	largeCrowd = 20
+	// hugeCrowd is how many repay a thorough joint. Its packs come later, but so many workers then wait for their networks.
+	hugeCrowd = 256
 	// recodeWait is how long a pack waits for a core. Every follower waits for every pack, so a
 	// store that is behind sends the frames as they are.
 	recodeWait = heartbeatInterval
@@ -33,8 +35,10 @@ type codec int
 const (
 	stored codec = iota
 	quick        // to unpack
+	// These are ever smaller.
 	small
-	joined // smaller still
+	joined
+	thorough
 )
 
 // gauge judges the workers' network by the packs that a store has lately sent over it. It takes the rate from
@@ -64,6 +68,8 @@ func (g *gauge) codecFor(crowd int) codec {
 	switch {
 	case crowd >= largeCrowd && g.lead > 0:
 		return quick
+	case crowd >= hugeCrowd:
+		return thorough
 	case crowd >= largeCrowd:
 		return joined
 	case g.lead < 0:
@@ -74,7 +80,7 @@ func (g *gauge) codecFor(crowd int) codec {
 
 // changes reports whether a frame must be sealed anew.
 func (c codec) changes(frame block.Frame) bool {
-	return (c == quick || c == joined) && frame.Compressed() || c == small && frame.Light()
+	return (c == quick || c >= joined) && frame.Compressed() || c == small && frame.Light()
 }
 
 // recipe is what a pack was made of, and how.
@@ -93,7 +99,7 @@ func recipeFor(frames []block.Frame, c codec) recipe {
 
 // serves reports whether a recoded pack will do for one that is wanted.
 func (r recipe) serves(wanted recipe) bool {
-	suits := r.codec == wanted.codec || wanted.codec == stored || wanted.codec == small && r.codec == joined
+	suits := r.codec == wanted.codec || wanted.codec == stored || small <= wanted.codec && wanted.codec < r.codec
 	return r.codec != stored && r.frames == wanted.frames && suits
 }
 
@@ -104,10 +110,9 @@ func (r *root) pack(ctx context.Context, segment list.Segment, frames []block.Fr
 	wanted := recipeFor(frames, r.packs.gauge.codecFor(crowd))
 	if earlier := r.packs.made(segment, wanted); earlier != nil {
 		frames, joint, used = earlier.Frames, earlier.Joint, earlier.recipe
-	} else if slices.ContainsFunc(frames, wanted.codec.changes) && r.takeCore(ctx) {
-		joint = wanted.codec.recode(frames)
-		r.resealing.Release(1)
-		used = wanted
+	} else if slices.ContainsFunc(frames, wanted.codec.changes) {
+		used.frames = wanted.frames
+		used.codec, joint = r.recode(ctx, frames, wanted.codec)
 	}
 	pack, err := seal(r.network, segment, frames, joint)
 	if err == nil {
@@ -116,16 +121,27 @@ func (r *root) pack(ctx context.Context, segment list.Segment, frames []block.Fr
 	return pack, err
 }
 
-func (r *root) takeCore(ctx context.Context) bool {
+// recode does as much as the store's cores allow. Only a huge crowd may have more than half of them.
+func (r *root) recode(ctx context.Context, frames []block.Frame, c codec) (done codec, _ block.Joint) {
 	ctx, cancel := context.WithTimeout(ctx, recodeWait)
 	defer cancel()
-	return r.resealing.TryAcquire(1) || r.resealing.Acquire(ctx, 1) == nil
+	cores := r.resealing
+	if !cores.TryAcquire(1) {
+		if c == thorough {
+			c, cores = joined, r.otherCores
+		}
+		if !cores.TryAcquire(1) && cores.Acquire(ctx, 1) != nil {
+			return stored, nil
+		}
+	}
+	defer cores.Release(1)
+	return c, c.recode(frames)
 }
 
 // recode changes frames, and returns the joint that some may then need.
 func (c codec) recode(frames []block.Frame) block.Joint {
-	if c == joined {
-		return block.Join(frames)
+	if c >= joined {
+		return block.Join(frames, c == thorough)
 	}
 	effort := map[codec]block.Effort{quick: block.ForMany, small: block.Fast}[c]
 	scratch := wire.Buffers().Get(block.ScratchSize)

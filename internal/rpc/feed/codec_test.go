@@ -24,7 +24,7 @@ import (
 
 // packer returns a store whose every segment has the frames that gather returns.
 func packer(t *testing.T, w *world, gather func() ([]block.Frame, int)) *root {
-	r := &root{network: w, resealing: semaphore.NewWeighted(1)}
+	r := &root{network: w, resealing: semaphore.NewWeighted(1), otherCores: semaphore.NewWeighted(1)}
 	r.packs = newPacks(t.Context(), w, 1<<20, func(ctx context.Context, segment list.Segment, _ string) (*Pack, error) {
 		frames, crowd := gather()
 		return r.pack(ctx, segment, frames, crowd)
@@ -37,18 +37,18 @@ var slowPack, fastPack = wire.Sent{All: timedBytes, Rate: 115e6}, wire.Sent{All:
 
 func TestTheNetworkChoosesTheCodec(t *testing.T) {
 	var g gauge
-	codecs := func() []codec { return []codec{g.codecFor(1), g.codecFor(10_000)} }
+	codecs := func() []codec { return []codec{g.codecFor(1), g.codecFor(largeCrowd), g.codecFor(10_000)} }
 	g.note(wire.Sent{All: 2000, Rate: 1e6})
-	assert.Equal(t, []codec{stored, joined}, codecs(), "a new connection says nothing")
+	assert.Equal(t, []codec{stored, joined, thorough}, codecs(), "a new connection says nothing")
 	for range 1000 {
 		g.note(slowPack)
 	}
 	g.note(fastPack)
-	assert.Equal(t, []codec{small, joined}, codecs())
+	assert.Equal(t, []codec{small, joined, thorough}, codecs())
 	for range maxLead {
 		g.note(fastPack)
 	}
-	assert.Equal(t, []codec{stored, quick}, codecs())
+	assert.Equal(t, []codec{stored, quick, quick}, codecs())
 }
 
 func TestARecodedPackServesAnyCrowdButNotAnotherNetwork(t *testing.T) {
@@ -83,6 +83,14 @@ func TestAStoreRecodesAPackAgainOnlyIfItsFramesHaveChanged(t *testing.T) {
 	})
 }
 
+func TestAHugeCrowdsPackIsJoinedWhileAnotherTakesItsCore(t *testing.T) {
+	r, id := packer(t, &world{}, nil), block.ID{Stub: tree.Stub{Ino: 5, Size: 4000}}
+	require.True(t, r.resealing.TryAcquire(1))
+	done, joint := r.recode(t.Context(), []block.Frame{block.Seal(nil, id, bytes.Repeat([]byte("abcd"), 1000), block.Light)}, thorough)
+	assert.Equal(t, joined, done)
+	assert.NotEmpty(t, joint)
+}
+
 func TestEachCodecGivesTheSameBytesAndASlowNetworkTheFewest(t *testing.T) {
 	noise, contents := make([]byte, 2000), map[block.ID][]byte{}
 	_, _ = rand.Read(noise)
@@ -99,7 +107,7 @@ func TestEachCodecGivesTheSameBytesAndASlowNetworkTheFewest(t *testing.T) {
 	for want, c := range map[codec]struct {
 		network wire.Sent
 		crowd   int
-	}{stored: {fastPack, 1}, quick: {fastPack, largeCrowd}, small: {slowPack, 1}, joined: {slowPack, largeCrowd}} {
+	}{stored: {fastPack, 1}, quick: {fastPack, largeCrowd}, small: {slowPack, 1}, joined: {slowPack, largeCrowd}, thorough: {slowPack, hugeCrowd}} {
 		var frames []block.Frame
 		for _, id := range ids {
 			frames = append(frames, block.Seal(nil, id, contents[id], block.Light))

@@ -32,7 +32,7 @@ type Pack struct {
 	// Joint has the contents of those that are joined, in the same memory.
 	Joint  block.Joint
 	bytes  []byte
-	recipe recipe // zero unless this machine has recoded it
+	recipe recipe // its codec is stored unless this machine has recoded it
 }
 
 // Size returns the pack's length on the wire and in memory.

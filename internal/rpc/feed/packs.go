@@ -59,6 +59,7 @@ type Packs struct {
 	maySend func(list.Segment, *pb.PackRequest, *flight) error
 	sent    func(bytes int)
 	gauge   *gauge // nil on a worker
+	beats   *beats
 
 	mu      sync.Mutex
 	flights map[list.Segment]*flight
@@ -67,7 +68,7 @@ type Packs struct {
 
 func newPacks(ctx context.Context, s Site, capacity int64, fetch func(context.Context, list.Segment, string) (*Pack, error)) *Packs {
 	return &Packs{
-		ctx: ctx, site: s, capacity: capacity, fetch: fetch, flights: map[list.Segment]*flight{},
+		ctx: ctx, site: s, capacity: capacity, fetch: fetch, beats: newBeats(s), flights: map[list.Segment]*flight{},
 		held: lru.NewSized[list.Segment](func(f *flight) int64 { return f.pack.Size() + packOverhead }),
 	}
 }
@@ -125,7 +126,7 @@ func (p *Packs) fly(segment list.Segment, job string, f *flight) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if held, found := p.held.Peek(segment); found && held.landed == landed {
-			if held.expired = true; held.pack.recipe == (recipe{}) {
+			if held.expired = true; held.pack.recipe.codec == stored {
 				p.held.Remove(segment)
 			}
 		}
@@ -152,22 +153,13 @@ func (p *Packs) Answer(ctx context.Context, request *pb.PackRequest, heartbeat f
 	if err != nil {
 		return nil, err
 	}
-	for {
-		select {
-		case <-f.landed:
-			if f.err != nil {
-				return nil, status.Errorf(codes.NotFound, "no pack: %v", f.err)
-			}
-			p.sent(len(f.pack.bytes))
-			return f.pack.bytes, nil
-		case <-time.After(p.site.Stretch(heartbeatInterval)):
-			if err := heartbeat(); err != nil {
-				return nil, err
-			}
-		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
-		}
+	if err := p.beats.await(ctx, f.landed, request.Caller, heartbeat); err != nil {
+		return nil, err
+	} else if f.err != nil {
+		return nil, status.Errorf(codes.NotFound, "no pack: %v", f.err)
 	}
+	p.sent(len(f.pack.bytes))
+	return f.pack.bytes, nil
 }
 
 func (p *Packs) admit(segment list.Segment, request *pb.PackRequest) (*flight, error) {

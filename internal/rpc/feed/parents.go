@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -65,7 +66,7 @@ type route struct {
 	stores  []string // in order, after the workers
 	// last says that nobody else will bring the pack, so that even a parent that is being avoided is asked.
 	last bool
-	// delayed, if set, is called whenever a parent says that it is still waiting for the pack.
+	// delayed, if set, is called when a parent says that it is still waiting for the pack.
 	delayed func()
 }
 
@@ -73,6 +74,7 @@ type route struct {
 type parents struct {
 	network Network
 	site    Site
+	caller  uint64
 
 	mu    sync.Mutex
 	known *lru.Cache[Peer, *parent]
@@ -80,13 +82,13 @@ type parents struct {
 }
 
 func newParents(network Network, s Site) *parents {
-	return &parents{network: network, site: s, known: lru.New[Peer, *parent](maxPeers)}
+	return &parents{network: network, site: s, caller: rand.Uint64(), known: lru.New[Peer, *parent](maxPeers)}
 }
 
 // fetch asks one parent after another. It first tries the workers that are ready, then waits for one that is behind, and
 // then goes to the stores. If it has nobody else, it tries them all once more.
 func (ps *parents) fetch(ctx context.Context, r route, segment list.Segment, job string) (pack *Pack, err error) {
-	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: r.rank, Job: job}
+	request := &pb.PackRequest{Segment: pb.FromSegment(segment), Rank: r.rank, Job: job, Caller: ps.caller}
 	var tried, behind []*parent
 	now, again := route{workers: r.workers}, false
 	for err = errSlowParent; err != nil && ctx.Err() == nil; {

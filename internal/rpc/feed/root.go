@@ -25,18 +25,21 @@ const (
 
 // root is a store's part in feeds.
 type root struct {
-	site      Site
-	network   Network
-	address   string
-	parents   *parents
-	resealing *semaphore.Weighted // half of the cores
-	packs     *Packs
+	site    Site
+	network Network
+	address string
+	parents *parents
+	packs   *Packs
+
+	resealing, otherCores *semaphore.Weighted // half of the cores each
 }
 
 // NewRoot returns the packs of the store that serves at address, which works until ctx
 // ends. It calls sent with the length of each pack that it sends.
 func NewRoot(ctx context.Context, s Site, network Network, address string, capacity int64, sent func(bytes int)) *Packs {
-	r := &root{site: s, network: network, address: address, parents: newParents(network, s), resealing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)}
+	r := &root{site: s, network: network, address: address, parents: newParents(network, s)}
+	half := int64(runtime.GOMAXPROCS(0)+1) / 2
+	r.resealing, r.otherCores = semaphore.NewWeighted(half), semaphore.NewWeighted(half)
 	r.packs = newPacks(ctx, s, capacity, r.fetch)
 	r.packs.sent, r.packs.gauge = sent, &gauge{}
 	return r.packs

@@ -932,7 +932,8 @@ type PackRequest struct {
 	Rank    int64                  `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"` // the caller's
 	Job     string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	// Without this, a worker refuses with FAILED_PRECONDITION if the pack would wait behind others of its own.
-	Insist        bool `protobuf:"varint,4,opt,name=insist,proto3" json:"insist,omitempty"`
+	Insist        bool   `protobuf:"varint,4,opt,name=insist,proto3" json:"insist,omitempty"`
+	Caller        uint64 `protobuf:"fixed64,5,opt,name=caller,proto3" json:"caller,omitempty"` // random, and the same in all of a process's calls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +994,13 @@ func (x *PackRequest) GetInsist() bool {
 		return x.Insist
 	}
 	return false
+}
+
+func (x *PackRequest) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 type PackPiece struct {
@@ -1133,12 +1141,13 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\vPoolMembers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\tR\x03own\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"z\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x92\x01\n" +
 	"\vPackRequest\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.farsnap.v4.SegmentR\asegment\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12\x16\n" +
-	"\x06insist\x18\x04 \x01(\bR\x06insist\"9\n" +
+	"\x06insist\x18\x04 \x01(\bR\x06insist\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\x06R\x06caller\"9\n" +
 	"\tPackPiece\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x05R\x06length2\xb2\x02\n" +

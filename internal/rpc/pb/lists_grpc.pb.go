@@ -304,8 +304,8 @@ const (
 //
 // Feed passes on packs. Stores and workers serve it.
 type FeedClient interface {
-	// Get sends a segment's pack, and takes it from further up if it has to. While it
-	// waits it sends empty pieces.
+	// Get sends a segment's pack, and takes it from further up if it has to. If that takes a
+	// while it sends an empty piece, and then more on one of each caller's calls.
 	Get(ctx context.Context, in *PackRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PackPiece], error)
 }
 
@@ -342,8 +342,8 @@ type Feed_GetClient = grpc.ServerStreamingClient[PackPiece]
 //
 // Feed passes on packs. Stores and workers serve it.
 type FeedServer interface {
-	// Get sends a segment's pack, and takes it from further up if it has to. While it
-	// waits it sends empty pieces.
+	// Get sends a segment's pack, and takes it from further up if it has to. If that takes a
+	// while it sends an empty piece, and then more on one of each caller's calls.
 	Get(*PackRequest, grpc.ServerStreamingServer[PackPiece]) error
 	mustEmbedUnimplementedFeedServer()
 }
