@@ -142,8 +142,8 @@ func (t *tracker) join(feed list.Feed, number int, address string, stores int, n
 	if len(seats) >= roots {
 		reply.Parents, reply.Level = seats.parentsOfNext(roots, address)
 	} else {
-		// A small crowd takes each pack from the top of its tree, and no other store handles it.
-		reply.Store = uint32(a.fed / seatsPerPlace)
+		// Places fill in pairs. The second store then learns of a fault at the top along with the workers, and not after them.
+		reply.Store = uint32(a.fed/(2*seatsPerPlace)*2 + a.fed/2%2)
 		a.fed++
 	}
 	a.waves[number] = seats
