@@ -36,6 +36,7 @@ type front struct {
 	job       string
 	user      uint32
 	lookAhead bool
+	planning  bool // as in pb.PathReport
 	manner    manner
 	expires   time.Time // unless it reports again
 	retraced  int       // blocks that it has reported after another front
@@ -180,7 +181,7 @@ func (l *readingList) lacks(cursor int64) bool {
 // mayExtend decides whether a view may add blocks, which makes it a front. Followers that find
 // the fronts slow all offer at once, and one is enough. Cold fronts are slow for a whole crowd that
 // would do no better, so there a job that has one of maxFronts gets no more of its manner.
-// Nor does one whose front is still bringing its first region across the link.
+// Nor does one whose front has yet to earn its first region, nor a user whose front waits for a plan.
 func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) bool {
 	if r.Front || blocks >= list.Strays || l.liveFor(now) == 0 {
 		return true
@@ -188,6 +189,9 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 		return false
 	}
 	for _, f := range l.fronts {
+		if f.planning && f.user == r.User && f.manner == mannerOf(r) && now.Before(f.expires) {
+			return false
+		}
 		filling := f.lookAhead && now.Sub(l.created) < firstFill
 		if f.job == r.Job && f.user == r.User && f.manner == mannerOf(r) && (filling || len(l.fronts) >= maxFronts) && l.isCold(now) {
 			return false
@@ -215,7 +219,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	if stays := r.Front && r.List == l.id && lag < maxFrontLag; !extended && !stays && (!wanted || !near) {
 		return false
 	}
-	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, manner: mannerOf(r), expires: now.Add(leaseOf(r)), retraced: retraced}
+	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, planning: r.Planning, manner: mannerOf(r), expires: now.Add(leaseOf(r)), retraced: retraced}
 	if r.Cold && (r.LookAhead || l.aheadCrowd == 0) { // Followers with look-ahead would wait less than this front.
 		l.coldUntil = now.Add(leaseOf(r))
 	}

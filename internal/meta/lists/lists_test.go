@@ -548,6 +548,17 @@ func TestAJobGetsNoSecondFrontWhileItsFirstFillsARegion(t *testing.T) {
 	assert.True(t, l.mayExtend(offer, 1, now.Add(firstFill)))
 }
 
+func TestAUserGetsNoFurtherFrontWhileTheirsWaitsForAPlan(t *testing.T) {
+	now := time.Now()
+	l := &readingList{fronts: map[uint64]front{}}
+	require.True(t, l.lead(&pb.PathReport{Planning: true}, 0, true, now))
+	assert.False(t, l.mayExtend(&pb.PathReport{View: 1, Job: "another"}, 1, now))
+	assert.True(t, l.mayExtend(&pb.PathReport{View: 1, User: 1}, 1, now))
+	now = now.Add(challengeInterval)
+	require.True(t, l.lead(&pb.PathReport{}, 0, true, now))
+	assert.True(t, l.mayExtend(&pb.PathReport{View: 1}, 1, now))
+}
+
 func TestTheSitesOwnFilesAmongTheListsStay(t *testing.T) {
 	theirs := filepath.Join(t.TempDir(), "train.txt")
 	require.NoError(t, os.WriteFile(theirs, nil, 0o644))

@@ -57,8 +57,9 @@ type Follower struct {
 	lastCode  tree.Ino // the file of the latest block that was released, if it is code
 	lastSmall time.Time
 	// The job is busy with its files while a read is under way, and for a moment after lastRead.
-	fetching int
-	lastRead time.Time
+	fetching  int
+	lastRead  time.Time
+	lastFetch time.Time
 
 	list, home uint64
 	crowd      int64
@@ -161,7 +162,9 @@ func (f *Follower) reading(now time.Time) uint64 {
 func (f *Follower) Fetching() { f.fetching++ }
 
 // Fetched notes the end of such a read.
-func (f *Follower) Fetched(now time.Time) { f.fetching, f.lastRead = f.fetching-1, now }
+func (f *Follower) Fetched(now time.Time) {
+	f.fetching, f.lastRead, f.lastFetch = f.fetching-1, now, now
+}
 
 func (f *Follower) hit(id block.ID) bool {
 	if !f.window.advance(id) {

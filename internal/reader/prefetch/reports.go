@@ -18,6 +18,8 @@ const (
 	maxLoneGap = 5 * time.Second
 	// A front keeps its list live for so long after its last small file.
 	frontLinger = 2 * frontWait
+	// A plan that has landed nothing for planPatience is no reason to wait for its front.
+	planPatience = 4 * time.Second
 	// retryGap follows a report that failed.
 	retryGap = time.Second
 	maxAvoid = 8
@@ -37,8 +39,9 @@ type reports struct {
 	placed   []block.ID    // the latest that a front has reported
 	slowness time.Duration // as the last report gave it
 	cold     coldShare
-	failed   bool // the last report got no answer, so no read waits for the next
-	offered  bool // it has offered to extend the list with its path
+	planned  time.Time // when one of the view's plans last advanced; zero once that has ended
+	failed   bool      // the last report got no answer, so no read waits for the next
+	offered  bool      // it has offered to extend the list with its path
 
 	// These are as in pb.PathReport.
 	skipped  uint32
@@ -94,7 +97,17 @@ func (f *Follower) NextReport(now time.Time) (at time.Time, due bool) {
 	case len(f.path) > 0 && !r.offered || f.crowd > 1 && r.reading != f.reading(now):
 		return r.next, true
 	}
-	return r.last.Add(maxGap * r.slowness), f.crowd > 1 && now.Sub(f.lastSmall) < frontLinger*r.slowness // A heartbeat.
+	busy := now.Sub(f.lastSmall) < frontLinger*r.slowness || f.planning(now)
+	return r.last.Add(maxGap * r.slowness), f.crowd > 1 && busy // A heartbeat.
+}
+
+// Planned notes when a plan that the view takes has advanced, or with the zero time that it has ended.
+func (f *Follower) Planned(at time.Time) { f.reports.planned = at }
+
+// planning reports whether the job waits for the site while a plan advances. No other view would then be faster.
+func (f *Follower) planning(now time.Time) bool {
+	waits := f.fetching > 0 || now.Sub(f.lastFetch) < largeWait
+	return waits && now.Sub(f.reports.planned) < planPatience*f.slowness
 }
 
 // Report returns the policy's part of a report. Placed must follow.
@@ -110,7 +123,7 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
 	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
-	report.Skipped, report.Parallel = r.skipped, r.parallel
+	report.Skipped, report.Parallel, report.Planning = r.skipped, r.parallel, f.planning(now)
 	r.slowness, report.FurtherLeases = f.slowness, uint32(f.slowness-1)
 	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report

@@ -71,11 +71,20 @@ func (f *filling) followPlan(fill selection.Fill) bool {
 	v.background.Go(func() {
 		defer ended()
 		defer a.mu.Update(func() { a.ended = true })
+		f.notePlanned(time.Now())
+		defer f.notePlanned(time.Time{})
 		a.run()
 	})
 	brought := a.take(running)
 	<-running.Done()
 	return brought
+}
+
+func (f *filling) notePlanned(at time.Time) {
+	follow := f.guide.follow
+	follow.Lock()
+	defer follow.Unlock()
+	follow.Planned(at)
 }
 
 // take brings into memory what lands. A front that is overtaken stops, since its list then brings what it needs.
@@ -170,6 +179,7 @@ func (a *asking) hear(reply *pb.PlanReply) {
 		for _, id := range landed {
 			a.takeable -= int64(id.Len())
 		}
+		a.notePlanned(time.Now())
 		a.mu.Update(func() { a.landed = append(a.landed, landed...) })
 	}
 }

@@ -111,6 +111,7 @@ type PathReport struct {
 	Names         []byte   `protobuf:"bytes,14,opt,name=names,proto3" json:"names,omitempty"`                                       // list.PackSteps of the path
 	Snapshot      *Version `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                 // the view's
 	FurtherLeases uint32   `protobuf:"varint,16,opt,name=further_leases,json=furtherLeases,proto3" json:"further_leases,omitempty"` // how many more than one list.FrontLease it may be silent, since its site lags
+	Planning      bool     `protobuf:"varint,54,opt,name=planning,proto3" json:"planning,omitempty"`                                // its plan is landing blocks, and its job waits for the site meanwhile
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +256,13 @@ func (x *PathReport) GetFurtherLeases() uint32 {
 		return x.FurtherLeases
 	}
 	return 0
+}
+
+func (x *PathReport) GetPlanning() bool {
+	if x != nil {
+		return x.Planning
+	}
+	return false
 }
 
 type ListPlace struct {
@@ -1065,7 +1073,7 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xa3\x03\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xbf\x03\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -1085,7 +1093,8 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\bparallel\x18\r \x01(\bR\bparallel\x12\x14\n" +
 	"\x05names\x18\x0e \x01(\fR\x05names\x12/\n" +
 	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12%\n" +
-	"\x0efurther_leases\x18\x10 \x01(\rR\rfurtherLeases\"\x93\x01\n" +
+	"\x0efurther_leases\x18\x10 \x01(\rR\rfurtherLeases\x12\x1a\n" +
+	"\bplanning\x186 \x01(\bR\bplanning\"\x93\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
