@@ -43,7 +43,7 @@ const storeMemory = 2560 << 20
 const relayShare = 8
 
 // catalogMemory covers what a catalog node holds beside its cache: the segments and
-// tables of a transfer, the changes being reclaimed, and the answers under way.
+// tables of a transfer, the changes being reclaimed, its plans, and the answers under way.
 const catalogMemory = 1536 << 20
 
 // LimitMemory has the garbage collector work harder, rather than double the heap,

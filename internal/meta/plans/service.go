@@ -31,7 +31,7 @@ const (
 	leaseTime = 10 * time.Second
 	// maxWait is the longest that Ask waits for news, well within a caller's timeout.
 	maxWait = time.Second
-	// roomBytes is the memory of a node's plans. An environment of 45,000 files takes 10 MB.
+	// roomBytes is the memory of a node's plans. An environment of 45,000 files takes 12 MB.
 	roomBytes = 384 << 20
 	// leastCost is what a plan or an asker counts beside its files.
 	leastCost = 16 << 10

@@ -1,0 +1,87 @@
+package view_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"farsnap/internal/base/config"
+	"farsnap/internal/lab"
+	"farsnap/internal/lab/labtest"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+	"farsnap/internal/reader/view"
+	"farsnap/internal/rpc/pb"
+)
+
+// TestAPlanWaitsForTheLinkOnAnyNode has a job earn a plan with hydrated files while the link is cut, so that the plan stays.
+func TestAPlanWaitsForTheLinkOnAnyNode(t *testing.T) {
+	t.Parallel()
+	const files, hydrated, opened, size = 100, 40, 20, 100
+	r := &rig{t: t, source: t.TempDir()}
+	top := r.write("snapshot-1", "beside")
+	require.NoError(t, os.Mkdir(filepath.Join(top, "env"), 0o755))
+	for i := range files {
+		require.NoError(t, os.WriteFile(fmt.Sprint(top, "/env/", i), fmt.Appendf(nil, "%*d", size, i), 0o644))
+	}
+	r.finish(top)
+	r.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: r.source + "/snapshot-*"}, Catalogs: 3, Stores: 1, Copies: 1})
+	r.site = r.Site()
+	var err error
+	r.leases, err = lease.NewManager(r.site, "")
+	require.NoError(t, err)
+	t.Cleanup(r.leases.Close)
+	open := func(options view.Options) *view.View {
+		v, err := r.tryOpen(view.NewHost(r.site, 64<<20), lease.Request{Subtree: string(tree.JoinSubtrees("env", "sub/dir"))}, options)
+		require.NoError(t, err)
+		_, err = read(t.Context(), v, r.find(v, "sub", "dir", "file"))
+		require.NoError(t, err)
+		return v
+	}
+	// readRange has no order that a list could learn.
+	readRange := func(v *view.View, from, to int) {
+		for _, i := range rand.Perm(to - from) {
+			i += from
+			got, err := read(t.Context(), v, r.find(v, "env", fmt.Sprint(i)))
+			require.NoError(t, err)
+			require.EqualValues(t, fmt.Sprintf("%*d", size, i), got)
+		}
+	}
+	// awaitPlan returns the node that runs one, or with false waits until none does.
+	awaitPlan := func(wanted bool) (node string, plan *pb.PlanReport) {
+		require.Eventually(t, func() bool {
+			plan = nil
+			for _, a := range r.site.Survey(t.Context()).Catalogs {
+				for _, p := range a.Report.GetPlans() {
+					node, plan = a.Member.Name, p
+				}
+			}
+			return wanted == (plan != nil)
+		}, time.Minute, 10*time.Millisecond)
+		return node, plan
+	}
+	readRange(open(view.Options{}), 0, hydrated)
+	_, err = r.Link(t.Context(), lab.LinkCut)
+	require.NoError(t, err)
+	v := open(view.Options{LookAhead: true})
+	readRange(v, 0, opened)
+	first, plan := awaitPlan(true)
+	assert.Equal(t, "env", string(plan.Path), "the view doesn't show all of what lies above")
+	require.Eventually(t, func() bool { return v.Stats().Prefetch.Region.FetchedBytes >= (hydrated-opened)*size },
+		time.Minute, 10*time.Millisecond, "hydrated files don't wait for the cold ones of their batch")
+
+	require.NoError(t, r.Kill(first))
+	second, _ := awaitPlan(true)
+	assert.NotEqual(t, first, second)
+	_, err = r.Link(t.Context(), lab.LinkHeal)
+	require.NoError(t, err)
+	awaitPlan(false)
+	readRange(v, opened, files)
+	assert.Zero(t, v.Stats().ColdWaits)
+}
