@@ -89,12 +89,12 @@ func (f *filling) notePlanned(at time.Time) {
 
 // take brings into memory what lands. A front that is overtaken stops, since its list then brings what it needs.
 func (a *asking) take(running context.Context) bool {
-	follow, ledCrowd := a.guide.follow, a.fill.Followers > 0
-	leads := func() bool { return follow.Front() }
+	follow := a.guide.follow
+	led, leads := follow.isFront(), func() bool { return follow.Front() }
 	b := a.newBatcher(site.Ask{HydratedOnly: true}, unpaid)
 	for ids := a.nextLanded(); ids != nil; ids = a.nextLanded() {
 		for next := range b.batches(a.lacking(slices.Values(ids))) {
-			overtaken := ledCrowd && !follow.isFront() && !follow.Await(running, leads)
+			overtaken := led && !follow.isFront() && !follow.Await(running, leads)
 			if overtaken || !b.bringWhenRoom(next) {
 				return b.finish()
 			}
