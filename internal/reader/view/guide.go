@@ -31,6 +31,8 @@ type Loader interface {
 	// Load runs errands in order, and sets their Pushed. fill gets the start of an errand's part, and may use
 	// into's spare capacity. After an error, which the end of the context causes too, the loader is of no more use.
 	Load(_ context.Context, _ []list.Errand, fill func(e list.Errand, into []byte) bool) error
+	// TakeTurn sets its priority among the loaders of the machine.
+	TakeTurn(int)
 	// News reports the files that programs have opened since its last call, in the directories that it watches.
 	News(opened func(tree.Link))
 	// AwaitNews returns once there may be some, and within a fraction of a second.
@@ -120,6 +122,7 @@ func (u *guiding) load(errands []list.Errand) bool {
 // loadIn is load for a caller that has joined a shift.
 func (u *guiding) loadIn(s *shift, errands []list.Errand) bool {
 	s.idle.Reset(loaderIdle)
+	s.TakeTurn(u.view.Turn())
 	err := s.Load(s.ctx, errands, u.fill)
 	for _, e := range errands {
 		u.view.stats.loader.FetchedBytes.Add(e.Pushed)

@@ -26,6 +26,8 @@ const (
 	maxSkipped = 3
 	// gateTime is the longest that a read waits at the gate.
 	gateTime = 100 * time.Millisecond
+	// turnGateTime is that while the loader waits for its turn. The job would otherwise go on without it, and so without a turn.
+	turnGateTime = 2 * time.Second
 )
 
 // route is guarded by the lock of following, whose waiters it wakes.
@@ -270,10 +272,14 @@ func (u *guiding) gate(ctx context.Context, e *readEvent) {
 		return // without a look at ctx, which would cost a mount another thread
 	default:
 	}
+	limit := gateTime
+	if u.view.Turn() > 0 {
+		limit = turnGateTime
+	}
 	select {
 	case <-next.done:
 	case <-ctx.Done():
-	case <-time.After(u.view.hintWait(gateTime)):
+	case <-time.After(u.view.hintWait(limit)):
 		u.follow.Update(func() { u.route.stalled = true })
 	}
 }

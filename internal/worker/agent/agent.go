@@ -123,6 +123,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		debug.SetMemoryLimit(memoryLimit(cfg.Agent))
 		go a.allowForCache(ctx, memoryLimit(cfg.Agent))
 	}
+	goruntime.KeepSpare()
 	goruntime.SlowMonitor() // The keeper has started, and so doesn't inherit that.
 	listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
 	if err != nil {

@@ -79,7 +79,6 @@ type View interface {
 	ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error
 	ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error)
 	ReadTimeout() time.Duration
-	Turn() int
 }
 
 // FS serves one mount.

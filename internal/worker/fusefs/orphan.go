@@ -13,8 +13,6 @@ type noView struct{ View }
 
 func (noView) Root() tree.Entry { return mountRoot }
 
-func (noView) Turn() int { return 0 }
-
 func (noView) Stat(context.Context, tree.Ino) (tree.Entry, error) { return tree.Entry{}, errUnmounted }
 
 // DrainOrphan is Drain for a mount that nobody serves, given its device's number and its files of KeepCached and KeepLedger.

@@ -44,7 +44,6 @@ type fakeView struct {
 
 	noCatalog atomic.Bool // Stat fails
 
-	turn    atomic.Int32
 	waiting atomic.Int32
 	healed  chan struct{}
 }
@@ -153,8 +152,6 @@ func (v *fakeView) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offse
 }
 
 func (v *fakeView) ReadTimeout() time.Duration { return v.timeout }
-
-func (v *fakeView) Turn() int { return int(v.turn.Load()) }
 
 // rig is a mount of a fakeView, served by the test's own process. So the test must reach it
 // with package unix: package os would have the runtime poll its files, and could deadlock.

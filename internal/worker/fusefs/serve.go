@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -21,8 +20,6 @@ const (
 	loaderWorkers = 2
 	// parallelSigns is how many of the last eight requests must look parallel.
 	parallelSigns = 4
-	// turnInterval is how often a worker asks for its job's turn.
-	turnInterval = 5 * time.Millisecond
 )
 
 // server carries requests from the device to the file system. A worker is a goroutine
@@ -83,24 +80,23 @@ func (s *server) work(device uintptr) {
 	defer s.working.Add(-1)
 	h, leave := s.crew.join()
 	defer leave()
-	c, asked := &call{server: s, hands: h}, time.Now()
-	var t turn
+	c := &call{server: s, hands: h}
 	var l lingerer
-	defer t.take(0)
-	read, send := goruntime.Read, send
+	var loading bool // The last request was a loader's, and so the next is near.
+	read, readSoon, send := goruntime.Read, goruntime.ReadSoon, send
 	if s.fs.ledger != nil {
 		line := s.fs.ledger.take()
 		defer line.release()
-		read, send = line.read, line.send
+		read, readSoon, send = line.read, line.read, line.send
 	}
 	for spare := false; ; {
-		if time.Since(asked) > turnInterval {
-			t.take(s.fs.view.Turn())
-			asked = time.Now()
-		}
 		l.linger(device)
 		h.beginRead()
-		size, errno := read(device, b.request[:])
+		next := read
+		if loading {
+			next = readSoon
+		}
+		size, errno := next(device, b.request[:])
 		if spare {
 			s.fs.waiting.load.spares.Release(1)
 			spare = false
@@ -115,7 +111,8 @@ func (s *server) work(device uintptr) {
 		s.idle.Add(-1)
 		s.fs.count(as[fuse.InHeader](b.request[:]))
 		l.note(as[fuse.ReadIn](b.request[:]))
-		wantedIdle := s.staff(as[fuse.ReadIn](b.request[:]))
+		loading = s.fs.loaderOf(as[fuse.InHeader](b.request[:]).Pid) != nil
+		wantedIdle := s.staff(as[fuse.ReadIn](b.request[:]), loading)
 		reply := s.answer(c, b, size)
 		if c.waited() {
 			s.working.Add(1)
@@ -133,9 +130,9 @@ func (s *server) work(device uintptr) {
 }
 
 // staff brings in another worker if a request shows the need, and returns how many may then be idle.
-func (s *server) staff(in *fuse.ReadIn) (wantedIdle int32) {
+func (s *server) staff(in *fuse.ReadIn, loading bool) (wantedIdle int32) {
 	switch working := s.working.Load(); {
-	case s.fs.loaderOf(in.Pid) == nil:
+	case !loading:
 		if s.parallel(in) {
 			s.ensureIdle()
 			return maxIdle

@@ -50,6 +50,7 @@ type Loader struct {
 	listener *listener // or nil
 	// lastPages says that a file's last page may be pushed though the file doesn't fill it.
 	lastPages bool
+	turn      turn
 }
 
 // hand is one thread of the process. Its desk is the agent's, except between a ring of its bell and the answer.
@@ -204,6 +205,7 @@ func (l *Loader) Kill(wait time.Duration) bool {
 	if l.cmd.Process == nil {
 		return true
 	}
+	l.endTurn()
 	_ = l.cmd.Process.Kill() // It may have ended.
 	select {
 	case <-l.exited:
