@@ -37,8 +37,8 @@ func (d *Disk) brokenEchoes(seen []sighting) map[block.ID]bool {
 	return broken
 }
 
-// findEchoes returns those that could replace the frames of some of the blocks.
-func (d *Disk) findEchoes(ids []block.ID) map[block.ID]block.Frame {
+// findEchoes returns those that could replace the frames of some of the blocks, and the blocks that have gone before it could tell.
+func (d *Disk) findEchoes(ids []block.ID) (_ map[block.ID]block.Frame, gone []block.ID) {
 	echoes, others := map[block.ID]block.Frame{}, map[tree.Stub][]tree.Stub{}
 	var own, theirs block.Frame
 	for _, id := range ids {
@@ -51,7 +51,10 @@ func (d *Disk) findEchoes(ids []block.ID) map[block.ID]block.Frame {
 			continue
 		}
 		for _, basis := range d.basesFor(id, others[id.Stub]) {
-			own, _, _ = d.getStored(vfs.File.ReadAt, own, id)
+			if own, _, _ = d.getStored(vfs.File.ReadAt, own, id); own == nil {
+				gone = append(gone, id)
+				break
+			}
 			theirs, _, _ = d.getStored(vfs.File.ReadAt, theirs, basis)
 			if len(own) <= echoedFrame || theirs == nil {
 				continue
@@ -61,7 +64,7 @@ func (d *Disk) findEchoes(ids []block.ID) map[block.ID]block.Frame {
 			}
 		}
 	}
-	return echoes
+	return echoes, gone
 }
 
 // labelledVersions returns the file's other versions that have any label, nearest first.

@@ -38,7 +38,9 @@ func (d *Disk) Label(claim Claim, ids []block.ID, terms Terms) (missing []block.
 	if slices.ContainsFunc(sound, mayEcho) {
 		d.echoMu.Lock()
 		defer d.echoMu.Unlock()
-		echoes = d.findEchoes(sound)
+		var gone []block.ID // If one came back in time for its label, it would stay whole.
+		echoes, gone = d.findEchoes(sound)
+		sound, missing = without(sound, gone), append(missing, gone...)
 	}
 	if len(sound) == 0 {
 		return missing, nil
