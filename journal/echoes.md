@@ -42,8 +42,12 @@ While some segments aren't indexed, the echoes stay: their basis may be in one.
 A block of a file with other evacuated versions is read once more, with up to two others, and such labelling takes turns on a disk. A read of an echo unpacks its basis once.
 One bad sector takes a block of all versions from that store, and repair brings them back as whole frames. An echo without a label or a rule goes with its basis, even if several jobs have read it.
 
-The source still reads each version to compare it, 525 MB here. It still names its oldest holds, and not those that free the most.
+The source still reads each version to compare it, 525 MB here.
 
-## Open
+## Stores that evict meanwhile
 
-Stores that evict during an evacuation sometimes count equal versions for more than one. Ten versions of a growing file of 16 MiB need 17.5 MB of each store, yet in stores of 100 MB a share of 30 MB sometimes refuses some pins. Nothing is lost. The cause isn't established.
+Ten versions of a growing file of 16 MiB need 17.5 MB of each store, yet in stores of 100 MB a share of 30 MB sometimes refused some pins. We guessed that a late copy replaced an echo.
+It did, and now leaves one alone if that reads, but counting showed it in only one run of twenty. The usual cause was another: a block was evicted while it waited for its turn to be compared, came back for another call, and was labelled whole.
+Seven runs of ten had 1 to 11 such blocks. One that can't be compared is now sought again, and ten runs had none.
+
+A rebuilt index still prefers a whole frame that it finds beside an echo, and that then counts in full.

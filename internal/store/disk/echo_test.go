@@ -92,6 +92,16 @@ func TestACopyThatComesLateLeavesAnEchoAlone(t *testing.T) {
 	assert.Equal(t, shared, d.claims.bytes.Load())
 }
 
+func TestABlockThatIsEvictedBeforeItIsComparedGetsNoLabel(t *testing.T) {
+	d := mustOpen(t, vfs.Default, t.TempDir(), 256<<20)
+	defer d.Close()
+	putVersion(t, d, version(1)[:1], block.Plain)
+	mustLabel(t, d, claimOfVersion(1), version(1)[:1])
+	echoes, gone := d.findEchoes(version(2)[:1])
+	assert.Empty(t, echoes)
+	assert.Equal(t, version(2)[:1], gone)
+}
+
 func TestALabelledEchoAlwaysReads(t *testing.T) {
 	for seed := range uint64(3) {
 		dir, random, labelled, echoes := t.TempDir(), rand.New(rand.NewPCG(seed, 3)), map[int]bool{}, 0
