@@ -125,7 +125,7 @@ library's case.
 
 ## The rules as built
 
-The manual leaves these sizes and constants out.
+The manual leaves these sizes and constants out. [Later work](walks-ahead.md) changed those for walks, lookups and a node's turns.
 
 | Detail | Who gets it | Bytes an entry: the benchmark's tree; a Debian `/usr` |
 |---|---|---|
