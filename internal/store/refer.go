@@ -53,8 +53,7 @@ func (s *Store) copyOriginals(copies []referred) {
 		waited, awaited = waited || c.class == pb.Class_CLASS_WAITED, awaited || c.awaited
 	}
 	s.flights.mu.Unlock()
-	ask := site.Ask{HydratedOnly: true, Arriving: true, Awaited: awaited, Digests: true}
-	ask.Signed = func(original block.Frame, digest []byte) {
+	copyFrom := func(original block.Frame, digest []byte) {
 		for _, c := range byOriginal[original.ID()] {
 			if bytes.Equal(digest, c.Digest[:]) && c.id.Len() == c.First.Len() {
 				s.counts.add(matchedBytes, c.id.Len())
@@ -62,7 +61,17 @@ func (s *Store) copyOriginals(copies []referred) {
 			}
 		}
 	}
-	s.readAtSite(ask, ids, waited, func(block.Frame) {})
+	var others []block.ID
+	for _, id := range ids {
+		if original := s.ownFrame(id); original != nil {
+			digest, _ := s.digested.of(original)
+			copyFrom(original, digest)
+		} else {
+			others = append(others, id)
+		}
+	}
+	ask := site.Ask{HydratedOnly: true, Arriving: true, Awaited: awaited, Signed: copyFrom, Digests: true}
+	s.readAtSite(ask, others, waited, func(block.Frame) {})
 	s.flights.mu.Lock()
 	defer s.flights.mu.Unlock()
 	for _, c := range copies {
@@ -72,6 +81,20 @@ func (s *Store) copyOriginals(copies []referred) {
 			s.fetchLocked(c.flight, link.Terms{Referable: c.misses < maxReferrals, Missed: &c.First})
 		}
 	}
+}
+
+// ownFrame returns nil unless the block is hydrated here. Among few stores, most are.
+func (s *Store) ownFrame(id block.ID) block.Frame {
+	e := s.hot.peek(id)
+	if e == nil {
+		frame, use, ok := s.disk.Get(id)
+		if !ok {
+			return nil
+		}
+		e = s.hot.add(frame, use)
+	}
+	e.hit()
+	return e.frame
 }
 
 // digestCache has the digests of originals. A frame's header tells it from one that has replaced it.
