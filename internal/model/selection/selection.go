@@ -31,6 +31,7 @@ type Fill struct {
 	Long      bool   // only the long files
 	Followers int64  // views that wait for this one
 	Loading   bool   // the job is loading a cold program
+	Hydrated  bool   // no wait that earned it was for the source
 	// HydrateOnly leaves the files in the stores, since a list or read-ahead will bring them from there.
 	HydrateOnly bool
 	// Shared keeps the files that the job has opened, for others that go by the same selection.

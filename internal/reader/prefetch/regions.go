@@ -80,6 +80,7 @@ type region struct {
 	seen   int              // misses ever
 	misses int              // that no fill has answered
 	earned int64            // by those
+	cold   bool             // some of those were
 	// covered is the part of its cost that fills below it have had.
 	covered int64
 	// rounds counts the fills in a row that brought next to nothing. Each doubles the price of the next.
@@ -131,6 +132,7 @@ func credit(regions []*region, m Miss) {
 	}
 	for _, r := range regions {
 		r.seen, r.misses, r.earned = r.seen+1, r.misses+1, r.earned+gain
+		r.cold = r.cold || m.Cold
 	}
 }
 
@@ -222,7 +224,7 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill se
 			}
 		}
 		r.filling, r.filled, r.hits = true, m.Since == 0, hits
-		return selection.Fill{Dir: r.dir, Since: m.Since, Long: m.Long, Followers: min(m.Crowd, maxCrowd) - 1, Loading: m.Loading, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
+		return selection.Fill{Dir: r.dir, Since: m.Since, Long: m.Long, Followers: min(m.Crowd, maxCrowd) - 1, Loading: m.Loading, Hydrated: !r.cold, HydrateOnly: m.Long || m.Following && m.Since == 0}, true
 	}
 	return fill, false
 }
@@ -263,7 +265,7 @@ func (r *region) contents(long bool) (files, bytes int64) {
 // Filled notes the end of a fill, and whether it brought much of what it asked for.
 func (rs *Regions) Filled(fill selection.Fill, brought bool) {
 	r := rs.region(fill.Dir, fill.Long)
-	r.filling, r.misses, r.earned = false, 0, 0
+	r.filling, r.misses, r.earned, r.cold = false, 0, 0, false
 	r.rounds = min(r.rounds+1, maxRounds)
 	if brought {
 		r.rounds = 0

@@ -51,9 +51,9 @@ func TestARegionIsFilledOnceItsWaitsHaveCostAsMuch(t *testing.T) {
 	}{
 		"cold":           {cold, 1 << 30, 22, selection.Fill{Dir: env}},
 		"for a crowd":    {front, 1 << 30, 2, selection.Fill{Dir: env, Followers: maxCrowd - 1}},
-		"hydrated":       {warm, 1 << 30, 1329, selection.Fill{Dir: env}},
-		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, selection.Fill{Dir: env}},
-		"small budget":   {warm, 8 << 20, 111, selection.Fill{Dir: env}},
+		"hydrated":       {warm, 1 << 30, 1329, selection.Fill{Dir: env, Hydrated: true}},
+		"busy stores":    {Miss{Waited: 40 * time.Millisecond, Crowd: 1}, 1 << 30, 130, selection.Fill{Dir: env, Hydrated: true}},
+		"small budget":   {warm, 8 << 20, 111, selection.Fill{Dir: env, Hydrated: true}},
 		"no budget":      {cold, 0, 0, selection.Fill{}},
 		"changed files":  {changed, 1 << 30, minMisses, selection.Fill{Dir: env, Since: 4}},
 		"behind a front": {Miss{Cold: true, Waited: time.Hour, Crowd: 1, Following: true}, 1 << 30, 13, selection.Fill{Dir: env, HydrateOnly: true}},

@@ -18,7 +18,7 @@ const (
 	batchesOut = 4
 )
 
-// unpaid stands for the account of what a plan has landed. With look-ahead, only the link has a budget.
+// unpaid stands for the account of hydrated blocks with look-ahead, when only the link has a budget.
 const unpaid prefetch.Account = -1
 
 // batcher brings blocks that the job hasn't asked for into memory. Each batch is paid for in advance, and has room in the cache.
@@ -47,7 +47,7 @@ type batch struct {
 // run brings blocks as far as the budget and the room go, and then finishes.
 func (b *batcher) run(ids iter.Seq[block.ID]) bool {
 	for next := range b.batches(ids) {
-		if !b.bring(next) {
+		if !b.bringWhenRoom(next) {
 			b.refund(next.paid)
 			break
 		}
@@ -121,10 +121,10 @@ func (b *batcher) fits(c batch) bool {
 	return c.length <= cache.Capacity()/8*7-cache.UnreadBytes()-b.reserved.Load()
 }
 
-// bringWhenRoom is bring that waits for as long as a loader is making room.
+// bringWhenRoom is bring that, with look-ahead, waits for as long as a loader is making room.
 func (b *batcher) bringWhenRoom(c batch) bool {
 	for !b.bring(c) {
-		if !b.fills.guide.awaitRoom() {
+		if b.account == prefetch.Site || !b.fills.guide.awaitRoom() {
 			return false
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 const maxQueuedMisses = 1024
 
-// filling carries out what prefetch.Regions decides: with look-ahead by the site's plans (plan.go), and otherwise from what the stores have.
+// filling carries out what prefetch.Regions decides. Cold files come by the site's plans (plan.go), and hydrated ones from the stores.
 type filling struct {
 	view      *View
 	forecast  *forecast
@@ -85,9 +85,9 @@ func (f *filling) answer(m prefetch.Miss) {
 	unmeasured := f.Credit(m, around)
 	f.Unlock()
 	f.measure(unmeasured)
-	account, run := prefetch.Site, f.takeHydrated
+	account := prefetch.Site
 	if v.looksAhead() {
-		account, run = prefetch.Link, f.followPlan
+		account = prefetch.Link
 	}
 	f.Lock()
 	fill, chosen := f.Choose(m, around, v.budget.Spare(account), v.stats.region.ReadBlocks.Load())
@@ -95,12 +95,23 @@ func (f *filling) answer(m prefetch.Miss) {
 	if chosen {
 		v.background.Go(func() {
 			defer f.guide.runOver(fill.Dir)()
-			brought := run(fill)
+			brought := f.carryOut(fill)
 			f.Lock()
 			defer f.Unlock()
 			f.Filled(fill, brought)
 		})
 	}
+}
+
+// carryOut reports whether a fill has brought much. Only one that has files cross the link needs a plan.
+func (f *filling) carryOut(fill selection.Fill) bool {
+	switch {
+	case !f.view.looksAhead():
+		return f.takeHydrated(fill, prefetch.Site)
+	case fill.Hydrated && !fill.HydrateOnly:
+		return f.takeHydrated(fill, unpaid)
+	}
+	return f.followPlan(fill)
 }
 
 // scout measures the region that a miss is about to earn, and has it listed here and at the site, while the job waits for that anyway.
@@ -150,14 +161,14 @@ func (v *View) regionsAround(dir tree.Ino) []tree.Ino {
 	})
 }
 
-// takeHydrated is the fill of a view without look-ahead. It needs no plan, since it brings nothing into the stores.
-func (f *filling) takeHydrated(fill selection.Fill) bool {
+// takeHydrated brings into memory what the stores have of a fill.
+func (f *filling) takeHydrated(fill selection.Fill, account prefetch.Account) bool {
 	v, chosen := f.view, selection.New(fill)
 	v.walkGuessable(v.ctx, fill.Dir, func(_ []byte, e *tree.Entry) bool {
 		chosen.Add(e, f.hasOpened(e.Stub()))
 		return true
 	})
-	return f.newBatcher(site.Ask{HydratedOnly: true}, prefetch.Site).run(f.lacking(chosen.Blocks()))
+	return f.newBatcher(site.Ask{HydratedOnly: true}, account).run(f.lacking(chosen.Blocks()))
 }
 
 // lacking leaves out the blocks that this machine has, and the start of each file that the job has opened.

@@ -2,7 +2,6 @@ package view_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,21 +13,23 @@ import (
 	"farsnap/internal/base/config"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
+	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/rpc/pb"
 )
 
-// TestAPlanWaitsForTheLinkOnAnyNode has a job earn a plan with hydrated files while the link is cut, so that the plan stays.
+// TestAPlanWaitsForTheLinkOnAnyNode has a job finish earning a plan with hydrated files while the link is cut, so that the plan stays.
 func TestAPlanWaitsForTheLinkOnAnyNode(t *testing.T) {
 	t.Parallel()
 	const files, hydrated, opened, size = 100, 40, 20, 100
+	name := func(i int) string { return fmt.Sprintf("file.%dx", i) } // No guess brings a file of another kind.
 	r := &rig{t: t, source: t.TempDir()}
 	top := r.write("snapshot-1", "beside")
 	require.NoError(t, os.Mkdir(filepath.Join(top, "env"), 0o755))
 	for i := range files {
-		require.NoError(t, os.WriteFile(fmt.Sprint(top, "/env/", i), fmt.Appendf(nil, "%*d", size, i), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(top, "env", name(i)), fmt.Appendf(nil, "%*d", size, i), 0o644))
 	}
 	r.finish(top)
 	r.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: r.source + "/snapshot-*"}, Catalogs: 3, Stores: 1, Copies: 1})
@@ -37,18 +38,11 @@ func TestAPlanWaitsForTheLinkOnAnyNode(t *testing.T) {
 	r.leases, err = lease.NewManager(r.site, "")
 	require.NoError(t, err)
 	t.Cleanup(r.leases.Close)
-	open := func(options view.Options) *view.View {
-		v, err := r.tryOpen(view.NewHost(r.site, 64<<20), lease.Request{Subtree: string(tree.JoinSubtrees("env", "sub/dir"))}, options)
-		require.NoError(t, err)
-		_, err = read(t.Context(), v, r.find(v, "sub", "dir", "file"))
-		require.NoError(t, err)
-		return v
-	}
-	// readRange has no order that a list could learn.
-	readRange := func(v *view.View, from, to int) {
-		for _, i := range rand.Perm(to - from) {
-			i += from
-			got, err := read(t.Context(), v, r.find(v, "env", fmt.Sprint(i)))
+	v, err := r.tryOpen(view.NewHost(r.site, 64<<20), lease.Request{Subtree: string(tree.JoinSubtrees("env", "sub/dir"))}, view.Options{LookAhead: true})
+	require.NoError(t, err)
+	readRange := func(from, to int) {
+		for i := from; i < to; i++ {
+			got, err := read(t.Context(), v, r.find(v, "env", name(i)))
 			require.NoError(t, err)
 			require.EqualValues(t, fmt.Sprintf("%*d", size, i), got)
 		}
@@ -66,11 +60,20 @@ func TestAPlanWaitsForTheLinkOnAnyNode(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 		return node, plan
 	}
-	readRange(open(view.Options{}), 0, hydrated)
+	beside := r.find(v, "sub", "dir", "file")
+	ids := []block.ID{{Stub: beside.Stub()}}
+	for i := range hydrated {
+		file := r.find(v, "env", name(i))
+		ids = append(ids, block.ID{Stub: file.Stub()})
+	}
+	_, err = v.Warm(t.Context(), ids)
+	require.NoError(t, err)
+	_, err = read(t.Context(), v, beside)
+	require.NoError(t, err)
+	readRange(files-1, files)
 	_, err = r.Link(t.Context(), lab.LinkCut)
 	require.NoError(t, err)
-	v := open(view.Options{LookAhead: true})
-	readRange(v, 0, opened)
+	readRange(0, opened)
 	first, plan := awaitPlan(true)
 	assert.Equal(t, "env", string(plan.Path), "the view doesn't show all of what lies above")
 	require.Eventually(t, func() bool { return v.Stats().Prefetch.Region.FetchedBytes >= (hydrated-opened)*size },
@@ -81,7 +84,8 @@ func TestAPlanWaitsForTheLinkOnAnyNode(t *testing.T) {
 	assert.NotEqual(t, first, second)
 	_, err = r.Link(t.Context(), lab.LinkHeal)
 	require.NoError(t, err)
+	require.Eventually(t, func() bool { return v.Stats().Prefetch.Region.FetchedBytes >= (files-opened-1)*size }, time.Minute, 10*time.Millisecond)
 	awaitPlan(false)
-	readRange(v, opened, files)
-	assert.Zero(t, v.Stats().ColdWaits)
+	readRange(opened, files)
+	assert.EqualValues(t, 1, v.Stats().ColdWaits)
 }
