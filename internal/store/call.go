@@ -32,7 +32,6 @@ type call struct {
 	checked      bool                  // only a frame that reads from the disk counts
 	forwarded    bool                  // another store is asking
 	shared       bool                  // several jobs have read the blocks on that one
-	needed       bool                  // they are wanted on that one's disk
 	own          bool                  // the blocks are wanted on this disk
 	ifRoom       bool                  // but those that another store has are worth no eviction
 	send         func(*pb.Reply) error // may not keep the reply itself

@@ -178,7 +178,6 @@ func (s *Store) pull(p *peer, flights []*flight, request *pb.BlockRequest, timeo
 	flights = undecided(flights)
 	for _, f := range flights {
 		f.pulls = append(f.pulls, call)
-		request.Needed = request.Needed || f.needed
 		if !request.HydratedOnly && f.class > request.Class {
 			request.Class, request.Job = f.class, f.job
 		}
@@ -225,7 +224,7 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 	}
 	stream, err := p.client.Read(ctx, &pb.BlockRequest{
 		Ids: ids, Store: p.name, Class: request.Class, Job: request.Job,
-		HydratedOnly: request.HydratedOnly, Needed: request.Needed, Awaited: request.Awaited,
+		HydratedOnly: request.HydratedOnly, Awaited: request.Awaited,
 	})
 	if err != nil {
 		return err

@@ -109,7 +109,6 @@ func (v service) serve(request *pb.BlockRequest, stream pb.Store_ReadServer, wit
 	}
 	c.forwarded, c.lane, c.passedOver = forwarded, lane, request.PassedOver
 	c.shared = c.forwarded && request.Shared
-	c.needed = c.forwarded && request.Needed
 	return c.run(stream.Context(), ids)
 }
 

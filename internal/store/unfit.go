@@ -26,7 +26,7 @@ func (c *call) unfit() error {
 	if !c.own && c.s.unlinked.Load() && slices.ContainsFunc(c.s.roster.Load().others(), (*peer).fetches) {
 		return status.Errorf(codes.Unavailable, "store %q can't reach the source", c.s.name)
 	}
-	if !c.own && !c.needed && c.s.givesWay() {
+	if !c.own && c.s.givesWay() {
 		return status.Errorf(codes.Unavailable, "the disk of store %q lags the others", c.s.name)
 	}
 	return nil

@@ -208,7 +208,6 @@ type BlockRequest struct {
 	PassedOver   bool                   `protobuf:"varint,8,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`       // the caller has found an earlier store in their order silent, so it is worth only a short wait
 	Arriving     bool                   `protobuf:"varint,35,opt,name=arriving,proto3" json:"arriving,omitempty"`                            // with hydrated_only: wait for the blocks that the source has been asked for already
 	Shared       bool                   `protobuf:"varint,80,opt,name=shared,proto3" json:"shared,omitempty"`                                // from another store: several jobs have read the blocks there
-	Needed       bool                   `protobuf:"varint,81,opt,name=needed,proto3" json:"needed,omitempty"`                                // from another store: it keeps some of the blocks, so a store whose disks lag fetches them too
 	Signed       bool                   `protobuf:"varint,20,opt,name=signed,proto3" json:"signed,omitempty"`                                // Read: send a proof with each frame
 	Digests      bool                   `protobuf:"varint,21,opt,name=digests,proto3" json:"digests,omitempty"`                              // with signed: the proof is the block.Digest of the frame's contents
 	// Read: the block.Part that will do of each block. A store may send the whole frame all the same.
@@ -314,13 +313,6 @@ func (x *BlockRequest) GetArriving() bool {
 func (x *BlockRequest) GetShared() bool {
 	if x != nil {
 		return x.Shared
-	}
-	return false
-}
-
-func (x *BlockRequest) GetNeeded() bool {
-	if x != nil {
-		return x.Needed
 	}
 	return false
 }
@@ -1463,7 +1455,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\rR\x05parts\":\n" +
 	"\fDigestsReply\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\rR\x06counts\x12\x12\n" +
-	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\xa7\x03\n" +
+	"\x04sums\x18\x02 \x03(\x06R\x04sums\"\x8f\x03\n" +
 	"\fBlockRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12'\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x11.farsnap.v4.ClassR\x05class\x12\x10\n" +
@@ -1476,7 +1468,6 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"passedOver\x12\x1a\n" +
 	"\barriving\x18# \x01(\bR\barriving\x12\x16\n" +
 	"\x06shared\x18P \x01(\bR\x06shared\x12\x16\n" +
-	"\x06needed\x18Q \x01(\bR\x06needed\x12\x16\n" +
 	"\x06signed\x18\x14 \x01(\bR\x06signed\x12\x18\n" +
 	"\adigests\x18\x15 \x01(\bR\adigests\x12\x1b\n" +
 	"\tpart_skip\x18\x0e \x01(\x05R\bpartSkip\x12\x1f\n" +
