@@ -126,7 +126,7 @@ func (n *node) reseal(ids []block.ID) {
 	for _, id := range ids {
 		bytes += float64(id.Len())
 	}
-	<-n.work(bytes*cpuPerResealedByte)
+	<-n.work(bytes * cpuPerResealedByte)
 }
 
 // readFrom returns the blocks that it hasn't delivered, with an error.
@@ -182,7 +182,7 @@ func (n *node) receive(ctx context.Context, store *node, ids []block.ID, bytes i
 	for _, id := range ids {
 		blocks += n.world.files.standsFor(id.Stub)
 	}
-	<-store.work(blocks*cpuPerServedBlock)
+	<-store.work(blocks * cpuPerServedBlock)
 	if err := store.send(ctx, n.process, bytes, func() {}); err != nil {
 		return err
 	}

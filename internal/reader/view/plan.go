@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// planPause follows a call that failed, on average.
+	// planPause is the mean wait for a node to have room.
 	planPause = 500 * time.Millisecond
 	// leaveTimeout is how long a view tries to leave a plan, which would otherwise wait for its lease to lapse.
 	leaveTimeout = time.Second
@@ -133,7 +133,8 @@ func (a *asking) run() {
 			if len(reply.Landed) > 0 && len(reply.Bought) == 0 && !a.known.Settled {
 				monitor.Sleep(v.ctx, landingGap)
 			}
-		case codes.ResourceExhausted, codes.Aborted:
+		case codes.Aborted: // The last asker left just as this one came.
+		case codes.ResourceExhausted:
 			monitor.Sleep(v.ctx, planPause/2+rand.N(planPause))
 		default:
 			return
