@@ -78,7 +78,7 @@ So `--writable` needs no refusal.
 ## An emulated machine that a busy host can't fail
 
 On the host's clock, with a load of 300 on 32 cores, a lab didn't start: its keeper took over 10 s. With QEMU's `-icount shift=0` the machine's clock counts a nanosecond for each instruction, and real time only while it idles.
-Three scripts then took 19 s by that clock, and 2 minutes of a core. They held with 40% of one. What costs is starting programs, so a script that polls with `farsnap status` is slow there.
+Three scripts then held with 40% of a core. The five of `kernels.txt` take 80 s by that clock, and 4 minutes of a core. What costs is starting programs, so a script that polls with `farsnap status` is slow there.
 
 ## One core found a race of every kernel
 
