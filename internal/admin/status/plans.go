@@ -15,6 +15,7 @@ type Plan struct {
 	Node     string `json:"node"` // the catalog node that runs it
 	Views    int64  `json:"views"`
 	// AskedBytes and LandedBytes are before compression, and include what was hydrated already.
+	// All three are -1 unless the reader is root, or the only user who has asked.
 	AskedBytes  int64 `json:"asked_bytes"`
 	LandedBytes int64 `json:"landed_bytes"`
 	WireBytes   int64 `json:"wire_bytes"`
@@ -26,13 +27,17 @@ func (r *Report) addPlans(nodes []*pb.ReplicaReport) {
 			r.Plans = append(r.Plans, Plan{string(p.Path), p.Snapshot, node.Node, p.Askers, p.AskedBytes, p.LandedBytes, p.WireBytes})
 		}
 	}
-	slices.SortStableFunc(r.Plans, func(a, b Plan) int { return cmp.Compare(b.AskedBytes, a.AskedBytes) })
+	slices.SortStableFunc(r.Plans, func(a, b Plan) int { return cmp.Compare(b.Views, a.Views) })
 }
 
 func (r *Report) plansTable(maxRows int) Table {
 	t := Table{Title: "Look-ahead", limit: maxRows, Columns: []string{"Plan", "Snapshot", "Node", "Views", "Landed", "Sent"}}
 	for _, p := range r.Plans {
-		t.add(quoted(p.Path), number(p.Snapshot), p.Node, strconv.FormatInt(p.Views, 10), size(p.LandedBytes)+" of "+size(p.AskedBytes), size(p.WireBytes))
+		landed, sent := "-", "-"
+		if p.AskedBytes >= 0 {
+			landed, sent = size(p.LandedBytes)+" of "+size(p.AskedBytes), size(p.WireBytes)
+		}
+		t.add(quoted(p.Path), number(p.Snapshot), p.Node, strconv.FormatInt(p.Views, 10), landed, sent)
 	}
 	return t
 }

@@ -35,6 +35,7 @@ type plan struct {
 	listing         *listing // nil until it has been read
 	orders          map[taste]*order
 	askers          map[uint64]*asker
+	severalUsers    bool // have asked, though some may have gone
 	fetching
 }
 
@@ -182,6 +183,7 @@ func (p *plan) admit(m *pb.PlanAsker) (a *asker, isNew bool, err error) {
 	a = &asker{id: m.GetId(), lease: rand.Uint64() | 1, user: m.GetUser(), job: m.GetJob(), claim: p.service.room.claim(m.GetUser())}
 	a.lapse = time.AfterFunc(leaseTime, func() { p.Update(func() { p.dismissLocked(a) }) })
 	p.askers[a.id] = a
+	p.severalUsers = p.severalUsers || a.user != p.claim.user
 	return a, true, nil
 }
 

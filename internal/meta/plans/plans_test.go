@@ -325,15 +325,22 @@ func TestOneUsersPlansLeaveRoomForAnothers(t *testing.T) {
 	})
 }
 
-func TestOnlyAskersAndRootSeeAPlansPath(t *testing.T) {
+func TestAReportShowsNoUserWhatTheyMayNotRead(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.addFiles(top, ".py", 10, 100)
-		r.view(alice, 1<<30).ask()
-		survey := &pb.SiteSurvey{Catalogs: []*pb.CatalogAnswer{{Report: &pb.ReplicaReport{Plans: r.Report()}}}}
-		for uid, path := range map[uint32]string{0: "env", alice: "env", bob: "", pb.Anybody: ""} {
+		seenBy := func(uid uint32) string {
+			survey := &pb.SiteSurvey{Catalogs: []*pb.CatalogAnswer{{Report: &pb.ReplicaReport{Plans: r.Report()}}}}
 			plan := pb.Redact(survey, uid).Catalogs[0].Report.Plans[0]
-			assert.Equal(t, path, string(plan.Path), uid)
-			assert.EqualValues(t, 1000, plan.AskedBytes)
+			return fmt.Sprintf("%q %d %d %d", plan.Path, plan.AskedBytes, plan.LandedBytes, plan.WireBytes)
 		}
+		first := r.view(alice, 1<<30)
+		first.ask()
+		assert.Equal(t, `"env" 1000 0 0`, seenBy(alice))
+		assert.Equal(t, `"" -1 -1 -1`, seenBy(bob))
+		assert.Equal(t, `"" -1 -1 -1`, seenBy(pb.Anybody))
+		r.view(bob, 1<<30).ask()
+		first.leave()
+		assert.Equal(t, `"env" -1 -1 -1`, seenBy(bob))
+		assert.Equal(t, `"env" 1000 0 0`, seenBy(0))
 	})
 }

@@ -11,7 +11,7 @@ import (
 // maxReported bounds a node's report.
 const maxReported = 100
 
-// Report describes the plans that have askers, the largest first. pb.Redact hides their paths from other users.
+// Report describes the plans that have askers, those with the most first. pb.Redact hides their paths and sizes.
 func (s *Service) Report() (reports []*pb.PlanReport) {
 	s.mu.Lock()
 	plans := slices.Collect(maps.Values(s.plans))
@@ -21,7 +21,7 @@ func (s *Service) Report() (reports []*pb.PlanReport) {
 			reports = append(reports, r)
 		}
 	}
-	slices.SortFunc(reports, func(a, b *pb.PlanReport) int { return cmp.Compare(b.AskedBytes, a.AskedBytes) })
+	slices.SortFunc(reports, func(a, b *pb.PlanReport) int { return cmp.Compare(b.Askers, a.Askers) })
 	return reports[:min(len(reports), maxReported)]
 }
 
@@ -37,6 +37,6 @@ func (p *plan) report() *pb.PlanReport {
 	}
 	return &pb.PlanReport{
 		Path: []byte(p.listing.path), Snapshot: p.snapshot.Number, Users: slices.Sorted(maps.Keys(users)), Askers: int64(len(p.askers)),
-		AskedBytes: p.askedBytes, LandedBytes: p.landedBytes, WireBytes: p.wireBytes,
+		OneUser: !p.severalUsers, AskedBytes: p.askedBytes, LandedBytes: p.landedBytes, WireBytes: p.wireBytes,
 	}
 }

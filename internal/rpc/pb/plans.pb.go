@@ -421,14 +421,16 @@ func (x *PlanReply) GetLanded() []byte {
 }
 
 type PlanReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // within the tree; empty if it is hidden
-	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Users         []uint32               `protobuf:"varint,3,rep,packed,name=users,proto3" json:"users,omitempty"` // of the askers
-	Askers        int64                  `protobuf:"varint,4,opt,name=askers,proto3" json:"askers,omitempty"`
-	AskedBytes    int64                  `protobuf:"varint,5,opt,name=asked_bytes,json=askedBytes,proto3" json:"asked_bytes,omitempty"` // of the stores, before compression
-	LandedBytes   int64                  `protobuf:"varint,6,opt,name=landed_bytes,json=landedBytes,proto3" json:"landed_bytes,omitempty"`
-	WireBytes     int64                  `protobuf:"varint,7,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Path     []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // within the tree; empty if it is hidden
+	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Users    []uint32               `protobuf:"varint,3,rep,packed,name=users,proto3" json:"users,omitempty"` // of the askers
+	Askers   int64                  `protobuf:"varint,4,opt,name=askers,proto3" json:"askers,omitempty"`
+	OneUser  bool                   `protobuf:"varint,8,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // no other has ever asked
+	// These are -1 if they are hidden.
+	AskedBytes    int64 `protobuf:"varint,5,opt,name=asked_bytes,json=askedBytes,proto3" json:"asked_bytes,omitempty"` // of the stores, before compression
+	LandedBytes   int64 `protobuf:"varint,6,opt,name=landed_bytes,json=landedBytes,proto3" json:"landed_bytes,omitempty"`
+	WireBytes     int64 `protobuf:"varint,7,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *PlanReport) GetAskers() int64 {
 	return 0
 }
 
+func (x *PlanReport) GetOneUser() bool {
+	if x != nil {
+		return x.OneUser
+	}
+	return false
+}
+
 func (x *PlanReport) GetAskedBytes() int64 {
 	if x != nil {
 		return x.AskedBytes
@@ -549,13 +558,14 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\tPlanReply\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.farsnap.v4.PlanStateR\x05state\x12\x16\n" +
 	"\x06bought\x18\x02 \x01(\fR\x06bought\x12\x16\n" +
-	"\x06landed\x18\x03 \x01(\fR\x06landed\"\xcd\x01\n" +
+	"\x06landed\x18\x03 \x01(\fR\x06landed\"\xe8\x01\n" +
 	"\n" +
 	"PlanReport\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05users\x18\x03 \x03(\rR\x05users\x12\x16\n" +
-	"\x06askers\x18\x04 \x01(\x03R\x06askers\x12\x1f\n" +
+	"\x06askers\x18\x04 \x01(\x03R\x06askers\x12\x19\n" +
+	"\bone_user\x18\b \x01(\bR\aoneUser\x12\x1f\n" +
 	"\vasked_bytes\x18\x05 \x01(\x03R\n" +
 	"askedBytes\x12!\n" +
 	"\flanded_bytes\x18\x06 \x01(\x03R\vlandedBytes\x12\x1d\n" +

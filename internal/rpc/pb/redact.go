@@ -44,8 +44,12 @@ func redactOne(message proto.Message, uid uint32) {
 			m.Path = nil
 		}
 	case *PlanReport:
-		if !slices.Contains(m.Users, uid) {
+		asks := slices.Contains(m.Users, uid)
+		if !asks {
 			m.Path = nil
+		}
+		if !asks || !m.OneUser { // They are sums of the sizes of files that only some askers may read.
+			m.AskedBytes, m.LandedBytes, m.WireBytes = -1, -1, -1
 		}
 	case *ReplicaReport: // It repeats the source's problems.
 		for _, p := range m.Problems {
