@@ -9,6 +9,7 @@
 | `keep --wait` never returned | A rule was kept only while no batch was out | A waiter needs only what the rule had when it began |
 | Writes "stuck for over 6s" on all stores, and repair never ended | The limit was for a whole batch, which may seal a segment, create one, wait for eviction and sync. In 43 dumps from a slowed disk, 22% of the busy writers waited for room, and most others were in one of three syncs. Each verdict dropped the queue, refused cold reads and began a repair pass | The limit is for 6 s without a step, and the evictor's steps count for a writer that waits for room |
 | A mended disk was never taken back | A probe had to take under 100 ms. In memory, on starved cores, it took 86 ms to 2.1 s, and idle peers have no pace that would show that | The best of three probes counts, and a quarter of the wait that condemned the disk is good enough, up to 400 ms |
+| A laggard got blocks all the same | A second job's read makes missing copies again, and that sent it all the shared ones. The test saw it only if it looked over a second late: 5 runs in 8 | A laggard is told of the reader, and given nothing |
 | A failed check ran for half an hour | It went on through all 50 faults | It ends at the first violation that the lab sees itself |
 
 ## The crowd that took over two minutes

@@ -69,5 +69,8 @@ func (s *Store) tellShared(ctx context.Context, p *peer, ids []block.ID) error {
 		}
 		lacking = append(lacking, missing...)
 	}
+	if p.lagging.Load() { // Another has its copies, and repair brings them once it keeps up.
+		return nil
+	}
 	return s.copier.give(ctx, p, lacking, noRest, func() *pb.StoreFrames { return &pb.StoreFrames{IfRoom: true} })
 }
