@@ -23,7 +23,10 @@ func limping(t *testing.T, stores int) (r *rig, laggard *node, mend func()) {
 	var slow atomic.Bool
 	for i := range stores {
 		laggard = r.plan()
-		laggard.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if i < stores-1 { // The laggard's probes would time the race detector's work on its memory.
+			laggard.fs = vfs.NewMem()
+		}
+		laggard.fs = errorfs.Wrap(laggard.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if i == stores-1 && slow.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".seg") {
 				time.Sleep(time.Second)
 			}
