@@ -284,6 +284,36 @@ func TestAWorkerThatIsBehindPassesNothingOnAndHoldsUpNobody(t *testing.T) {
 	})
 }
 
+func TestASlowWorkerDoesNotBlameItsParents(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		w := newWorld(t, 4, 30)
+		w.run()
+		slow, network := NewWorker(t.Context(), w, w), &sluggish{world: w}
+		slow.parents.network, w.workers = network, []*Worker{slow}
+		require.True(t, w.joined(slow))
+		w.run()
+		assert.Less(t, network.fetches.Load(), int64(segments+lineWidth))
+	})
+}
+
+// sluggish is the network of a worker that needs two seconds for any pack.
+type sluggish struct {
+	*world
+	fetches atomic.Int64
+}
+
+func (s *sluggish) Fetch(ctx context.Context, from Peer, request *pb.PackRequest, heard func(bool)) ([]byte, error) {
+	pack, err := s.world.Fetch(ctx, from, request, heard)
+	if err != nil {
+		return nil, err
+	}
+	s.fetches.Add(1)
+	for until := time.Now().Add(2 * time.Second); time.Now().Before(until) && monitor.Sleep(ctx, hop); {
+		heard(true)
+	}
+	return pack, ctx.Err()
+}
+
 // stuck is the network of a worker to which packs come very slowly.
 type stuck struct{ *world }
 

@@ -79,6 +79,10 @@ type parents struct {
 	mu    sync.Mutex
 	known *lru.Cache[Peer, *parent]
 	took  time.Duration // for a pack, lately
+	// lastTook is the time of the latest pack, which came at lastCame.
+	lastTook time.Duration
+	lastCame time.Time
+	lastLeft time.Time // a parent that was sending
 }
 
 func newParents(network Network, s Site) *parents {
@@ -176,7 +180,7 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	defer cancel(nil)
 	var silent, waited time.Duration
 	var tick *time.Timer
-	stalled, level := errWaitingParent, r.level
+	stalled, level, began := errWaitingParent, r.level, time.Now()
 	ps.mu.Lock()
 	signs := p.signs
 	tick = time.AfterFunc(heartbeatInterval, func() {
@@ -190,10 +194,11 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 		if request.Segment.List == 0 {
 			stall += ps.site.Stretch(coldWait) // A file's pack waits for the link.
 		}
+		late := waited > stall && !only
 		var fault error
 		if silent > ps.site.Stretch(minSilence)+ps.took {
 			fault = errSlowParent
-		} else if waited > stall && !only {
+		} else if late && (errors.Is(stalled, errWaitingParent) || ps.blamesSenderLocked(began, stall)) {
 			fault = stalled
 		}
 		// To leave a worker costs the stores one call at most. To leave a store may have another gather the pack again.
@@ -225,6 +230,18 @@ func (ps *parents) ask(ctx context.Context, p *parent, request *pb.PackRequest, 
 	return bytes, err
 }
 
+// blamesSenderLocked reports whether to give up a pack that is coming slowly, since that may be this machine's own fault.
+// It does if another has just come much sooner. Failing that, one pack in each stall tries another parent.
+func (ps *parents) blamesSenderLocked(began time.Time, stall time.Duration) bool {
+	if ps.lastCame.After(began) {
+		return slowFactor*ps.lastTook < time.Since(began)
+	} else if time.Since(ps.lastLeft) < stall {
+		return false
+	}
+	ps.lastLeft = time.Now()
+	return true
+}
+
 func (ps *parents) judge(p *parent, took time.Duration, err error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -235,6 +252,7 @@ func (ps *parents) judge(p *parent, took time.Duration, err error) {
 		}
 		p.took, p.backOff, p.lost, p.atFault = cmp.Or(p.took, took), 0, 0, false
 		p.took += (took - p.took) / 4
+		ps.lastTook, ps.lastCame = took, time.Now()
 		ps.took += (min(took, 2*ps.took+minSilence) - ps.took) / 16 // A fault further up says little of the rest.
 	case status.Code(err) == codes.ResourceExhausted, status.Code(err) == codes.FailedPrecondition:
 		p.lost += untried // It has sent its share of that pack, or is behind.
