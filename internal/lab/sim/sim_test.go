@@ -106,6 +106,23 @@ func TestAPopularFileLeavesAStoreAFewTimes(t *testing.T) {
 	assert.Less(t, r.Shared.Max, 60.0)
 }
 
+func TestACrowdThatReadsTheStartsOfFilesMovesLittleElse(t *testing.T) {
+	const files, part = 24, 1 << 20
+	crossed := func(workers int) (link int64) {
+		withRig(t, Scenario{Workers: workers, Files: 1e5, NoLookAhead: true}, func(r rig) {
+			r.together(func(worker int) {
+				for i := range files {
+					r.read(worker, ownFile(0, i, 40<<20), 0, part)
+				}
+			})
+			_, link = r.settled(0)
+		})
+		return link
+	}
+	assert.Less(t, crossed(12), int64(2*files*part+32<<20))
+	assert.Less(t, crossed(1), int64(2*files*part+32<<20))
+}
+
 func TestCoresAreSharedByWeightAndNoneIdles(t *testing.T) {
 	testenv.Synctest(t, func(t *testing.T) {
 		c, start := cores{count: 2}, time.Now()

@@ -48,6 +48,7 @@ type File struct {
 	LookAhead  bool
 	Executable bool
 	Loading    bool // as in Miss
+	Fed        bool // it comes by a feed
 }
 
 // eager reports whether look-ahead would fetch all of the file anyway. It then needs no credit.
@@ -61,8 +62,8 @@ func (f File) eager() bool { return f.LookAhead && f.Size <= selection.WholeBelo
 //	The rest of a file                when its readers keep waiting, on credit unless they read at random
 //	The same, with look-ahead         when they have waited as long as that takes
 type Files struct {
-	states    *lru.Cache[tree.Ino, *fileState]
-	nearLimit int64
+	states              *lru.Cache[tree.Ino, *fileState]
+	nearLimit, fedLimit int64
 
 	now          time.Time
 	reads        int64
@@ -79,7 +80,7 @@ type Files struct {
 func NewFiles(cacheBytes int64) *Files {
 	return &Files{
 		states: lru.New[tree.Ino, *fileState](maxTracked), ledger: newLedger(),
-		nearLimit: max(min(maxNear, cacheBytes/8), min(opening, cacheBytes/4*3)),
+		nearLimit: max(min(maxNear, cacheBytes/8), min(opening, cacheBytes/4*3)), fedLimit: min(maxFed, cacheBytes/8),
 	}
 }
 
@@ -115,7 +116,11 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 		f.fetchAround(file, state, start, fetch)
 		f.fetchWhole(file, state, fetch)
 	}
-	to, likely, known := r.widening(f.nearLimit), int64(0), false
+	nearLimit := f.nearLimit
+	if file.Fed {
+		nearLimit = max(nearLimit, f.fedLimit)
+	}
+	to, likely, known := r.widening(nearLimit), int64(0), false
 	if !r.head {
 		likely, known = f.parts.likelyEnd(r)
 	}
@@ -125,7 +130,7 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	step, farStep := int64(nearStep), (to.far-r.end)/8
 	if known {
 		// A run's likely end is worth a call, however little is left.
-		if to = r.upTo(likely, f.nearLimit); to.near == likely {
+		if to = r.upTo(likely, nearLimit); to.near == likely {
 			step = 1
 		}
 		if to.far == likely {

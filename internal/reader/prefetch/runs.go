@@ -23,6 +23,9 @@ const (
 	maxTracked = 4096      // files
 )
 
+// maxFed is maxNear for a feed. One slow store makes some of its packs late for a whole crowd.
+const maxFed = 128 << 20
+
 // A full near window moves by longStep, to a multiple of nearStep. A store has that much of a
 // large file in a row, so a stream makes one call to each for a step.
 const longStep = 4 << 20

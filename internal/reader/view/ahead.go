@@ -50,6 +50,7 @@ func (r *readingAhead) reading(_ context.Context, e readEvent) readEvent {
 	defer r.Unlock()
 	r.At(e.at)
 	file.Loading = r.loading.lasts(e.at)
+	file.Fed = file.Ino == r.fedFile
 	r.holes = file.Holes
 	if e.listed {
 		r.ReadListed(file, e.part.Start, e.part.End)

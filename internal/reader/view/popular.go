@@ -15,9 +15,6 @@ const (
 	feedFile = 32 << 20
 	// askWait is the longest that the opening of such a file waits to hear whether it is.
 	askWait = 100 * time.Millisecond
-	// A feed is taken further ahead than a stream from the stores, since one slow store makes some of its packs
-	// late for the whole crowd. The lead is leadFactor times what the feed has brought, up to maxFeedLead.
-	leadFactor, maxFeedLead = 4, 128 << 20
 	// feedPause is how long a view does without the feed of a file whose packs have stopped. A pack
 	// waits for all of its blocks, so each cold one would hold up the hydrated ones beside it.
 	feedPause = 20 * time.Second
@@ -25,9 +22,7 @@ const (
 
 // feeding is a view's use of popular files' feeds. It is guarded by the lock of readingAhead.
 type feeding struct {
-	fedFile  tree.Ino // the latest
-	fedBytes int64    // of that
-	packsOut int64
+	fedFile  tree.Ino // the latest, until read-ahead does without its feed
 	lastPack time.Time
 
 	lateFile tree.Ino // whose packs last stopped
@@ -63,39 +58,30 @@ func isFirstSegment(id block.ID) bool { return id.Index < list.FileSegmentBlocks
 // no budget: the feed brings the file across the link once, for a whole crowd.
 func (r *readingAhead) feedLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	first, last := ids[0], ids[len(ids)-1]
-	opens, goesOn := urgency == prefetch.Opening && isFirstSegment(last), urgency == prefetch.Far && r.fedFile == first.Stub.Ino
-	if streams := opens || goesOn || urgency == prefetch.Near; !streams || !r.mayFeed(first, last) {
+	wasFed := r.fedFile == first.Stub.Ino
+	opens := urgency == prefetch.Opening && isFirstSegment(last)
+	if streams := opens || urgency == prefetch.Near || urgency == prefetch.Far && wasFed; !streams {
 		return 0
 	}
-	popular, relayed := r.view.host.feeds.Popular(first)
+	var popular, relayed bool
+	if r.mayFeed(first, last) {
+		popular, relayed = r.view.host.feeds.Popular(first)
+	}
 	switch {
-	case !popular:
+	case !popular && wasFed:
+		r.fedFile = 0
 		return 0
 	case urgency == prefetch.Far && relayed: // The few at the top of the tree keep the link full.
 		return len(ids)
-	case urgency == prefetch.Far:
+	case urgency == prefetch.Far || !popular:
 		return 0
 	}
-	if r.fedFile != first.Stub.Ino {
-		r.fedFile, r.fedBytes = first.Stub.Ino, 0
-	}
-	r.fedBytes += int64(len(ids)) * block.Size
+	r.fedFile = first.Stub.Ino
 	next := first
 	for next.Index <= last.Index {
 		next = r.takePackLocked(next)
 	}
-	taken := len(ids) + int(next.Index-last.Index-1)
-	end := min(next.Offset()+min(leadFactor*r.fedBytes, maxFeedLead), first.Stub.Size)
-	for next.Offset() < end && r.hasRoomToLead() && r.mayFeed(next, next) {
-		next = r.takePackLocked(next)
-	}
-	return taken
-}
-
-// hasRoomToLead leaves most of the cache and of the view's calls to others.
-func (r *readingAhead) hasRoomToLead() bool {
-	cache := r.view.host.memory
-	return r.calls < maxAhead/2 && cache.UnreadBytes()+(r.packsOut+1)*list.SegmentBytes <= cache.Capacity()/3
+	return len(ids) + int(next.Index-last.Index-1)
 }
 
 // mayFeed reports whether the blocks from first to last could come from their file's feed. A pack
@@ -117,7 +103,6 @@ func (r *readingAhead) mayFeed(first, last block.ID) bool {
 func (r *readingAhead) takePackLocked(id block.ID) (next block.ID) {
 	segment := list.FileSegment(id)
 	if flying := r.view.host.claim(segment.FileBlocks()[id.Index-segment.From:]); len(flying) > 0 {
-		r.packsOut++
 		r.goLocked(id.Stub.Ino, func() bool {
 			r.bringPack(segment, flying)
 			return false
@@ -150,7 +135,6 @@ func (r *readingAhead) bringPack(segment list.Segment, flying []block.ID) {
 	defer r.Unlock()
 	late.Stop()
 	landed = true
-	r.packsOut--
 	if err == nil {
 		r.lastPack = time.Now()
 	}
