@@ -34,7 +34,7 @@ type feeding struct {
 func (r *readingAhead) askFirstLocked(ids []block.ID) bool {
 	v, holes := r.view, r.holes
 	affordable := v.budget.Spare(prefetch.Opening.Account()) >= int64(len(ids))*block.Size
-	if r.calls >= maxAhead || !affordable || !isFirstSegment(ids[len(ids)-1]) || !r.mayFeed(ids[0], ids[len(ids)-1]) {
+	if r.calls >= maxAhead || !affordable || !endsFirstSegment(ids[len(ids)-1]) || !r.mayFeed(ids[0], ids[len(ids)-1]) {
 		return false
 	}
 	answered := v.host.feeds.Ask(ids[0])
@@ -52,14 +52,15 @@ func (r *readingAhead) askFirstLocked(ids []block.ID) bool {
 	return true
 }
 
-func isFirstSegment(id block.ID) bool { return id.Index < list.FileSegmentBlocks }
+// endsFirstSegment is true of a whole opening. For a shorter one, a pack would bring more than is wanted.
+func endsFirstSegment(id block.ID) bool { return id.Index == list.FileSegmentBlocks-1 }
 
 // feedLocked is a prefetch.Fetcher that takes on nothing unless the file is popular. That spends
 // no budget: the feed brings the file across the link once, for a whole crowd.
 func (r *readingAhead) feedLocked(urgency prefetch.Urgency, ids []block.ID) int {
 	first, last := ids[0], ids[len(ids)-1]
 	wasFed := r.fedFile == first.Stub.Ino
-	opens := urgency == prefetch.Opening && isFirstSegment(last)
+	opens := urgency == prefetch.Opening && endsFirstSegment(last)
 	if streams := opens || urgency == prefetch.Near || urgency == prefetch.Far && wasFed; !streams {
 		return 0
 	}
