@@ -38,12 +38,12 @@ func (t *tree) writeClones() {
 }
 
 // keepReadingClones has jobs read a clone each with look-ahead, in orders of their own. Some use
-// long pins, which must later read the same again without the source.
+// long pins, each once, which must later read the same again without the source.
 func (s *site) keepReadingClones(ctx context.Context, rng *rand.Rand) {
-	for sleep(ctx, upTo(rng, 8)) {
+	for used := map[*lease]bool{}; sleep(ctx, upTo(rng, 8)); {
 		var l *lease
-		if long := pick(rng, append([]*lease{{}, {}}, s.longLeases()...)); long.name != "" && long.subtree == "" {
-			l = long
+		if long := pick(rng, append([]*lease{{}, {}}, s.longLeases()...)); long.name != "" && long.subtree == "" && !used[long] {
+			l, used[long] = long, true
 		}
 		var jobs sync.WaitGroup
 		for n := range 2 * clones {
