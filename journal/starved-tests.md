@@ -24,7 +24,7 @@ The limit stays, so each run of the check needs about two cores of its own. A wa
 
 | Test | It depended on | Now |
 |---|---|---|
-| `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` | 200 reads in 45 s, which took 22 CPU-seconds under the race detector, with no hot spot | 30 reads, and a repeat costs 16 s. It had let one read in five wait for a repeat, and lets two of the 30 |
+| `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` | 200 reads in 45 s, which took 22 CPU-seconds under the race detector, with no hot spot | 30 reads, a tick of 4 s, and 16 s for a repeat. It had let one read in five wait for a repeat, and lets two of the 30. With a tick of 1 s it missed the old bug |
 | `TestALossIsReportedThoughTheSourceIsSlowToConfirmIt` | A race between a source that takes 1.5 s and one that counts as hung after 1.5 s. It took 2.3 to 6.6 s, and once over 45 | Hung is 15 s. It took 3.9 s in each of four runs |
 | `TestColdBlocksGoRoundALaggardAndCrossOnceWithTwoCopies` | A mended disk in Go's memory, whose probes timed the race detector: 2 runs of 6 still failed with twelve sites on three cores | The laggard has real files. Its probes take 1 to 110 ms there, and 6 of 6 pass |
 | `TestAnEchoIsListedNoLongerThanItsBasis` | A disk so slow that tidying didn't move the basis first. In memory, 12 of 400 cases failed | Tidying is paused: none of 800 |

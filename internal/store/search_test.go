@@ -165,10 +165,10 @@ func TestWhatTheSiteHasDoesNotWaitForASourceInDoubt(t *testing.T) {
 	r.eventually("the source's answer", ended.Load)
 }
 
-// Three waits for a repeated search would pass the rig's limit, and so would a tick's rest after each search.
+// Three waits for a repeated search would pass the rig's limit, and so would half a tick's rest after each search.
 func TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick, r.timing.searchRest = time.Second, 4*time.Second })
+	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick, r.timing.searchRest = 4*time.Second, 4*time.Second })
 	lost := files(30, 100)
 	r.doom(lost, driver.ErrGone)
 	ctx, cancel := context.WithTimeout(r.ctx, hang)
