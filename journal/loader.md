@@ -94,7 +94,7 @@ It finds Debian's 5.10.223 at fault, and 6.1.170 and 7.3 sound. Whole pages are 
 
 ## Left
 
-- Turns stay, and slow the workers that answer a loader too. A nice value on the loader wasn't tried. With 60 mounts the first job is ready only at 15.9 of 16.3 s, so something must stagger them.
+- Turns stay, and slow the workers that answer a loader too. A nice value on the loader [came later](turns.md#the-loader-takes-the-turn). With 60 mounts the first job is ready only at 15.9 of 16.3 s, so something must stagger them.
 - A job that leaves its list reads up to 32 legs unheard, which its own list then lacks.
 - On a `mount`, what may be listed is judged for the mounter, as it is for regions.
 - If the agent and its keeper both die, a push can stay stuck until the next agent aborts the mount. That wasn't run.

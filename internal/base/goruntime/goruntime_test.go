@@ -1,10 +1,12 @@
 package goruntime
 
 import (
+	"bytes"
 	"os"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -78,4 +80,33 @@ func TestOnlyTheMonitorStaysSlow(t *testing.T) {
 	child := strconv.Itoa(unix.Gettid()) // This stands for a thread that the monitor has started.
 	require.Eventually(t, func() bool { return slackOf(child) < monitorSlack }, soon, tick)
 	assert.Equal(t, monitorSlack, slackOf(monitor))
+}
+
+func TestReadsThatKeepTheirProcessorsLeaveTheOthers(t *testing.T) {
+	KeepSpare()
+	var pipe [2]int
+	require.NoError(t, syscall.Pipe(pipe[:]))
+	defer syscall.Close(pipe[0])
+	defer syscall.Close(pipe[1])
+	var readers sync.WaitGroup
+	const count = 4 * spareProcessors
+	for range count {
+		readers.Go(func() {
+			n, errno := ReadSoon(uintptr(pipe[0]), make([]byte, 1))
+			assert.Equal(t, 1, n, errno)
+		})
+	}
+	require.Eventually(t, func() bool { return held.Load() == spareProcessors }, soon, tick)
+	_, err := syscall.Write(pipe[1], make([]byte, count))
+	require.NoError(t, err)
+	readers.Wait()
+	assert.Zero(t, held.Load())
+}
+
+func TestPopulatingChangesNoByte(t *testing.T) {
+	whole := bytes.Repeat([]byte{7}, 1<<20)
+	for _, part := range [][]byte{nil, whole[1:2], whole[1:], whole} {
+		Populate(part)
+	}
+	assert.Equal(t, len(whole), bytes.Count(whole, []byte{7}))
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 	"farsnap/internal/rpc/site"
@@ -93,6 +94,7 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
 			pack = make([]byte, 0, rest.Length)
+			goruntime.Populate(pack[:cap(pack)])
 		}
 		if len(lent.Bytes) > cap(pack)-len(pack) {
 			return nil, errBadPack
