@@ -33,3 +33,4 @@ The price is that six fault tests of `node`, `control` and `quorum` lose the det
 - A new keeper exited if its agent hadn't dialled within a second, so an agent on a starved machine could fail to start. The agent now connects first.
 - `TestPinsDoNotFillTheSourceByDefault` assumed that the last round of evacuation leaves a costly hold. It now makes one.
 - **A wrong guess:** the slow disk seemed to explain both failures of the fault check. Both came again in memory, on starved cores, and had causes in the product.
+- An idle agent of the fault check once got a `SIGTERM` that the check hadn't sent. The sender wasn't found. Process ids then came round within a minute, so a late `kill` is the suspect, and CI raises `pid_max`.
