@@ -150,10 +150,16 @@ func (w wish) walk(visit func(*tree.Entry)) {
 	}
 }
 
+// blocks has each once, however many names its file has.
 func (w wish) blocks() (ids []block.ID) {
 	s := selection.New(w.fill)
 	w.walk(func(e *tree.Entry) { s.Add(e, w.opened[e.Ino]) })
+	listed := map[blockKey]bool{}
 	for id := range s.Blocks() {
+		if listed[keyOf(id)] {
+			continue
+		}
+		listed[keyOf(id)] = true
 		if ids = append(ids, id); len(ids) == maxOrderBlocks {
 			break
 		}

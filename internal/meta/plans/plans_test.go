@@ -250,6 +250,19 @@ func TestJobsThatOpenOtherKindsGetOtherOrders(t *testing.T) {
 	})
 }
 
+func TestAFileWithSeveralNamesComesOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		files := r.addFiles(top, ".py", 3, 100)
+		r.add(r.add(top, "far", dirMode, 0).Ino, "link.txt", fileMode, 100).Ino = files[1]
+		v := r.view(alice, 1<<30, files[0])
+		for range 5 {
+			v.ask()
+		}
+		assert.True(t, v.request.Known.Settled)
+		assert.ElementsMatch(t, files, v.landed)
+	})
+}
+
 func TestAPlanGoesAsFarAsItsAskersBudgets(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const budget = 100 << 20
