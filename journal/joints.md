@@ -1,6 +1,6 @@
 # What a crowd's packs are made of
 
-Joints, and the choice by the crowd, have [since gone](compress-once.md#packs).
+Joints [went](compress-once.md#packs), and [came back](crowds.md#bytes) for slow networks.
 
 ## The problem
 

@@ -17,14 +17,15 @@ up --source "btrfs:$DATA" --workers 12 --rtt 2ms
 must on worker-0 warm set >/dev/null
 must lab link cut
 
-failed=0 longest=0
+for worker in $(seq 0 11); do must view "job-$worker" "$worker" --pin job --read-timeout 2s; done
+# Only workers that read at once get a feed.
+readers=() failed=0 began=$(now_ms)
 for worker in $(seq 0 11); do
-	must view "job-$worker" "$worker" --pin job --read-timeout 2s
-	began=$(now_ms)
-	timeout -s KILL 60 cmp "$W/job-$worker/set/f0" "$DATA/set/f0" || failed=$((failed + 1))
-	took=$(($(now_ms) - began))
-	longest=$((took > longest ? took : longest))
+	timeout -s KILL 60 cmp "$W/job-$worker/set/f0" "$DATA/set/f0" &
+	readers+=($!)
 done
+for reader in "${readers[@]}"; do wait "$reader" || failed=$((failed + 1)); done
+longest=$(($(now_ms) - began))
 [ $failed -eq 0 ] || bug "$failed of 12 workers couldn't read a file that is wholly hydrated"
 [ $longest -lt 5000 ] || bug "a worker took $longest ms for 64 MiB that are wholly hydrated"
 held "all 12 workers read the file, in $longest ms at most"

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// The first twelve workers of a feed take it from the three stores, and the first eight readers
-	// of a file need none. Only those after them have workers for parents.
+	// The first four workers of each tree take a feed from the stores, and a file needs eight
+	// readers at once to get one. Only those after the first have workers for parents.
 	crowdAgents, crowdLibraries = 14, 10
 	// With agents, fewer of the library's clients fill a crowd.
 	crowdLibrariesBesideAgents = 4
