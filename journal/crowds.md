@@ -7,7 +7,7 @@ With those it shows both faults as the cluster did: 180 of 185 followers finishi
 ## What the storm's counters say
 
 - **The slowest machines are bound by what they receive.** The four slowest took in 2.1 to 2.2 GB at 20 to 60 MB/s, and passed on only 3, 89, 468 and 95 MB. We had expected forwarding to be their burden.
-- **On own machines, the stores set the pace.** Even the first follower finished only at 11.7 s, 4.7 s after the front. 98 of the 185 workers had seats at the stores, which is why workers passed on so little. Each pack also went down a tree of all 56 stores.
+- **On own machines, the stores set the pace.** Even the first follower finished only at 11.7 s, 4.7 s after the front. By the tracker's rules about 88 of the 185 workers had seats at the stores, which is why workers passed on so little. Each pack also went down a tree of all 56 stores.
   Each store so sent 70 to 130 MB/s, and the slowest had no idle time. Every pack needs frames from nearly every store, so it waited for those.
 
 ## Bytes
@@ -35,14 +35,16 @@ On three mounts with a loader, 6% of the joints were still unpacked twice. An ag
 | Time to have the shared files, s | Median job | p99 | MB that a store sends |
 |---|---|---|---|
 | Before, three seeds | 12.5, 11.7, 13.5 | 13.5, 12.3, 15.1 | 658, 688, 665 |
-| 26 seats at the stores in place of 98, four to a store, and levels that grow by 3/2 | 8.7 | 10.1 | 181 |
+| 26 seats at the stores in place of 88, four to a store, and levels that grow by 3/2 | 8.7 | 10.1 | 181 |
 | That with four packs at a time, and refusals | 9.2; 8.7 once a late pack gives up its place | 9.7; 10.2 | 173; 185 |
 | That with levels that double | 9.4 | 12.0 | 183 |
 | **Kept**: 19 seats, and with plans; three seeds | 8.5, 8.3, 8.4 | 9.6, 9.6, 9.5 | 130, 135, 129 |
 
+The 10.2 and the row after it had caches of 1 GiB, and the others 512 MiB.
 **The fewer seats are the whole gain here.** Taking four packs at a time shows none in time. It is kept because a worker then needs fewer connections, and can tell that it is behind.
 
-With eight workers to a machine, the quarter storm's p99 went from 52 s to 42, where the slowest machine's network alone needs 30. The full storm's went from 61 to 57 before the next change, and wasn't simulated after it.
+With eight workers to a machine, the quarter storm's p99 went from 52 s to 42, where the slowest machine's network alone needs 30. The full storm's went from 61 to 57 before the next change, also with the larger cache, and wasn't simulated after it.
+Thirty real mounts on four shared cores can't show any of this. Their p99 was 24.4, 14.0 and 14.6 s, against 13.9, 14.0 and 15.4, in turn. The first wasn't traced.
 
 **A slow worker blamed its parents.** It gave up packs that were coming slowly, and asked again. A test's worker that needs 2 s for a pack made 216 fetches of 30 packs, and lost some. It now gives one up only if another has come much sooner,
 or as a probe. In the quarter storm the slowest workers took in 230 MB in place of 240 to 283, and the p99 didn't move.
@@ -52,7 +54,7 @@ or as a probe. In the quarter storm the slowest workers took in 230 MB in place 
 | Tried | Result |
 |---|---|
 | Remembering a slow parent for 128 packs in place of 16 | Within the noise |
-| Refusing whenever any pack of its own waits; whenever its job hasn't asked for the pack | The same times, for a third to two thirds more calls |
+| Refusing whenever any pack of its own waits; whenever its job hasn't asked for the pack | The same times, for half to two thirds more calls |
 | Refusing after a ready pack has taken 0.3 s | 34 to 36 MB passed on at most, in place of 44 to 46, for three times the calls served |
 
 **A wrong turn.** With all four first seats at the top store, a crawling one was found out by the workers, and only then by each store that stood in for it. The test of bad parents then failed once in 32 runs. Seats now go to the first two stores in pairs.
