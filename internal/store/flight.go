@@ -68,17 +68,18 @@ type flight struct {
 	needed  bool // on this disk, whichever other store has it
 
 	awaited bool     // by a job, so it lingers nowhere
-	hurry   []func() // ends its lingering
+	hurry   []func() // sends its second copies
 	asked   bool
 
-	evicts  bool // even if that takes an eviction
-	fetch   *link.Fetch
-	misses  int // referrals that led nowhere
-	pulls   []*pull
-	refusal error // the source's answer, while other stores are yet to give theirs
-	search  searchTimer
-	mapping bool // its file's map may yet show it to be zeros
-	mapped  bool // a search has set out to get that map
+	evicts   bool // even if that takes an eviction
+	fetch    *link.Fetch
+	referral *block.Referral // the source's answer to that, until it has led nowhere
+	misses   int             // referrals that led nowhere
+	pulls    []*pull
+	refusal  error // the source's answer, while other stores are yet to give theirs
+	search   searchTimer
+	mapping  bool // its file's map may yet show it to be zeros
+	mapped   bool // a search has set out to get that map
 
 	absentFrom *roster // whose stores all lacked it in the last search, if they did
 }
@@ -169,10 +170,7 @@ func (f *flight) addLocked(c *call, now time.Time) (promoted bool) {
 	}
 	hurried := c.hurries() && !f.awaited
 	if hurried {
-		f.awaited = true
-		for _, hurry := range f.hurry {
-			hurry()
-		}
+		c.s.hurryLocked(f)
 	}
 	if c.class <= f.class {
 		f.shareLocked(c)

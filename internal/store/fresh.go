@@ -56,7 +56,6 @@ func (s *Store) queueCopy(f *flight, ownWrite time.Duration, answer func()) {
 		patience += ownWrite
 	}
 	b.late = time.AfterFunc(patience, b.overdue)
-	f.hurry = f.hurry[:0]
 	for _, p := range b.holders {
 		f.hurry = append(f.hurry, s.seconds.Add(f.boundLocked(p), b, sizeInBatch(f.id), linger))
 	}

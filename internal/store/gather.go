@@ -54,7 +54,9 @@ func (s *Store) openGathering() {
 	s.looks.Run = func(b bound, flights []*flight) {
 		s.work(func() { s.lookAndFetch(flights, errand{class: b.class}, nil) })
 	}
-	s.originals.Run = func(_ bound, copies []referred) { s.work(func() { s.copyOriginals(copies) }) }
+	s.originals.Run = func(b bound, copies []referred) {
+		s.work(func() { s.copyOriginals(copies, b.class == pb.Class_CLASS_WAITED) })
+	}
 	s.seconds.Run = func(b bound, fresh []*freshBlock) { s.work(func() { s.putSeconds(b.to, fresh) }) }
 }
 
@@ -78,7 +80,8 @@ func (s *Store) strainedLinger(b bound) time.Duration {
 
 // moveOn sends the batches that have little to gain by lingering. Whatever ends a step of some flights calls it.
 func (s *Store) moveOn() {
-	unstrained := func(b bound) bool { return s.strainedLinger(b) == 0 }
+	strained := s.strainedLinger(bound{class: pb.Class_CLASS_LOOK_AHEAD}) > 0
+	unstrained := func(b bound) bool { return !strained || b.class != pb.Class_CLASS_LOOK_AHEAD }
 	asked, flights := s.flights.progress()
 	s.looks.Flush(asked, unstrained) // The source mustn't run out of requests.
 	if asked == 0 {
@@ -86,6 +89,18 @@ func (s *Store) moveOn() {
 	}
 	if flights <= int(s.uncopied.Load()) {
 		s.seconds.Flush(0, unstrained)
+	}
+}
+
+// hurryLocked is for a flight that a job has begun to wait for. A copy reads its original by itself, since its batch
+// may be large, or waiting patiently for a silent store. One that has yet to be looked for is sought again by its caller.
+func (s *Store) hurryLocked(f *flight) {
+	f.awaited = true
+	if f.referral != nil && !f.decided.Load() {
+		s.referLocked(f)
+	}
+	for _, hurry := range f.hurry {
+		hurry()
 	}
 }
 

@@ -26,31 +26,33 @@ const (
 	digestsCached = 1 << 16
 )
 
-// referred is a flight and the source's answer to it.
+// referred is a flight and the source's answer to it. It may be in two batches.
 type referred struct {
 	*flight
-	block.Referral
+	*block.Referral
 }
 
 func (s *Store) referLocked(f *flight) {
-	referral := f.fetch.Referral()
-	owner := s.roster.Load().first(referral.First, func(m member) bool { return m.peer == nil || m.active() })
+	owner := s.roster.Load().first(f.referral.First, func(m member) bool { return m.peer == nil || m.active() })
 	b := f.boundLocked(owner)
-	hurry := s.originals.Add(b, referred{f, referral}, sizeInBatch(f.id), s.lingerLocked(b))
-	f.hurry = append(f.hurry[:0], hurry)
+	s.originals.Add(b, referred{f, f.referral}, sizeInBatch(f.id), s.lingerLocked(b))
 }
 
+func (c referred) openLocked() bool { return c.referral == c.Referral && !c.decided.Load() }
+
 // copyOriginals lands the flights, or fetches them again.
-func (s *Store) copyOriginals(copies []referred) {
+func (s *Store) copyOriginals(copies []referred, awaited bool) {
 	var ids []block.ID
-	byOriginal, waited, awaited := map[block.ID][]referred{}, false, false
+	byOriginal, waited := map[block.ID][]referred{}, false
 	s.flights.mu.Lock()
 	for _, c := range copies {
-		if byOriginal[c.First] == nil {
+		if !c.openLocked() {
+			continue
+		} else if byOriginal[c.First] == nil {
 			ids = append(ids, c.First)
 		}
 		byOriginal[c.First] = append(byOriginal[c.First], c)
-		waited, awaited = waited || c.class == pb.Class_CLASS_WAITED, awaited || c.awaited
+		waited = waited || awaited && c.class == pb.Class_CLASS_WAITED
 	}
 	s.flights.mu.Unlock()
 	copyFrom := func(original block.Frame, digest []byte) {
@@ -75,7 +77,8 @@ func (s *Store) copyOriginals(copies []referred) {
 	s.flights.mu.Lock()
 	defer s.flights.mu.Unlock()
 	for _, c := range copies {
-		if !c.decided.Load() {
+		if c.openLocked() {
+			c.referral = nil
 			s.counts.add(unmatchedBytes, c.id.Len())
 			c.misses++
 			s.fetchLocked(c.flight, link.Terms{Referable: c.misses < maxReferrals, Missed: &c.First})

@@ -144,6 +144,7 @@ func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 	s.flights.noteAnswerLocked(silentTicks * s.timing.tick)
 	s.flights.setAskedLocked(f, false)
 	if errors.Is(err, link.ErrReferred) {
+		f.referral = new(f.fetch.Referral())
 		s.referLocked(f)
 		s.flights.mu.Unlock()
 		return
