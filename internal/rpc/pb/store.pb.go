@@ -361,7 +361,7 @@ type BlockReply struct {
 	ColdBytes int64 `protobuf:"varint,8,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
 	// Read, with missing: this store finds all those before it in the first missing block's order down.
 	StandsIn bool `protobuf:"varint,9,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
-	// Hydrate, of read-ahead: block.PackIDs of those just done, which no stand-in need fetch again.
+	// Hydrate, of read-ahead or look-ahead: block.PackIDs of those just done, which no stand-in need fetch again.
 	Done   []byte   `protobuf:"bytes,10,opt,name=done,proto3" json:"done,omitempty"`
 	Credit int32    `protobuf:"varint,11,opt,name=credit,proto3" json:"credit,omitempty"` // unless zero: how many blocks of prefetch the caller may have out here, for this job
 	Proofs [][]byte `protobuf:"bytes,20,rep,name=proofs,proto3" json:"proofs,omitempty"`  // wire.Identity.Prove of each frame, if they were asked for
