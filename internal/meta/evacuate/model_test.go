@@ -117,8 +117,10 @@ func (m *model) step() {
 		m.pin()
 	case n < 42:
 		m.diff()
+	case n < 74:
+		m.try("none", "none", "none", "crash", "no room", "no room for two", "unreadable", "unreadable and no room for two")
 	case n < 78:
-		m.try()
+		m.crowd()
 	case n < 86:
 		m.unpin(m.anyJob())
 	case n < 92:
@@ -220,8 +222,18 @@ func (m *model) prune() {
 	m.pruned[hold] = true
 }
 
-// try moves some of the pins, with a fault or none.
-func (m *model) try() {
+// crowd has expiring pins live on first copies for a while, which single steps seldom bring about.
+func (m *model) crowd() {
+	m.expire()
+	for range 3 {
+		m.diff()
+		m.try("no room for two", "unreadable and no room for two", "unreadable and no room for two")
+		m.check()
+	}
+}
+
+// try moves some of the pins, with one of those faults.
+func (m *model) try(faults ...string) {
 	whole, every, hold := m.expiring[m.head] && m.random.IntN(2) == 0, m.random.IntN(2) == 0, m.anyJob().Hold
 	var pins []*pb.Pin
 	for _, j := range m.jobs {
@@ -233,7 +245,7 @@ func (m *model) try() {
 	defer crash()
 	stores := &faultyStores{Stores: store.Keeper{Site: m.site}}
 	stores.calls.Store(int64(m.random.IntN(6)))
-	fault := []string{"none", "none", "none", "crash", "no room", "no room for two", "unreadable", "unreadable and no room for two"}[m.random.IntN(8)]
+	fault := faults[m.random.IntN(len(faults))]
 	m.Logf("a try of %d pins (hold %d, every %t, whole %t), with the fault: %s", len(pins), hold, every, whole, fault)
 	switch fault {
 	case "crash":
@@ -251,6 +263,9 @@ func (m *model) try() {
 	e := &Evacuator{Catalog: m.catalog, Control: m.control, Stores: stores, Leader: m}
 	if word, _ := m.Known(); strings.HasSuffix(fault, "no room for two") && !whole {
 		e.Control = evicting{m.control, m, word, stores.unreadable}
+		if m.head%4 != 0 { // A leader has died just after it began these moves.
+			pins = m.beginAndDie(pins)
+		}
 	}
 	if whole {
 		e.MoveWhole(ctx, pins)
@@ -258,6 +273,21 @@ func (m *model) try() {
 		e.Move(ctx, pins)
 	}
 	require.NotErrorIs(m, ctx.Err(), context.DeadlineExceeded)
+}
+
+// beginAndDie returns the pins as the next leader finds them.
+func (m *model) beginAndDie(pins []*pb.Pin) (now []*pb.Pin) {
+	m.await("moves to begin", func() bool {
+		_, err := m.control.BeginMove(m.Context(), pins)
+		return err == nil
+	})
+	m.refresh()
+	for _, j := range m.jobs {
+		if slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return pin.Id == j.Id }) {
+			now = append(now, j.Pin)
+		}
+	}
+	return now
 }
 
 // evicting evicts all that it can the moment that a try for which one copy fits is given up. An endangered pin must still have that copy.
@@ -302,6 +332,10 @@ func roomForOne(move store.Move) error {
 // spoilAFile makes one unreadable for a try. A first copy may then lack it, unless an earlier one had it.
 func (m *model) spoilAFile(stores *faultyStores) (forgive func()) {
 	entries := m.states[m.anyJob().Snapshot.Number].Entries()
+	stays := func(e tree.Entry) bool { return !e.IsRegular() || e.Size == 0 || m.states[m.head].Has(e.Stub()) }
+	if changed := slices.DeleteFunc(slices.Clone(entries), stays); len(changed) > 0 {
+		entries = changed
+	}
 	stores.unreadable = entries[m.random.IntN(len(entries))].Stub()
 	first := block.ID{Stub: stores.unreadable}
 	lacking := slices.DeleteFunc(slices.Clone(m.jobs), func(j *job) bool { return m.promised(j, first) > 0 })
