@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"slices"
@@ -142,7 +143,8 @@ func checkDiff(t *rapid.T, c *catalog.Catalog, older, newer *catalogtest.State) 
 		reported = append(reported, e)
 		return nil
 	}))
-	require.ElementsMatch(t, lost, reported)
+	slices.SortFunc(lost, func(a, b tree.Entry) int { return cmp.Compare(a.Ino, b.Ino) })
+	require.Equal(t, lost, reported)
 }
 
 func checkPoints(t *rapid.T, c *catalog.Catalog, s *catalogtest.State) {
