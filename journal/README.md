@@ -17,6 +17,7 @@ Each file here records one design decision: the problem, the options with their 
 | [catch-up](catch-up.md) | The leader passes segments on as they arrive |
 | [listings](listings.md) | Listings are compressed pages, cached by the directory's version, and mirrors serve them too |
 | [relayed-listings](relayed-listings.md) | In a crowd, stores pass the catalog nodes' pages on |
+| [walks-ahead](walks-ahead.md) | The floor of the listing step; a walk is fetched ahead in its own direction |
 | [holes](holes.md) | An entry lists its file's holes |
 | [large-xattrs](large-xattrs.md) | Oversized xattrs are left out and give `EIO` |
 
@@ -43,6 +44,7 @@ Each file here records one design decision: the problem, the options with their 
 | [room-for-evacuation](room-for-evacuation.md) | An endangered pin gets one whole copy before any second |
 | [range-labels](range-labels.md) | A diff is searched once, and a block labelled by its range of snapshots |
 | [echoes](echoes.md) | Evacuated versions share their equal blocks |
+| [retention-at-size](retention-at-size.md) | A faster search, which holds go, the soak and an outage's resync |
 | [holds-after-a-restore](holds-after-a-restore.md) | What the source keeps after a restore; the forecast of the catalogs' disks |
 | [default-budget](default-budget.md) | By default, holds may take half of the room that the live tree leaves |
 | [one-taker](one-taker.md) | The reigns' place keeps its identity, and holds are renewed beside a late release |
@@ -108,6 +110,9 @@ Each file here records one design decision: the problem, the options with their 
 | File | Decided |
 |---|---|
 | [look-ahead](look-ahead.md) | A view fetches a subtree once it has waited about as long as that would take |
+| [plans](plans.md) | One plan for each subtree, on a catalog node; why `warm` and `keep` keep their loops |
+| [crowds](crowds.md) | Joints return, stores have few seats, and a popular file has one tree |
+| [floor-of-a-mount](floor-of-a-mount.md) | A follower's profile beside its floor, and why its round trips stay |
 | [cold-starts](cold-starts.md) | Libraries come whole, waits add to the budget, and a fill leaves out foreign files |
 | [nearby-first](nearby-first.md) | A burst's timeline; a cold wait brings what lies around it, and a fill takes fewer long files |
 | [reading-lists](reading-lists.md) | Fronts report their order, and the crowd follows it |
@@ -146,6 +151,7 @@ Each file here records one design decision: the problem, the options with their 
 | [failed-reads](failed-reads.md) | A reader whose error would be lost gets a signal, and its job fails |
 | [writable-layers](writable-layers.md) | A job's writes go to an overlay that the agent owns |
 | [results](results.md) | A shared directory is bound into a view |
+| [many-jobs-on-a-worker](many-jobs-on-a-worker.md) | Views that end together share one look at the namespaces |
 | [one-run-at-a-time](one-run-at-a-time.md) | A mark gives a kept directory to one run, and nothing is merged |
 | [links-and-mappings-in-layers](links-and-mappings-in-layers.md) | A layer has an index for hard links, and fails a mapping of old bytes |
 | [several-trees](several-trees.md) | Each tree of a job is a deployment of its own |
@@ -169,13 +175,15 @@ Each file here records one design decision: the problem, the options with their 
 | [synthetic-model](synthetic-model.md) | A namespace with a history and no state |
 | [burst-rules](burst-rules.md), [burst-trials](burst-trials.md) | How the benchmark is read, and how each run starts alike |
 | [simulator](simulator.md) | What the simulator models, and how near it comes |
-| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
+| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [with plans](where-the-time-goes-with-plans.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
 | [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
 | [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |
 | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |
 | [promise-check](promise-check.md), [promise-record](promise-record.md) | Clients record, and a judge checks afterwards |
 | [manual-against-promises](manual-against-promises.md), [remedies-followed](remedies-followed.md), [upstream-check](upstream-check.md) | The manual against the program, and the code against what it relies on |
 | [flaky-tests](flaky-tests.md) | Why tests failed by chance |
+| [starved-tests](starved-tests.md) | What a starved machine showed in the product |
+| [ci-in-half-an-hour](ci-in-half-an-hour.md) | Which tests have the race detector, and why all run in memory |
 | [set-aside](set-aside.md) | What the unreleased work after ca881442 holds, and how to bring it back |
 | [contradictions](contradictions.md) | The 34 places where the documents disagreed, and how each was settled |
 | [exceptions](exceptions.md) | The harms that the documents admitted, and what became of each |
