@@ -101,7 +101,7 @@ func (r *readingAhead) startLocked(urgency prefetch.Urgency, ids []block.ID) int
 	file := ids[0].Stub
 	if r.calls >= maxAhead || urgency == prefetch.Rest && r.calls >= maxAheadForRest {
 		return 0
-	} else if taken := r.feedLocked(urgency, ids); taken > 0 {
+	} else if taken, fed := r.feedLocked(urgency, ids); fed {
 		return taken
 	}
 	account := urgency.Account()

@@ -55,14 +55,14 @@ func (r *readingAhead) askFirstLocked(ids []block.ID) bool {
 // endsFirstSegment is true of a whole opening. For a shorter one, a pack would bring more than is wanted.
 func endsFirstSegment(id block.ID) bool { return id.Index == list.FileSegmentBlocks-1 }
 
-// feedLocked is a prefetch.Fetcher that takes on nothing unless the file is popular. That spends
-// no budget: the feed brings the file across the link once, for a whole crowd.
-func (r *readingAhead) feedLocked(urgency prefetch.Urgency, ids []block.ID) int {
+// feedLocked is a prefetch.Fetcher for popular files, and reports whether this is one. It leaves a segment until its
+// end is wanted. It spends no budget: the feed brings the file across the link once, for a whole crowd.
+func (r *readingAhead) feedLocked(urgency prefetch.Urgency, ids []block.ID) (taken int, fed bool) {
 	first, last := ids[0], ids[len(ids)-1]
 	wasFed := r.fedFile == first.Stub.Ino
 	opens := urgency == prefetch.Opening && endsFirstSegment(last)
 	if streams := opens || urgency == prefetch.Near || urgency == prefetch.Far && wasFed; !streams {
-		return 0
+		return 0, false
 	}
 	var popular, relayed bool
 	if r.mayFeed(first, last) {
@@ -71,18 +71,18 @@ func (r *readingAhead) feedLocked(urgency prefetch.Urgency, ids []block.ID) int 
 	switch {
 	case !popular && wasFed:
 		r.fedFile = 0
-		return 0
+		return 0, false
 	case urgency == prefetch.Far && relayed: // The few at the top of the tree keep the link full.
-		return len(ids)
+		return len(ids), true
 	case urgency == prefetch.Far || !popular:
-		return 0
+		return 0, false
 	}
 	r.fedFile = first.Stub.Ino
 	next := first
-	for next.Index <= last.Index {
+	for next.Index <= last.Index && list.FileSegment(next).To <= last.Index+1 {
 		next = r.takePackLocked(next)
 	}
-	return len(ids) + int(next.Index-last.Index-1)
+	return int(next.Index - first.Index), true
 }
 
 // mayFeed reports whether the blocks from first to last could come from their file's feed. A pack
