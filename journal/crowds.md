@@ -79,7 +79,7 @@ On one real machine, 16 mounts mapped 256 MiB from 12 stores. Those sent 1.6 GB 
 - **A pack left out what hadn't come in a second**, even from a store that was only slow. All workers then asked that store for those blocks, which made it slower. With 28 seats that took 45 s.
 - **Readers in turn are no crowd.** Each says for how long to count it, and asks again ever more seldom. A call that the home node holds open would be simpler, but would look like a slow node.
 - **A lead of its own was a mistake.** Eight workers that read the first MiB of 24 files moved 200 MiB, against 42. A feed now only widens read-ahead's window, and moves 42.
-  It also leaves a pack until its end is wanted. For the first 5 MiB of each file that moves 335 MiB in place of 375 to 441, and **still more than e58bbfc4's 281**. One uneven run with that rule gave 14.2 s and 21.3.
+  It also leaves a pack until its end is wanted. For the first 5 MiB of each file that moves 335 MiB in place of 375 to 441, and **still more than e58bbfc4's 281**. With that rule the median and p99 were 12.5 and 12.6 s on even machines. On uneven ones they were 14.2 and 21.3, and 12.6 and 20.4.
 - **Packs are still passed on whole.** A hop takes about 30 ms for 4 MiB, and there are eight, so passing on blocks as they arrive could gain about 0.3 s. It would also pass on bytes that nobody has checked.
 
 ## Left
