@@ -12,6 +12,7 @@ import (
 // a copy, and the put of its second copy. A call costs as much as several blocks, and the blocks of one request have
 // many stores. So before each step, blocks gather by the store that it calls. Prefetch lingers until its batch is
 // full, until no more can come, or until a job waits for some of it. What a job waits for lingers only a moment.
+// journal/copies-in-batches.md has the figures.
 
 const (
 	// Prefetch lingers for lingerPerFlight, which is about what each takes to land, so the store has work meanwhile.

@@ -1,6 +1,6 @@
 // Package admit decides how much work a store takes on. While its cores keep up, the bounds are wide, and only
 // limit memory. Once work queues for a core, streams and prefetch queue here instead, and reads that a job
-// waits for pass them. journal/overload.md has the figures.
+// waits for pass them. journal/overload.md and journal/copies-in-batches.md have the figures.
 package admit
 
 import (
