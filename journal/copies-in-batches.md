@@ -66,3 +66,6 @@ Nothing was changed, since [neither starves](first-seconds.md). On a source of o
 ## Tests
 
 `TestABatchRunsWhenItsFirstItemHasLingered` went with `admit.Batch`, and `TestWhenABatchIsDue` covers the same. `TestACopyThatWasReadOutlivesItsOriginalTheLinkAndThePower` is the promise for copies.
+
+`TestStalledReaderHoldsUpNobodyAndLittleMemory` counted 193 reads for 192 blocks on starved cores, in 6 runs of 10. We suspected a block that crossed twice. But each time the extra read was of one byte, and no block was fetched again:
+the store's pings were late, so it asked for the file's map, and the source reads a byte to check that. The rig no longer counts that as a block's read.

@@ -118,7 +118,10 @@ func (f originFile) ReadAt(p []byte, offset int64) (int, error) {
 	if err, ok := fate.(error); ok {
 		return 0, err
 	}
-	f.reads.Add(1)
+	// The source reads one byte for a file's map, which a store asks for whenever its pings are late. That is no block's read.
+	if forMap := len(p) == 1 && offset+1 < f.stub.Size; !forMap {
+		f.reads.Add(1)
+	}
 	return copy(p, contents(block.ID{Stub: f.stub, Index: offset / block.Size})), nil
 }
 
