@@ -23,7 +23,8 @@ The steps also ran in turn, and `go test` came to the slowest packages in the mi
 | `GOMAXPROCS=4` | One package: 168 CPU-seconds against 198 | No. It changes what the code under test does, for a seventh |
 | No race detector | The same package: 56 | For the labs, and 30 tests with large inputs. Each test still runs once |
 | Temporary files in memory | Syncs of over 6 s on the shared disk had made stores unfit in the fault check | Yes. It showed one test that had relied on a slow disk |
-| Steps side by side, slowest first | | Yes |
+| The labs beside the race detector's tests, at a higher priority | 34 minutes on a busy machine, but whole test processes stood still for 11 and 20 s, and two tests failed | No |
+| The race detector's tests first, slowest first, beside only the fault check and the emulated machines | | Yes |
 
 The price is that six fault tests of `node`, `control` and `quorum` lose the detector. The other tests of those packages keep it.
 
