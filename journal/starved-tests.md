@@ -33,3 +33,8 @@ The limit stays, so each run of the check needs about two cores of its own. A wa
 
 `e2e/record` has starved daemons and slow disks (`of-speed`), and plans and copies (`-clones`, `under-plan`). Stopping a process or freezing a file system in fits needs no cgroup or device mapper.
 It never evicts a copy's original, since the judge can't tell which hydrated files that would take from other pins.
+
+## A retirement that took over 45 s
+
+`TestFullHeirsDropSecondCopiesAndNoOnlyOne` failed once, while test processes stood still for 20 s. About 300 runs showed no hang. Under the race detector the retirement takes 0.7 s; on starved cores it took up to 39 s, and kept moving.
+The wrong guesses were a loop of puts and thinning, the collector, and other tests in its process. Handing over to the heirs side by side is untried.
