@@ -6,6 +6,7 @@
 . "$(dirname "$0")/common.bash"
 rescue_site --rate 8Mbit/s
 own_place
+fill file && publish 1 # A hold that costs nothing would stay.
 must view early 0 --pin early
 fill file && publish 2
 must view next 0 --pin next
