@@ -35,3 +35,6 @@ The price is that six fault tests of `node`, `control` and `quorum` lose the det
 - `TestPinsDoNotFillTheSourceByDefault` assumed that the last round of evacuation leaves a costly hold. It now makes one.
 - **A wrong guess:** the slow disk seemed to explain both failures of the fault check. Both came again in memory, on starved cores, and had causes in the product.
 - An idle agent of the fault check once got a `SIGTERM` that the check hadn't sent. The sender wasn't found. Process ids then came round within a minute, so a late `kill` is the suspect, and CI raises `pid_max`.
+- ZFS's power cut failed in one run of three. Its source, on one emulated core, took over 10 s for a command's handshake, and the command gave up. That machine now runs last, on a quiet host. The command is unchanged.
+
+The whole run takes about 25 minutes.
