@@ -14,7 +14,7 @@ checked, and none was wrong.
 
 ### Burst start
 
-The 99th percentile of a job's time until ready, on 50M files with a diff of 3M. [The benchmark](../docs/benchmark.md) describes
+The 99th percentile of a job's time until ready, on 50M files with a diff of 3M. [The benchmark](../docs/internals/benchmark.md) describes
 the job. Each row is `farsnap lab burst --files 50M` and its flags. "Now" is 2d6be9a, built without cgo as releases are, unless
 the row names another commit.
 
@@ -161,7 +161,7 @@ machine and 450 in all, and a store sent 200 to 530 MB/s to two workers.
 
 ### Burst start
 
-[The method](../docs/benchmark.md) is `lab burst work` with `--look-ahead`, on 50M files with a diff of 3M and a new
+[The method](../docs/internals/benchmark.md) is `lab burst work` with `--look-ahead`, on 50M files with a diff of 3M and a new
 seed each run. Each machine had 16 kernel mounts, each with its own agent and the default cache. There were three catalog nodes. No answer was
 wrong, and no worker failed but the baseline's. The target is 30 s at 1,500 mounts.
 

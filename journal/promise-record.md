@@ -560,7 +560,7 @@ These runs didn't check:
 
 ## After the manual was rewritten
 
-A tester who wrote none of farsnap repeated the last eight runs with their seeds and options, and compared the new manual with the checks. [Promises](../docs/promises.md#not-checked) now says what nothing checks.
+A tester who wrote none of farsnap repeated the last eight runs with their seeds and options, and compared the new manual with the checks. [Promises](../docs/internals/promises.md#not-checked) now says what nothing checks.
 
 ### On starved cores
 
@@ -706,7 +706,7 @@ a median of 10 to 17 s before the first fault. As a control, those three ran onc
 
 ## On 3cd5a7a6
 
-[The manual](../docs/promises.md#the-latest-results) has the results. Each seed ran once, two at a time on 10 shared cores, at load averages of 35 to 680. All but the first two had `-leaks=false`.
+[The manual](../docs/internals/promises.md#the-latest-results) has the results. Each seed ran once, two at a time on 10 shared cores, at load averages of 35 to 680. All but the first two had `-leaks=false`.
 
 - 935101: `-for 2m -stores 6 -racks 3 -dirs 2 -extras -layers -faults usual,of-racks`
 - 935102: `-for 2m -driver directory -readers 2 -sites 2 -extras -faults usual,of-sources,handover`

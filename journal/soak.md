@@ -1,6 +1,6 @@
 # Thirty minutes on a full link
 
-After the start, 300 jobs share one link for days. No test had run more than a few streams, or had jobs come and go. [`farsnap lab soak`](../docs/benchmark.md#the-soak) does both.
+After the start, 300 jobs share one link for days. No test had run more than a few streams, or had jobs come and go. [`farsnap lab soak`](../docs/internals/benchmark.md#the-soak) does both.
 
 All figures are from a 32-core machine that other work kept at a load average of 100 to 650. The link was 800 Mb/s at 60 ms, which the daemons fill with about 4 cores.
 Jobs read at most three times their share, or those with hydrated files would have taken every core.

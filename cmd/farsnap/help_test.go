@@ -58,8 +58,10 @@ func TestTheManualsFlagsExist(t *testing.T) {
 	top := os.DirFS("../..")
 	pages, err := fs.Glob(top, "docs/*.md")
 	require.NoError(t, err)
+	internals, err := fs.Glob(top, "docs/internals/*.md")
+	require.NoError(t, err)
 	seen := 0
-	for _, page := range append(pages, "README.md") {
+	for _, page := range append(append(pages, internals...), "README.md") {
 		text, err := fs.ReadFile(top, page)
 		require.NoError(t, err)
 		for _, code := range codeInProse.FindAllString(string(text), -1) {

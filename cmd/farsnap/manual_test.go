@@ -29,7 +29,7 @@ func anchors(page []byte) (names []string) {
 
 // The architecture page sends readers to functions, as in `Catalog.Fold` (`catalog/fold.go`).
 func TestTheArchitecturesFunctionsAreWhereItSays(t *testing.T) {
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/internals/architecture.md")
 	require.NoError(t, err)
 	places := regexp.MustCompile("`(?:\\w+\\.)?(\\w+)`\\s\\(`([\\w/]+\\.go)`\\)").FindAllStringSubmatch(string(page), -1)
 	require.NotEmpty(t, places)
@@ -44,7 +44,7 @@ func TestTheArchitecturesFunctionsAreWhereItSays(t *testing.T) {
 
 func TestTheManualsLinksWork(t *testing.T) {
 	top := os.DirFS("../..")
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/formats/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md"} {
 		pages, err := fs.Glob(top, pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pages)

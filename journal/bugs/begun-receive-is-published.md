@@ -5,7 +5,7 @@
 The `directory` driver followed a target of `btrfs receive`. An incremental stream stalled after its first command, and the source published the subvolume that this had made.
 Once the stream had ended, a running job got `EIO` for the changed file. So did a new job, after `farsnap snapshot --wait`.
 
-**The promise.** A snapshot is offered only once it can't change, and a pin stays readable ([promises](../../docs/promises.md)).
+**The promise.** A snapshot is offered only once it can't change, and a pin stays readable ([promises](../../docs/internals/promises.md)).
 
 **Cause**, by reading. A receive begins with a writable snapshot of its parent, and `finishOf` in `internal/source/driver/directory/whole.go` takes such a one for whole.
 It isn't adopted again when it turns read-only, since `candidates` passes over a settled match that it knows.

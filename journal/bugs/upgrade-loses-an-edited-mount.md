@@ -7,7 +7,7 @@ It is what remains of [restart-loses-a-mounted-snapshot](restart-loses-a-mounted
 Under d25255d, one file of a pinned block snapshot got a `chmod`, and its other files stayed readable. After the upgrade their cold reads waited, though the snapshot was in the same mount.
 `status` said that its mount point was renamed or had another snapshot.
 
-**The promise.** A pinned snapshot stays readable ([promises](../../docs/promises.md)).
+**The promise.** A pinned snapshot stays readable ([promises](../../docs/internals/promises.md)).
 
 **Cause**, by reading. `findRemounted` in `internal/source/driver/directory/remount.go` takes an edited mount only if the hold's `last_mount` names it, and d25255d saved none.
 
