@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"net"
 	"net/url"
 	"time"
 
@@ -33,6 +34,19 @@ var retry = backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Ji
 // Patient is an option of Dial for servers that a crowd connects to at once. Their handshakes all end late, and
 // each that is given up is begun again. It needs a dialer that gives TCP's own handshake only ConnectTimeout.
 var Patient = grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Minute})
+
+// Local returns the options of Dial for a server on this machine. The kernel tells of its end, so
+// no silence ends a handshake or a call.
+func Local(address string) []grpc.DialOption {
+	const never = 365 * 24 * time.Hour
+	return []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return (&net.Dialer{Timeout: ConnectTimeout}).DialContext(ctx, "tcp", address)
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: never}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: never}),
+	}
+}
 
 // Watchful is an option of Dial that ends a connection to a silent server even while no call is under way.
 var Watchful = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout, PermitWithoutStream: true})

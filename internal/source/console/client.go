@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/config"
@@ -27,7 +28,8 @@ type Client struct {
 	stop context.CancelFunc
 }
 
-// Dial connects to the daemon that runs with the same config.
+// Dial connects to the daemon that runs with the same config. A call fails at once if none
+// does, and waits for a slow one until its context ends.
 func Dial(cfg *config.Config) (*Client, error) {
 	if cfg.Source == nil {
 		return nil, NoSection(cfg)
@@ -48,7 +50,7 @@ func Dial(cfg *config.Config) (*Client, error) {
 			return errors.New(status.Convert(err).Message())
 		}
 	}
-	conn, err := id.Dial(cfg.Source.Listen, pki.Source, grpc.WithUnaryInterceptor(explain))
+	conn, err := id.Dial(cfg.Source.Listen, pki.Source, append(wire.Local(cfg.Source.Listen), grpc.WithUnaryInterceptor(explain))...)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +65,9 @@ func (c *Client) Close() error {
 	c.stop()
 	return c.conn.Close()
 }
+
+// Greeted reports whether the daemon has answered the connection.
+func (c *Client) Greeted() bool { return c.conn.GetState() != connectivity.Connecting }
 
 // Snapshot takes a snapshot now. With wait, it returns once that one or a later
 // one is applied.
