@@ -39,7 +39,7 @@ func (s *Store) Register(server *wire.Server) {
 	server.Register(&pb.Marks_ServiceDesc, marksService{s: s}, wire.Access{"Mark": {pki.Catalog}, "State": {pki.Catalog}})
 	server.Register(&pb.Store_ServiceDesc, service{s: s}, wire.Access{
 		"Read": all, "Hydrate": all, "Evict": all, "Holdings": all, "Verify": all, "Status": all, "MakeWay": all,
-		"Keep": nodes, "Release": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores, "Digests": stores, "Recheck": stores,
+		"Keep": nodes, "Release": {pki.Catalog}, "Spare": {pki.Catalog}, "Heartbeat": stores, "Put": stores, "Drop": stores, "Digests": stores, "Recheck": stores,
 	})
 }
 

@@ -96,7 +96,7 @@ func (s *Service) Close() {
 // Register serves s.
 func (s *Service) Register(server *wire.Server) {
 	workers := []pki.Role{pki.Worker}
-	server.Register(&pb.Plans_ServiceDesc, s, wire.Access{"Prepare": workers, "Ask": workers, "Leave": workers})
+	server.Register(&pb.Plans_ServiceDesc, s, wire.Access{"Prepare": workers, "Ask": workers, "Cover": workers, "Leave": workers})
 }
 
 // Prepare implements pb.PlansServer.

@@ -21,6 +21,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CoverReply_Stage int32
+
+const (
+	CoverReply_UNKNOWN  CoverReply_Stage = 0 // the asker must join
+	CoverReply_COUNTING CoverReply_Stage = 1 // the figures are for the part that has been counted
+	CoverReply_COUNTED  CoverReply_Stage = 2 // its askers have yet to wait for enough of it, or only count
+	CoverReply_UNFIT    CoverReply_Stage = 3 // it waits for room in the stores
+	CoverReply_FETCHING CoverReply_Stage = 4
+	CoverReply_DONE     CoverReply_Stage = 5
+)
+
+// Enum value maps for CoverReply_Stage.
+var (
+	CoverReply_Stage_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "COUNTING",
+		2: "COUNTED",
+		3: "UNFIT",
+		4: "FETCHING",
+		5: "DONE",
+	}
+	CoverReply_Stage_value = map[string]int32{
+		"UNKNOWN":  0,
+		"COUNTING": 1,
+		"COUNTED":  2,
+		"UNFIT":    3,
+		"FETCHING": 4,
+		"DONE":     5,
+	}
+)
+
+func (x CoverReply_Stage) Enum() *CoverReply_Stage {
+	p := new(CoverReply_Stage)
+	*p = x
+	return p
+}
+
+func (x CoverReply_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CoverReply_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_farsnap_v4_plans_proto_enumTypes[0].Descriptor()
+}
+
+func (CoverReply_Stage) Type() protoreflect.EnumType {
+	return &file_farsnap_v4_plans_proto_enumTypes[0]
+}
+
+func (x CoverReply_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CoverReply_Stage.Descriptor instead.
+func (CoverReply_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_farsnap_v4_plans_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type PlanAsker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Version               `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -521,6 +579,254 @@ func (x *PlanReport) GetWireBytes() int64 {
 	return 0
 }
 
+// CoverWish is a job's evidence that it reads a data set.
+type CoverWish struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"` // whose permissions count
+	Gids          []uint32               `protobuf:"varint,2,rep,packed,name=gids,proto3" json:"gids,omitempty"`
+	Missed        []uint64               `protobuf:"varint,3,rep,packed,name=missed,proto3" json:"missed,omitempty"`                 // files below the directory that it has waited for, oldest first
+	OnlyCount     bool                   `protobuf:"varint,4,opt,name=only_count,json=onlyCount,proto3" json:"only_count,omitempty"` // it has no look-ahead
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoverWish) Reset() {
+	*x = CoverWish{}
+	mi := &file_farsnap_v4_plans_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoverWish) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoverWish) ProtoMessage() {}
+
+func (x *CoverWish) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_plans_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoverWish.ProtoReflect.Descriptor instead.
+func (*CoverWish) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_plans_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CoverWish) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *CoverWish) GetGids() []uint32 {
+	if x != nil {
+		return x.Gids
+	}
+	return nil
+}
+
+func (x *CoverWish) GetMissed() []uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+func (x *CoverWish) GetOnlyCount() bool {
+	if x != nil {
+		return x.OnlyCount
+	}
+	return false
+}
+
+type CoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Asker *PlanAsker             `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Wish  *CoverWish             `protobuf:"bytes,2,opt,name=wish,proto3" json:"wish,omitempty"` // needed only to join
+	// The files below the directory that the job has waited for, with those in the wish, and those that it has opened.
+	Misses        int64 `protobuf:"varint,3,opt,name=misses,proto3" json:"misses,omitempty"`
+	Opens         int64 `protobuf:"varint,4,opt,name=opens,proto3" json:"opens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoverRequest) Reset() {
+	*x = CoverRequest{}
+	mi := &file_farsnap_v4_plans_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoverRequest) ProtoMessage() {}
+
+func (x *CoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_plans_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoverRequest.ProtoReflect.Descriptor instead.
+func (*CoverRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_plans_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CoverRequest) GetAsker() *PlanAsker {
+	if x != nil {
+		return x.Asker
+	}
+	return nil
+}
+
+func (x *CoverRequest) GetWish() *CoverWish {
+	if x != nil {
+		return x.Wish
+	}
+	return nil
+}
+
+func (x *CoverRequest) GetMisses() int64 {
+	if x != nil {
+		return x.Misses
+	}
+	return 0
+}
+
+func (x *CoverRequest) GetOpens() int64 {
+	if x != nil {
+		return x.Opens
+	}
+	return 0
+}
+
+type CoverReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage CoverReply_Stage       `protobuf:"varint,1,opt,name=stage,proto3,enum=farsnap.v4.CoverReply_Stage" json:"stage,omitempty"`
+	Path  []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // within the tree
+	// The set is the part of the directory that the job is taken to read.
+	Files     int64 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes     int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	ColdBytes int64 `protobuf:"varint,5,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"` // when it was counted, by a sample
+	AllBytes  int64 `protobuf:"varint,6,opt,name=all_bytes,json=allBytes,proto3" json:"all_bytes,omitempty"`    // that the user may read in the directory
+	RoomBytes int64 `protobuf:"varint,7,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"` // the user's share of the stores
+	// What has crossed the link for this asker, before and after compression.
+	PulledBytes     int64 `protobuf:"varint,8,opt,name=pulled_bytes,json=pulledBytes,proto3" json:"pulled_bytes,omitempty"`
+	PulledWireBytes int64 `protobuf:"varint,9,opt,name=pulled_wire_bytes,json=pulledWireBytes,proto3" json:"pulled_wire_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CoverReply) Reset() {
+	*x = CoverReply{}
+	mi := &file_farsnap_v4_plans_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoverReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoverReply) ProtoMessage() {}
+
+func (x *CoverReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_plans_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoverReply.ProtoReflect.Descriptor instead.
+func (*CoverReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_plans_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CoverReply) GetStage() CoverReply_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return CoverReply_UNKNOWN
+}
+
+func (x *CoverReply) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *CoverReply) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *CoverReply) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *CoverReply) GetColdBytes() int64 {
+	if x != nil {
+		return x.ColdBytes
+	}
+	return 0
+}
+
+func (x *CoverReply) GetAllBytes() int64 {
+	if x != nil {
+		return x.AllBytes
+	}
+	return 0
+}
+
+func (x *CoverReply) GetRoomBytes() int64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
+func (x *CoverReply) GetPulledBytes() int64 {
+	if x != nil {
+		return x.PulledBytes
+	}
+	return 0
+}
+
+func (x *CoverReply) GetPulledWireBytes() int64 {
+	if x != nil {
+		return x.PulledWireBytes
+	}
+	return 0
+}
+
 var File_farsnap_v4_plans_proto protoreflect.FileDescriptor
 
 const file_farsnap_v4_plans_proto_rawDesc = "" +
@@ -570,10 +876,42 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"askedBytes\x12!\n" +
 	"\flanded_bytes\x18\x06 \x01(\x03R\vlandedBytes\x12\x1d\n" +
 	"\n" +
-	"wire_bytes\x18\a \x01(\x03R\twireBytes2\xa6\x01\n" +
+	"wire_bytes\x18\a \x01(\x03R\twireBytes\"h\n" +
+	"\tCoverWish\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
+	"\x04gids\x18\x02 \x03(\rR\x04gids\x12\x16\n" +
+	"\x06missed\x18\x03 \x03(\x04R\x06missed\x12\x1d\n" +
+	"\n" +
+	"only_count\x18\x04 \x01(\bR\tonlyCount\"\x94\x01\n" +
+	"\fCoverRequest\x12+\n" +
+	"\x05asker\x18\x01 \x01(\v2\x15.farsnap.v4.PlanAskerR\x05asker\x12)\n" +
+	"\x04wish\x18\x02 \x01(\v2\x15.farsnap.v4.CoverWishR\x04wish\x12\x16\n" +
+	"\x06misses\x18\x03 \x01(\x03R\x06misses\x12\x14\n" +
+	"\x05opens\x18\x04 \x01(\x03R\x05opens\"\xfe\x02\n" +
+	"\n" +
+	"CoverReply\x122\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x1c.farsnap.v4.CoverReply.StageR\x05stage\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\x03R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"cold_bytes\x18\x05 \x01(\x03R\tcoldBytes\x12\x1b\n" +
+	"\tall_bytes\x18\x06 \x01(\x03R\ballBytes\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\a \x01(\x03R\troomBytes\x12!\n" +
+	"\fpulled_bytes\x18\b \x01(\x03R\vpulledBytes\x12*\n" +
+	"\x11pulled_wire_bytes\x18\t \x01(\x03R\x0fpulledWireBytes\"R\n" +
+	"\x05Stage\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\f\n" +
+	"\bCOUNTING\x10\x01\x12\v\n" +
+	"\aCOUNTED\x10\x02\x12\t\n" +
+	"\x05UNFIT\x10\x03\x12\f\n" +
+	"\bFETCHING\x10\x04\x12\b\n" +
+	"\x04DONE\x10\x052\xe1\x01\n" +
 	"\x05Plans\x123\n" +
 	"\aPrepare\x12\x15.farsnap.v4.PlanAsker\x1a\x11.farsnap.v4.Empty\x125\n" +
-	"\x03Ask\x12\x17.farsnap.v4.PlanRequest\x1a\x15.farsnap.v4.PlanReply\x121\n" +
+	"\x03Ask\x12\x17.farsnap.v4.PlanRequest\x1a\x15.farsnap.v4.PlanReply\x129\n" +
+	"\x05Cover\x12\x18.farsnap.v4.CoverRequest\x1a\x16.farsnap.v4.CoverReply\x121\n" +
 	"\x05Leave\x12\x15.farsnap.v4.PlanAsker\x1a\x11.farsnap.v4.EmptyB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
@@ -588,34 +926,44 @@ func file_farsnap_v4_plans_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_plans_proto_rawDescData
 }
 
-var file_farsnap_v4_plans_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_farsnap_v4_plans_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_farsnap_v4_plans_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_farsnap_v4_plans_proto_goTypes = []any{
-	(*PlanAsker)(nil),   // 0: farsnap.v4.PlanAsker
-	(*PlanWish)(nil),    // 1: farsnap.v4.PlanWish
-	(*PlanRequest)(nil), // 2: farsnap.v4.PlanRequest
-	(*PlanState)(nil),   // 3: farsnap.v4.PlanState
-	(*PlanReply)(nil),   // 4: farsnap.v4.PlanReply
-	(*PlanReport)(nil),  // 5: farsnap.v4.PlanReport
-	(*Version)(nil),     // 6: farsnap.v4.Version
-	(*Empty)(nil),       // 7: farsnap.v4.Empty
+	(CoverReply_Stage)(0), // 0: farsnap.v4.CoverReply.Stage
+	(*PlanAsker)(nil),     // 1: farsnap.v4.PlanAsker
+	(*PlanWish)(nil),      // 2: farsnap.v4.PlanWish
+	(*PlanRequest)(nil),   // 3: farsnap.v4.PlanRequest
+	(*PlanState)(nil),     // 4: farsnap.v4.PlanState
+	(*PlanReply)(nil),     // 5: farsnap.v4.PlanReply
+	(*PlanReport)(nil),    // 6: farsnap.v4.PlanReport
+	(*CoverWish)(nil),     // 7: farsnap.v4.CoverWish
+	(*CoverRequest)(nil),  // 8: farsnap.v4.CoverRequest
+	(*CoverReply)(nil),    // 9: farsnap.v4.CoverReply
+	(*Version)(nil),       // 10: farsnap.v4.Version
+	(*Empty)(nil),         // 11: farsnap.v4.Empty
 }
 var file_farsnap_v4_plans_proto_depIdxs = []int32{
-	6, // 0: farsnap.v4.PlanAsker.snapshot:type_name -> farsnap.v4.Version
-	0, // 1: farsnap.v4.PlanRequest.asker:type_name -> farsnap.v4.PlanAsker
-	1, // 2: farsnap.v4.PlanRequest.wish:type_name -> farsnap.v4.PlanWish
-	3, // 3: farsnap.v4.PlanRequest.known:type_name -> farsnap.v4.PlanState
-	3, // 4: farsnap.v4.PlanReply.state:type_name -> farsnap.v4.PlanState
-	0, // 5: farsnap.v4.Plans.Prepare:input_type -> farsnap.v4.PlanAsker
-	2, // 6: farsnap.v4.Plans.Ask:input_type -> farsnap.v4.PlanRequest
-	0, // 7: farsnap.v4.Plans.Leave:input_type -> farsnap.v4.PlanAsker
-	7, // 8: farsnap.v4.Plans.Prepare:output_type -> farsnap.v4.Empty
-	4, // 9: farsnap.v4.Plans.Ask:output_type -> farsnap.v4.PlanReply
-	7, // 10: farsnap.v4.Plans.Leave:output_type -> farsnap.v4.Empty
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: farsnap.v4.PlanAsker.snapshot:type_name -> farsnap.v4.Version
+	1,  // 1: farsnap.v4.PlanRequest.asker:type_name -> farsnap.v4.PlanAsker
+	2,  // 2: farsnap.v4.PlanRequest.wish:type_name -> farsnap.v4.PlanWish
+	4,  // 3: farsnap.v4.PlanRequest.known:type_name -> farsnap.v4.PlanState
+	4,  // 4: farsnap.v4.PlanReply.state:type_name -> farsnap.v4.PlanState
+	1,  // 5: farsnap.v4.CoverRequest.asker:type_name -> farsnap.v4.PlanAsker
+	7,  // 6: farsnap.v4.CoverRequest.wish:type_name -> farsnap.v4.CoverWish
+	0,  // 7: farsnap.v4.CoverReply.stage:type_name -> farsnap.v4.CoverReply.Stage
+	1,  // 8: farsnap.v4.Plans.Prepare:input_type -> farsnap.v4.PlanAsker
+	3,  // 9: farsnap.v4.Plans.Ask:input_type -> farsnap.v4.PlanRequest
+	8,  // 10: farsnap.v4.Plans.Cover:input_type -> farsnap.v4.CoverRequest
+	1,  // 11: farsnap.v4.Plans.Leave:input_type -> farsnap.v4.PlanAsker
+	11, // 12: farsnap.v4.Plans.Prepare:output_type -> farsnap.v4.Empty
+	5,  // 13: farsnap.v4.Plans.Ask:output_type -> farsnap.v4.PlanReply
+	9,  // 14: farsnap.v4.Plans.Cover:output_type -> farsnap.v4.CoverReply
+	11, // 15: farsnap.v4.Plans.Leave:output_type -> farsnap.v4.Empty
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_plans_proto_init() }
@@ -629,13 +977,14 @@ func file_farsnap_v4_plans_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_plans_proto_rawDesc), len(file_farsnap_v4_plans_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_farsnap_v4_plans_proto_goTypes,
 		DependencyIndexes: file_farsnap_v4_plans_proto_depIdxs,
+		EnumInfos:         file_farsnap_v4_plans_proto_enumTypes,
 		MessageInfos:      file_farsnap_v4_plans_proto_msgTypes,
 	}.Build()
 	File_farsnap_v4_plans_proto = out.File

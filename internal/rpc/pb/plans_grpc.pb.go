@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Plans_Prepare_FullMethodName = "/farsnap.v4.Plans/Prepare"
 	Plans_Ask_FullMethodName     = "/farsnap.v4.Plans/Ask"
+	Plans_Cover_FullMethodName   = "/farsnap.v4.Plans/Cover"
 	Plans_Leave_FullMethodName   = "/farsnap.v4.Plans/Leave"
 )
 
@@ -36,6 +37,8 @@ type PlansClient interface {
 	// Ask joins a plan or renews the asker's lease, and buys the next batches of its order. Unless it has
 	// news, it waits for some, for a second at most. RESOURCE_EXHAUSTED means that the user must wait for room.
 	Ask(ctx context.Context, in *PlanRequest, opts ...grpc.CallOption) (*PlanReply, error)
+	// Cover joins the plan for a data set, or renews the asker's lease and says what its job has done since. It doesn't wait.
+	Cover(ctx context.Context, in *CoverRequest, opts ...grpc.CallOption) (*CoverReply, error)
 	// Leave ends the asker's lease, and with the last one the plan.
 	Leave(ctx context.Context, in *PlanAsker, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -68,6 +71,16 @@ func (c *plansClient) Ask(ctx context.Context, in *PlanRequest, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *plansClient) Cover(ctx context.Context, in *CoverRequest, opts ...grpc.CallOption) (*CoverReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CoverReply)
+	err := c.cc.Invoke(ctx, Plans_Cover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *plansClient) Leave(ctx context.Context, in *PlanAsker, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -90,6 +103,8 @@ type PlansServer interface {
 	// Ask joins a plan or renews the asker's lease, and buys the next batches of its order. Unless it has
 	// news, it waits for some, for a second at most. RESOURCE_EXHAUSTED means that the user must wait for room.
 	Ask(context.Context, *PlanRequest) (*PlanReply, error)
+	// Cover joins the plan for a data set, or renews the asker's lease and says what its job has done since. It doesn't wait.
+	Cover(context.Context, *CoverRequest) (*CoverReply, error)
 	// Leave ends the asker's lease, and with the last one the plan.
 	Leave(context.Context, *PlanAsker) (*Empty, error)
 	mustEmbedUnimplementedPlansServer()
@@ -107,6 +122,9 @@ func (UnimplementedPlansServer) Prepare(context.Context, *PlanAsker) (*Empty, er
 }
 func (UnimplementedPlansServer) Ask(context.Context, *PlanRequest) (*PlanReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ask not implemented")
+}
+func (UnimplementedPlansServer) Cover(context.Context, *CoverRequest) (*CoverReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cover not implemented")
 }
 func (UnimplementedPlansServer) Leave(context.Context, *PlanAsker) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Leave not implemented")
@@ -168,6 +186,24 @@ func _Plans_Ask_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Plans_Cover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlansServer).Cover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Plans_Cover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlansServer).Cover(ctx, req.(*CoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Plans_Leave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PlanAsker)
 	if err := dec(in); err != nil {
@@ -200,6 +236,10 @@ var Plans_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ask",
 			Handler:    _Plans_Ask_Handler,
+		},
+		{
+			MethodName: "Cover",
+			Handler:    _Plans_Cover_Handler,
 		},
 		{
 			MethodName: "Leave",

@@ -21,6 +21,50 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SpareRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpareRoom) Reset() {
+	*x = SpareRoom{}
+	mi := &file_farsnap_v4_store_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpareRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpareRoom) ProtoMessage() {}
+
+func (x *SpareRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_store_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpareRoom.ProtoReflect.Descriptor instead.
+func (*SpareRoom) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SpareRoom) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // RecheckRequest names the block ids from first to last. Without them it orders nothing.
 type RecheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -33,7 +77,7 @@ type RecheckRequest struct {
 
 func (x *RecheckRequest) Reset() {
 	*x = RecheckRequest{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[0]
+	mi := &file_farsnap_v4_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +89,7 @@ func (x *RecheckRequest) String() string {
 func (*RecheckRequest) ProtoMessage() {}
 
 func (x *RecheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[0]
+	mi := &file_farsnap_v4_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +102,7 @@ func (x *RecheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRequest.ProtoReflect.Descriptor instead.
 func (*RecheckRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RecheckRequest) GetStore() string {
@@ -94,7 +138,7 @@ type DigestsRequest struct {
 
 func (x *DigestsRequest) Reset() {
 	*x = DigestsRequest{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[1]
+	mi := &file_farsnap_v4_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +150,7 @@ func (x *DigestsRequest) String() string {
 func (*DigestsRequest) ProtoMessage() {}
 
 func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[1]
+	mi := &file_farsnap_v4_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +163,7 @@ func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestsRequest.ProtoReflect.Descriptor instead.
 func (*DigestsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DigestsRequest) GetStore() string {
@@ -154,7 +198,7 @@ type DigestsReply struct {
 
 func (x *DigestsReply) Reset() {
 	*x = DigestsReply{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[2]
+	mi := &file_farsnap_v4_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +210,7 @@ func (x *DigestsReply) String() string {
 func (*DigestsReply) ProtoMessage() {}
 
 func (x *DigestsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[2]
+	mi := &file_farsnap_v4_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +223,7 @@ func (x *DigestsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestsReply.ProtoReflect.Descriptor instead.
 func (*DigestsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DigestsReply) GetCounts() []uint32 {
@@ -219,7 +263,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[3]
+	mi := &file_farsnap_v4_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +275,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[3]
+	mi := &file_farsnap_v4_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +288,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockRequest) GetIds() []byte {
@@ -375,7 +419,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[4]
+	mi := &file_farsnap_v4_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +431,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[4]
+	mi := &file_farsnap_v4_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +444,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockReply) GetFrames() []byte {
@@ -518,7 +562,7 @@ type HoldingsRequest struct {
 
 func (x *HoldingsRequest) Reset() {
 	*x = HoldingsRequest{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[5]
+	mi := &file_farsnap_v4_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +574,7 @@ func (x *HoldingsRequest) String() string {
 func (*HoldingsRequest) ProtoMessage() {}
 
 func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[5]
+	mi := &file_farsnap_v4_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +587,7 @@ func (x *HoldingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsRequest.ProtoReflect.Descriptor instead.
 func (*HoldingsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HoldingsRequest) GetInodeSteps() []uint64 {
@@ -569,7 +613,7 @@ type HoldingsReply struct {
 
 func (x *HoldingsReply) Reset() {
 	*x = HoldingsReply{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[6]
+	mi := &file_farsnap_v4_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +625,7 @@ func (x *HoldingsReply) String() string {
 func (*HoldingsReply) ProtoMessage() {}
 
 func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[6]
+	mi := &file_farsnap_v4_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +638,7 @@ func (x *HoldingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsReply.ProtoReflect.Descriptor instead.
 func (*HoldingsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldingsReply) GetIds() []byte {
@@ -624,7 +668,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[7]
+	mi := &file_farsnap_v4_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +680,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[7]
+	mi := &file_farsnap_v4_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +693,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeepRequest) GetIds() []byte {
@@ -747,7 +791,7 @@ type StoreFrames struct {
 
 func (x *StoreFrames) Reset() {
 	*x = StoreFrames{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[8]
+	mi := &file_farsnap_v4_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +803,7 @@ func (x *StoreFrames) String() string {
 func (*StoreFrames) ProtoMessage() {}
 
 func (x *StoreFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[8]
+	mi := &file_farsnap_v4_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +816,7 @@ func (x *StoreFrames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFrames.ProtoReflect.Descriptor instead.
 func (*StoreFrames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreFrames) GetFrames() []byte {
@@ -864,7 +908,7 @@ type StoreHeartbeat struct {
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[9]
+	mi := &file_farsnap_v4_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +920,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[9]
+	mi := &file_farsnap_v4_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +933,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreHeartbeat) GetSequence() uint64 {
@@ -1006,7 +1050,7 @@ type StoreAuditRequest struct {
 
 func (x *StoreAuditRequest) Reset() {
 	*x = StoreAuditRequest{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[10]
+	mi := &file_farsnap_v4_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1062,7 @@ func (x *StoreAuditRequest) String() string {
 func (*StoreAuditRequest) ProtoMessage() {}
 
 func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[10]
+	mi := &file_farsnap_v4_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1075,7 @@ func (x *StoreAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAuditRequest.ProtoReflect.Descriptor instead.
 func (*StoreAuditRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreAuditRequest) GetContents() bool {
@@ -1056,7 +1100,7 @@ type StoreAudit struct {
 
 func (x *StoreAudit) Reset() {
 	*x = StoreAudit{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[11]
+	mi := &file_farsnap_v4_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1112,7 @@ func (x *StoreAudit) String() string {
 func (*StoreAudit) ProtoMessage() {}
 
 func (x *StoreAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[11]
+	mi := &file_farsnap_v4_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1125,7 @@ func (x *StoreAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAudit.ProtoReflect.Descriptor instead.
 func (*StoreAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreAudit) GetBlocks() int64 {
@@ -1168,7 +1212,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[12]
+	mi := &file_farsnap_v4_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1224,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[12]
+	mi := &file_farsnap_v4_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1237,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreReport) GetName() string {
@@ -1383,7 +1427,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_farsnap_v4_store_proto_msgTypes[13]
+	mi := &file_farsnap_v4_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1439,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_store_proto_msgTypes[13]
+	mi := &file_farsnap_v4_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1452,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v4_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiskReport) GetDir() []byte {
@@ -1444,7 +1488,9 @@ var File_farsnap_v4_store_proto protoreflect.FileDescriptor
 const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v4/store.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"P\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"!\n" +
+	"\tSpareRoom\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"P\n" +
 	"\x0eRecheckRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x12\n" +
@@ -1591,7 +1637,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xc8\x06\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes2\xfb\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x04Read\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x12=\n" +
 	"\aHydrate\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x129\n" +
@@ -1599,7 +1645,8 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\bHoldings\x12\x1b.farsnap.v4.HoldingsRequest\x1a\x19.farsnap.v4.HoldingsReply0\x01\x129\n" +
 	"\x04Keep\x12\x17.farsnap.v4.KeepRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x12/\n" +
 	"\aRelease\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.Empty\x12/\n" +
-	"\aMakeWay\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.Empty\x12A\n" +
+	"\aMakeWay\x12\x11.farsnap.v4.Empty\x1a\x11.farsnap.v4.Empty\x121\n" +
+	"\x05Spare\x12\x11.farsnap.v4.Empty\x1a\x15.farsnap.v4.SpareRoom\x12A\n" +
 	"\x06Verify\x12\x1d.farsnap.v4.StoreAuditRequest\x1a\x16.farsnap.v4.StoreAudit0\x01\x124\n" +
 	"\x06Status\x12\x11.farsnap.v4.Empty\x1a\x17.farsnap.v4.StoreReport\x12C\n" +
 	"\tHeartbeat\x12\x1a.farsnap.v4.StoreHeartbeat\x1a\x1a.farsnap.v4.StoreHeartbeat\x123\n" +
@@ -1620,60 +1667,63 @@ func file_farsnap_v4_store_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_store_proto_rawDescData
 }
 
-var file_farsnap_v4_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_farsnap_v4_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_farsnap_v4_store_proto_goTypes = []any{
-	(*RecheckRequest)(nil),    // 0: farsnap.v4.RecheckRequest
-	(*DigestsRequest)(nil),    // 1: farsnap.v4.DigestsRequest
-	(*DigestsReply)(nil),      // 2: farsnap.v4.DigestsReply
-	(*BlockRequest)(nil),      // 3: farsnap.v4.BlockRequest
-	(*BlockReply)(nil),        // 4: farsnap.v4.BlockReply
-	(*HoldingsRequest)(nil),   // 5: farsnap.v4.HoldingsRequest
-	(*HoldingsReply)(nil),     // 6: farsnap.v4.HoldingsReply
-	(*KeepRequest)(nil),       // 7: farsnap.v4.KeepRequest
-	(*StoreFrames)(nil),       // 8: farsnap.v4.StoreFrames
-	(*StoreHeartbeat)(nil),    // 9: farsnap.v4.StoreHeartbeat
-	(*StoreAuditRequest)(nil), // 10: farsnap.v4.StoreAuditRequest
-	(*StoreAudit)(nil),        // 11: farsnap.v4.StoreAudit
-	(*StoreReport)(nil),       // 12: farsnap.v4.StoreReport
-	(*DiskReport)(nil),        // 13: farsnap.v4.DiskReport
-	(Class)(0),                // 14: farsnap.v4.Class
-	(*Problem)(nil),           // 15: farsnap.v4.Problem
-	(*Empty)(nil),             // 16: farsnap.v4.Empty
+	(*SpareRoom)(nil),         // 0: farsnap.v4.SpareRoom
+	(*RecheckRequest)(nil),    // 1: farsnap.v4.RecheckRequest
+	(*DigestsRequest)(nil),    // 2: farsnap.v4.DigestsRequest
+	(*DigestsReply)(nil),      // 3: farsnap.v4.DigestsReply
+	(*BlockRequest)(nil),      // 4: farsnap.v4.BlockRequest
+	(*BlockReply)(nil),        // 5: farsnap.v4.BlockReply
+	(*HoldingsRequest)(nil),   // 6: farsnap.v4.HoldingsRequest
+	(*HoldingsReply)(nil),     // 7: farsnap.v4.HoldingsReply
+	(*KeepRequest)(nil),       // 8: farsnap.v4.KeepRequest
+	(*StoreFrames)(nil),       // 9: farsnap.v4.StoreFrames
+	(*StoreHeartbeat)(nil),    // 10: farsnap.v4.StoreHeartbeat
+	(*StoreAuditRequest)(nil), // 11: farsnap.v4.StoreAuditRequest
+	(*StoreAudit)(nil),        // 12: farsnap.v4.StoreAudit
+	(*StoreReport)(nil),       // 13: farsnap.v4.StoreReport
+	(*DiskReport)(nil),        // 14: farsnap.v4.DiskReport
+	(Class)(0),                // 15: farsnap.v4.Class
+	(*Problem)(nil),           // 16: farsnap.v4.Problem
+	(*Empty)(nil),             // 17: farsnap.v4.Empty
 }
 var file_farsnap_v4_store_proto_depIdxs = []int32{
-	14, // 0: farsnap.v4.BlockRequest.class:type_name -> farsnap.v4.Class
-	15, // 1: farsnap.v4.StoreReport.problems:type_name -> farsnap.v4.Problem
-	13, // 2: farsnap.v4.StoreReport.disks:type_name -> farsnap.v4.DiskReport
-	3,  // 3: farsnap.v4.Store.Read:input_type -> farsnap.v4.BlockRequest
-	3,  // 4: farsnap.v4.Store.Hydrate:input_type -> farsnap.v4.BlockRequest
-	3,  // 5: farsnap.v4.Store.Evict:input_type -> farsnap.v4.BlockRequest
-	5,  // 6: farsnap.v4.Store.Holdings:input_type -> farsnap.v4.HoldingsRequest
-	7,  // 7: farsnap.v4.Store.Keep:input_type -> farsnap.v4.KeepRequest
-	16, // 8: farsnap.v4.Store.Release:input_type -> farsnap.v4.Empty
-	16, // 9: farsnap.v4.Store.MakeWay:input_type -> farsnap.v4.Empty
-	10, // 10: farsnap.v4.Store.Verify:input_type -> farsnap.v4.StoreAuditRequest
-	16, // 11: farsnap.v4.Store.Status:input_type -> farsnap.v4.Empty
-	9,  // 12: farsnap.v4.Store.Heartbeat:input_type -> farsnap.v4.StoreHeartbeat
-	8,  // 13: farsnap.v4.Store.Put:input_type -> farsnap.v4.StoreFrames
-	1,  // 14: farsnap.v4.Store.Digests:input_type -> farsnap.v4.DigestsRequest
-	3,  // 15: farsnap.v4.Store.Drop:input_type -> farsnap.v4.BlockRequest
-	0,  // 16: farsnap.v4.Store.Recheck:input_type -> farsnap.v4.RecheckRequest
-	4,  // 17: farsnap.v4.Store.Read:output_type -> farsnap.v4.BlockReply
-	4,  // 18: farsnap.v4.Store.Hydrate:output_type -> farsnap.v4.BlockReply
-	4,  // 19: farsnap.v4.Store.Evict:output_type -> farsnap.v4.BlockReply
-	6,  // 20: farsnap.v4.Store.Holdings:output_type -> farsnap.v4.HoldingsReply
-	4,  // 21: farsnap.v4.Store.Keep:output_type -> farsnap.v4.BlockReply
-	16, // 22: farsnap.v4.Store.Release:output_type -> farsnap.v4.Empty
-	16, // 23: farsnap.v4.Store.MakeWay:output_type -> farsnap.v4.Empty
-	11, // 24: farsnap.v4.Store.Verify:output_type -> farsnap.v4.StoreAudit
-	12, // 25: farsnap.v4.Store.Status:output_type -> farsnap.v4.StoreReport
-	9,  // 26: farsnap.v4.Store.Heartbeat:output_type -> farsnap.v4.StoreHeartbeat
-	16, // 27: farsnap.v4.Store.Put:output_type -> farsnap.v4.Empty
-	2,  // 28: farsnap.v4.Store.Digests:output_type -> farsnap.v4.DigestsReply
-	4,  // 29: farsnap.v4.Store.Drop:output_type -> farsnap.v4.BlockReply
-	16, // 30: farsnap.v4.Store.Recheck:output_type -> farsnap.v4.Empty
-	17, // [17:31] is the sub-list for method output_type
-	3,  // [3:17] is the sub-list for method input_type
+	15, // 0: farsnap.v4.BlockRequest.class:type_name -> farsnap.v4.Class
+	16, // 1: farsnap.v4.StoreReport.problems:type_name -> farsnap.v4.Problem
+	14, // 2: farsnap.v4.StoreReport.disks:type_name -> farsnap.v4.DiskReport
+	4,  // 3: farsnap.v4.Store.Read:input_type -> farsnap.v4.BlockRequest
+	4,  // 4: farsnap.v4.Store.Hydrate:input_type -> farsnap.v4.BlockRequest
+	4,  // 5: farsnap.v4.Store.Evict:input_type -> farsnap.v4.BlockRequest
+	6,  // 6: farsnap.v4.Store.Holdings:input_type -> farsnap.v4.HoldingsRequest
+	8,  // 7: farsnap.v4.Store.Keep:input_type -> farsnap.v4.KeepRequest
+	17, // 8: farsnap.v4.Store.Release:input_type -> farsnap.v4.Empty
+	17, // 9: farsnap.v4.Store.MakeWay:input_type -> farsnap.v4.Empty
+	17, // 10: farsnap.v4.Store.Spare:input_type -> farsnap.v4.Empty
+	11, // 11: farsnap.v4.Store.Verify:input_type -> farsnap.v4.StoreAuditRequest
+	17, // 12: farsnap.v4.Store.Status:input_type -> farsnap.v4.Empty
+	10, // 13: farsnap.v4.Store.Heartbeat:input_type -> farsnap.v4.StoreHeartbeat
+	9,  // 14: farsnap.v4.Store.Put:input_type -> farsnap.v4.StoreFrames
+	2,  // 15: farsnap.v4.Store.Digests:input_type -> farsnap.v4.DigestsRequest
+	4,  // 16: farsnap.v4.Store.Drop:input_type -> farsnap.v4.BlockRequest
+	1,  // 17: farsnap.v4.Store.Recheck:input_type -> farsnap.v4.RecheckRequest
+	5,  // 18: farsnap.v4.Store.Read:output_type -> farsnap.v4.BlockReply
+	5,  // 19: farsnap.v4.Store.Hydrate:output_type -> farsnap.v4.BlockReply
+	5,  // 20: farsnap.v4.Store.Evict:output_type -> farsnap.v4.BlockReply
+	7,  // 21: farsnap.v4.Store.Holdings:output_type -> farsnap.v4.HoldingsReply
+	5,  // 22: farsnap.v4.Store.Keep:output_type -> farsnap.v4.BlockReply
+	17, // 23: farsnap.v4.Store.Release:output_type -> farsnap.v4.Empty
+	17, // 24: farsnap.v4.Store.MakeWay:output_type -> farsnap.v4.Empty
+	0,  // 25: farsnap.v4.Store.Spare:output_type -> farsnap.v4.SpareRoom
+	12, // 26: farsnap.v4.Store.Verify:output_type -> farsnap.v4.StoreAudit
+	13, // 27: farsnap.v4.Store.Status:output_type -> farsnap.v4.StoreReport
+	10, // 28: farsnap.v4.Store.Heartbeat:output_type -> farsnap.v4.StoreHeartbeat
+	17, // 29: farsnap.v4.Store.Put:output_type -> farsnap.v4.Empty
+	3,  // 30: farsnap.v4.Store.Digests:output_type -> farsnap.v4.DigestsReply
+	5,  // 31: farsnap.v4.Store.Drop:output_type -> farsnap.v4.BlockReply
+	17, // 32: farsnap.v4.Store.Recheck:output_type -> farsnap.v4.Empty
+	18, // [18:33] is the sub-list for method output_type
+	3,  // [3:18] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1691,7 +1741,7 @@ func file_farsnap_v4_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_store_proto_rawDesc), len(file_farsnap_v4_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Store_Keep_FullMethodName      = "/farsnap.v4.Store/Keep"
 	Store_Release_FullMethodName   = "/farsnap.v4.Store/Release"
 	Store_MakeWay_FullMethodName   = "/farsnap.v4.Store/MakeWay"
+	Store_Spare_FullMethodName     = "/farsnap.v4.Store/Spare"
 	Store_Verify_FullMethodName    = "/farsnap.v4.Store/Verify"
 	Store_Status_FullMethodName    = "/farsnap.v4.Store/Status"
 	Store_Heartbeat_FullMethodName = "/farsnap.v4.Store/Heartbeat"
@@ -70,6 +71,8 @@ type StoreClient interface {
 	Release(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	// MakeWay has the store stop sparing the blocks of jobs whose pins have ended. It is for a large warm that fits.
 	MakeWay(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// Spare says how much the store can take before it evicts anything that is in use, or has lately been warmed.
+	Spare(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SpareRoom, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error)
@@ -203,6 +206,16 @@ func (c *storeClient) MakeWay(ctx context.Context, in *Empty, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *storeClient) Spare(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SpareRoom, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SpareRoom)
+	err := c.cc.Invoke(ctx, Store_Spare_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Verify(ctx context.Context, in *StoreAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StoreAudit], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Verify_FullMethodName, cOpts...)
@@ -320,6 +333,8 @@ type StoreServer interface {
 	Release(context.Context, *Empty) (*Empty, error)
 	// MakeWay has the store stop sparing the blocks of jobs whose pins have ended. It is for a large warm that fits.
 	MakeWay(context.Context, *Empty) (*Empty, error)
+	// Spare says how much the store can take before it evicts anything that is in use, or has lately been warmed.
+	Spare(context.Context, *Empty) (*SpareRoom, error)
 	// Verify checks every frame on this store's disk, and replaces the damaged. It
 	// sends running totals.
 	Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error
@@ -367,6 +382,9 @@ func (UnimplementedStoreServer) Release(context.Context, *Empty) (*Empty, error)
 }
 func (UnimplementedStoreServer) MakeWay(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MakeWay not implemented")
+}
+func (UnimplementedStoreServer) Spare(context.Context, *Empty) (*SpareRoom, error) {
+	return nil, status.Error(codes.Unimplemented, "method Spare not implemented")
 }
 func (UnimplementedStoreServer) Verify(*StoreAuditRequest, grpc.ServerStreamingServer[StoreAudit]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -508,6 +526,24 @@ func _Store_MakeWay_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_Spare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Spare(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Spare_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Spare(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(StoreAuditRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -634,6 +670,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MakeWay",
 			Handler:    _Store_MakeWay_Handler,
+		},
+		{
+			MethodName: "Spare",
+			Handler:    _Store_Spare_Handler,
 		},
 		{
 			MethodName: "Status",
