@@ -14,6 +14,6 @@ has no such tag. A request now counts until its round ends, and the wait names t
 Taking "no hold is left" for the sign would have let a replaced source return once its snapshots were deleted. An id in `source.dir` would go with a copy of it to another file system.
 
 The `directory` driver has nowhere to keep tags. It knows a head by its snapshot, so it still asks for a takeover if that is gone too, or was adopted by 0.1.0.
-That is by design, and [the manual](../../docs/retention.md#after-a-loss) says so: nothing is then left to tell this source from the wrong one, which would replace the site's tree unasked.
+That is by design, and [the manual](../../docs/internals/recovery.md#after-a-loss) says so: nothing is then left to tell this source from the wrong one, which would replace the site's tree unasked.
 
 Tests: `TestASourceWithAnOldDirectoryAndNoHoldsGoesOnUnasked`, `TestAWaitForASnapshotSaysThatTheDestinationIsRefused`. Cost: one synced xattr, or one `zfs set`, for each snapshot.
