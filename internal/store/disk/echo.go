@@ -183,7 +183,12 @@ func (d *Disk) resolve(by reader, buf []byte, echo block.Frame, at location) (_ 
 	if !d.dropAt(echo.ID(), at) || !d.labelled(echo.ID()) {
 		return nil, false // Without a label, its basis was only evicted.
 	}
-	d.noteDamage("the basis of an echo", block.ErrDamaged)
+	// A crash brings back the labels that were last released, but not the bases that went since. If one was damaged, that has been counted.
+	if _, replaced := basis.Basis(); basis == nil || replaced {
+		d.doubts.Add(1)
+	} else {
+		d.noteDamage("the basis of an echo", block.ErrDamaged)
+	}
 	return nil, true
 }
 

@@ -185,6 +185,28 @@ func TestAnEchoOfOtherBytesIsDamageAndNoAnswer(t *testing.T) {
 	assert.Greater(t, d.Stats().Doubts, doubts, "so that it is repaired")
 }
 
+func TestALabelThatACrashBringsBackIsNoDamage(t *testing.T) {
+	d, echo, basis := mustOpen(t, vfs.Default, t.TempDir(), 256<<20), version(2)[0], version(1)[0]
+	resume := d.PauseTidying()
+	for n, id := range []block.ID{basis, echo} {
+		putVersion(t, d, []block.ID{id}, block.Plain)
+		mustLabel(t, d, claimOfVersion(n), []block.ID{id})
+	}
+	_, seg, _ := d.locate(basis)
+	resume()
+	require.NoError(t, d.Close())
+	// The index is as it was last saved. The labels' files and the basis went after that.
+	labels, err := filepath.Glob(d.path("*" + labelSuffix))
+	require.NoError(t, err)
+	for _, path := range append(labels, d.path(seg.name())) {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	d = mustOpen(t, vfs.Default, d.dir, 256<<20)
+	defer d.Close()
+	d.Get(echo)
+	assert.Zero(t, d.Stats().Damaged)
+}
+
 func TestABasisIsNotRemovedFromUnderAnEchoWithoutALabel(t *testing.T) {
 	d, echo, basis := echoAndBasis(t)
 	for n := range 2 {
