@@ -78,6 +78,7 @@ type WarmOrder struct {
 	Pin           string                 `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"` // the name of a live pin; empty for the head
 	Targets       []*WarmTarget          `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
 	SourcePath    []byte                 `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"` // where the tree lies at the source; empty for what the source says
+	View          string                 `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`                               // for Order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +139,13 @@ func (x *WarmOrder) GetSourcePath() []byte {
 		return x.SourcePath
 	}
 	return nil
+}
+
+func (x *WarmOrder) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
 }
 
 // WarmTarget is a path or a glob.
@@ -444,13 +452,14 @@ var File_farsnap_v4_warm_proto protoreflect.FileDescriptor
 const file_farsnap_v4_warm_proto_rawDesc = "" +
 	"\n" +
 	"\x15farsnap/v4/warm.proto\x12\n" +
-	"farsnap.v4\"\x9a\x01\n" +
+	"farsnap.v4\"\xae\x01\n" +
 	"\tWarmOrder\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.farsnap.v4.WarmVerbR\x04verb\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\tR\x03pin\x120\n" +
 	"\atargets\x18\x03 \x03(\v2\x16.farsnap.v4.WarmTargetR\atargets\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\fR\n" +
-	"sourcePath\"\xd9\x01\n" +
+	"sourcePath\x12\x12\n" +
+	"\x04view\x18\x05 \x01(\tR\x04view\"\xd9\x01\n" +
 	"\n" +
 	"WarmTarget\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\tR\x04view\x12\x12\n" +
@@ -478,9 +487,10 @@ const file_farsnap_v4_warm_proto_rawDesc = "" +
 	"\bWarmVerb\x12\x16\n" +
 	"\x12WARM_VERB_ESTIMATE\x10\x00\x12\x12\n" +
 	"\x0eWARM_VERB_WARM\x10\x01\x12\x13\n" +
-	"\x0fWARM_VERB_EVICT\x10\x022E\n" +
+	"\x0fWARM_VERB_EVICT\x10\x022\x81\x01\n" +
 	"\x06Warmer\x12;\n" +
-	"\x04Warm\x12\x15.farsnap.v4.WarmOrder\x1a\x18.farsnap.v4.WarmProgress(\x010\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
+	"\x04Warm\x12\x15.farsnap.v4.WarmOrder\x1a\x18.farsnap.v4.WarmProgress(\x010\x01\x12:\n" +
+	"\x05Order\x12\x15.farsnap.v4.WarmOrder\x1a\x18.farsnap.v4.WarmProgress(\x01B\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
 	file_farsnap_v4_warm_proto_rawDescOnce sync.Once
@@ -512,9 +522,11 @@ var file_farsnap_v4_warm_proto_depIdxs = []int32{
 	4, // 4: farsnap.v4.OuterView.inner:type_name -> farsnap.v4.InnerView
 	4, // 5: farsnap.v4.InnerView.inner:type_name -> farsnap.v4.InnerView
 	1, // 6: farsnap.v4.Warmer.Warm:input_type -> farsnap.v4.WarmOrder
-	5, // 7: farsnap.v4.Warmer.Warm:output_type -> farsnap.v4.WarmProgress
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
+	1, // 7: farsnap.v4.Warmer.Order:input_type -> farsnap.v4.WarmOrder
+	5, // 8: farsnap.v4.Warmer.Warm:output_type -> farsnap.v4.WarmProgress
+	5, // 9: farsnap.v4.Warmer.Order:output_type -> farsnap.v4.WarmProgress
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
 	6, // [6:6] is the sub-list for extension extendee
 	0, // [0:6] is the sub-list for field type_name

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Warmer_Warm_FullMethodName = "/farsnap.v4.Warmer/Warm"
+	Warmer_Warm_FullMethodName  = "/farsnap.v4.Warmer/Warm"
+	Warmer_Order_FullMethodName = "/farsnap.v4.Warmer/Order"
 )
 
 // WarmerClient is the client API for Warmer service.
@@ -31,6 +32,9 @@ const (
 type WarmerClient interface {
 	// Warm sends running totals. The last are final if the call ends well.
 	Warm(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WarmOrder, WarmProgress], error)
+	// Order gives a mounted view the list of the files that its job will read. The first part has
+	// the view, and no targets. The report is on the list's first lines.
+	Order(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WarmOrder, WarmProgress], error)
 }
 
 type warmerClient struct {
@@ -54,6 +58,19 @@ func (c *warmerClient) Warm(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Warmer_WarmClient = grpc.BidiStreamingClient[WarmOrder, WarmProgress]
 
+func (c *warmerClient) Order(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WarmOrder, WarmProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Warmer_ServiceDesc.Streams[1], Warmer_Order_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WarmOrder, WarmProgress]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Warmer_OrderClient = grpc.ClientStreamingClient[WarmOrder, WarmProgress]
+
 // WarmerServer is the server API for Warmer service.
 // All implementations must embed UnimplementedWarmerServer
 // for forward compatibility.
@@ -63,6 +80,9 @@ type Warmer_WarmClient = grpc.BidiStreamingClient[WarmOrder, WarmProgress]
 type WarmerServer interface {
 	// Warm sends running totals. The last are final if the call ends well.
 	Warm(grpc.BidiStreamingServer[WarmOrder, WarmProgress]) error
+	// Order gives a mounted view the list of the files that its job will read. The first part has
+	// the view, and no targets. The report is on the list's first lines.
+	Order(grpc.ClientStreamingServer[WarmOrder, WarmProgress]) error
 	mustEmbedUnimplementedWarmerServer()
 }
 
@@ -75,6 +95,9 @@ type UnimplementedWarmerServer struct{}
 
 func (UnimplementedWarmerServer) Warm(grpc.BidiStreamingServer[WarmOrder, WarmProgress]) error {
 	return status.Error(codes.Unimplemented, "method Warm not implemented")
+}
+func (UnimplementedWarmerServer) Order(grpc.ClientStreamingServer[WarmOrder, WarmProgress]) error {
+	return status.Error(codes.Unimplemented, "method Order not implemented")
 }
 func (UnimplementedWarmerServer) mustEmbedUnimplementedWarmerServer() {}
 func (UnimplementedWarmerServer) testEmbeddedByValue()                {}
@@ -104,6 +127,13 @@ func _Warmer_Warm_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Warmer_WarmServer = grpc.BidiStreamingServer[WarmOrder, WarmProgress]
 
+func _Warmer_Order_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(WarmerServer).Order(&grpc.GenericServerStream[WarmOrder, WarmProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Warmer_OrderServer = grpc.ClientStreamingServer[WarmOrder, WarmProgress]
+
 // Warmer_ServiceDesc is the grpc.ServiceDesc for Warmer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -116,6 +146,11 @@ var Warmer_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Warm",
 			Handler:       _Warmer_Warm_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Order",
+			Handler:       _Warmer_Order_Handler,
 			ClientStreams: true,
 		},
 	},
