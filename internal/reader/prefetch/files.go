@@ -49,6 +49,7 @@ type File struct {
 	Executable bool
 	Loading    bool // as in Miss
 	Fed        bool // it comes by a feed
+	Ordered    bool // the job has given it in an order
 }
 
 // eager reports whether look-ahead would fetch all of the file anyway. It then needs no credit.

@@ -12,6 +12,14 @@ const (
 	leastWindow = 2 << 20
 )
 
+const (
+	flightFactor = 3
+	// maxFlight is a third more than 100 Gb/s carries in 60 ms.
+	maxFlight = 1 << 30
+	// leastPaceTime is the shortest time over which a rate is measured.
+	leastPaceTime = 100 * time.Millisecond
+)
+
 // pace is how much of a run has been read lately.
 type pace struct {
 	since          time.Time
@@ -29,6 +37,13 @@ func (p *pace) add(now time.Time, bytes int64) {
 }
 
 func (p *pace) window() int64 { return max(paceFactor*(p.latest+p.before), leastWindow) }
+
+// flight returns what a reader at this pace needs on its way, over a link with that round trip. One that the
+// window holds back reads it all in a round trip, so the window then grows by flightFactor each time that this is measured.
+func (p *pace) flight(now time.Time, roundTrip time.Duration) int64 {
+	rate := max(float64(p.before)/paceStep.Seconds(), float64(p.latest)/max(now.Sub(p.since), roundTrip, leastPaceTime).Seconds())
+	return int64(min(flightFactor*rate*roundTrip.Seconds(), maxFlight))
+}
 
 // At gives the time of the reads that follow.
 func (f *Files) At(now time.Time) { f.now = now }

@@ -53,7 +53,7 @@ func (v *View) keepOnDisk(w want, frame block.Frame) {
 	case w.pooled && v.pool.IsHome(frame.ID()): // The pool keeps it, with its proof.
 	case w.pooled:
 		v.host.disk.Put(v.diskJob, frame, disk.Spare)
-	case w.tally == nil || w.tally == &v.stats.readAhead || w.HydratedOnly:
+	case w.tally == nil || w.tally == &v.stats.readAhead || w.tally == &v.stats.order || w.HydratedOnly:
 		v.host.disk.Put(v.diskJob, frame, disk.Patient)
 	default: // A start's feeds and look-ahead wait for no disk.
 		v.host.disk.Put(v.diskJob, frame, disk.Hasty)

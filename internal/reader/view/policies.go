@@ -14,6 +14,7 @@ import (
 // policies fetch what a job hasn't asked for yet. The view tells them what the job does, by the
 // events in this file, and they use the view to list and to bring. None of them can change an answer.
 type policies struct {
+	orders ordering     // the lists that the job has given
 	ahead  readingAhead // within a file
 	nearby guessing     // the files beside one that the job waits for
 	fills  filling      // whole regions
@@ -54,7 +55,7 @@ func (e *readEvent) opensFile() bool { return e.first && e.part.Start == 0 }
 // start runs the policies until the view closes.
 func (p *policies) start(v *View) {
 	capacity := v.host.memory.Capacity()
-	p.loading.view, p.trail.view = v, v
+	p.loading.view, p.trail.view, p.orders.view = v, v, v
 	p.ahead = readingAhead{view: v, loading: &p.loading, readThrough: p.fills.offer, Files: prefetch.NewFiles(capacity)}
 	p.ahead.fetch = p.ahead.fetchLocked
 	p.follow = following{view: v, trail: &p.trail, opened: p.opened, Follower: prefetch.NewFollower(list.TurnOf(v.id), capacity)}
@@ -85,8 +86,12 @@ func (p *policies) entered(dir tree.Ino) {
 	}
 }
 
-// reading is the event of a read. It may wait for the view's list.
+// reading is the event of a read. It may wait for the view's list. One that the job has announced
+// says nothing of other files, so the policies that guess at those hear nothing of it.
 func (p *policies) reading(ctx context.Context, e readEvent) readEvent {
+	if e = p.orders.reading(e); e.file.Ordered {
+		return p.guide.askForLead(ctx, p.ahead.reading(ctx, e))
+	}
 	for _, tell := range p.onRead {
 		e = tell(ctx, e)
 	}
@@ -105,7 +110,7 @@ func (p *policies) opened(file tree.Ino) {
 func (p *policies) lacking() (done func()) { return p.follow.fetching() }
 
 func (p *policies) await(ctx context.Context, e *readEvent, ids []block.ID) {
-	if !e.listed && e.file.Size > block.Size { // It has waited for the list already.
+	if e.file.Ordered || !e.listed && e.file.Size > block.Size { // A long file has waited for the list already.
 		return
 	}
 	first := time.Now()
@@ -117,7 +122,7 @@ func (p *policies) await(ctx context.Context, e *readEvent, ids []block.ID) {
 // asking is the event of a read that is about to ask a store.
 func (p *policies) asking(e *readEvent, now time.Time) {
 	cold := prefetch.Miss{First: e.opensFile(), Cold: true}
-	if p.loading.cold.lasts(now) && cold.Counts(e.file.Stub, p.loading.view.looksAhead()) {
+	if !e.file.Ordered && p.loading.cold.lasts(now) && cold.Counts(e.file.Stub, p.loading.view.looksAhead()) {
 		p.nearby.expect(missedFile{e.file.Ino, e.dir})
 		p.fills.expect(e.dir)
 	}
@@ -126,13 +131,17 @@ func (p *policies) asking(e *readEvent, now time.Time) {
 // missed is the event of a read that a store has answered.
 func (p *policies) missed(file prefetch.File, id block.ID, m prefetch.Miss) {
 	now := time.Now()
+	defer p.ahead.missed(file, m, now)
+	if file.Ordered {
+		return
+	}
+	p.orders.missed(file.Ino, m.Dir)
 	whole := p.follow.missed(id, m)
 	if whole.Cold {
 		p.loading.cold.renew(now)
 		whole.Loading = p.loading.lasts(now)
 	}
 	p.fills.missed(file.Stub, whole)
-	p.ahead.missed(file, m, now)
 }
 
 // answering is the event of a read that has its bytes. It may wait a moment for the view's loader.

@@ -59,6 +59,7 @@ type PrefetchStats struct {
 	FileFeed  Prefetched `json:"file_feed"`
 	List      Prefetched `json:"list"`
 	Region    Prefetched `json:"region"`
+	Order     Prefetched `json:"order"`
 	// Loader is what a loader has put in the kernel, from any of those.
 	Loader Prefetched `json:"loader"`
 }
@@ -102,7 +103,7 @@ type counters struct {
 	site, disk, pool supplied
 	clock            waitClock
 
-	readAhead, fileFeed, list, region, loader memory.Tally
+	readAhead, fileFeed, list, region, order, loader memory.Tally
 }
 
 func (c *counters) waitedCold(d time.Duration) {
@@ -120,6 +121,6 @@ func (v *View) Stats() Stats {
 		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
 		Waited:   v.stats.clock.read(time.Duration(v.stats.coldNanos.Load())),
 		ListWait: time.Duration(v.stats.listNanos.Load()), listBytes: v.stats.listBytes.Load(),
-		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.loader)},
+		Prefetch: PrefetchStats{total(&v.stats.readAhead), total(&v.stats.fileFeed), total(&v.stats.list), total(&v.stats.region), total(&v.stats.order), total(&v.stats.loader)},
 	}
 }

@@ -79,6 +79,7 @@ type Host struct {
 	pool      *pool.Pool  // likewise
 	poolAfter time.Duration
 	flights   flights[block.ID]
+	ordering  atomic.Int64 // views that have orders
 }
 
 // NewHost returns a host whose caches take up to about cacheBytes of memory.
@@ -130,6 +131,7 @@ type View struct {
 	walk       walkState
 	policies   policies
 	scattering scattering
+	roundTrip  roundTrip
 	budget     prefetch.Budget
 	stats      *counters // apart, since cached blocks point to its tallies and outlast the view
 

@@ -85,6 +85,7 @@ type agent struct {
 	pool     *pool.Pool  // nil without those, or without agent.peer_listen
 	exit     context.CancelFunc
 	loaders  *loaders
+	orders   orders
 
 	// creating lets uses that come together share one view. It is held across writes to the disk.
 	creating sync.Mutex
@@ -213,6 +214,7 @@ func start(cfg *config.Config) (a *agent, err error) {
 		return nil, err
 	}
 	a.resume(records, devices)
+	a.resumeOrders(filepath.Join(dir, "orders"))
 	a.releaseStrayHolds()
 	a.layers.Resume()
 	a.leases.EndOrphans()

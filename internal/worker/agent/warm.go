@@ -39,6 +39,7 @@ type warmer struct {
 type turnKey struct {
 	uid     uint32
 	fetches bool
+	orders  bool
 }
 
 func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
@@ -51,7 +52,7 @@ func (w *warmer) Warm(stream pb.Warmer_WarmServer) error {
 	if order.Verb == pb.WarmVerb_WARM_VERB_EVICT && caller.UID != 0 {
 		return errors.New("permission denied: the stores are shared by all users, so only root may evict")
 	}
-	done, err := w.takeTurn(ctx, turnKey{caller.UID, order.Verb == pb.WarmVerb_WARM_VERB_WARM})
+	done, err := w.takeTurn(ctx, turnKey{uid: caller.UID, fetches: order.Verb == pb.WarmVerb_WARM_VERB_WARM})
 	if err != nil {
 		return err
 	}
