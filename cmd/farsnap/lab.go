@@ -120,6 +120,7 @@ func newLabUp() *cobra.Command {
 	flags.Var(&options.DiskCache, "disk-cache", "that each agent keeps on disk (default: none)")
 	flags.Var(&options.PoolAfter, "pool-after", "from a job's start until its workers pool those caches (default 30s)")
 	flags.Var(&options.Interval, "interval", "between snapshots (default 5m)")
+	flags.Var(&options.FreshInterval, "fresh-interval", "the least time between those that jobs ask for with --fresh (default 30s)")
 	flags.Var(&options.HoldBudget, "hold-budget", "space that held snapshots may take at the source (default: half of what the live tree leaves)")
 	flags.Var(&options.PinLifetime, "pin-lifetime", "of a pin that nobody renews (default 24h)")
 	flags.BoolVar(&options.Neighbours, "neighbours", true, "have the agents pass popular contents to each other")

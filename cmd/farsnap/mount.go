@@ -22,14 +22,18 @@ func init() {
 		Example: "  farsnap mount ~/ashford --pin job-42 --look-ahead",
 		Args:    cobra.ExactArgs(1),
 	}
-	request, report := viewFlags(cmd), reports(cmd)
+	request, freshen, report := viewFlags(cmd), freshFlag(cmd), reports(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := loadConfig()
 		if err != nil {
 			return err
 		}
+		r := request(args[0])
+		if err := freshen(cfg, r); err != nil {
+			return err
+		}
 		done := sayIfWaiting(cmd)
-		pin, err := agent.Mount(cmd.Context(), cfg, request(args[0]))
+		pin, err := agent.Mount(cmd.Context(), cfg, r)
 		done()
 		if err != nil {
 			return err

@@ -57,13 +57,14 @@ its jobs last had, or unpin it and start the name on the newest snapshot with --
 	cmd.Flags().Var(&lifetime, "for", "keep the pin for this long after its last use, such as 30d")
 	cmd.MarkFlagsMutuallyExclusive("claim", "afresh")
 	cmd.MarkFlagsMutuallyExclusive("like", "claim")
-	maxAge, report := maxAgeFlag(cmd), reports(cmd)
+	maxAge, freshen, report := maxAgeFlag(cmd), freshFlag(cmd), reports(cmd)
+	cmd.MarkFlagsMutuallyExclusive("fresh", "claim")
+	cmd.MarkFlagsMutuallyExclusive("fresh", "like")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := loadConfigOnceServed()
 		if err != nil {
 			return err
 		}
-		defer sayIfWaiting(cmd)()
 		request := &pb.ViewRequest{Pin: args[0], Subtree: []byte(tree.JoinSubtrees(*subtrees...)), MaxAgeNanos: int64(*maxAge), Claim: *claim, DespiteRestore: *afresh}
 		request.Like, request.LifetimeNanos = *like, int64(lifetime)
 		if *share {
@@ -71,6 +72,10 @@ its jobs last had, or unpin it and start the name on the newest snapshot with --
 		} else if cmd.Flags().Changed("share") {
 			request.Sharing = pb.Sharing_SHARING_PRIVATE
 		}
+		if err := freshen(cfg, request); err != nil {
+			return err
+		}
+		defer sayIfWaiting(cmd)()
 		grant, err := agent.Pin(cmd.Context(), cfg, request)
 		if err != nil {
 			return err

@@ -39,7 +39,7 @@ without a name. $FARSNAP_SNAPSHOT tells the command which snapshot it has.`,
 
 // jobFlags gives cmd the flags of `run` and `shell` that `mount` lacks, and returns what gets a job its view.
 func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
-	writable := writableFlags(cmd)
+	writable, freshen := writableFlags(cmd), freshFlag(cmd)
 	results := cmd.Flags().StringArray("results", nil,
 		"show a directory of the site's shared file system in the view, as `PATH=DIR`; without =DIR, yours in the site's default place (may be repeated)")
 	also := cmd.Flags().StringArray("also", nil, "also show another deployment's tree, as `PATH=CONFIG`, where CONFIG is that one's for this worker (may be repeated)")
@@ -64,6 +64,7 @@ func jobFlags(cmd *cobra.Command) func(*pb.ViewRequest) (*job.Job, error) {
 		}
 		trees := append([]job.Tree{{Config: cfg, Request: request, Flag: "--at"}}, others...)
 		for i, t := range trees {
+			trees[i].Freshen = func() error { return freshen(t.Config, t.Request) }
 			trees[i].SayIfWaiting = func() func() {
 				return sayIfJobWaits(cmd, func() (*config.Config, error) { return t.Config, nil }, t.Request.Writable.GetKeep())
 			}

@@ -16,7 +16,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "shell",
 		Short: "Browse the newest snapshot in a shell",
-		Long: `Start $SHELL inside a fresh view. Its pin has a name, in $FARSNAP_PIN, and
+		Long: `Start $SHELL inside a new view. Its pin has a name, in $FARSNAP_PIN, and
 outlives the shell, so a job that is given that name runs on the very same tree.`,
 		Example: "  farsnap shell --at /data",
 		Args:    cobra.NoArgs,

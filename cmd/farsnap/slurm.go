@@ -40,7 +40,7 @@ func slurmSweepCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	interval := cmd.Flags().Duration("interval", 30*time.Second, "the time between sweeps")
-	warm := cmd.Flags().Bool("warm", true, "fetch what --farsnap-warm names; give --warm=false for each of a site's trees but the first")
+	warm := cmd.Flags().Bool("warm", true, "serve --farsnap-warm and --farsnap-fresh; give --warm=false for each of a site's trees but the first")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := loadConfig()
 		if err != nil {

@@ -14,6 +14,7 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <limits.h>
+#include <linux/magic.h>
 #include <mntent.h>
 #include <pthread.h>
 #include <pwd.h>
@@ -28,6 +29,7 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -41,7 +43,7 @@ SPANK_PLUGIN(farsnap, 1)
 #define NAMESPACE "/proc/thread-self/ns/mnt"
 
 #define SEEN "SLURM_FARSNAP_SEEN"
-#define UNHELD "SLURM_FARSNAP_UNHELD" /* tells the sweep that a job's hold came later, and isn't for its warm */
+#define UNHELD "SLURM_FARSNAP_UNHELD" /* tells the sweep that a job's hold came later, and isn't one that it should lift */
 #define LOST_VIEW "farsnap:lost-view" /* in the AdminComment of a job that the watcher has ended */
 #define UNSAVED "farsnap:unsaved" /* likewise, of one whose writes couldn't be copied out */
 
@@ -54,9 +56,10 @@ SPANK_PLUGIN(farsnap, 1)
 #define ADVICE_FD 4
 #define WATCH_FD 5
 
-enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, EACH_NODE, WARM, RESULTS, FLAGS };
+enum { PIN, SUBTREE, LOOK_AHEAD, MAX_AGE, WRITABLE, WRITABLE_SIZE, WRITABLE_REBASE, EACH_NODE, WARM, RESULTS, FRESH, FLAGS };
 
 static const char keep_nothing[] = "/dev/null"; /* the value of a bare --farsnap-writable */
+static const char usual_wait[] = "default"; /* and of a bare --farsnap-fresh */
 
 extern slurm_conf_t slurm_conf;
 
@@ -91,7 +94,7 @@ static char warnings[8192]; /* what the command said when it succeeded */
 /* Slurm passes SLURM_ variables on to every step, even with --export=NONE. */
 static const char *variables[] = { "SLURM_FARSNAP_PIN", "SLURM_FARSNAP_SUBTREE", "SLURM_FARSNAP_LOOK_AHEAD", "SLURM_FARSNAP_MAX_AGE",
 	"SLURM_FARSNAP_WRITABLE", "SLURM_FARSNAP_WRITABLE_SIZE", "SLURM_FARSNAP_WRITABLE_REBASE", "SLURM_FARSNAP_WRITABLE_EACH_NODE",
-	"SLURM_FARSNAP_WARM", "SLURM_FARSNAP_RESULTS" };
+	"SLURM_FARSNAP_WARM", "SLURM_FARSNAP_RESULTS", "SLURM_FARSNAP_FRESH" };
 
 /*
  * Slurm passes a job's flags on to those that it submits in variables of its own, which beat
@@ -101,7 +104,7 @@ static void forget_replayed_flags(void)
 {
 	static const char *prefixes[] = { "SLURM_SPANK__SLURM_SPANK_OPTION", "_SLURM_SPANK_OPTION" };
 	static const char *options[] = { "pin", "subtree", "look_ahead", "max_age", "writable", "writable_size", "writable_rebase",
-		"writable_each_node", "warm", "results" };
+		"writable_each_node", "warm", "results", "fresh" };
 	char name[128];
 
 	for (int i = 0; i < 2 * FLAGS; i++) {
@@ -144,7 +147,7 @@ static int is_typed_bare(int which)
 /* The command line overrides a script, as with Slurm's own options. Two values in one place are an error. */
 static int refuse_repeat(int which, const char *value)
 {
-	int typed = value == keep_nothing ? is_typed_bare(which) : on_command_line(value);
+	int typed = value == keep_nothing || value == usual_wait ? is_typed_bare(which) : on_command_line(value);
 	const char *earlier = given[typed][which], *scripts = given[0][which];
 
 	if (earlier && strcmp(earlier, value)) {
@@ -202,15 +205,33 @@ static int take_path(int which, const char *path)
 	return setenv(variables[which], *list, 1);
 }
 
+static int is_sbatch(void)
+{
+	return !!strstr(program_invocation_short_name, "sbatch");
+}
+
+static int is_step(void)
+{
+	return spank_context() == S_CTX_LOCAL && getenv("SLURM_JOB_ID");
+}
+
 static int take_flag(int which, const char *value, int remote)
 {
 	if (remote)
 		return 0;
 	forget_replayed_flags(); /* An earlier component's would beat this one's #SBATCH line too. */
-	if (which == WARM && !strstr(program_invocation_short_name, "sbatch")) {
+	if (flags[which].has_arg == 2 && value && !strcmp(value, "(null)")) /* That is how Slurm replays a bare flag. */
+		value = NULL;
+	if (which == WARM && !is_sbatch()) {
 		slurm_error("farsnap: --farsnap-warm is only for sbatch; run `farsnap warm` first");
 		return -1;
 	}
+	if (which == FRESH && is_step()) {
+		slurm_error("farsnap: a step has its job's snapshot; give --farsnap-fresh to the job");
+		return -1;
+	}
+	if (which == FRESH && !value)
+		value = usual_wait;
 	if (which == SUBTREE || which == WARM || which == RESULTS)
 		return take_path(which, value);
 	if (which == WRITABLE)
@@ -233,6 +254,7 @@ static struct spank_option flags[FLAGS] = {
 	{ "farsnap-writable-each-node", NULL, "Give each of the job's nodes a layer of its own, which nothing keeps.", 0, EACH_NODE, take_flag },
 	{ "farsnap-warm", "PATH", "Fetch this while the job is queued, and then lift its --hold. May be given several times.", 1, WARM, take_flag },
 	{ "farsnap-results", "PATH=DIR", "Show DIR, on the shared file system, at PATH in the tree. May be given several times.", 1, RESULTS, take_flag },
+	{ "farsnap-fresh", "TIME", "Wait for a snapshot that is taken from now on, and fail after TIME (default 10m).", 2, FRESH, take_flag },
 };
 
 static int has_options(void)
@@ -245,7 +267,7 @@ static void log_in(const char *dir)
 {
 	char *path;
 
-	if (strstr(program_invocation_short_name, "sbatch") && has_options() && !slurm_option_isset(&opt, "output") &&
+	if (is_sbatch() && has_options() && !slurm_option_isset(&opt, "output") &&
 	    asprintf(&path, "%s/slurm-%s.out", dir, slurm_option_isset(&opt, "array") ? "%A_%a" : "%j") > 0)
 		slurm_option_set(&opt, "output", path, false);
 }
@@ -305,7 +327,9 @@ static void describe(spank_t sp, const char *hook, int fd)
 
 	spank_get_item(sp, S_JOB_ID, &job);
 	dprintf(fd, "hook=%s%cjob=%u%c", hook, 0, job, 0);
-	if (!strcmp(hook, "submit")) {
+	if (!strcmp(hook, "submit") || !strcmp(hook, "fresh")) {
+		dprintf(fd, "batch=%d%cadvice=%d%c", is_sbatch(), 0, advice < 0 ? 0 : ADVICE_FD, 0);
+		dprintf(fd, "quiet=%d%c", has_options() && slurm_option_isset(&opt, "quiet"), 0);
 		dprintf(fd, "several=%d%cchdir=%s%c", several, 0, (has_options() ? slurm_option_get(&opt, "chdir") : NULL) ?: "", 0);
 		for (int i = 0; i < FLAGS; i++)
 			dprintf(fd, "%s=%s%c", variables[i], getenv(variables[i]) ?: "", 0);
@@ -546,6 +570,7 @@ int slurm_spank_init(spank_t sp, int argc, char **argv)
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR) {
 		forget_replayed_flags();
 		unsetenv(variables[WARM]); /* No job inherits that, since it would lift its hold. */
+		unsetenv(variables[FRESH]);
 		unsetenv(UNHELD);
 	}
 	for (int i = 0; i < FLAGS; i++)
@@ -558,17 +583,23 @@ static int note_hold(void)
 {
 	static int components;
 	int first = !components++;
+	const char *warm = getenv(variables[WARM]), *fresh = getenv(variables[FRESH]);
 
-	if (!getenv(variables[WARM]) || !has_options())
+	if (!warm && !fresh)
 		return unsetenv(UNHELD);
+	if (!has_options()) /* A fresh job then waits at its start. */
+		return warm ? unsetenv(UNHELD) : setenv(UNHELD, "1", 1);
 	if (slurm_option_isset(&opt, "export-file")) {
-		slurm_error("farsnap: --export-file hides --farsnap-warm from the sweep; use --export, or run `farsnap warm` first");
+		slurm_error("farsnap: --export-file hides %s from the sweep; use --export, or run `%s` first",
+			    warm ? "--farsnap-warm" : "--farsnap-fresh", warm ? "farsnap warm" : "farsnap pin --fresh");
 		return -1;
 	}
-	if (slurm_option_isset(&opt, "hold"))
-		return unsetenv(UNHELD);
+	if (slurm_option_isset(&opt, "hold")) /* Only a warm is a reason to lift the user's own. */
+		return warm ? unsetenv(UNHELD) : setenv(UNHELD, "1", 1);
 	if (!first)
 		return 0;
+	if (fresh)
+		return slurm_option_set(&opt, "hold", NULL, false);
 	slurm_info("farsnap: the job may start before --farsnap-warm has fetched its inputs; add --hold to make it wait");
 	return setenv(UNHELD, "1", 1);
 }
@@ -603,14 +634,9 @@ static int submit_flags(spank_t sp)
 	for (int i = 0; i < FLAGS; i++)
 		if (spank_job_control_setenv(sp, variables[i] + strlen("SLURM_"), getenv(variables[i]) ?: "", 1))
 			return -1;
-	if (strstr(program_invocation_short_name, "sbatch") && setenv(SEEN, "1", 1))
+	if (is_sbatch() && setenv(SEEN, "1", 1))
 		return -1;
 	return spank_job_control_setenv(sp, "FARSNAP_SUBMISSION", submission, 1) ? -1 : 0;
-}
-
-static int is_step(void)
-{
-	return spank_context() == S_CTX_LOCAL && getenv("SLURM_JOB_ID");
 }
 
 /* The nodes that Slurm chooses for a number of tasks are known only when the job starts. A step asks for none. */
@@ -629,6 +655,26 @@ static int asks_for_several_nodes(void)
 	return atoi(most ? most + 1 : range) > 1;
 }
 
+static int run_at_submission(spank_t sp, const char *hook, const struct tree *tree)
+{
+	sighandler_t inherited = signal(SIGCHLD, SIG_DFL); /* If it is ignored, the command's status is lost. */
+
+	run(sp, hook, tree);
+	signal(SIGCHLD, inherited);
+	dprintf(STDERR_FILENO, "%s", warnings);
+	*warnings = 0;
+	log_failure();
+	return *failure ? -1 : 0;
+}
+
+/* The command looks more closely. */
+static int may_be_in_view(void)
+{
+	struct statfs here;
+
+	return getenv("FARSNAP_PIN_ID") || (!statfs(".", &here) && here.f_type == FUSE_SUPER_MAGIC);
+}
+
 /* A machine that only submits may lack the command. The job's nodes then find the mistake. */
 static int refuse_bad_flags(spank_t sp)
 {
@@ -637,16 +683,24 @@ static int refuse_bad_flags(spank_t sp)
 
 	for (int i = 0; i < FLAGS; i++)
 		any |= is_given(i);
-	if (!any || !trees->argc || access(trees->argv[0], X_OK))
+	if ((!any && !(is_sbatch() && may_be_in_view())) || !trees->argc || access(trees->argv[0], X_OK))
 		return 0;
-	sighandler_t inherited = signal(SIGCHLD, SIG_DFL); /* If it is ignored, the command's status is lost. */
+	return run_at_submission(sp, "submit", trees);
+}
 
-	run(sp, "submit", trees);
-	signal(SIGCHLD, inherited);
-	dprintf(STDERR_FILENO, "%s", warnings);
-	*warnings = 0;
-	log_failure();
-	return *failure ? -1 : 0;
+/* srun and salloc have a user who waits with them, so they ask for nodes only once the snapshot is there. */
+static int await_fresh(spank_t sp)
+{
+	int failed = 0;
+
+	if (is_sbatch() || !getenv(variables[FRESH]))
+		return 0;
+	advice = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, WATCH_FD + 1);
+	for (struct tree *tree = trees; tree < trees_end && !failed; tree++)
+		failed = run_at_submission(sp, "fresh", tree);
+	close(advice);
+	advice = -1;
+	return failed ?: unsetenv(variables[FRESH]);
 }
 
 /* Slurm calls no other hook in the process of a prolog or an epilog. */
@@ -703,7 +757,7 @@ int slurm_spank_init_post_opt(spank_t sp, int, char **argv)
 	if (!is_first_line(argv))
 		return 0;
 	if (spank_context() == S_CTX_LOCAL || spank_context() == S_CTX_ALLOCATOR)
-		return refuse_bad_flags(sp) ?: note_hold() ?: submit_flags(sp);
+		return refuse_bad_flags(sp) ?: await_fresh(sp) ?: note_hold() ?: submit_flags(sp);
 	if (spank_remote(sp) != 1 || spank_get_item(sp, S_JOB_STEPID, &step) || step == SLURM_EXTERN_CONT)
 		return 0;
 	spank_unsetenv(sp, SEEN);

@@ -61,6 +61,7 @@ type Options struct {
 	DiskCache        config.Size // of each agent; default: none
 
 	Interval        config.Duration
+	FreshInterval   config.Duration
 	HoldBudget      config.Size
 	MaxPins         int
 	PinLifetime     config.Duration

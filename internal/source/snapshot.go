@@ -82,6 +82,7 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 		due := time.Now().Add(time.Duration(s.cfg.Interval))
 		recovered, err := s.recoverIfBehind(ctx)
 		if recovered {
+			s.mu.Update(s.fresh.Restart)
 			if err != nil {
 				monitor.Sleep(ctx, time.Second)
 			}
@@ -93,11 +94,12 @@ func (s *daemon) snapshotLoop(ctx context.Context) {
 		s.mu.AwaitFor(ctx, time.Until(due), func() bool {
 			newest := s.history.Newest()
 			deleted := s.isGoneLocked(newest) && s.loop.replaced != newest.UUID // New jobs would get errors until the next.
-			return deleted || s.awaitsReaderLocked() || s.loop.requested || s.loop.recovering || s.catalog.Damage() != nil
+			return deleted || s.awaitsReaderLocked() || s.loop.requested || s.fresh.Due() || s.loop.recovering || s.catalog.Damage() != nil
 		})
 		if s.catalog.Damage() != nil {
 			slog.Error("the catalog is corrupt; dropping it, to recover it from the destination", "error", s.catalog.Damage())
 			s.failures.Note("drop the corrupt catalog", "stop the source and delete source.dir/catalog", s.dropCatalog(s.catalog.Wipe))
+			s.mu.Update(s.fresh.Restart)
 			s.awaitPlace(ctx)
 		}
 	}
@@ -111,6 +113,7 @@ func (s *daemon) round(ctx context.Context) error {
 	defer cancel()
 	s.mu.Update(func() {
 		s.loop.begun++
+		s.fresh.Begin()
 		s.loop.began = time.Now()
 		if newest := s.history.Newest(); s.isGoneLocked(newest) {
 			s.loop.replaced = newest.UUID
@@ -140,6 +143,7 @@ func (s *daemon) round(ctx context.Context) error {
 		defer s.refreshLocked()
 		if ctx.Err() == nil {
 			s.loop.ended, s.loop.err, s.loop.outlived = s.loop.begun, err, s.loop.replaced
+			s.fresh.End(time.Now(), err == nil && s.loop.refusal == nil, s.history.Newest().Number)
 			if !s.loop.looked && looked {
 				s.loop.looked, s.loop.firstFound = true, s.history.Newest().Number
 			}
@@ -172,9 +176,12 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 		return err
 	}
 	s.savePublished()
-	began := time.Now()
+	began, floor := time.Now(), s.floor()
 	taken, err := s.take(ctx)
-	s.mu.Update(func() { s.loop.refusal, _ = errors.AsType[*driver.RefusalError](err) })
+	s.mu.Update(func() {
+		s.loop.refusal, _ = errors.AsType[*driver.RefusalError](err)
+		s.fresh.Took(taken, err, floor)
+	})
 	if errors.Is(err, driver.ErrNothingNew) {
 		return nil
 	} else if err != nil {

@@ -33,6 +33,7 @@ import (
 	"farsnap/internal/rpc/wire"
 	"farsnap/internal/source/catalogcopy"
 	"farsnap/internal/source/driver"
+	"farsnap/internal/source/fresh"
 	"farsnap/internal/source/joblist"
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/link"
@@ -98,6 +99,7 @@ type daemon struct {
 	noted        uuid.UUID          // the last offer that the driver was told of
 	contacts     map[string]*contact
 	loop         loopState
+	fresh        fresh.Rounds
 	space        retain.Meter
 	backup       catalogcopy.Copy
 	restore      restoreState
@@ -113,6 +115,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 		cfg: cfg.Source, id: m.id, started: time.Now(),
 		doubted: map[uuid.UUID]bool{}, contacts: map[string]*contact{},
 		loop: loopState{regained: map[uuid.UUID]bool{}}, configPath: cfg.Path,
+		fresh: fresh.New(time.Duration(cfg.Source.FreshInterval)),
 	}
 	if s.ledger, err = ledger.Load(s.cfg.Dir); err != nil {
 		return err
@@ -220,7 +223,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	server.Register(&pb.Comparer_ServiceDesc, serve.NewComparer(&s.files, s.link, s), wire.Access{"Compare": {pki.Store}})
 	operator, destination := []pki.Role{pki.Source}, []pki.Role{pki.Catalog}
 	server.Register(&pb.Source_ServiceDesc, s, wire.Access{
-		"Sync": destination, "NameJobs": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},
+		"Sync": destination, "Freshen": destination, "NameJobs": destination, "Lend": destination, "Report": {pki.Source, pki.Catalog},
 		"Take": operator, "Pause": operator, "Holds": operator, "Break": operator, "Forget": operator, "TakeOver": operator,
 	})
 

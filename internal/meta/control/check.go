@@ -64,6 +64,8 @@ func checkPinRequest(request *pb.PinRequest) error {
 		return checkName(model)
 	} else if request.Like != "" && len(request.Subtree) > 0 {
 		return invalid("a pin that is like another has its subtrees; leave out --subtree")
+	} else if request.Fresh != 0 && (request.Like != "" || request.Claim != "") {
+		return invalid("a pin that is claimed, or like another, has its snapshot already; leave out --fresh")
 	}
 	if pb.Sharing_name[int32(request.Sharing)] == "" || name == "" && request.Sharing == pb.Sharing_SHARING_SHARED {
 		return invalid("only a pin with a name can be shared")

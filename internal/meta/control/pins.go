@@ -177,7 +177,7 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 			pin.Name, shown, tree.Subtrees(request.Subtree).Quoted())
 	}
 	if !tied && pin.Id != request.Id { // A repeat gets the first call's answer.
-		if err := cmp.Or(checkAlike(tx, pin, request), checkAge(request, pin.Snapshot, "a pin stays on its snapshot, so use a new name, or allow more")); err != nil {
+		if err := cmp.Or(checkAlike(tx, pin, request), checkFresh(request, pin), checkAge(request, pin.Snapshot, "a pin stays on its snapshot, so use a new name, or allow more")); err != nil {
 			return false, err
 		}
 	}
@@ -221,7 +221,7 @@ func (n *Node) newPin(ctx context.Context, tx *quorum.Tx, request *pb.PinRequest
 		return nil, status.Errorf(codes.FailedPrecondition, "this worker remembers snapshot %d, which the operator has dismissed; "+
 			"stop the agent, delete pins/high-water.json from agent.dir, and start it again", request.AtLeast)
 	}
-	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number == 0 || len(site) == 0 || headInDoubt(tx) {
+	if !n.witness(tx, request.AtLeast, callerName(ctx), false) || head.Number < max(request.Fresh, 1) || len(site) == 0 || headInDoubt(tx) {
 		return nil, nil
 	}
 	model, err := modelOf(tx, request)

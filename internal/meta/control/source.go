@@ -22,3 +22,12 @@ func checkAge(request *pb.PinRequest, snapshot *pb.Snapshot, remedy string) erro
 	return status.Errorf(codes.OutOfRange, "snapshot %d is %v old, and the job allows %v; %s",
 		snapshot.GetNumber(), age.Round(time.Second), limit, remedy)
 }
+
+// checkFresh refuses to join a pin from before the snapshot that the caller has waited for.
+func checkFresh(request *pb.PinRequest, pin *pb.Pin) error {
+	if pin.Snapshot.GetNumber() >= request.Fresh {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "pin %q is live on snapshot %d, and the fresh one is %d; a pin stays on its snapshot, so use a new name",
+		pin.Name, pin.Snapshot.GetNumber(), request.Fresh)
+}

@@ -57,6 +57,7 @@ type Replica struct {
 	finder   *sources.Finder
 	treePath treePath
 	echoes   echoes
+	fresh    freshCalls
 	growth   forecast.Watch
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
@@ -170,7 +171,7 @@ func (r *Replica) register(server *wire.Server) {
 	sender.Relay(r.receiver)
 	sender.Register(server, pki.Catalog, pki.Store, pki.Source)
 	anyone := []pki.Role{pki.Catalog, pki.Store, pki.Worker}
-	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog, pki.Store}, "Status": anyone, "Wait": anyone, "AuditPins": anyone})
+	server.Register(&pb.Replica_ServiceDesc, r, wire.Access{"Holdings": {pki.Catalog, pki.Store}, "Status": anyone, "Wait": anyone, "Fresh": anyone, "AuditPins": anyone})
 }
 
 // Run replicates until ctx ends.
@@ -181,7 +182,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.watchSyncs, r.giveWay, r.tryStalled,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.watchSyncs, r.giveWay, r.tryStalled, r.freshen,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) }, func(ctx context.Context) { r.control.Lead(ctx, r.tellWays) })
 }
 

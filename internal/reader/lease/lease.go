@@ -114,6 +114,7 @@ type Request struct {
 	Shell    bool          // the pin is a shell's own
 	JoinOnly bool          // make no pin
 	MaxAge   time.Duration // of the snapshot; zero for any
+	Fresh    uint64        // the least snapshot that will do: see pb.PinRequest
 
 	Lifetime time.Duration // without a renewal; zero for the site's, or as it is
 	Like     string        // the name of a pin whose tree this one must have
@@ -156,7 +157,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	request := &pb.PinRequest{
 		Id: uuid.NewString(), Name: name, Subtree: []byte(subtrees),
 		Owner: r.Owner, AtLeast: floor, Afresh: r.Afresh, Job: r.Job, Sharing: r.Sharing, JoinOnly: r.JoinOnly,
-		MaxAgeNanos: int64(r.MaxAge), Shell: r.Shell, Shown: m.highWater.shown().named(name),
+		MaxAgeNanos: int64(r.MaxAge), Fresh: r.Fresh, Shell: r.Shell, Shown: m.highWater.shown().named(name),
 		Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix, LifetimeNanos: int64(r.Lifetime), Like: like,
 	}
 	if r.Name == "" {

@@ -38,6 +38,7 @@ type ViewRequest struct {
 	LifetimeNanos    int64                  `protobuf:"varint,24,opt,name=lifetime_nanos,json=lifetimeNanos,proto3" json:"lifetime_nanos,omitempty"`    // for Pin, as in PinRequest
 	Like             string                 `protobuf:"bytes,25,opt,name=like,proto3" json:"like,omitempty"`                                            // likewise
 	MaxAgeNanos      int64                  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // as in PinRequest
+	Fresh            uint64                 `protobuf:"varint,51,opt,name=fresh,proto3" json:"fresh,omitempty"`                                         // likewise
 	Claim            string                 `protobuf:"bytes,64,opt,name=claim,proto3" json:"claim,omitempty"`                                          // likewise
 	DespiteRestore   bool                   `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // likewise
 	FirstUseUnix     int64                  `protobuf:"varint,63,opt,name=first_use_unix,json=firstUseUnix,proto3" json:"first_use_unix,omitempty"`     // likewise
@@ -176,6 +177,13 @@ func (x *ViewRequest) GetLike() string {
 func (x *ViewRequest) GetMaxAgeNanos() int64 {
 	if x != nil {
 		return x.MaxAgeNanos
+	}
+	return 0
+}
+
+func (x *ViewRequest) GetFresh() uint64 {
+	if x != nil {
+		return x.Fresh
 	}
 	return 0
 }
@@ -1009,7 +1017,7 @@ var File_farsnap_v4_agent_proto protoreflect.FileDescriptor
 const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v4/agent.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/layers.proto\"\xcb\x04\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x17farsnap/v4/layers.proto\"\xe1\x04\n" +
 	"\vViewRequest\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\tR\x03pin\x12\x18\n" +
 	"\asubtree\x18\x02 \x01(\fR\asubtree\x12\x1d\n" +
@@ -1027,6 +1035,7 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
 	"\x04like\x18\x19 \x01(\tR\x04like\x12\"\n" +
 	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
+	"\x05fresh\x183 \x01(\x04R\x05fresh\x12\x14\n" +
 	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
 	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"Z\n" +

@@ -552,8 +552,10 @@ type PinRequest struct {
 	// Starting afresh and setting the sharing fail with ABORTED if the name is no longer so.
 	Seen *NameState `protobuf:"bytes,23,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Unless zero, an older snapshot is refused with OUT_OF_RANGE. A tied job keeps its pin.
-	MaxAgeNanos int64  `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
-	Shown       []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"` // as in RenewRequest, but only under this name
+	MaxAgeNanos int64 `protobuf:"varint,50,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	// FreshReply.snapshot, if the caller has waited for one. A live pin of an older snapshot is refused, but a tied job keeps its pin.
+	Fresh uint64 `protobuf:"varint,51,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Shown []*Pin `protobuf:"bytes,60,rep,name=shown,proto3" json:"shown,omitempty"` // as in RenewRequest, but only under this name
 	// These three matter only after an Amnesia.
 	Claim          string `protobuf:"bytes,64,opt,name=claim,proto3" json:"claim,omitempty"`                                          // the owner's word that the name still means this pin: see Pin.IsMeantBy
 	DespiteRestore bool   `protobuf:"varint,62,opt,name=despite_restore,json=despiteRestore,proto3" json:"despite_restore,omitempty"` // the owner's word that the name may get a new tree
@@ -686,6 +688,13 @@ func (x *PinRequest) GetSeen() *NameState {
 func (x *PinRequest) GetMaxAgeNanos() int64 {
 	if x != nil {
 		return x.MaxAgeNanos
+	}
+	return 0
+}
+
+func (x *PinRequest) GetFresh() uint64 {
+	if x != nil {
+		return x.Fresh
 	}
 	return 0
 }
@@ -3031,7 +3040,7 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xb0\x04\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xc6\x04\n" +
 	"\n" +
 	"PinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -3047,7 +3056,8 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\x0elifetime_nanos\x18\x18 \x01(\x03R\rlifetimeNanos\x12\x12\n" +
 	"\x04like\x18\x19 \x01(\tR\x04like\x12)\n" +
 	"\x04seen\x18\x17 \x01(\v2\x15.farsnap.v4.NameStateR\x04seen\x12\"\n" +
-	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12%\n" +
+	"\rmax_age_nanos\x182 \x01(\x03R\vmaxAgeNanos\x12\x14\n" +
+	"\x05fresh\x183 \x01(\x04R\x05fresh\x12%\n" +
 	"\x05shown\x18< \x03(\v2\x0f.farsnap.v4.PinR\x05shown\x12\x14\n" +
 	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +

@@ -21,6 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FreshReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // once applied; any later one will do too
+	Why           string                 `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`            // what it waits for until then
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreshReply) Reset() {
+	*x = FreshReply{}
+	mi := &file_farsnap_v4_replica_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreshReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreshReply) ProtoMessage() {}
+
+func (x *FreshReply) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_replica_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreshReply.ProtoReflect.Descriptor instead.
+func (*FreshReply) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FreshReply) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *FreshReply) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *FreshReply) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 type PinAudit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hurt          []string               `protobuf:"bytes,1,rep,name=hurt,proto3" json:"hurt,omitempty"` // the jobs of the pins that have lost blocks
@@ -30,7 +90,7 @@ type PinAudit struct {
 
 func (x *PinAudit) Reset() {
 	*x = PinAudit{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[0]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +102,7 @@ func (x *PinAudit) String() string {
 func (*PinAudit) ProtoMessage() {}
 
 func (x *PinAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[0]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +115,7 @@ func (x *PinAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinAudit.ProtoReflect.Descriptor instead.
 func (*PinAudit) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PinAudit) GetHurt() []string {
@@ -87,7 +147,7 @@ type NodeHoldings struct {
 
 func (x *NodeHoldings) Reset() {
 	*x = NodeHoldings{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[1]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +159,7 @@ func (x *NodeHoldings) String() string {
 func (*NodeHoldings) ProtoMessage() {}
 
 func (x *NodeHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[1]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +172,7 @@ func (x *NodeHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHoldings.ProtoReflect.Descriptor instead.
 func (*NodeHoldings) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeHoldings) GetSnapshots() []*Snapshot {
@@ -230,7 +290,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[2]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +302,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[2]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +315,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -373,7 +433,7 @@ type TreePath struct {
 
 func (x *TreePath) Reset() {
 	*x = TreePath{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[3]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +445,7 @@ func (x *TreePath) String() string {
 func (*TreePath) ProtoMessage() {}
 
 func (x *TreePath) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[3]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +458,7 @@ func (x *TreePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreePath.ProtoReflect.Descriptor instead.
 func (*TreePath) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TreePath) GetPath() []byte {
@@ -422,7 +482,7 @@ type CatalogNodeReport struct {
 
 func (x *CatalogNodeReport) Reset() {
 	*x = CatalogNodeReport{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[4]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +494,7 @@ func (x *CatalogNodeReport) String() string {
 func (*CatalogNodeReport) ProtoMessage() {}
 
 func (x *CatalogNodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[4]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +507,7 @@ func (x *CatalogNodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogNodeReport.ProtoReflect.Descriptor instead.
 func (*CatalogNodeReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogNodeReport) GetName() string {
@@ -503,7 +563,7 @@ type CatalogDisk struct {
 
 func (x *CatalogDisk) Reset() {
 	*x = CatalogDisk{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +575,7 @@ func (x *CatalogDisk) String() string {
 func (*CatalogDisk) ProtoMessage() {}
 
 func (x *CatalogDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[5]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +588,7 @@ func (x *CatalogDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDisk.ProtoReflect.Descriptor instead.
 func (*CatalogDisk) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogDisk) GetBytes() int64 {
@@ -568,7 +628,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_farsnap_v4_replica_proto_msgTypes[6]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +640,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_replica_proto_msgTypes[6]
+	mi := &file_farsnap_v4_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +653,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferReport) GetFrom() uint64 {
@@ -657,7 +717,12 @@ var File_farsnap_v4_replica_proto protoreflect.FileDescriptor
 const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v4/replica.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x16farsnap/v4/plans.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"\x1e\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x16farsnap/v4/plans.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"f\n" +
+	"\n" +
+	"FreshReply\x12*\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x12.farsnap.v4.TicketR\x06ticket\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x1e\n" +
 	"\bPinAudit\x12\x12\n" +
 	"\x04hurt\x18\x01 \x03(\tR\x04hurt\"\x8b\x04\n" +
 	"\fNodeHoldings\x122\n" +
@@ -717,11 +782,12 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\rresumed_bytes\x18\x05 \x01(\x03R\fresumedBytes\x12\x18\n" +
 	"\arecords\x18\x06 \x01(\x03R\arecords\x12#\n" +
 	"\rtotal_records\x18\a \x01(\x03R\ftotalRecords\x12\x18\n" +
-	"\aseconds\x18\b \x01(\x01R\aseconds2\xef\x01\n" +
+	"\aseconds\x18\b \x01(\x01R\aseconds2\xa4\x02\n" +
 	"\aReplica\x12>\n" +
 	"\bHoldings\x12\x18.farsnap.v4.NodeHoldings\x1a\x18.farsnap.v4.NodeHoldings\x126\n" +
 	"\x06Status\x12\x11.farsnap.v4.Empty\x1a\x19.farsnap.v4.ReplicaReport\x126\n" +
-	"\x04Wait\x12\x17.farsnap.v4.HeadRequest\x1a\x15.farsnap.v4.HeadReply\x124\n" +
+	"\x04Wait\x12\x17.farsnap.v4.HeadRequest\x1a\x15.farsnap.v4.HeadReply\x123\n" +
+	"\x05Fresh\x12\x12.farsnap.v4.Ticket\x1a\x16.farsnap.v4.FreshReply\x124\n" +
 	"\tAuditPins\x12\x11.farsnap.v4.Empty\x1a\x14.farsnap.v4.PinAuditB\x19Z\x17farsnap/internal/rpc/pbb\x06proto3"
 
 var (
@@ -736,56 +802,61 @@ func file_farsnap_v4_replica_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_replica_proto_rawDescData
 }
 
-var file_farsnap_v4_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_farsnap_v4_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_farsnap_v4_replica_proto_goTypes = []any{
-	(*PinAudit)(nil),          // 0: farsnap.v4.PinAudit
-	(*NodeHoldings)(nil),      // 1: farsnap.v4.NodeHoldings
-	(*ReplicaReport)(nil),     // 2: farsnap.v4.ReplicaReport
-	(*TreePath)(nil),          // 3: farsnap.v4.TreePath
-	(*CatalogNodeReport)(nil), // 4: farsnap.v4.CatalogNodeReport
-	(*CatalogDisk)(nil),       // 5: farsnap.v4.CatalogDisk
-	(*TransferReport)(nil),    // 6: farsnap.v4.TransferReport
-	(*Snapshot)(nil),          // 7: farsnap.v4.Snapshot
-	(*Problem)(nil),           // 8: farsnap.v4.Problem
-	(*SegmentRequest)(nil),    // 9: farsnap.v4.SegmentRequest
-	(*SourceReport)(nil),      // 10: farsnap.v4.SourceReport
-	(*ControlReport)(nil),     // 11: farsnap.v4.ControlReport
-	(*PlanReport)(nil),        // 12: farsnap.v4.PlanReport
-	(*Empty)(nil),             // 13: farsnap.v4.Empty
-	(*HeadRequest)(nil),       // 14: farsnap.v4.HeadRequest
-	(*HeadReply)(nil),         // 15: farsnap.v4.HeadReply
+	(*FreshReply)(nil),        // 0: farsnap.v4.FreshReply
+	(*PinAudit)(nil),          // 1: farsnap.v4.PinAudit
+	(*NodeHoldings)(nil),      // 2: farsnap.v4.NodeHoldings
+	(*ReplicaReport)(nil),     // 3: farsnap.v4.ReplicaReport
+	(*TreePath)(nil),          // 4: farsnap.v4.TreePath
+	(*CatalogNodeReport)(nil), // 5: farsnap.v4.CatalogNodeReport
+	(*CatalogDisk)(nil),       // 6: farsnap.v4.CatalogDisk
+	(*TransferReport)(nil),    // 7: farsnap.v4.TransferReport
+	(*Ticket)(nil),            // 8: farsnap.v4.Ticket
+	(*Snapshot)(nil),          // 9: farsnap.v4.Snapshot
+	(*Problem)(nil),           // 10: farsnap.v4.Problem
+	(*SegmentRequest)(nil),    // 11: farsnap.v4.SegmentRequest
+	(*SourceReport)(nil),      // 12: farsnap.v4.SourceReport
+	(*ControlReport)(nil),     // 13: farsnap.v4.ControlReport
+	(*PlanReport)(nil),        // 14: farsnap.v4.PlanReport
+	(*Empty)(nil),             // 15: farsnap.v4.Empty
+	(*HeadRequest)(nil),       // 16: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),         // 17: farsnap.v4.HeadReply
 }
 var file_farsnap_v4_replica_proto_depIdxs = []int32{
-	7,  // 0: farsnap.v4.NodeHoldings.snapshots:type_name -> farsnap.v4.Snapshot
-	7,  // 1: farsnap.v4.NodeHoldings.wanted:type_name -> farsnap.v4.Snapshot
-	7,  // 2: farsnap.v4.NodeHoldings.receiving:type_name -> farsnap.v4.Snapshot
-	8,  // 3: farsnap.v4.NodeHoldings.problems:type_name -> farsnap.v4.Problem
-	7,  // 4: farsnap.v4.NodeHoldings.fetching:type_name -> farsnap.v4.Snapshot
-	9,  // 5: farsnap.v4.NodeHoldings.stalled:type_name -> farsnap.v4.SegmentRequest
-	7,  // 6: farsnap.v4.ReplicaReport.head:type_name -> farsnap.v4.Snapshot
-	4,  // 7: farsnap.v4.ReplicaReport.catalogs:type_name -> farsnap.v4.CatalogNodeReport
-	6,  // 8: farsnap.v4.ReplicaReport.transfer:type_name -> farsnap.v4.TransferReport
-	6,  // 9: farsnap.v4.ReplicaReport.last_transfer:type_name -> farsnap.v4.TransferReport
-	6,  // 10: farsnap.v4.ReplicaReport.seed:type_name -> farsnap.v4.TransferReport
-	10, // 11: farsnap.v4.ReplicaReport.source:type_name -> farsnap.v4.SourceReport
-	8,  // 12: farsnap.v4.ReplicaReport.problems:type_name -> farsnap.v4.Problem
-	11, // 13: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
-	3,  // 14: farsnap.v4.ReplicaReport.tree_path:type_name -> farsnap.v4.TreePath
-	12, // 15: farsnap.v4.ReplicaReport.plans:type_name -> farsnap.v4.PlanReport
-	5,  // 16: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
-	1,  // 17: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
-	13, // 18: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
-	14, // 19: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
-	13, // 20: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
-	1,  // 21: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
-	2,  // 22: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
-	15, // 23: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
-	0,  // 24: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 0: farsnap.v4.FreshReply.ticket:type_name -> farsnap.v4.Ticket
+	9,  // 1: farsnap.v4.NodeHoldings.snapshots:type_name -> farsnap.v4.Snapshot
+	9,  // 2: farsnap.v4.NodeHoldings.wanted:type_name -> farsnap.v4.Snapshot
+	9,  // 3: farsnap.v4.NodeHoldings.receiving:type_name -> farsnap.v4.Snapshot
+	10, // 4: farsnap.v4.NodeHoldings.problems:type_name -> farsnap.v4.Problem
+	9,  // 5: farsnap.v4.NodeHoldings.fetching:type_name -> farsnap.v4.Snapshot
+	11, // 6: farsnap.v4.NodeHoldings.stalled:type_name -> farsnap.v4.SegmentRequest
+	9,  // 7: farsnap.v4.ReplicaReport.head:type_name -> farsnap.v4.Snapshot
+	5,  // 8: farsnap.v4.ReplicaReport.catalogs:type_name -> farsnap.v4.CatalogNodeReport
+	7,  // 9: farsnap.v4.ReplicaReport.transfer:type_name -> farsnap.v4.TransferReport
+	7,  // 10: farsnap.v4.ReplicaReport.last_transfer:type_name -> farsnap.v4.TransferReport
+	7,  // 11: farsnap.v4.ReplicaReport.seed:type_name -> farsnap.v4.TransferReport
+	12, // 12: farsnap.v4.ReplicaReport.source:type_name -> farsnap.v4.SourceReport
+	10, // 13: farsnap.v4.ReplicaReport.problems:type_name -> farsnap.v4.Problem
+	13, // 14: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
+	4,  // 15: farsnap.v4.ReplicaReport.tree_path:type_name -> farsnap.v4.TreePath
+	14, // 16: farsnap.v4.ReplicaReport.plans:type_name -> farsnap.v4.PlanReport
+	6,  // 17: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
+	2,  // 18: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
+	15, // 19: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
+	16, // 20: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
+	8,  // 21: farsnap.v4.Replica.Fresh:input_type -> farsnap.v4.Ticket
+	15, // 22: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
+	2,  // 23: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
+	3,  // 24: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
+	17, // 25: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
+	0,  // 26: farsnap.v4.Replica.Fresh:output_type -> farsnap.v4.FreshReply
+	1,  // 27: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_replica_proto_init() }
@@ -804,7 +875,7 @@ func file_farsnap_v4_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_replica_proto_rawDesc), len(file_farsnap_v4_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

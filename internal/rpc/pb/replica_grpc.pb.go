@@ -22,6 +22,7 @@ const (
 	Replica_Holdings_FullMethodName  = "/farsnap.v4.Replica/Holdings"
 	Replica_Status_FullMethodName    = "/farsnap.v4.Replica/Status"
 	Replica_Wait_FullMethodName      = "/farsnap.v4.Replica/Wait"
+	Replica_Fresh_FullMethodName     = "/farsnap.v4.Replica/Fresh"
 	Replica_AuditPins_FullMethodName = "/farsnap.v4.Replica/AuditPins"
 )
 
@@ -39,6 +40,9 @@ type ReplicaClient interface {
 	// Wait returns once snapshot `at_least` or a later one is applied. Zero means
 	// the source's newest, which takes asking the source.
 	Wait(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadReply, error)
+	// Fresh asks for a snapshot that is taken after the call, and says whether one is applied. Until then,
+	// the caller repeats it with the last reply's ticket, on any catalog node.
+	Fresh(ctx context.Context, in *Ticket, opts ...grpc.CallOption) (*FreshReply, error)
 	// AuditPins looks for each block that the evacuated pins have from the stores alone.
 	// ABORTED means that it couldn't tell.
 	AuditPins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinAudit, error)
@@ -82,6 +86,16 @@ func (c *replicaClient) Wait(ctx context.Context, in *HeadRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *replicaClient) Fresh(ctx context.Context, in *Ticket, opts ...grpc.CallOption) (*FreshReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FreshReply)
+	err := c.cc.Invoke(ctx, Replica_Fresh_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) AuditPins(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PinAudit, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PinAudit)
@@ -106,6 +120,9 @@ type ReplicaServer interface {
 	// Wait returns once snapshot `at_least` or a later one is applied. Zero means
 	// the source's newest, which takes asking the source.
 	Wait(context.Context, *HeadRequest) (*HeadReply, error)
+	// Fresh asks for a snapshot that is taken after the call, and says whether one is applied. Until then,
+	// the caller repeats it with the last reply's ticket, on any catalog node.
+	Fresh(context.Context, *Ticket) (*FreshReply, error)
 	// AuditPins looks for each block that the evacuated pins have from the stores alone.
 	// ABORTED means that it couldn't tell.
 	AuditPins(context.Context, *Empty) (*PinAudit, error)
@@ -127,6 +144,9 @@ func (UnimplementedReplicaServer) Status(context.Context, *Empty) (*ReplicaRepor
 }
 func (UnimplementedReplicaServer) Wait(context.Context, *HeadRequest) (*HeadReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Wait not implemented")
+}
+func (UnimplementedReplicaServer) Fresh(context.Context, *Ticket) (*FreshReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fresh not implemented")
 }
 func (UnimplementedReplicaServer) AuditPins(context.Context, *Empty) (*PinAudit, error) {
 	return nil, status.Error(codes.Unimplemented, "method AuditPins not implemented")
@@ -206,6 +226,24 @@ func _Replica_Wait_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Fresh_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Ticket)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Fresh(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Fresh_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Fresh(ctx, req.(*Ticket))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_AuditPins_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -242,6 +280,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Wait",
 			Handler:    _Replica_Wait_Handler,
+		},
+		{
+			MethodName: "Fresh",
+			Handler:    _Replica_Fresh_Handler,
 		},
 		{
 			MethodName: "AuditPins",

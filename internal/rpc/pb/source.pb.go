@@ -21,6 +21,213 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Ticket is a request's place in the order of the source's rounds: it came before that round began.
+type Ticket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"` // random; it changes when the source starts, or replaces its history
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_farsnap_v4_source_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_source_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Ticket) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Ticket) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+type FreshenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"` // as in SyncRequest
+	Site          []byte                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`               // likewise
+	Latest        *Ticket                `protobuf:"bytes,3,opt,name=latest,proto3" json:"latest,omitempty"`           // of those who have one
+	Newcomers     bool                   `protobuf:"varint,4,opt,name=newcomers,proto3" json:"newcomers,omitempty"`    // some have none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreshenRequest) Reset() {
+	*x = FreshenRequest{}
+	mi := &file_farsnap_v4_source_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreshenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreshenRequest) ProtoMessage() {}
+
+func (x *FreshenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_source_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreshenRequest.ProtoReflect.Descriptor instead.
+func (*FreshenRequest) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FreshenRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *FreshenRequest) GetSite() []byte {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *FreshenRequest) GetLatest() *Ticket {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *FreshenRequest) GetNewcomers() bool {
+	if x != nil {
+		return x.Newcomers
+	}
+	return false
+}
+
+// Freshness says how far the tickets of a run are served.
+type Freshness struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Next     *Ticket                `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`          // for whoever asked before this call was made
+	Taken    uint64                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`       // a snapshot has been taken for the tickets up to this round
+	Applied  uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`   // and the caller's site has applied one for these
+	Snapshot uint64                 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // the number of that one
+	// For any user to read: what those wait for whose snapshot has yet to be taken, and to be applied.
+	WhyNotTaken   string `protobuf:"bytes,5,opt,name=why_not_taken,json=whyNotTaken,proto3" json:"why_not_taken,omitempty"`
+	WhyNotApplied string `protobuf:"bytes,6,opt,name=why_not_applied,json=whyNotApplied,proto3" json:"why_not_applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freshness) Reset() {
+	*x = Freshness{}
+	mi := &file_farsnap_v4_source_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freshness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freshness) ProtoMessage() {}
+
+func (x *Freshness) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_source_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freshness.ProtoReflect.Descriptor instead.
+func (*Freshness) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Freshness) GetNext() *Ticket {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Freshness) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *Freshness) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Freshness) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *Freshness) GetWhyNotTaken() string {
+	if x != nil {
+		return x.WhyNotTaken
+	}
+	return ""
+}
+
+func (x *Freshness) GetWhyNotApplied() string {
+	if x != nil {
+		return x.WhyNotApplied
+	}
+	return ""
+}
+
 // SyncRequest says "I have applied `head`, and below it I need only `needs`".
 // Those two and `complete` come from one revision of the destination's state.
 type SyncRequest struct {
@@ -52,7 +259,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[0]
+	mi := &file_farsnap_v4_source_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -64,7 +271,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[0]
+	mi := &file_farsnap_v4_source_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -77,7 +284,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{0}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SyncRequest) GetDestination() string {
@@ -228,7 +435,7 @@ type PinMark struct {
 
 func (x *PinMark) Reset() {
 	*x = PinMark{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[1]
+	mi := &file_farsnap_v4_source_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +447,7 @@ func (x *PinMark) String() string {
 func (*PinMark) ProtoMessage() {}
 
 func (x *PinMark) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[1]
+	mi := &file_farsnap_v4_source_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +460,7 @@ func (x *PinMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinMark.ProtoReflect.Descriptor instead.
 func (*PinMark) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{1}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PinMark) GetId() string {
@@ -303,7 +510,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[2]
+	mi := &file_farsnap_v4_source_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +522,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[2]
+	mi := &file_farsnap_v4_source_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +535,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Need) GetHold() uint64 {
@@ -367,7 +574,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[3]
+	mi := &file_farsnap_v4_source_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +586,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[3]
+	mi := &file_farsnap_v4_source_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +599,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claim) GetJob() string {
@@ -450,7 +657,7 @@ type JobNames struct {
 
 func (x *JobNames) Reset() {
 	*x = JobNames{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[4]
+	mi := &file_farsnap_v4_source_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +669,7 @@ func (x *JobNames) String() string {
 func (*JobNames) ProtoMessage() {}
 
 func (x *JobNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[4]
+	mi := &file_farsnap_v4_source_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +682,7 @@ func (x *JobNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNames.ProtoReflect.Descriptor instead.
 func (*JobNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobNames) GetName() string {
@@ -516,7 +723,7 @@ type HeldJob struct {
 
 func (x *HeldJob) Reset() {
 	*x = HeldJob{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[5]
+	mi := &file_farsnap_v4_source_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +735,7 @@ func (x *HeldJob) String() string {
 func (*HeldJob) ProtoMessage() {}
 
 func (x *HeldJob) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[5]
+	mi := &file_farsnap_v4_source_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +748,7 @@ func (x *HeldJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldJob.ProtoReflect.Descriptor instead.
 func (*HeldJob) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeldJob) GetClaim() *Claim {
@@ -592,7 +799,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[6]
+	mi := &file_farsnap_v4_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +811,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[6]
+	mi := &file_farsnap_v4_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +824,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncReply) GetOffer() *Snapshot {
@@ -755,7 +962,7 @@ type TunnelData struct {
 
 func (x *TunnelData) Reset() {
 	*x = TunnelData{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[7]
+	mi := &file_farsnap_v4_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +974,7 @@ func (x *TunnelData) String() string {
 func (*TunnelData) ProtoMessage() {}
 
 func (x *TunnelData) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[7]
+	mi := &file_farsnap_v4_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +987,7 @@ func (x *TunnelData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelData.ProtoReflect.Descriptor instead.
 func (*TunnelData) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TunnelData) GetData() []byte {
@@ -801,7 +1008,7 @@ type TakeRequest struct {
 
 func (x *TakeRequest) Reset() {
 	*x = TakeRequest{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[8]
+	mi := &file_farsnap_v4_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1020,7 @@ func (x *TakeRequest) String() string {
 func (*TakeRequest) ProtoMessage() {}
 
 func (x *TakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[8]
+	mi := &file_farsnap_v4_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1033,7 @@ func (x *TakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRequest.ProtoReflect.Descriptor instead.
 func (*TakeRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TakeRequest) GetWait() bool {
@@ -859,7 +1066,7 @@ type TakeReply struct {
 
 func (x *TakeReply) Reset() {
 	*x = TakeReply{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[9]
+	mi := &file_farsnap_v4_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1078,7 @@ func (x *TakeReply) String() string {
 func (*TakeReply) ProtoMessage() {}
 
 func (x *TakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[9]
+	mi := &file_farsnap_v4_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1091,7 @@ func (x *TakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeReply.ProtoReflect.Descriptor instead.
 func (*TakeReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TakeReply) GetSnapshot() *Snapshot {
@@ -903,7 +1110,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[10]
+	mi := &file_farsnap_v4_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1122,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[10]
+	mi := &file_farsnap_v4_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1135,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PauseRequest) GetPaused() bool {
@@ -947,7 +1154,7 @@ type PauseReply struct {
 
 func (x *PauseReply) Reset() {
 	*x = PauseReply{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[11]
+	mi := &file_farsnap_v4_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1166,7 @@ func (x *PauseReply) String() string {
 func (*PauseReply) ProtoMessage() {}
 
 func (x *PauseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[11]
+	mi := &file_farsnap_v4_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1179,7 @@ func (x *PauseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseReply.ProtoReflect.Descriptor instead.
 func (*PauseReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PauseReply) GetChanged() bool {
@@ -991,7 +1198,7 @@ type DestinationRequest struct {
 
 func (x *DestinationRequest) Reset() {
 	*x = DestinationRequest{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[12]
+	mi := &file_farsnap_v4_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1210,7 @@ func (x *DestinationRequest) String() string {
 func (*DestinationRequest) ProtoMessage() {}
 
 func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[12]
+	mi := &file_farsnap_v4_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1223,7 @@ func (x *DestinationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationRequest.ProtoReflect.Descriptor instead.
 func (*DestinationRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DestinationRequest) GetName() string {
@@ -1038,7 +1245,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[13]
+	mi := &file_farsnap_v4_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1257,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[13]
+	mi := &file_farsnap_v4_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1270,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BreakRequest) GetSnapshots() []string {
@@ -1096,7 +1303,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[14]
+	mi := &file_farsnap_v4_source_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1315,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[14]
+	mi := &file_farsnap_v4_source_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1328,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldsReply) GetHolds() []*Hold {
@@ -1148,7 +1355,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[15]
+	mi := &file_farsnap_v4_source_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1367,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[15]
+	mi := &file_farsnap_v4_source_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1380,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hold) GetNumber() uint64 {
@@ -1242,7 +1449,7 @@ type SourceReportRequest struct {
 
 func (x *SourceReportRequest) Reset() {
 	*x = SourceReportRequest{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[16]
+	mi := &file_farsnap_v4_source_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1461,7 @@ func (x *SourceReportRequest) String() string {
 func (*SourceReportRequest) ProtoMessage() {}
 
 func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[16]
+	mi := &file_farsnap_v4_source_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1474,7 @@ func (x *SourceReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReportRequest.ProtoReflect.Descriptor instead.
 func (*SourceReportRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceReportRequest) GetNamePins() bool {
@@ -1317,7 +1524,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[17]
+	mi := &file_farsnap_v4_source_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1536,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[17]
+	mi := &file_farsnap_v4_source_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1549,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceReport) GetNewest() *Snapshot {
@@ -1525,7 +1732,7 @@ type FoldReport struct {
 
 func (x *FoldReport) Reset() {
 	*x = FoldReport{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[18]
+	mi := &file_farsnap_v4_source_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1744,7 @@ func (x *FoldReport) String() string {
 func (*FoldReport) ProtoMessage() {}
 
 func (x *FoldReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[18]
+	mi := &file_farsnap_v4_source_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1757,7 @@ func (x *FoldReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldReport.ProtoReflect.Descriptor instead.
 func (*FoldReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FoldReport) GetSnapshot() uint64 {
@@ -1596,7 +1803,7 @@ type DestinationReport struct {
 
 func (x *DestinationReport) Reset() {
 	*x = DestinationReport{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[19]
+	mi := &file_farsnap_v4_source_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1815,7 @@ func (x *DestinationReport) String() string {
 func (*DestinationReport) ProtoMessage() {}
 
 func (x *DestinationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[19]
+	mi := &file_farsnap_v4_source_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1828,7 @@ func (x *DestinationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReport.ProtoReflect.Descriptor instead.
 func (*DestinationReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DestinationReport) GetName() string {
@@ -1690,7 +1897,7 @@ type SourceLedger struct {
 
 func (x *SourceLedger) Reset() {
 	*x = SourceLedger{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[20]
+	mi := &file_farsnap_v4_source_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1909,7 @@ func (x *SourceLedger) String() string {
 func (*SourceLedger) ProtoMessage() {}
 
 func (x *SourceLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[20]
+	mi := &file_farsnap_v4_source_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1922,7 @@ func (x *SourceLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLedger.ProtoReflect.Descriptor instead.
 func (*SourceLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SourceLedger) GetDestinations() map[string]*DestinationLedger {
@@ -1790,7 +1997,7 @@ type DestinationLedger struct {
 
 func (x *DestinationLedger) Reset() {
 	*x = DestinationLedger{}
-	mi := &file_farsnap_v4_source_proto_msgTypes[21]
+	mi := &file_farsnap_v4_source_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +2009,7 @@ func (x *DestinationLedger) String() string {
 func (*DestinationLedger) ProtoMessage() {}
 
 func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_source_proto_msgTypes[21]
+	mi := &file_farsnap_v4_source_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2022,7 @@ func (x *DestinationLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationLedger.ProtoReflect.Descriptor instead.
 func (*DestinationLedger) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v4_source_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DestinationLedger) GetAcknowledged() *Snapshot {
@@ -1914,7 +2121,22 @@ var File_farsnap_v4_source_proto protoreflect.FileDescriptor
 const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\n" +
 	"\x17farsnap/v4/source.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x15farsnap/v4/link.proto\x1a\x18farsnap/v4/control.proto\x1a\x19farsnap/v4/machines.proto\"\x95\x05\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x15farsnap/v4/link.proto\x1a\x18farsnap/v4/control.proto\x1a\x19farsnap/v4/machines.proto\"0\n" +
+	"\x06Ticket\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x90\x01\n" +
+	"\x0eFreshenRequest\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\fR\x04site\x12*\n" +
+	"\x06latest\x18\x03 \x01(\v2\x12.farsnap.v4.TicketR\x06latest\x12\x1c\n" +
+	"\tnewcomers\x18\x04 \x01(\bR\tnewcomers\"\xcb\x01\n" +
+	"\tFreshness\x12&\n" +
+	"\x04next\x18\x01 \x01(\v2\x12.farsnap.v4.TicketR\x04next\x12\x14\n" +
+	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x1a\n" +
+	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\"\n" +
+	"\rwhy_not_taken\x18\x05 \x01(\tR\vwhyNotTaken\x12&\n" +
+	"\x0fwhy_not_applied\x18\x06 \x01(\tR\rwhyNotApplied\"\x95\x05\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12(\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\x12&\n" +
@@ -2096,12 +2318,13 @@ const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\vcatalog_set\x18\x15 \x01(\v2\x16.farsnap.v4.CatalogSetR\n" +
 	"catalogSet\x12%\n" +
 	"\x0eleft_addresses\x18\x16 \x03(\tR\rleftAddresses\x12!\n" +
-	"\fhas_namesake\x18\x17 \x01(\bR\vhasNamesake2\xd9\x04\n" +
+	"\fhas_namesake\x18\x17 \x01(\bR\vhasNamesake2\x97\x05\n" +
 	"\x06Source\x126\n" +
 	"\x04Sync\x12\x17.farsnap.v4.SyncRequest\x1a\x15.farsnap.v4.SyncReply\x123\n" +
 	"\bNameJobs\x12\x14.farsnap.v4.JobNames\x1a\x11.farsnap.v4.Empty\x12:\n" +
 	"\x04Lend\x12\x16.farsnap.v4.TunnelData\x1a\x16.farsnap.v4.TunnelData(\x010\x01\x12C\n" +
-	"\x06Report\x12\x1f.farsnap.v4.SourceReportRequest\x1a\x18.farsnap.v4.SourceReport\x126\n" +
+	"\x06Report\x12\x1f.farsnap.v4.SourceReportRequest\x1a\x18.farsnap.v4.SourceReport\x12<\n" +
+	"\aFreshen\x12\x1a.farsnap.v4.FreshenRequest\x1a\x15.farsnap.v4.Freshness\x126\n" +
 	"\x04Take\x12\x17.farsnap.v4.TakeRequest\x1a\x15.farsnap.v4.TakeReply\x129\n" +
 	"\x05Pause\x12\x18.farsnap.v4.PauseRequest\x1a\x16.farsnap.v4.PauseReply\x122\n" +
 	"\x05Holds\x12\x11.farsnap.v4.Empty\x1a\x16.farsnap.v4.HoldsReply\x129\n" +
@@ -2121,103 +2344,110 @@ func file_farsnap_v4_source_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_source_proto_rawDescData
 }
 
-var file_farsnap_v4_source_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_farsnap_v4_source_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_farsnap_v4_source_proto_goTypes = []any{
-	(*SyncRequest)(nil),         // 0: farsnap.v4.SyncRequest
-	(*PinMark)(nil),             // 1: farsnap.v4.PinMark
-	(*Need)(nil),                // 2: farsnap.v4.Need
-	(*Claim)(nil),               // 3: farsnap.v4.Claim
-	(*JobNames)(nil),            // 4: farsnap.v4.JobNames
-	(*HeldJob)(nil),             // 5: farsnap.v4.HeldJob
-	(*SyncReply)(nil),           // 6: farsnap.v4.SyncReply
-	(*TunnelData)(nil),          // 7: farsnap.v4.TunnelData
-	(*TakeRequest)(nil),         // 8: farsnap.v4.TakeRequest
-	(*TakeReply)(nil),           // 9: farsnap.v4.TakeReply
-	(*PauseRequest)(nil),        // 10: farsnap.v4.PauseRequest
-	(*PauseReply)(nil),          // 11: farsnap.v4.PauseReply
-	(*DestinationRequest)(nil),  // 12: farsnap.v4.DestinationRequest
-	(*BreakRequest)(nil),        // 13: farsnap.v4.BreakRequest
-	(*HoldsReply)(nil),          // 14: farsnap.v4.HoldsReply
-	(*Hold)(nil),                // 15: farsnap.v4.Hold
-	(*SourceReportRequest)(nil), // 16: farsnap.v4.SourceReportRequest
-	(*SourceReport)(nil),        // 17: farsnap.v4.SourceReport
-	(*FoldReport)(nil),          // 18: farsnap.v4.FoldReport
-	(*DestinationReport)(nil),   // 19: farsnap.v4.DestinationReport
-	(*SourceLedger)(nil),        // 20: farsnap.v4.SourceLedger
-	(*DestinationLedger)(nil),   // 21: farsnap.v4.DestinationLedger
-	nil,                         // 22: farsnap.v4.JobNames.JobsEntry
-	nil,                         // 23: farsnap.v4.SourceLedger.DestinationsEntry
-	(*Snapshot)(nil),            // 24: farsnap.v4.Snapshot
-	(*Problem)(nil),             // 25: farsnap.v4.Problem
-	(*CatalogSet)(nil),          // 26: farsnap.v4.CatalogSet
-	(*LinkReport)(nil),          // 27: farsnap.v4.LinkReport
-	(*MachineReport)(nil),       // 28: farsnap.v4.MachineReport
-	(*Empty)(nil),               // 29: farsnap.v4.Empty
+	(*Ticket)(nil),              // 0: farsnap.v4.Ticket
+	(*FreshenRequest)(nil),      // 1: farsnap.v4.FreshenRequest
+	(*Freshness)(nil),           // 2: farsnap.v4.Freshness
+	(*SyncRequest)(nil),         // 3: farsnap.v4.SyncRequest
+	(*PinMark)(nil),             // 4: farsnap.v4.PinMark
+	(*Need)(nil),                // 5: farsnap.v4.Need
+	(*Claim)(nil),               // 6: farsnap.v4.Claim
+	(*JobNames)(nil),            // 7: farsnap.v4.JobNames
+	(*HeldJob)(nil),             // 8: farsnap.v4.HeldJob
+	(*SyncReply)(nil),           // 9: farsnap.v4.SyncReply
+	(*TunnelData)(nil),          // 10: farsnap.v4.TunnelData
+	(*TakeRequest)(nil),         // 11: farsnap.v4.TakeRequest
+	(*TakeReply)(nil),           // 12: farsnap.v4.TakeReply
+	(*PauseRequest)(nil),        // 13: farsnap.v4.PauseRequest
+	(*PauseReply)(nil),          // 14: farsnap.v4.PauseReply
+	(*DestinationRequest)(nil),  // 15: farsnap.v4.DestinationRequest
+	(*BreakRequest)(nil),        // 16: farsnap.v4.BreakRequest
+	(*HoldsReply)(nil),          // 17: farsnap.v4.HoldsReply
+	(*Hold)(nil),                // 18: farsnap.v4.Hold
+	(*SourceReportRequest)(nil), // 19: farsnap.v4.SourceReportRequest
+	(*SourceReport)(nil),        // 20: farsnap.v4.SourceReport
+	(*FoldReport)(nil),          // 21: farsnap.v4.FoldReport
+	(*DestinationReport)(nil),   // 22: farsnap.v4.DestinationReport
+	(*SourceLedger)(nil),        // 23: farsnap.v4.SourceLedger
+	(*DestinationLedger)(nil),   // 24: farsnap.v4.DestinationLedger
+	nil,                         // 25: farsnap.v4.JobNames.JobsEntry
+	nil,                         // 26: farsnap.v4.SourceLedger.DestinationsEntry
+	(*Snapshot)(nil),            // 27: farsnap.v4.Snapshot
+	(*Problem)(nil),             // 28: farsnap.v4.Problem
+	(*CatalogSet)(nil),          // 29: farsnap.v4.CatalogSet
+	(*LinkReport)(nil),          // 30: farsnap.v4.LinkReport
+	(*MachineReport)(nil),       // 31: farsnap.v4.MachineReport
+	(*Empty)(nil),               // 32: farsnap.v4.Empty
 }
 var file_farsnap_v4_source_proto_depIdxs = []int32{
-	24, // 0: farsnap.v4.SyncRequest.head:type_name -> farsnap.v4.Snapshot
-	2,  // 1: farsnap.v4.SyncRequest.needs:type_name -> farsnap.v4.Need
-	24, // 2: farsnap.v4.SyncRequest.catalog:type_name -> farsnap.v4.Snapshot
-	6,  // 3: farsnap.v4.SyncRequest.last:type_name -> farsnap.v4.SyncReply
-	25, // 4: farsnap.v4.SyncRequest.stuck:type_name -> farsnap.v4.Problem
-	1,  // 5: farsnap.v4.SyncRequest.newest_pin:type_name -> farsnap.v4.PinMark
-	26, // 6: farsnap.v4.SyncRequest.catalog_set:type_name -> farsnap.v4.CatalogSet
-	3,  // 7: farsnap.v4.Need.pins:type_name -> farsnap.v4.Claim
-	22, // 8: farsnap.v4.JobNames.jobs:type_name -> farsnap.v4.JobNames.JobsEntry
-	3,  // 9: farsnap.v4.HeldJob.claim:type_name -> farsnap.v4.Claim
-	24, // 10: farsnap.v4.SyncReply.offer:type_name -> farsnap.v4.Snapshot
-	24, // 11: farsnap.v4.SyncReply.path:type_name -> farsnap.v4.Snapshot
-	25, // 12: farsnap.v4.SyncReply.conflict:type_name -> farsnap.v4.Problem
-	1,  // 13: farsnap.v4.SyncReply.newest_pin:type_name -> farsnap.v4.PinMark
-	24, // 14: farsnap.v4.TakeReply.snapshot:type_name -> farsnap.v4.Snapshot
-	15, // 15: farsnap.v4.HoldsReply.holds:type_name -> farsnap.v4.Hold
-	3,  // 16: farsnap.v4.Hold.pins:type_name -> farsnap.v4.Claim
-	24, // 17: farsnap.v4.SourceReport.newest:type_name -> farsnap.v4.Snapshot
-	19, // 18: farsnap.v4.SourceReport.destinations:type_name -> farsnap.v4.DestinationReport
-	18, // 19: farsnap.v4.SourceReport.last_scan:type_name -> farsnap.v4.FoldReport
-	18, // 20: farsnap.v4.SourceReport.last_fold:type_name -> farsnap.v4.FoldReport
-	27, // 21: farsnap.v4.SourceReport.link:type_name -> farsnap.v4.LinkReport
-	25, // 22: farsnap.v4.SourceReport.problems:type_name -> farsnap.v4.Problem
-	15, // 23: farsnap.v4.SourceReport.holds:type_name -> farsnap.v4.Hold
-	28, // 24: farsnap.v4.SourceReport.machines:type_name -> farsnap.v4.MachineReport
-	24, // 25: farsnap.v4.DestinationReport.acknowledged:type_name -> farsnap.v4.Snapshot
-	24, // 26: farsnap.v4.DestinationReport.offer:type_name -> farsnap.v4.Snapshot
-	25, // 27: farsnap.v4.DestinationReport.conflict:type_name -> farsnap.v4.Problem
-	23, // 28: farsnap.v4.SourceLedger.destinations:type_name -> farsnap.v4.SourceLedger.DestinationsEntry
-	2,  // 29: farsnap.v4.SourceLedger.spared:type_name -> farsnap.v4.Need
-	24, // 30: farsnap.v4.DestinationLedger.acknowledged:type_name -> farsnap.v4.Snapshot
-	24, // 31: farsnap.v4.DestinationLedger.offer:type_name -> farsnap.v4.Snapshot
-	2,  // 32: farsnap.v4.DestinationLedger.needs:type_name -> farsnap.v4.Need
-	24, // 33: farsnap.v4.DestinationLedger.adopted:type_name -> farsnap.v4.Snapshot
-	1,  // 34: farsnap.v4.DestinationLedger.newest_pin:type_name -> farsnap.v4.PinMark
-	26, // 35: farsnap.v4.DestinationLedger.catalog_set:type_name -> farsnap.v4.CatalogSet
-	5,  // 36: farsnap.v4.JobNames.JobsEntry.value:type_name -> farsnap.v4.HeldJob
-	21, // 37: farsnap.v4.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v4.DestinationLedger
-	0,  // 38: farsnap.v4.Source.Sync:input_type -> farsnap.v4.SyncRequest
-	4,  // 39: farsnap.v4.Source.NameJobs:input_type -> farsnap.v4.JobNames
-	7,  // 40: farsnap.v4.Source.Lend:input_type -> farsnap.v4.TunnelData
-	16, // 41: farsnap.v4.Source.Report:input_type -> farsnap.v4.SourceReportRequest
-	8,  // 42: farsnap.v4.Source.Take:input_type -> farsnap.v4.TakeRequest
-	10, // 43: farsnap.v4.Source.Pause:input_type -> farsnap.v4.PauseRequest
-	29, // 44: farsnap.v4.Source.Holds:input_type -> farsnap.v4.Empty
-	13, // 45: farsnap.v4.Source.Break:input_type -> farsnap.v4.BreakRequest
-	12, // 46: farsnap.v4.Source.Forget:input_type -> farsnap.v4.DestinationRequest
-	12, // 47: farsnap.v4.Source.TakeOver:input_type -> farsnap.v4.DestinationRequest
-	6,  // 48: farsnap.v4.Source.Sync:output_type -> farsnap.v4.SyncReply
-	29, // 49: farsnap.v4.Source.NameJobs:output_type -> farsnap.v4.Empty
-	7,  // 50: farsnap.v4.Source.Lend:output_type -> farsnap.v4.TunnelData
-	17, // 51: farsnap.v4.Source.Report:output_type -> farsnap.v4.SourceReport
-	9,  // 52: farsnap.v4.Source.Take:output_type -> farsnap.v4.TakeReply
-	11, // 53: farsnap.v4.Source.Pause:output_type -> farsnap.v4.PauseReply
-	14, // 54: farsnap.v4.Source.Holds:output_type -> farsnap.v4.HoldsReply
-	14, // 55: farsnap.v4.Source.Break:output_type -> farsnap.v4.HoldsReply
-	14, // 56: farsnap.v4.Source.Forget:output_type -> farsnap.v4.HoldsReply
-	29, // 57: farsnap.v4.Source.TakeOver:output_type -> farsnap.v4.Empty
-	48, // [48:58] is the sub-list for method output_type
-	38, // [38:48] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	0,  // 0: farsnap.v4.FreshenRequest.latest:type_name -> farsnap.v4.Ticket
+	0,  // 1: farsnap.v4.Freshness.next:type_name -> farsnap.v4.Ticket
+	27, // 2: farsnap.v4.SyncRequest.head:type_name -> farsnap.v4.Snapshot
+	5,  // 3: farsnap.v4.SyncRequest.needs:type_name -> farsnap.v4.Need
+	27, // 4: farsnap.v4.SyncRequest.catalog:type_name -> farsnap.v4.Snapshot
+	9,  // 5: farsnap.v4.SyncRequest.last:type_name -> farsnap.v4.SyncReply
+	28, // 6: farsnap.v4.SyncRequest.stuck:type_name -> farsnap.v4.Problem
+	4,  // 7: farsnap.v4.SyncRequest.newest_pin:type_name -> farsnap.v4.PinMark
+	29, // 8: farsnap.v4.SyncRequest.catalog_set:type_name -> farsnap.v4.CatalogSet
+	6,  // 9: farsnap.v4.Need.pins:type_name -> farsnap.v4.Claim
+	25, // 10: farsnap.v4.JobNames.jobs:type_name -> farsnap.v4.JobNames.JobsEntry
+	6,  // 11: farsnap.v4.HeldJob.claim:type_name -> farsnap.v4.Claim
+	27, // 12: farsnap.v4.SyncReply.offer:type_name -> farsnap.v4.Snapshot
+	27, // 13: farsnap.v4.SyncReply.path:type_name -> farsnap.v4.Snapshot
+	28, // 14: farsnap.v4.SyncReply.conflict:type_name -> farsnap.v4.Problem
+	4,  // 15: farsnap.v4.SyncReply.newest_pin:type_name -> farsnap.v4.PinMark
+	27, // 16: farsnap.v4.TakeReply.snapshot:type_name -> farsnap.v4.Snapshot
+	18, // 17: farsnap.v4.HoldsReply.holds:type_name -> farsnap.v4.Hold
+	6,  // 18: farsnap.v4.Hold.pins:type_name -> farsnap.v4.Claim
+	27, // 19: farsnap.v4.SourceReport.newest:type_name -> farsnap.v4.Snapshot
+	22, // 20: farsnap.v4.SourceReport.destinations:type_name -> farsnap.v4.DestinationReport
+	21, // 21: farsnap.v4.SourceReport.last_scan:type_name -> farsnap.v4.FoldReport
+	21, // 22: farsnap.v4.SourceReport.last_fold:type_name -> farsnap.v4.FoldReport
+	30, // 23: farsnap.v4.SourceReport.link:type_name -> farsnap.v4.LinkReport
+	28, // 24: farsnap.v4.SourceReport.problems:type_name -> farsnap.v4.Problem
+	18, // 25: farsnap.v4.SourceReport.holds:type_name -> farsnap.v4.Hold
+	31, // 26: farsnap.v4.SourceReport.machines:type_name -> farsnap.v4.MachineReport
+	27, // 27: farsnap.v4.DestinationReport.acknowledged:type_name -> farsnap.v4.Snapshot
+	27, // 28: farsnap.v4.DestinationReport.offer:type_name -> farsnap.v4.Snapshot
+	28, // 29: farsnap.v4.DestinationReport.conflict:type_name -> farsnap.v4.Problem
+	26, // 30: farsnap.v4.SourceLedger.destinations:type_name -> farsnap.v4.SourceLedger.DestinationsEntry
+	5,  // 31: farsnap.v4.SourceLedger.spared:type_name -> farsnap.v4.Need
+	27, // 32: farsnap.v4.DestinationLedger.acknowledged:type_name -> farsnap.v4.Snapshot
+	27, // 33: farsnap.v4.DestinationLedger.offer:type_name -> farsnap.v4.Snapshot
+	5,  // 34: farsnap.v4.DestinationLedger.needs:type_name -> farsnap.v4.Need
+	27, // 35: farsnap.v4.DestinationLedger.adopted:type_name -> farsnap.v4.Snapshot
+	4,  // 36: farsnap.v4.DestinationLedger.newest_pin:type_name -> farsnap.v4.PinMark
+	29, // 37: farsnap.v4.DestinationLedger.catalog_set:type_name -> farsnap.v4.CatalogSet
+	8,  // 38: farsnap.v4.JobNames.JobsEntry.value:type_name -> farsnap.v4.HeldJob
+	24, // 39: farsnap.v4.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v4.DestinationLedger
+	3,  // 40: farsnap.v4.Source.Sync:input_type -> farsnap.v4.SyncRequest
+	7,  // 41: farsnap.v4.Source.NameJobs:input_type -> farsnap.v4.JobNames
+	10, // 42: farsnap.v4.Source.Lend:input_type -> farsnap.v4.TunnelData
+	19, // 43: farsnap.v4.Source.Report:input_type -> farsnap.v4.SourceReportRequest
+	1,  // 44: farsnap.v4.Source.Freshen:input_type -> farsnap.v4.FreshenRequest
+	11, // 45: farsnap.v4.Source.Take:input_type -> farsnap.v4.TakeRequest
+	13, // 46: farsnap.v4.Source.Pause:input_type -> farsnap.v4.PauseRequest
+	32, // 47: farsnap.v4.Source.Holds:input_type -> farsnap.v4.Empty
+	16, // 48: farsnap.v4.Source.Break:input_type -> farsnap.v4.BreakRequest
+	15, // 49: farsnap.v4.Source.Forget:input_type -> farsnap.v4.DestinationRequest
+	15, // 50: farsnap.v4.Source.TakeOver:input_type -> farsnap.v4.DestinationRequest
+	9,  // 51: farsnap.v4.Source.Sync:output_type -> farsnap.v4.SyncReply
+	32, // 52: farsnap.v4.Source.NameJobs:output_type -> farsnap.v4.Empty
+	10, // 53: farsnap.v4.Source.Lend:output_type -> farsnap.v4.TunnelData
+	20, // 54: farsnap.v4.Source.Report:output_type -> farsnap.v4.SourceReport
+	2,  // 55: farsnap.v4.Source.Freshen:output_type -> farsnap.v4.Freshness
+	12, // 56: farsnap.v4.Source.Take:output_type -> farsnap.v4.TakeReply
+	14, // 57: farsnap.v4.Source.Pause:output_type -> farsnap.v4.PauseReply
+	17, // 58: farsnap.v4.Source.Holds:output_type -> farsnap.v4.HoldsReply
+	17, // 59: farsnap.v4.Source.Break:output_type -> farsnap.v4.HoldsReply
+	17, // 60: farsnap.v4.Source.Forget:output_type -> farsnap.v4.HoldsReply
+	32, // 61: farsnap.v4.Source.TakeOver:output_type -> farsnap.v4.Empty
+	51, // [51:62] is the sub-list for method output_type
+	40, // [40:51] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_source_proto_init() }
@@ -2235,7 +2465,7 @@ func file_farsnap_v4_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_source_proto_rawDesc), len(file_farsnap_v4_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Source_NameJobs_FullMethodName = "/farsnap.v4.Source/NameJobs"
 	Source_Lend_FullMethodName     = "/farsnap.v4.Source/Lend"
 	Source_Report_FullMethodName   = "/farsnap.v4.Source/Report"
+	Source_Freshen_FullMethodName  = "/farsnap.v4.Source/Freshen"
 	Source_Take_FullMethodName     = "/farsnap.v4.Source/Take"
 	Source_Pause_FullMethodName    = "/farsnap.v4.Source/Pause"
 	Source_Holds_FullMethodName    = "/farsnap.v4.Source/Holds"
@@ -48,6 +49,9 @@ type SourceClient interface {
 	// source can recover its catalog without dialling the destination.
 	Lend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TunnelData, TunnelData], error)
 	Report(ctx context.Context, in *SourceReportRequest, opts ...grpc.CallOption) (*SourceReport, error)
+	// Freshen speaks for all who wait at one catalog node for a snapshot that is newer than their requests.
+	// It answers at once. The source takes snapshots for them only while it is called.
+	Freshen(ctx context.Context, in *FreshenRequest, opts ...grpc.CallOption) (*Freshness, error)
 	// The operator's calls need the source's own certificate.
 	Take(ctx context.Context, in *TakeRequest, opts ...grpc.CallOption) (*TakeReply, error)
 	// Pause stops or restarts the taking of snapshots.
@@ -105,6 +109,16 @@ func (c *sourceClient) Report(ctx context.Context, in *SourceReportRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SourceReport)
 	err := c.cc.Invoke(ctx, Source_Report_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *sourceClient) Freshen(ctx context.Context, in *FreshenRequest, opts ...grpc.CallOption) (*Freshness, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Freshness)
+	err := c.cc.Invoke(ctx, Source_Freshen_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -188,6 +202,9 @@ type SourceServer interface {
 	// source can recover its catalog without dialling the destination.
 	Lend(grpc.BidiStreamingServer[TunnelData, TunnelData]) error
 	Report(context.Context, *SourceReportRequest) (*SourceReport, error)
+	// Freshen speaks for all who wait at one catalog node for a snapshot that is newer than their requests.
+	// It answers at once. The source takes snapshots for them only while it is called.
+	Freshen(context.Context, *FreshenRequest) (*Freshness, error)
 	// The operator's calls need the source's own certificate.
 	Take(context.Context, *TakeRequest) (*TakeReply, error)
 	// Pause stops or restarts the taking of snapshots.
@@ -219,6 +236,9 @@ func (UnimplementedSourceServer) Lend(grpc.BidiStreamingServer[TunnelData, Tunne
 }
 func (UnimplementedSourceServer) Report(context.Context, *SourceReportRequest) (*SourceReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
+}
+func (UnimplementedSourceServer) Freshen(context.Context, *FreshenRequest) (*Freshness, error) {
+	return nil, status.Error(codes.Unimplemented, "method Freshen not implemented")
 }
 func (UnimplementedSourceServer) Take(context.Context, *TakeRequest) (*TakeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Take not implemented")
@@ -316,6 +336,24 @@ func _Source_Report_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SourceServer).Report(ctx, req.(*SourceReportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Source_Freshen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreshenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SourceServer).Freshen(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Source_Freshen_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SourceServer).Freshen(ctx, req.(*FreshenRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -446,6 +484,10 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Report",
 			Handler:    _Source_Report_Handler,
+		},
+		{
+			MethodName: "Freshen",
+			Handler:    _Source_Freshen_Handler,
 		},
 		{
 			MethodName: "Take",

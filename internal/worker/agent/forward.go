@@ -16,9 +16,11 @@ import (
 // forwarded has the calls that any user may make with the worker's certificate, and
 // the types of their replies.
 var forwarded = map[string]proto.Message{
+	pb.Control_Find_FullMethodName:   &pb.NameState{},
 	pb.Control_Head_FullMethodName:   &pb.HeadReply{},
 	pb.Control_Pins_FullMethodName:   &pb.PinsReply{},
 	pb.Control_Unpin_FullMethodName:  &pb.Empty{},
+	pb.Replica_Fresh_FullMethodName:  &pb.FreshReply{},
 	pb.Replica_Status_FullMethodName: &pb.ReplicaReport{},
 	pb.Replica_Wait_FullMethodName:   &pb.HeadReply{},
 }

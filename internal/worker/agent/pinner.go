@@ -42,7 +42,7 @@ func optionsOf(r *pb.ViewRequest) view.Options {
 func leaseFor(caller *local.Caller, r *pb.ViewRequest) lease.Request {
 	return lease.Request{
 		Name: r.Pin, Subtree: string(r.Subtree), Owner: lease.OwnerOf(caller.UID), Job: caller.Job, Afresh: r.Borrower.GetAfresh(),
-		Sharing: r.Sharing, MaxAge: time.Duration(r.MaxAgeNanos),
+		Sharing: r.Sharing, MaxAge: time.Duration(r.MaxAgeNanos), Fresh: r.Fresh,
 		Shell: r.Shell && pb.IsShellName(r.Pin), Claim: r.Claim, DespiteRestore: r.DespiteRestore, FirstUseUnix: r.FirstUseUnix,
 	}
 }

@@ -29,6 +29,8 @@ type Tree struct {
 	Config  *config.Config
 	Request *pb.ViewRequest
 	Flag    string // that gave the path
+	// Freshen, if any, waits for the snapshot that Request.Fresh then names.
+	Freshen func() error
 	// SayIfWaiting tells the user why the view is slow to come, until done is called.
 	SayIfWaiting func() (done func())
 }
@@ -92,6 +94,11 @@ func placeOf(path string) (at, resolved string, _ error) {
 
 // borrow takes the Specs that lie in this tree. A view whose grant was lost ends with this process too.
 func (t Tree) borrow(ctx context.Context, specs []results.Spec) (*view, error) {
+	if t.Freshen != nil {
+		if err := t.Freshen(); err != nil {
+			return nil, err
+		}
+	}
 	defer t.SayIfWaiting()()
 	v, asked := &view{cfg: t.Config, at: string(t.Request.Path)}, time.Now()
 	t.Request.Results = results.Paths(specs)

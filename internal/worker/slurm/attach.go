@@ -63,7 +63,11 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return err
 	}
 	if s.hook == "submit" {
-		return cmp.Or(s.submit(options.At, variables), s.resolveResults(loadConfig, variables))
+		if err := cmp.Or(s.submit(options.At, variables), s.resolveResults(loadConfig, variables)); err != nil {
+			return err
+		}
+		s.sayWhichSnapshot(os.Stderr)
+		return s.checkFreshName(ctx, loadConfig)
 	}
 	cfg, err := loadConfig()
 	if err != nil {
@@ -72,6 +76,8 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 		return errors.New("the config has no [agent] section; give a worker's config in plugstack.conf")
 	}
 	switch s.hook {
+	case "fresh":
+		return s.freshenBeforeQueueing(ctx, cfg)
 	case "prolog":
 		unsigned := s.signRoll(ctx, cfg, options)
 		return cmp.Or(s.submitted.begin(cfg, s.job), unsigned)
@@ -105,6 +111,9 @@ func Attach(ctx context.Context, loadConfig func() (*config.Config, error), opti
 
 // start gives a step its view, and returns its variables.
 func (s *step) start(ctx context.Context, cfg *config.Config, options Options) (map[string]string, error) {
+	if err := s.requireFresh(ctx, cfg, options.StartTimeout); err != nil {
+		return nil, err
+	}
 	grant, tree, err := s.awaitView(ctx, cfg, options)
 	if err != nil {
 		return nil, err
@@ -218,7 +227,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 		Pin: r.pinName(), Subtree: []byte(subtreesOf(s.ownOf(string(r.Subtree)), options.At)), ReadTimeoutNanos: int64(options.ReadTimeout),
 		LookAhead: r.LookAhead || s.env[lookAheadVariable] == "1",
 		Path:      []byte(options.At), Borrower: s.borrower, MaxAgeNanos: int64(maxAge), FirstUseUnix: firstUse,
-		Results: results.Paths(specs),
+		Results: results.Paths(specs), Fresh: s.fresh,
 	}
 	if err := s.askForLayer(cfg, request); err != nil {
 		stepd.Close()

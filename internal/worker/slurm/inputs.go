@@ -6,33 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/abspath"
-	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
 
-// This file serves --farsnap-warm. The sweep warms a waiting job's inputs with its user's rights, and then
-// lifts the hold that it was submitted with. Slurm's record of the job is the only state: see journal/queued-inputs.md.
+// This file serves --farsnap-warm. The sweep warms a waiting job's inputs with its user's rights: see journal/queued-inputs.md.
 
 const (
 	warmVariable  = "SLURM_FARSNAP_WARM"
 	globSigns     = `*?[{\`
 	maxInputBytes = 8 << 10
-	// unheldVariable says that the job was submitted without --hold, so that any hold is for another purpose.
-	unheldVariable = "SLURM_FARSNAP_UNHELD"
 
 	// These go in a job's AdminComment.
 	warmedMark = "farsnap:warmed"
@@ -89,132 +84,45 @@ func isInView(path string) bool {
 	return table.ViewOrUnder(spot.Mount) != ""
 }
 
-// warmer takes each user's jobs in turn, so that their first starts early. That also bounds its memory.
+// turns takes each user's jobs one after another, so that their first starts early. That also bounds the sweep's memory.
 // Users don't take turns with each other, since a warm may wait for the link for hours.
-type warmer struct {
-	cfg     *config.Config
-	running sync.WaitGroup
-
-	mu     sync.Mutex
-	jobs   map[uint64]context.CancelFunc // all that have been looked at, and still wait
-	queues map[uint32][]func()           // by user; the first is under way
+type turns struct {
+	mu     monitor.Monitor
+	queues map[uint32][]uint64 // jobs, by user; the first is under way
 }
 
-func newWarmer(cfg *config.Config) *warmer {
-	return &warmer{cfg: cfg, jobs: map[uint64]context.CancelFunc{}, queues: map[uint32][]func(){}}
+// join puts a job last in its user's queue.
+func (t *turns) join(job queued) (leave func()) {
+	t.mu.Update(func() { t.queues[job.uid] = append(t.queues[job.uid], job.leader) })
+	return func() {
+		t.mu.Update(func() {
+			if t.queues[job.uid] = slices.DeleteFunc(t.queues[job.uid], func(id uint64) bool { return id == job.leader }); len(t.queues[job.uid]) == 0 {
+				delete(t.queues, job.uid)
+			}
+		})
+	}
 }
 
-// withWaitingArrays adds the arrays in which only some tasks have started to the jobs that haven't.
-func withWaitingArrays(untied, queue map[string]queued) map[string]queued {
-	waiting := maps.Clone(untied)
-	for _, job := range queue {
-		if job.isTask && job.state == "PENDING" && job.restarts == 0 {
-			waiting[job.pin] = job
-		}
+// warm fails only if the job can't be told that its warm has.
+func (t *tender) warm(ctx context.Context, job *tended) error {
+	if !t.turns.mu.Await(ctx, func() bool { return t.turns.queues[job.uid][0] == job.leader }) {
+		return ctx.Err()
 	}
-	return waiting
-}
-
-// follow takes the jobs that have yet to start, and gives up the warms of all others.
-func (w *warmer) follow(ctx context.Context, stateDir string, waiting map[string]queued, pins []*pb.Pin) {
-	byID := map[uint64]queued{}
-	for _, job := range waiting {
-		byID[job.leader] = job
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for id, cancel := range w.jobs {
-		if _, waits := byID[id]; !waits {
-			cancel()
-			delete(w.jobs, id)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		if w.jobs[id] != nil {
-			continue
-		}
-		job, env := byID[id], readEnvironment(stateDir, id)
-		ctx, cancel := context.WithCancel(ctx)
-		if w.jobs[id] = cancel; env[warmVariable] == "" || env[seenVariable] == "" {
-			continue
-		}
-		pin := submissionOf(env).name
-		if !slices.ContainsFunc(pins, func(p *pb.Pin) bool { return pin != "" && p.IsNamed(pin, job.uid) }) {
+	pin, inputs := submissionOf(job.env).name, job.env[warmVariable]
+	if pin != "" {
+		if state, _ := t.site.Control().Find(ctx, &pb.FindRequest{Name: pin, Uid: job.uid}); !state.GetLive() {
 			pin = "" // The job will make it, on the newest snapshot.
 		}
-		if w.queues[job.uid] = append(w.queues[job.uid], func() { w.serve(ctx, job, pin, env) }); len(w.queues[job.uid]) == 1 {
-			w.running.Go(func() { w.work(job.uid) })
-		}
-	}
-}
-
-func (w *warmer) work(uid uint32) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for ; len(w.queues[uid]) > 0; w.queues[uid] = w.queues[uid][1:] {
-		next := w.queues[uid][0]
-		w.mu.Unlock()
-		next()
-		w.mu.Lock()
-	}
-	delete(w.queues, uid)
-}
-
-// serve leaves a job to the next sweep if Slurm's commands fail.
-func (w *warmer) serve(ctx context.Context, job queued, pin string, env map[string]string) {
-	if err := w.warm(ctx, job, pin, env); err != nil && ctx.Err() == nil {
-		slog.Warn("can't tend a job that names its inputs; trying again", "job", job.leader, "error", err)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if ctx.Err() == nil {
-			w.jobs[job.leader]()
-			delete(w.jobs, job.leader)
-		}
-	}
-}
-
-func (w *warmer) warm(ctx context.Context, job queued, pin string, env map[string]string) error {
-	id, inputs := fmt.Sprint(job.leader), env[warmVariable]
-	whole := queued{handle: id} // with all tasks or components
-	if done, err := isMarked(ctx, id, warmedMark); done || err != nil {
-		return err
 	}
 	gids, failure := groupsOf(ctx, job.uid)
 	if failure == nil {
-		failure = agent.WarmAs(ctx, w.cfg, &local.Caller{UID: job.uid, GIDs: gids}, pin, strings.Split(inputs[:min(len(inputs), maxInputBytes)], "\n"))
+		failure = agent.WarmAs(ctx, t.cfg, &local.Caller{UID: job.uid, GIDs: gids}, pin, strings.Split(inputs[:min(len(inputs), maxInputBytes)], "\n"))
 	}
-	if failure != nil { // The job can fetch for itself.
-		if err := addComment(ctx, id, whole, coldMark); err != nil {
-			return err
-		}
-		slog.Warn("not all of a job's inputs could be warmed", "job", id, "error", failure)
+	if failure == nil || ctx.Err() != nil {
+		return ctx.Err()
 	}
-	records, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=SubmitTime: ,LastSchedEval: ,RestartCnt: ,Reason: ")
-	if err == nil && env[unheldVariable] == "" && hasOnlyItsFirstHold(records) {
-		_, err = command(ctx, "scontrol", "release", id)
-	}
-	if err != nil {
-		return err
-	}
-	return addComment(ctx, id, whole, warmedMark)
-}
-
-// hasOnlyItsFirstHold reads the records of a job's tasks or components. Root could lift an administrator's hold too, or a later
-// one of the user's. Slurm's schedulers pass over a held job, so one that they have looked at since its submission was released.
-func hasOnlyItsFirstHold(records string) bool {
-	for line := range strings.Lines(records) {
-		var submitted, considered, restarts int64
-		_, _ = fmt.Sscan(line, &submitted, &considered, &restarts)                               // Without that proof, no job is left held.
-		if strings.Contains(line, "JobHeldUser") && (considered > submitted+1 || restarts > 0) { // A submission reads the clock for each.
-			return false
-		}
-	}
-	return strings.Contains(records, "JobHeldUser") && !strings.Contains(records, "JobHeldAdmin")
-}
-
-func isMarked(ctx context.Context, id, mark string) (bool, error) {
-	comments, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=admin_comment: ")
-	return strings.Contains(comments, mark), err
+	slog.Warn("not all of a job's inputs could be warmed", "job", job.leader, "error", failure)
+	return job.mark(ctx, coldMark) // The job can fetch for itself.
 }
 
 // groupsOf asks `id`, since this program reads only /etc/group.
@@ -234,7 +142,7 @@ func (s *step) warnIfCold(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	if cold, _ := isMarked(ctx, s.job, coldMark); cold {
+	if marks, _ := readMarks(ctx, s.job); strings.Contains(marks, coldMark) {
 		fmt.Fprintln(os.Stderr, "farsnap: not all that --farsnap-warm names could be warmed; `farsnap warm` with those paths says why")
 	}
 }

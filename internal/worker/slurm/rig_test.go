@@ -101,6 +101,7 @@ type rig struct {
 	at, scratch  string // scratch shows at project/out in every view
 	snapshots    int
 	stopSweep    func()
+	takes        bool // see takesSnapshots
 }
 
 // ownPIDNamespace, as a setting, puts each node's slurmd and steps in a PID namespace
@@ -110,6 +111,9 @@ const ownPIDNamespace = "#ownPIDNamespace\n"
 // ownDisks, as a setting, gives each node a file system of its own at the rig's directory "local".
 const ownDisks = "#ownDisks\n"
 
+// takesSnapshots, as a setting, gives the lab a synthetic source, which takes its own.
+const takesSnapshots = "#takesSnapshots\n"
+
 // newRig adds settings to slurm.conf.
 func newRig(t *testing.T, settings string) *rig { return newRigWithLifetime(t, settings, pinLifetime) }
 
@@ -117,7 +121,7 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	if !strings.Contains(settings, "PrologFlags=") {
 		settings += "PrologFlags=Alloc\n"
 	}
-	r := &rig{sources: labtest.Dir(t), at: labtest.Dir(t), scratch: labtest.Dir(t), dir: labtest.Dir(t)}
+	r := &rig{sources: labtest.Dir(t), at: labtest.Dir(t), scratch: labtest.Dir(t), dir: labtest.Dir(t), takes: strings.Contains(settings, takesSnapshots)}
 	require.NoError(t, os.Chmod(r.scratch, 0o777))
 	r.up(t, lifetime)
 	plugin := r.dir + "/farsnap.so"
@@ -166,10 +170,14 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 // up starts the lab, on its first snapshot.
 func (r *rig) up(t *testing.T, lifetime time.Duration) {
 	r.writeSnapshot(t)
-	r.Lab = labtest.Up(t, lab.Options{
+	options := lab.Options{
 		Directory: &config.Directory{Follow: filepath.Join(r.sources, "snapshot-*")}, PinLifetime: config.Duration(lifetime),
-		RTT: config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 2,
-	})
+		RTT: config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 2, FreshInterval: config.Duration(tick),
+	}
+	if r.takes {
+		options.Directory, options.Synthetic = nil, &config.Synthetic{Files: 2000, Seed: 7, Changes: []int64{10}}
+	}
+	r.Lab = labtest.Up(t, options)
 }
 
 // line returns the rig's line of a node's plugstack.conf.
@@ -287,7 +295,7 @@ func (j *job) open() { write(j.t, j.dir+"/gate", "") }
 func (j *job) log() string { return read(j.dir + "/log") }
 
 // aside matches Slurm's own lines, and what any job hears on a machine that is slow enough.
-var aside = regexp.MustCompile(`^(slurmstepd|srun: |farsnap: (still waiting much|this job waited for))`)
+var aside = regexp.MustCompile(`^(slurmstepd|srun: |farsnap: (still waiting much|this job waited for|the job gets the snapshot that is newest))`)
 
 // awaitLines waits for the job to have printed just these lines, those aside.
 func (j *job) awaitLines(want ...string) {

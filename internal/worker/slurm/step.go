@@ -35,13 +35,15 @@ const maxDescription = 2 << 20
 // step is one job step on this node. For the job's prolog or epilog, it has only
 // the first three fields, and its user if it has results.
 type step struct {
-	hook       string // "submit", "prolog", "step", "unwatched", "save" or "epilog"
+	hook       string // "submit", "fresh", "prolog", "step", "unwatched", "save" or "epilog"
 	job        string
 	submitted  record       // without Own
 	alloc      bool         // PrologFlags has Alloc
 	batch      bool         // it runs the job's script
 	first      bool         // it is the job's step 0
 	several    bool         // in a submission: the job asks for more than one node
+	quiet      bool         // in a submission: the user has given --quiet
+	fresh      uint64       // the least snapshot that the job may be tied to
 	workingDir string       // in a submission: where the job will start
 	borrower   *pb.Borrower // the job's user
 	// The step's slurmstepd is given by a descriptor, or else by its id in this PID namespace.
@@ -92,8 +94,8 @@ func readStep(r io.Reader) (*step, error) {
 			numbers[name] = uint32(number)
 		}
 	}
-	if s.tree = int(numbers["tree"]); s.hook == "submit" {
-		s.several = numbers["several"] != 0
+	if s.tree = int(numbers["tree"]); s.hook == "submit" || s.hook == "fresh" {
+		s.several, s.batch, s.quiet, s.adviceFD = numbers["several"] != 0, numbers["batch"] != 0, numbers["quiet"] != 0, int(numbers["advice"])
 		return s, nil
 	}
 	needed := []string{"job", "alloc", "batch", "pid", "uid"}

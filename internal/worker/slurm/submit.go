@@ -39,11 +39,30 @@ func (s *step) checkFlags(at string) error {
 	if _, err := parseMaxAge(s.env[maxAgeVariable]); err != nil {
 		return err
 	}
+	if _, err := freshLimit(s.env); err != nil {
+		return err
+	}
 	w := writable{Dir: []byte(s.env[writableVariable]), Size: s.env[sizeVariable], Rebase: s.env[rebaseVariable] == "1", EachNode: s.env[eachNodeVariable] == "1"}
 	if _, err := w.request(); err != nil || !s.several {
 		return err
 	}
 	return w.checkSeveralNodes()
+}
+
+// sayWhichSnapshot tells a user who submits from inside a view that the job doesn't get its snapshot.
+func (s *step) sayWhichSnapshot(user io.Writer) {
+	if !s.batch || s.quiet || s.env[pinVariable] != "" || s.env[freshVariable] != "" {
+		return
+	}
+	const newest = "farsnap: the job gets the snapshot that is newest when it starts"
+	switch name, number := os.Getenv("FARSNAP_PIN"), os.Getenv("FARSNAP_SNAPSHOT"); {
+	case name != "":
+		fmt.Fprintf(user, "%s, which may not be this view's (%s); to keep this one, add --farsnap-pin=\"$FARSNAP_PIN\"\n", newest, number)
+	case os.Getenv("FARSNAP_PIN_ID") != "":
+		fmt.Fprintf(user, "%s, which may not be this view's (%s); to keep this one, run `farsnap pin NAME --like $FARSNAP_PIN_ID` and add --farsnap-pin=NAME\n", newest, number)
+	case isInView("."):
+		fmt.Fprintf(user, "%s, which may not be this mount's; to keep to one, give the same name to `farsnap mount --pin` and --farsnap-pin\n", newest)
+	}
 }
 
 var jobPinPrefix = regexp.MustCompile(`^` + pb.SlurmPrefix + `\d+/`)

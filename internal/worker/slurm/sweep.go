@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"farsnap/internal/base/config"
@@ -25,7 +26,7 @@ const (
 
 // Sweep renews the pins that jobs in the queue have or ask for, and ends the others
 // of jobs that have left it, at every interval until ctx ends. It keeps no state but a
-// cache, so it catches up after any outage, and several may run at once. With warm, it also fetches the inputs that waiting jobs name.
+// cache, so it catches up after any outage, and several may run at once. With warm, it also gets waiting jobs their fresh snapshots and inputs.
 func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration, warm bool) error {
 	if os.Geteuid() != 0 {
 		return errors.New("only root is sure to see every job; run this as root")
@@ -38,13 +39,13 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration, warm
 		return err
 	}
 	defer s.Close()
-	w := newWarmer(cfg)
-	defer w.running.Wait()
-	if !warm {
-		w = nil
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	if warm {
+		tending.Go(func() { tend(ctx, cfg, s, interval) })
 	}
 	for known, h := (submissions{}), (&heirs{}); ctx.Err() == nil; {
-		if err := sweep(ctx, s, known, h, w); err != nil && ctx.Err() == nil {
+		if err := sweep(ctx, s, known, h); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
 		}
 		monitor.Sleep(ctx, interval)
@@ -52,7 +53,7 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration, warm
 	return nil
 }
 
-func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *warmer) error {
+func sweep(life context.Context, s *site.Site, known submissions, h *heirs) error {
 	ctx, cancel := context.WithTimeout(life, sweepTimeout)
 	defer cancel()
 	// The queue is listed last. A job is in it before it gets a pin, so one that is
@@ -89,9 +90,6 @@ func sweep(life context.Context, s *site.Site, known submissions, h *heirs, w *w
 			needed[id] = true
 			delete(untied, own)
 		}
-	}
-	if w != nil {
-		w.follow(life, stateDir, withWaitingArrays(untied, queue), listed)
 	}
 	named, mayWant := known.wanted(ctx, stateDir, untied, listed)
 	maps.DeleteFunc(untied, func(own string, _ queued) bool { return !known[own].unknown })

@@ -63,8 +63,12 @@ func (known submissions) wanted(ctx context.Context, stateDir string, jobs map[s
 
 // readEnvironment reads the plug-in's variables of a batch job from the controller's state, since no
 // command shows them. The file is a count of four bytes, then settings that each end with a NUL.
+// The map is nil until the file has been written.
 func readEnvironment(stateDir string, job uint64) map[string]string {
 	text, _ := os.ReadFile(filepath.Join(stateDir, fmt.Sprintf("hash.%d/job.%d/environment", job%10, job)))
+	if !bytes.HasSuffix(text, []byte{0}) {
+		return nil
+	}
 	env := map[string]string{}
 	for setting := range bytes.SplitSeq(text[min(4, len(text)):], []byte{0}) {
 		if name, value, _ := bytes.Cut(setting, []byte("=")); bytes.HasPrefix(name, []byte("SLURM_FARSNAP_")) {

@@ -86,7 +86,8 @@ func (h *hold) snapshot() driver.Snapshot {
 	if h.Age.FileSystem != "" { // btrfs says when it took it.
 		earliest = h.Made
 	}
-	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age, Made: cmp.Or(h.Made, h.Taken), Earliest: earliest}
+	gradual := h.kind() == plainCopy || h.kind() == image
+	return driver.Snapshot{UUID: h.UUID, Taken: h.Taken, Age: h.Age, Made: cmp.Or(h.Made, h.Taken), Earliest: earliest, Gradual: gradual}
 }
 
 func (s *state) newestHold() (newest hold) {
