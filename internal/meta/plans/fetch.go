@@ -1,12 +1,9 @@
 package plans
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -18,9 +15,6 @@ const (
 	// batchesOut is how many an order has under way. Those that start together tend to end together,
 	// and the link idles until the next have reached the source. So this covers a whole environment.
 	batchesOut = 64
-	// blockGap, for each of its blocks, follows a batch. Otherwise they would reach the source in any order.
-	// It allows several times the rate of a source.
-	blockGap = 5 * time.Microsecond
 )
 
 var askedBytes = promauto.NewCounter(prometheus.CounterOpts{
@@ -32,7 +26,6 @@ type fetching struct {
 	asked map[blockKey]bool // true once it has landed, or the stores have given up
 	// opened are the files that an asker's job has opened. Their readers fetch what they need of them.
 	opened   map[tree.Ino]bool
-	nextCall time.Time
 	landings int64 // of whole batches
 
 	askedBytes, landedBytes, wireBytes int64
@@ -91,19 +84,26 @@ func (p *plan) cutLocked(o *order, most int64) (ids []block.ID, length int64) {
 
 // startLocked charges a batch to an asker at its full length, and once it has landed at what has crossed for it.
 func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
-	o, now := a.order, time.Now()
-	delay := max(p.nextCall.Sub(now), 0)
-	p.nextCall = now.Add(delay + time.Duration(len(ids))*blockGap)
+	o := a.order
 	o.out++
+	o.queued++
 	a.reserved += length
 	p.askedBytes += length
 	p.claim.grow(int64(len(ids)) * askedCost)
 	askedBytes.Add(float64(length))
 	ask := site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: a.job}
+	turn := p.service.line.enter(a.user, p.subtree, ids, isSmall(o.blocks))
 	// Under load all batches end together, so askers would take nothing until the link had finished.
-	ask.Landed = func(some []block.ID) { p.Update(func() { p.landLocked(some) }) }
+	ask.Landed = func(some []block.ID) {
+		turn.landed(some)
+		p.Update(func() { p.landLocked(some) })
+	}
 	go func() {
-		monitor.Sleep(p.ctx, delay)
+		defer turn.end()
+		turn.await(p.ctx)
+		p.Lock()
+		o.queued--
+		p.Unlock()
 		// A job that opens what couldn't be fetched asks for that itself, and hears why.
 		outcome, _ := p.service.stores.Hydrate(p.ctx, ask, ids)
 		p.Update(func() {

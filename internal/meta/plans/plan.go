@@ -52,6 +52,7 @@ type order struct {
 	awaited map[blockKey]int32
 	landed  []int32 // as they came
 	out     int     // batches under way
+	queued  int     // those of them that wait for their turn
 }
 
 type asker struct {
@@ -269,6 +270,6 @@ func (p *plan) tellLocked(a *asker, told int, takes bool) (state *pb.PlanState, 
 	}
 	return &pb.PlanState{
 		Lease: a.lease, Landings: p.landings, Told: int64(to), Spent: a.spent, Reserved: a.reserved,
-		Wanted: o.wanted(), Settled: to == o.asked && a.reserved == 0,
+		Wanted: o.wanted(), Settled: to == o.asked && a.reserved == 0, Queued: o.queued > 0,
 	}, landed
 }

@@ -65,6 +65,7 @@ type Service struct {
 	stores  Stores
 	cores   *semaphore.Weighted // half of them may list and sort
 	room    room
+	line    *line
 
 	mu    sync.Mutex // is taken after a plan's
 	plans map[subtree]*plan
@@ -79,7 +80,7 @@ func subtreeOf(a *pb.PlanAsker) subtree { return subtree{a.GetSnapshot().Tree(),
 
 // New returns a service without plans, which works until ctx ends or it is closed.
 func New(ctx context.Context, open func(tree.Version) (Tree, error), stores Stores) *Service {
-	s := &Service{open: open, stores: stores, plans: map[subtree]*plan{}, room: room{free: roomBytes, taken: map[uint32]int64{}}}
+	s := &Service{open: open, stores: stores, line: newLine(), plans: map[subtree]*plan{}, room: room{free: roomBytes, taken: map[uint32]int64{}}}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.cores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
 	return s

@@ -174,6 +174,9 @@ func (a *asking) hear(reply *pb.PlanReply) {
 	v.budget.Refund(prefetch.Link, was.Reserved-now.Reserved-spent)
 	v.stats.prefetchedWire.Add(spent)
 	a.known, a.spent = now, a.spent+spent
+	if now.Queued { // No other view's turn would come sooner.
+		a.notePlanned(time.Now())
+	}
 	bought, _ := block.UnpackIDs(reply.Bought)
 	a.forecast.add(bought)
 	if landed, _ := block.UnpackIDs(reply.Landed); len(landed) > 0 {

@@ -335,6 +335,7 @@ type PlanState struct {
 	Reserved      int64                  `protobuf:"varint,5,opt,name=reserved,proto3" json:"reserved,omitempty"` // the length of those that are under way
 	Wanted        int64                  `protobuf:"varint,6,opt,name=wanted,proto3" json:"wanted,omitempty"`     // the most that it could buy now
 	Settled       bool                   `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`   // all that has been bought of its order has landed, and it has heard so
+	Queued        bool                   `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`     // some batches of its order wait for their turn among the plans
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *PlanState) GetWanted() int64 {
 func (x *PlanState) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *PlanState) GetQueued() bool {
+	if x != nil {
+		return x.Queued
 	}
 	return false
 }
@@ -852,7 +860,7 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\x04wish\x18\x02 \x01(\v2\x14.farsnap.v4.PlanWishR\x04wish\x12+\n" +
 	"\x05known\x18\x03 \x01(\v2\x15.farsnap.v4.PlanStateR\x05known\x12\x14\n" +
 	"\x05grant\x18\x04 \x01(\x03R\x05grant\x12\x14\n" +
-	"\x05takes\x18\x05 \x01(\bR\x05takes\"\xb5\x01\n" +
+	"\x05takes\x18\x05 \x01(\bR\x05takes\"\xcd\x01\n" +
 	"\tPlanState\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x1a\n" +
 	"\blandings\x18\x02 \x01(\x03R\blandings\x12\x12\n" +
@@ -860,7 +868,8 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n" +
 	"\breserved\x18\x05 \x01(\x03R\breserved\x12\x16\n" +
 	"\x06wanted\x18\x06 \x01(\x03R\x06wanted\x12\x18\n" +
-	"\asettled\x18\a \x01(\bR\asettled\"h\n" +
+	"\asettled\x18\a \x01(\bR\asettled\x12\x16\n" +
+	"\x06queued\x18\b \x01(\bR\x06queued\"h\n" +
 	"\tPlanReply\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.farsnap.v4.PlanStateR\x05state\x12\x16\n" +
 	"\x06bought\x18\x02 \x01(\fR\x06bought\x12\x16\n" +

@@ -30,9 +30,7 @@ func setting(b *testing.B, name string, usual int) int {
 // of the source and of the stores, which keep two copies. FILES=5000000 gives environments of 1.4 GB.
 func BenchmarkFills(b *testing.B) {
 	files, others := int64(setting(b, "FILES", 1_000_000)), setting(b, "OTHERS", 8)
-	f := newLab(b, synthetic.Spec{Files: files, Similar: true}, lab.Options{
-		Stores: setting(b, "STORES", 10), Copies: 2, Rate: 1_250_000_000, Program: os.Getenv("FARSNAP"), StoreCapacity: 4 << 30,
-	}, 0)
+	f := newFillLab(b, files)
 	f.fill("new", synthetic.SharedSet)
 	var dirs []string
 	for i := range others {
@@ -41,11 +39,21 @@ func BenchmarkFills(b *testing.B) {
 	f.fill("similar", dirs...)
 }
 
+func newFillLab(b *testing.B, files int64) *firstSeconds {
+	return newLab(b, synthetic.Spec{Files: files, Similar: true}, lab.Options{
+		Stores: setting(b, "STORES", 10), Copies: 2, Rate: 1_250_000_000, Program: os.Getenv("FARSNAP"), StoreCapacity: 4 << 30, StoreCache: 128 << 20,
+	}, 0)
+}
+
+func (f *firstSeconds) stores() []string {
+	names, err := f.Names(lab.Destination)
+	require.NoError(f.b, err)
+	return slices.DeleteFunc(names, func(name string) bool { return lab.KindOf(name) != "store" })
+}
+
 // fill hydrates directories and reads them, all at once, each with its small files first.
 func (f *firstSeconds) fill(name string, dirs ...string) {
-	stores, err := f.Names(lab.Destination)
-	require.NoError(f.b, err)
-	stores = slices.DeleteFunc(stores, func(name string) bool { return lab.KindOf(name) != "store" })
+	stores := f.stores()
 	var sets [][]block.ID
 	var blocks float64
 	for _, dir := range dirs {

@@ -3,9 +3,11 @@ package link
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -62,4 +64,20 @@ func TestABlockThatTwoStreamsWantGoesInTheOrderOfEach(t *testing.T) {
 	d.dequeueLocked(r)
 	assert.Equal(t, 9+20, d.queued)
 	assert.Len(t, d.streamed, 9+20)
+}
+
+func TestLookAheadThatSendsOriginalsKeepsUpWithCopies(t *testing.T) {
+	d := newDesk(t)
+	d.ask(lookAhead, "1:first", fileBlocks(noise, 1, 512<<20))
+	d.ask(lookAhead, "2:copy", fileBlocks(noise, 2, 512<<20))
+	d.session.cancel() // Nothing need be sent.
+	answers := map[string]reply{"first": {frame: make(mem.SliceBuffer, block.Size)}, "copy": {err: errReferred}}
+	turns := map[string]int{}
+	for range 1000 {
+		r, _ := d.queue.Next()
+		d.startLocked(r, time.Now())
+		d.settleLocked(r, answers[r.owner.job], time.Now())
+		turns[r.owner.job]++
+	}
+	assert.InDelta(t, 500, turns["first"], 10)
 }

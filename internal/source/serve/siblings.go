@@ -12,7 +12,7 @@ import (
 
 const (
 	// siblingSlots take about 200 bytes each.
-	siblingSlots = 1 << 16
+	siblingSlots = 1 << 18
 	// dirSlots are few, so that reads at random seldom meet a directory twice.
 	dirSlots = 256
 	// maxListed bounds what a listing can waste.

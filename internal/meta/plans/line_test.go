@@ -1,0 +1,107 @@
+package plans
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"farsnap/internal/base/testenv"
+	"farsnap/internal/model/block"
+	"farsnap/internal/model/tree"
+	"farsnap/internal/rpc/pb"
+)
+
+// environment adds a directory of 1.3 GB, and returns a view that asks for it.
+func (r *rig) environment(uid uint32) *view {
+	dir := r.add(top, "env", dirMode, 0).Ino
+	r.addFiles(dir, ".py", 20_000, 64<<10)
+	v := r.view(uid, 1<<40)
+	v.request.Asker.Dir = uint64(dir)
+	return v
+}
+
+// buyAll grants all that the order wants.
+func (v *view) buyAll() {
+	for v.ask(); v.request.Known.Wanted > 0; {
+		v.ask()
+	}
+}
+
+func TestLargePlansEndOneAfterAnother(t *testing.T) {
+	for name, users := range map[string][]uint32{"one user": {alice, alice, alice}, "three": {alice, bob, others}} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				var views []*view
+				for _, uid := range users {
+					views = append(views, r.environment(uid))
+				}
+				for _, v := range views {
+					v.buyAll()
+				}
+				assert.True(t, views[2].request.Known.Queued)
+				for i, v := range views {
+					for v.ask() {
+					}
+					assert.Len(t, v.landed, 20_000)
+					assert.False(t, v.request.Known.Queued)
+					if i == 0 {
+						r.mu.Lock()
+						assert.Less(t, len(r.asked), 60_000, "the last has yet to have all of its turn")
+						r.mu.Unlock()
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAStuckPlanHoldsUpNoSmallOneAndLargeOnesOnlyForAWhile(t *testing.T) {
+	withRig(t, func(r *rig) {
+		stuck, alsoStuck, large := r.environment(alice), r.environment(alice), r.environment(bob)
+		pkg := r.add(top, "package", dirMode, 0).Ino
+		files := r.addFiles(pkg, ".py", 1000, 20<<10)
+		small := r.view(bob, 1<<30)
+		small.request.Asker.Dir = uint64(pkg)
+
+		r.cut = true
+		stuck.buyAll()
+		alsoStuck.buyAll()
+		r.batchesOut()
+		r.mu.Lock()
+		r.cut = false
+		r.mu.Unlock()
+		began := time.Now()
+		together(small)
+		assert.ElementsMatch(t, files, small.landed)
+		assert.Less(t, time.Since(began), longestStay/2)
+		for large.ask() {
+			stuck.ask() // It keeps its lease.
+			alsoStuck.ask()
+		}
+		assert.Len(t, large.landed, 20_000)
+		assert.False(t, stuck.request.Known.Settled)
+	})
+}
+
+func TestOneUsersManyPlansTakeOneTurn(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		l := newLine()
+		batch := slices.Repeat([]block.ID{{Stub: tree.Stub{Size: block.Size}}}, pb.PlanBatchBytes/block.Size)
+		var stays []*stay
+		for dir := range tree.Ino(1000) {
+			stays = append(stays, l.enter(alice, subtree{dir: dir}, batch, false))
+		}
+		late := l.enter(bob, subtree{dir: 1}, batch, false)
+		passed := 0
+		for ; late.lapse == nil; passed++ {
+			stays[passed].end()
+		}
+		assert.LessOrEqual(t, int64(passed)*workOf(batch), int64(turnWork))
+		for _, s := range append(stays[passed:], late) {
+			s.end()
+		}
+		assert.Zero(t, l.out)
+	})
+}
