@@ -51,7 +51,10 @@ func (ls *loaders) guide(m *mounted, device *os.File) {
 		if !known || time.Since(failed) < loaderRetry || !ls.seats.TryAcquire(1) {
 			return nil
 		}
-		spec := loader.Spec{Master: m.master, Overlay: overlayPath(thread, m.id), User: user, Listens: listens}
+		spec := loader.Spec{Master: m.master, User: user, Listens: listens}
+		if m.writer.job != "" {
+			spec.Overlay = overlayPath(thread, m.id)
+		}
 		spec.Top, spec.Generation = m.fs.TopHandle()
 		l, err := loader.Start(spec, device)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -99,11 +100,6 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 		a.endUse(m, u)
 		return nil, err
 	}
-	if u.isMount() {
-		if err := mounts.MakeWay(ctx, m.master, fusefs.Anchor); err != nil {
-			slog.Warn("df may leave a mount out", "view", m.id, "error", err)
-		}
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.views[m.id] == nil {
@@ -186,29 +182,54 @@ func (a *agent) deliver(ctx context.Context, caller *local.Caller, r *pb.ViewReq
 	if err != nil {
 		return err
 	}
-	tree, err := mounts.Copy(ctx, top, a.scratchOf(m, u), dir == nil && caller.UID != 0)
+	if dir != nil {
+		return a.attach(ctx, caller, top, m, u, dir)
+	}
+	tree, err := mounts.Copy(ctx, top, a.scratchOf(m, u), caller.UID != 0)
 	if err != nil {
 		return err
 	}
-	spot, err := mounts.Inspect(tree)
-	if err == nil {
-		a.mu.Lock()
-		if dir != nil {
-			u.Mount = spot.Mount
-		} else {
-			u.Copy = spot.Mount
-		}
-		a.mu.Unlock()
-		err = a.save(m)
+	if err := a.noteCopy(m, tree, &u.Copy); err != nil {
+		tree.Close()
+		return err
 	}
-	if err == nil && dir == nil {
-		caller.Conn.Give(tree)
-		return nil
+	caller.Conn.Give(tree)
+	return nil
+}
+
+// attach is deliver for a `mount`.
+func (a *agent) attach(ctx context.Context, caller *local.Caller, top string, m *mounted, u *use, dir *os.File) error {
+	tree, anchor, err := mounts.LastCopy(ctx, top, filepath.Join(m.master, fusefs.Anchor), a.scratchOf(m, u))
+	if err != nil {
+		return err
 	}
 	defer tree.Close()
+	defer anchor.Close()
+	if err := a.noteCopy(m, tree, &u.Mount); err != nil {
+		return err
+	}
+	if err := a.attachIfAllowed(caller, u, tree, dir); err != nil {
+		return err
+	}
+	if err := mounts.MakeWay(m.master, anchor); err != nil {
+		slog.Warn("df may leave a mount out", "view", m.id, "error", err)
+	}
+	return nil
+}
+
+// noteCopy puts a copy's id in a field of its use, and saves that.
+func (a *agent) noteCopy(m *mounted, tree *os.File, id *uint64) error {
+	spot, err := mounts.Inspect(tree)
 	if err != nil {
 		return err
 	}
+	a.mu.Lock()
+	*id = spot.Mount
+	a.mu.Unlock()
+	return a.save(m)
+}
+
+func (a *agent) attachIfAllowed(caller *local.Caller, u *use, tree, dir *os.File) error {
 	a.attaching.Lock()
 	defer a.attaching.Unlock()
 	if err := mayMountOn(dir, caller); err != nil { // The wait for a pin can be long.
