@@ -71,7 +71,7 @@ func printPins(w io.Writer, pins []agent.PinReport) {
 	table.Flush()
 	if unclaimed {
 		fmt.Fprintln(w, "\nUnclaimed pins are from before a restore. If one has the snapshot that its jobs last had, take it back with\n"+
-			"`farsnap pin NAME --claim SNAPSHOT`. Or start its name on the newest snapshot with `farsnap pin --afresh NAME`.")
+			"`farsnap pin NAME --claim SNAPSHOT`. Or unpin it, and start its name anew with `farsnap pin --afresh NAME`.")
 	}
 }
 
