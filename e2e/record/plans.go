@@ -41,10 +41,7 @@ func (t *tree) writeClones() {
 // long pins, each once, which must later read the same again without the source.
 func (s *site) keepReadingClones(ctx context.Context, rng *rand.Rand) {
 	for used := map[*lease]bool{}; sleep(ctx, upTo(rng, 8)); {
-		var l *lease
-		if long := pick(rng, append([]*lease{{}, {}}, s.longLeases()...)); long.name != "" && long.subtree == "" && !used[long] {
-			l, used[long] = long, true
-		}
+		l := s.unusedLongLease(rng, used)
 		var jobs sync.WaitGroup
 		for n := range 2 * clones {
 			v := s.someView(rng, l)
@@ -57,6 +54,16 @@ func (s *site) keepReadingClones(ctx context.Context, rng *rand.Rand) {
 		}
 		jobs.Wait()
 	}
+}
+
+// unusedLongLease now and then returns one of the whole tree that it has yet to, and otherwise nil.
+func (s *site) unusedLongLease(rng *rand.Rand, used map[*lease]bool) *lease {
+	long := pick(rng, append([]*lease{{}, {}}, s.longLeases()...))
+	if long.name == "" || long.subtree != "" || used[long] {
+		return nil
+	}
+	used[long] = true
+	return long
 }
 
 // underPlan waits for a plan, and then strikes the node that runs it, or something that it needs.
