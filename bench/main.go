@@ -44,6 +44,7 @@ var rows = map[string]struct {
 	"scattered": {scattered, "5M"},
 	"format":    {format, "parquet"},
 	"epoch":     {laterEpochs, "farsnap"},
+	"cold":      {coldEpochs, "40000,1Gbit"},
 	"loader":    {dataLoader, "files"},
 	"pool":      {pooledEpochs, "32"},
 	"edits":     {edits, "3m"},

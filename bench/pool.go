@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +20,7 @@ func (r *run) training(top string, workers int, disk config.Size) (s *site, moun
 	for worker := range workers {
 		s.configure(worker, func(a *config.Agent) {
 			if a.CacheSize = 32 << 20; disk > 0 {
-				a.Disk = config.DiskCache{Dirs: []string{r.newCacheDir()}, Capacity: disk, PoolAfter: config.Duration(time.Second)}
+				a.Disk = config.DiskCache{Dirs: []string{r.newCacheDir()}, Capacity: disk}
 			}
 		})
 		s.restartAgent(worker)

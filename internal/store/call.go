@@ -109,7 +109,7 @@ func (c *call) run(ctx context.Context, ids []block.ID) error {
 			unfit, refused = errCrowded, true
 		default:
 			if missed++; missed == 1 {
-				c.s.fetchers.note(c.job)
+				c.s.fetchers.note(c.job, c.withFrames)
 			}
 			c.miss(id)
 			c.out.Fields().ColdBytes += int64(id.Len())

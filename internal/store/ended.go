@@ -28,16 +28,16 @@ type fetchers struct {
 	unsaved atomic.Bool
 
 	mu       sync.Mutex
-	accounts *lru.Cache[string, struct{}]
+	accounts *lru.Cache[string, bool] // true if it has read some of those since the start, which a warm doesn't
 }
 
 // load takes the accounts from before a restart. They are only a hint, so a file that can't be read counts as absent.
 func (f *fetchers) load(dir string) {
-	f.path, f.accounts = filepath.Join(dir, fetchersFile), lru.New[string, struct{}](maxFetchers)
+	f.path, f.accounts = filepath.Join(dir, fetchersFile), lru.New[string, bool](maxFetchers)
 	var saved [][]byte // A pin's name needn't be UTF-8.
 	if durable.Load(f.path, fetchersFormat, &saved) == nil {
 		for _, account := range saved {
-			f.accounts.Add(string(account), struct{}{})
+			f.accounts.Add(string(account), false)
 		}
 	}
 }
@@ -62,13 +62,21 @@ func (s *Store) rememberFetchers(ctx context.Context) {
 	}
 }
 
-func (f *fetchers) note(account string) {
+func (f *fetchers) note(account string, reads bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.accounts.Contains(account) {
+	hasRead, known := f.accounts.Peek(account)
+	if !known {
 		f.unsaved.Store(true)
 	}
-	f.accounts.Add(account, struct{}{})
+	f.accounts.Add(account, hasRead || reads)
+}
+
+func (f *fetchers) hasRead(account string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	hasRead, _ := f.accounts.Peek(account)
+	return hasRead
 }
 
 func (f *fetchers) all() []string {

@@ -9,12 +9,38 @@ import (
 	"google.golang.org/grpc"
 
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/site"
 )
 
 func TestOnlyEndedJobsMakeWayForALargeWarm(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		onlyEndedJobsMakeWay(t, restart)
+	}
+}
+
+func TestAStoreSparesOnlyWhatEndedJobsHaveRead(t *testing.T) {
+	t.Parallel()
+	const capacity, filled = 32 << 20, 240 * 100_000
+	for name, c := range map[string]struct{ warms, ends, spares bool }{
+		"an ended job": {false, true, true}, "a running job": {false, false, false}, "a warm": {true, true, false},
+	} {
+		r := newRig(t, 1, 1, func(r *rig) { r.capacity, r.cache = capacity, 1 })
+		pin := r.pin()
+		job, ids := fmt.Sprint("0:", pin), files(240, 100_000)
+		if c.warms {
+			_, err := r.worker.Hydrate(r.ctx, site.Ask{Job: job}, ids)
+			require.NoError(t, err)
+		} else {
+			r.read(job, ids)
+		}
+		if c.ends {
+			r.unpin(pin)
+		}
+		room, err := service{s: r.nodes[0].Store}.Spare(r.ctx, &pb.Empty{})
+		require.NoError(t, err)
+		assert.Equal(t, c.spares, room.Bytes > filled, name)
+		assert.Equal(t, c.spares, room.Bytes > capacity-filled, name)
 	}
 }
 

@@ -80,6 +80,7 @@ type Store struct {
 	knowsAll atomic.Bool // no store is missing from both the site and known
 	twin     atomic.Pointer[twin]
 	fetchers fetchers
+	fates    fates
 	flights  flights
 	admission
 	gathering

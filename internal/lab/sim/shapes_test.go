@@ -97,6 +97,19 @@ func TestLookAheadTakesLongFilesOnceSomeHaveBeenReadThrough(t *testing.T) {
 	}
 }
 
+func TestLookAheadTakesArchivesThatAreReadFromTheirIndex(t *testing.T) {
+	const size, index = 5 << 20, 1 << 10
+	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
+		var archives []*tree.Entry
+		r.layOut(func(t madeTree) { archives = t.files("samples/%03d.npz", 60, size) })
+		for _, file := range archives[:10] {
+			r.read(0, file, size-index, size)
+			r.read(0, file, 0, size-index)
+		}
+		assert.EqualValues(t, 60*size, r.crossed(archives))
+	})
+}
+
 func TestLookAheadLeavesWhatLiesBesideAnEnvironment(t *testing.T) {
 	for _, workers := range []int{1, 10} {
 		withRig(t, Scenario{Workers: workers, Files: 1e5}, func(r rig) {

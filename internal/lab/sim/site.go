@@ -82,6 +82,9 @@ func (n *node) Hydrate(ctx context.Context, ask site.Ask, ids []block.ID) (site.
 	return n.Read(ctx, ask, ids, nil)
 }
 
+// Spare has no limit, since the stores have none.
+func (n *node) Spare(context.Context) int64 { return 1 << 60 }
+
 // Read asks each block's owner. There are no hedges, and a dead store's blocks are all at the next.
 func (n *node) Read(ctx context.Context, ask site.Ask, ids []block.ID, deliver func(block.Frame)) (site.Outcome, error) {
 	w := n.world
@@ -338,6 +341,8 @@ func (n *node) serve(ctx context.Context, method string, request proto.Message) 
 		return n.lists.Join(ctx, r)
 	case *pb.PlanRequest:
 		return n.plans.Ask(ctx, r)
+	case *pb.CoverRequest:
+		return n.plans.Cover(ctx, r)
 	case *pb.PlanAsker:
 		if method == pb.Plans_Leave_FullMethodName {
 			return n.plans.Leave(ctx, r)

@@ -34,18 +34,19 @@ type rig struct {
 	t       *testing.T
 	entries []tree.Entry // by inode, from top on
 
-	mu       sync.Mutex
-	listed   int
-	cut      bool // only the first block of a batch lands
-	out      int
-	asked    map[block.ID]int
-	byJob    map[string]int64
-	lastUsed uint64
+	mu        sync.Mutex
+	listed    int
+	cut       bool // only the first block of a batch lands
+	out       int
+	asked     map[block.ID]int
+	byJob     map[string]int64
+	lastUsed  uint64
+	spareRoom int64 // for data sets
 }
 
 func withRig(t *testing.T, test func(*rig)) {
 	testenv.Synctest(t, func(t *testing.T) {
-		r := &rig{t: t, asked: map[block.ID]int{}, byJob: map[string]int64{}}
+		r := &rig{t: t, asked: map[block.ID]int{}, byJob: map[string]int64{}, spareRoom: 1 << 40}
 		r.add(0, "env", dirMode, 0)
 		r.Service = New(t.Context(), r.openTree, r)
 		defer r.Close()
@@ -54,6 +55,9 @@ func withRig(t *testing.T, test func(*rig)) {
 		r.Service.mu.Lock()
 		defer r.Service.mu.Unlock()
 		assert.Empty(t, r.plans)
+		assert.Empty(t, r.sets)
+		assert.Empty(t, r.covering)
+		r.assertNothingIsSetAside()
 		r.room.mu.Lock()
 		defer r.room.mu.Unlock()
 		assert.Empty(t, r.room.taken, "all room comes back")
@@ -89,16 +93,21 @@ func (all entries) Stat(ino tree.Ino) (tree.Entry, error) { return all[ino-top],
 func (all entries) Path(ino tree.Ino) (string, error)     { return all[ino-top].Name, nil }
 func (entries) Close()                                    {}
 
-func (all entries) List(dir tree.Ino, _ string, fn func([]byte, *tree.Attr) bool) error {
+func (all entries) List(dir tree.Ino, after string, fn func([]byte, *tree.Attr) bool) error {
 	for _, e := range all {
-		if e.Parent == dir && !fn([]byte(e.Name), &e.Attr) {
+		if e.Parent == dir && after == "" && !fn([]byte(e.Name), &e.Attr) {
 			break
+		} else if e.Parent == dir && e.Name == after {
+			after = ""
 		}
 	}
 	return nil
 }
 
 func (r *rig) Hydrate(ctx context.Context, ask site.Ask, ids []block.ID) (o site.Outcome, err error) {
+	if ask.Class == pb.Class_CLASS_BACKGROUND && ask.Landed == nil {
+		return r.hydrateForSet(ctx, ask, ids)
+	}
 	assert.Equal(r.t, pb.Class_CLASS_LOOK_AHEAD, ask.Class)
 	r.mu.Lock()
 	defer r.mu.Unlock()

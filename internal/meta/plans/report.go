@@ -16,6 +16,7 @@ func (s *Service) Report() (reports []*pb.PlanReport) {
 	s.mu.Lock()
 	plans := slices.Collect(maps.Values(s.plans))
 	s.mu.Unlock()
+	reports = s.setReports()
 	for _, p := range plans {
 		if r := p.report(); r != nil {
 			reports = append(reports, r)

@@ -4,6 +4,9 @@
 // once, and asks the stores for each block once. Askers that may read the same files, and whose jobs open the
 // same kinds, share an order. Each call of an asker buys the next batches of that, with its budget and in its job's name.
 //
+// A data set is too large for that, and its jobs don't take it into memory. Its plan (set.go) walks the subtree twice, to
+// find the set and to fetch it, and goes as fast as those jobs keep waiting for its files.
+//
 // Nothing here is needed for a right answer, and nothing is saved. Askers renew their leases, so if
 // a node dies they make the plan again on the next, where what has landed costs them nothing.
 package plans
@@ -33,13 +36,16 @@ const (
 	maxWait = time.Second
 	// roomBytes is the memory of a node's plans. An environment of 45,000 files takes 12 MB.
 	roomBytes = 384 << 20
+	// setRoomBytes is that of its data sets, which mustn't keep a job from starting. One takes 0.3 to 8 MB.
+	setRoomBytes = 128 << 20
 	// leastCost is what a plan or an asker counts beside its files.
 	leastCost = 16 << 10
 )
 
 var (
-	errNoRoom = status.Error(codes.ResourceExhausted, "this node has no room for more of the user's plans just now")
-	errEnded  = status.Error(codes.Aborted, "the plan has ended; ask again")
+	errNoRoom   = status.Error(codes.ResourceExhausted, "this node has no room for more of the user's plans just now")
+	errEnded    = status.Error(codes.Aborted, "the plan has ended; ask again")
+	errStopping = status.Error(codes.Unavailable, "the node is stopping")
 )
 
 // Tree is what a plan needs of a catalog.Reader.
@@ -53,6 +59,7 @@ type Tree interface {
 // Stores is what a plan needs of a site.Site, which keeps its calls within the stores' credits.
 type Stores interface {
 	Hydrate(context.Context, site.Ask, []block.ID) (site.Outcome, error)
+	Spare(context.Context) int64
 }
 
 // Service implements pb.PlansServer.
@@ -67,8 +74,14 @@ type Service struct {
 	room    room
 	line    *line
 
-	mu    sync.Mutex // is taken after a plan's
-	plans map[subtree]*plan
+	setCore *semaphore.Weighted
+	setRoom room
+	spare   spare
+
+	mu       sync.Mutex // is taken after a plan's
+	plans    map[subtree]*plan
+	sets     map[setKey]*setPlan
+	covering map[uint64]*setPlan // by asker
 }
 
 type subtree struct {
@@ -83,6 +96,8 @@ func New(ctx context.Context, open func(tree.Version) (Tree, error), stores Stor
 	s := &Service{open: open, stores: stores, line: newLine(), plans: map[subtree]*plan{}, room: room{free: roomBytes, taken: map[uint32]int64{}}}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.cores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
+	s.sets, s.covering, s.setCore = map[setKey]*setPlan{}, map[uint64]*setPlan{}, semaphore.NewWeighted(1)
+	s.setRoom, s.spare = room{free: setRoomBytes, taken: map[uint32]int64{}}, spare{stores: stores, promised: map[uint32]int64{}}
 	return s
 }
 
@@ -129,6 +144,9 @@ func (s *Service) Leave(_ context.Context, a *pb.PlanAsker) (*pb.Empty, error) {
 	if p := s.find(a); p != nil {
 		p.Update(func() { p.dismissLocked(p.askers[a.Id]) })
 	}
+	if p, _ := s.setOf(&pb.CoverRequest{Asker: a}); p != nil {
+		p.dismiss(a.Id)
+	}
 	return &pb.Empty{}, nil
 }
 
@@ -145,7 +163,7 @@ func (s *Service) start(a *pb.PlanAsker) (*plan, error) {
 	at := subtreeOf(a)
 	switch p := s.plans[at]; {
 	case s.ctx.Err() != nil:
-		return nil, status.Error(codes.Unavailable, "the node is stopping")
+		return nil, errStopping
 	case p != nil:
 		return p, nil
 	case !s.room.admits(a.GetUser()):

@@ -23,6 +23,9 @@ const (
 
 	// A worker sends others at most sendFactor times what its own job has read, and firstCredit.
 	sendFactor, firstCredit = 4, 256 << 20
+	// With Pool.Early, a worker joins once its job has taken joinAfter bytes of data from the stores, and uses the pool after useAfter.
+	// A start takes less, since its lists and look-ahead don't count.
+	joinAfter, useAfter = 6 << 20, 12 << 20
 )
 
 // Member is a worker's place in the pool of one pin. A nil one is never active.
@@ -36,7 +39,9 @@ type Member struct {
 	views int // guarded by Pool.mu
 
 	homes  atomic.Pointer[homes]
-	credit atomic.Int64 // bytes that it may yet send
+	credit atomic.Int64  // bytes that it may yet send
+	taken  atomic.Int64  // see Took
+	due    chan struct{} // is signalled once that has come to joinAfter
 }
 
 // homes is the pool's workers.
@@ -64,7 +69,7 @@ func (m *Member) Active() bool {
 		return false
 	}
 	h := m.homes.Load()
-	return h != nil && (len(h.peers) > 1 || h.self == nil) && !time.Now().Before(m.from)
+	return h != nil && (len(h.peers) > 1 || h.self == nil) && (m.taken.Load() >= useAfter || !time.Now().Before(m.from))
 }
 
 // Read notes that this worker's own job has read bytes, from wherever.
@@ -74,11 +79,25 @@ func (m *Member) Read(bytes int64) {
 	}
 }
 
+// Took notes that the stores have sent bytes of data that the job is reading, which it may deal out anew in its next epoch.
+func (m *Member) Took(bytes int64) {
+	if m != nil && m.pool.Early && m.taken.Load() < useAfter && m.taken.Add(bytes) >= joinAfter {
+		monitor.Signal(m.due)
+	}
+}
+
 // follow keeps the homes up to date. A worker that reads too little to send its share drops off the others' lists.
 func (m *Member) follow(delay time.Duration) {
 	peers, listedAt := map[string]*peer{}, map[string]time.Time{}
 	var last *pb.PoolMembers
-	for ; monitor.Sleep(m.ctx, delay); delay = min(2*delay+10*time.Millisecond, pb.PoolInterval) {
+	select {
+	case <-time.After(delay):
+	case <-m.due:
+		delay = 0
+	case <-m.ctx.Done():
+	}
+	for ; m.ctx.Err() == nil; monitor.Sleep(m.ctx, delay) {
+		delay = min(2*delay+10*time.Millisecond, pb.PoolInterval)
 		reply := m.askMembers(last)
 		if len(reply.GetAddresses()) == 0 {
 			continue

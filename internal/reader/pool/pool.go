@@ -33,6 +33,9 @@ const (
 
 // Pool is a worker's part in the pools of all its pins. It is safe for concurrent use.
 type Pool struct {
+	// Early has a member begin before its time if its job reads much data. Set it before the first Join.
+	Early bool
+
 	cache    *disk.Cache
 	lists    pb.ListsClient
 	verifier *wire.Verifier
@@ -63,7 +66,7 @@ func (p *Pool) Join(pin string, after time.Duration) (m *Member, leave func()) {
 	defer p.mu.Unlock()
 	if m = p.members[pin]; m == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		m = &Member{pool: p, pin: pin, job: JobOf(pin), ctx: ctx, stop: stop, from: time.Now().Add(after)}
+		m = &Member{pool: p, pin: pin, job: JobOf(pin), ctx: ctx, stop: stop, from: time.Now().Add(after), due: make(chan struct{}, 1)}
 		m.credit.Store(firstCredit)
 		p.members[pin] = m
 		go m.follow(after / 2) // So all who started together know each other in time.

@@ -72,6 +72,24 @@ func newJob(t *testing.T, workers int, capacity int64) *job {
 	return j
 }
 
+func TestAJobThatReadsMuchDataBeginsEarly(t *testing.T) {
+	j := newJob(t, 2, 8<<20)
+	var members []*Member
+	for _, w := range j.workers {
+		w.pool.Early = true
+		m, leave := w.pool.Join("another", time.Hour)
+		t.Cleanup(leave)
+		m.Took(joinAfter)
+		members = append(members, m)
+	}
+	for _, m := range members {
+		j.until(func() bool { h := m.homes.Load(); return h != nil && len(h.peers) == len(members) })
+		assert.False(t, m.Active())
+		m.Took(useAfter - joinAfter)
+		assert.True(t, m.Active())
+	}
+}
+
 // until repeats a step, since a busy machine can make any home late.
 func (j *job) until(step func() bool) {
 	j.t.Helper()

@@ -68,6 +68,7 @@ type Files struct {
 
 	now          time.Time
 	reads        int64
+	fresh        int64 // the length of the blocks that the latest was the first to touch
 	parts        parts
 	ledger       ledger
 	leftOpenings int
@@ -178,7 +179,7 @@ func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	r.pace.add(f.now, end-start)
 	state.noteCopy()
 	fresh := f.ledger.read(file.Stub, start, end)
-	state.read += fresh
+	state.read, f.fresh = state.read+fresh, fresh
 	if state.waits.count >= restWaits && !file.eager() {
 		f.waitedRead += fresh
 	}
@@ -219,13 +220,16 @@ func (f *Files) Waited(file File, now time.Time, m Miss, fetch Fetcher) {
 	}
 }
 
-// ReadThrough reports whether the latest read, which ends at end, was the last of a long cold file
-// that the job has read in order. It returns the miss that this is for the file's region.
-func (f *Files) ReadThrough(file File, end int64) (m Miss, is bool) {
-	if end < file.Size || file.Size <= opening || !file.eager() {
+// ReadThrough reports whether the latest read has brought the job through nearly all of a long cold file of data. That may be
+// in any order, since archives and tables are read from their index. It returns the miss that this is for the file's region.
+func (f *Files) ReadThrough(file File) (m Miss, is bool) {
+	if file.Size <= opening || !file.eager() {
 		return m, false
 	}
 	state := f.state(file.Ino)
-	m = Miss{Cold: true, Long: true, Crowd: 1, Waited: time.Duration(float64(state.waits.earned) / linkRate * float64(time.Second))}
-	return m, state.waits.count > 0 && len(state.runs) == 1 && state.runs[0].start == 0
+	through := file.Size - file.Size/8
+	if state.read < through || state.read-f.fresh >= through || state.waits.count == 0 || state.code {
+		return m, false
+	}
+	return Miss{Cold: true, Long: true, Crowd: 1, Waited: time.Duration(float64(state.waits.earned) / linkRate * float64(time.Second))}, true
 }

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	// in minHitShare found its file prefetched.
 	minHitShare   = 8
 	unreadPenalty = 16
+	// maxColdRegion is what the largest budget brings, if the files compress to half.
+	maxColdRegion = 2 * maxOpening
 	maxRounds     = 20
 	maxRegions    = 16384
 )
@@ -57,6 +60,8 @@ type Miss struct {
 // small part of reading a long file, unless that is a library which is being loaded.
 func (m Miss) Counts(file tree.Stub, lookAhead bool) bool {
 	switch {
+	case m.Long:
+		return true
 	case !m.First || file.Size > opening && (!m.Loading || !m.Code):
 		return false
 	case m.Cold:
@@ -123,6 +128,9 @@ func (rs *Regions) open(m Miss, around []tree.Ino) []*region {
 	}
 	return regions
 }
+
+// Filling reports whether the short files of one of the directories are being filled.
+func (rs *Regions) Filling(dirs []tree.Ino) bool { return rs.open(Miss{}, dirs) == nil }
 
 // credit counts a miss for the regions around it.
 func credit(regions []*region, m Miss) {
@@ -234,6 +242,10 @@ func (r *region) price(m Miss, spare, hits int64) (price, bytes int64) {
 	files, bytes := r.contents(m.Long)
 	if bytes = max(bytes-r.covered, 0); m.Since > 0 {
 		bytes = 0 // Changed files are taken to be few, so the price is that of the walk.
+	}
+	// Part of a cold data set would save few waits. Evidence finds those, and they come whole.
+	if r.cold && !m.Long && bytes > min(4*spare, maxColdRegion) {
+		return math.MaxInt64, bytes
 	}
 	price = files*fileCost + min(bytes, 4*spare)
 	if m.Loading {

@@ -25,6 +25,12 @@ func (s *fileState) scattered(size int64) bool {
 	return atRandom || s.waits.count >= max(minScatter, block.Count(size)/5)
 }
 
+// scanned reports whether a reader that goes upwards with gaps has at some time waited for a fifth of the blocks that it had passed.
+func (s *fileState) scanned() bool {
+	s.scans = !s.toAndFro() && (s.scans || s.waits.trips >= max(minScatter, block.Count(s.latest)/5))
+	return s.scans
+}
+
 // isProgram reports whether a file may be run or mapped as code, and has been read from its header.
 func (s *fileState) isProgram(file File) bool {
 	return (file.Executable || s.code) && s.headed && file.Size <= maxProgram
@@ -64,6 +70,11 @@ func (f *Files) fetchWhole(file File, state *fileState, fetch Fetcher) bool {
 // fetchRest takes the next step through a file that readers keep waiting for. Lone reads earn no
 // credit, so readers at random pay with the time that they have waited.
 func (f *Files) fetchRest(file File, state *fileState, fetch Fetcher) {
+	if state.scanned() { // It has no use for what it has passed.
+		from := max(state.fetched, blockEnd(state.latest))
+		state.fetched = f.advance(stretch{file, false, from, from + restStep}, 1, free, Rest, fetch)
+		return
+	}
 	credit := int64(free)
 	if !state.scattered(file.Size) {
 		credit = f.restCredit(file, state)

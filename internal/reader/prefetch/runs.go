@@ -131,6 +131,7 @@ type fileState struct {
 	code    bool
 	indexed bool  // a part has reached its end, where Parquet, zip and others keep an index
 	cold    bool  // some of it wasn't hydrated
+	scans   bool  // see scanned
 	read    int64 // the length of the blocks that reads have touched
 	waits   waits
 	latest  int64 // where the latest read started

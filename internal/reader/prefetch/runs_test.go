@@ -330,6 +330,16 @@ func TestTheRestComesOnceReadersSideBySideHaveWaitedForAFifth(t *testing.T) {
 	assert.Len(t, j.asked, blocks)
 }
 
+func TestADenseScanWithGapsGetsWhatLiesAheadOfIt(t *testing.T) {
+	const records, record = 300, 1 << 20
+	j, file := newJob(), fileOf(1, records*record)
+	for i := range int64(records) {
+		j.read(file, i*record+205_000, 4)
+	}
+	assert.Less(t, j.trips, minScatter+5)
+	assert.NotContains(t, j.asked, block.ID{Stub: file.Stub, Index: 1}, "it has passed that")
+}
+
 func TestAnEagerFileComesWholeWithoutCredit(t *testing.T) {
 	j, file := newJob(), fileOf(1, 60<<20)
 	file.LookAhead = true

@@ -29,7 +29,7 @@ var classes = [...]pb.Class{
 type readingAhead struct {
 	view        *View
 	loading     *loading
-	readThrough func(prefetch.Miss) // is told of each long cold file that has been read to its end
+	readThrough func(tree.Stub, prefetch.Miss) // is told of each long cold file that has been read
 
 	sync.Mutex
 	*prefetch.Files
@@ -59,9 +59,9 @@ func (r *readingAhead) reading(_ context.Context, e readEvent) readEvent {
 	if stream := r.Read(file, e.part.Start, e.part.End, r.fetch); stream {
 		e.class = pb.Class_CLASS_AHEAD
 	}
-	if m, is := r.ReadThrough(file, e.part.End); is {
+	if m, is := r.ReadThrough(file); is {
 		m.Dir = e.dir
-		r.readThrough(m)
+		r.readThrough(file.Stub, m)
 	}
 	return e
 }

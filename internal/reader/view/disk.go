@@ -47,13 +47,18 @@ func (v *View) leaveDisk() {
 // a fraction of it. Signing and passing on each such block would triple their start.
 func (w want) looksAhead() bool { return w.Class == pb.Class_CLASS_LOOK_AHEAD && !w.HydratedOnly }
 
+// isRead is true of what the job is reading, or is about to.
+func (w want) isRead(v *View) bool {
+	return w.tally == nil || w.tally == &v.stats.readAhead || w.tally == &v.stats.order
+}
+
 // keepOnDisk is lent each frame that lands.
 func (v *View) keepOnDisk(w want, frame block.Frame) {
 	switch {
 	case w.pooled && v.pool.IsHome(frame.ID()): // The pool keeps it, with its proof.
 	case w.pooled:
 		v.host.disk.Put(v.diskJob, frame, disk.Spare)
-	case w.tally == nil || w.tally == &v.stats.readAhead || w.tally == &v.stats.order || w.HydratedOnly:
+	case w.isRead(v) || w.HydratedOnly:
 		v.host.disk.Put(v.diskJob, frame, disk.Patient)
 	default: // A start's feeds and look-ahead wait for no disk.
 		v.host.disk.Put(v.diskJob, frame, disk.Hasty)
@@ -66,6 +71,9 @@ func (v *View) noteArrival(w want, bytes int64) {
 		v.returning.note(2 * missCost) // The read has been taken for a miss.
 	} else {
 		v.stats.site.add(fromSite, bytes)
+	}
+	if v.pool != nil && w.isRead(v) && !v.policies.loading.lasts(time.Now()) {
+		v.pool.Took(bytes)
 	}
 }
 

@@ -40,11 +40,9 @@ type miss struct {
 // missed takes a read that had to ask a store.
 func (f *filling) missed(file tree.Stub, m prefetch.Miss) {
 	if m.Counts(file, f.view.looksAhead()) {
-		f.offer(m)
+		f.queue(miss{Miss: m})
 	}
 }
-
-func (f *filling) offer(m prefetch.Miss) { f.queue(miss{Miss: m}) }
 
 // expect takes a file in a directory that is about to be asked for, and will probably be cold.
 func (f *filling) expect(dir tree.Ino) { f.queue(miss{Miss: prefetch.Miss{Dir: dir}, begun: true}) }
@@ -101,6 +99,13 @@ func (f *filling) answer(m prefetch.Miss) {
 			f.Filled(fill, brought)
 		})
 	}
+}
+
+// underWay reports whether any of some directories is being filled with its short files.
+func (f *filling) underWay(dirs []tree.Ino) bool {
+	f.Lock()
+	defer f.Unlock()
+	return f.Filling(dirs)
 }
 
 // carryOut reports whether a fill has brought much. Only one that has files cross the link needs a plan.

@@ -2,6 +2,7 @@ package view
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -15,6 +16,9 @@ type forecast struct {
 	mu            sync.Mutex
 	files         map[tree.Ino]lookedAhead
 	asked, unread int64 // bytes
+	// Data sets are too large to remember by file, so whatever the job reads meanwhile is taken to be theirs.
+	read                *atomic.Int64 // the view's count
+	setUnread, readThen int64
 }
 
 // lookedAhead is what look-ahead has asked for of a file.
@@ -50,8 +54,20 @@ func (f *forecast) opened(ino tree.Ino) {
 	}
 }
 
+func (f *forecast) addOfSet(pulled int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.asked, f.setUnread = f.asked+pulled, f.setUnreadLocked()+pulled
+}
+
+func (f *forecast) setUnreadLocked() int64 {
+	read := f.read.Load()
+	f.setUnread, f.readThen = max(f.setUnread-(read-f.readThen), 0), read
+	return f.setUnread
+}
+
 func (f *forecast) bytes() (asked, unread int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.asked, f.unread
+	return f.asked, f.unread + f.setUnreadLocked()
 }

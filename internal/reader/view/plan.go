@@ -114,7 +114,7 @@ func (a *asking) nextLanded() (ids []block.ID) {
 
 func (a *asking) run() {
 	v := a.view
-	defer a.leave()
+	defer v.leavePlan(a.asker)
 	for joins := true; v.ctx.Err() == nil; {
 		request := &pb.PlanRequest{Asker: a.asker, Known: a.known, Grant: a.takeGrant(), Takes: a.takeable > 0}
 		if a.known.Settled && request.Grant == 0 {
@@ -188,12 +188,11 @@ func (a *asking) hear(reply *pb.PlanReply) {
 	}
 }
 
-// leave doesn't hold up the view's end.
-func (a *asking) leave() {
-	v := a.view
+// leavePlan doesn't hold up the view's end.
+func (v *View) leavePlan(asker *pb.PlanAsker) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(v.ctx), leaveTimeout)
 		defer cancel()
-		_, _ = v.host.site.Plans().Leave(ctx, a.asker, homeOf(a.fill.Dir))
+		_, _ = v.host.site.Plans().Leave(ctx, asker, homeOf(tree.Ino(asker.Dir)))
 	}()
 }

@@ -18,6 +18,7 @@ type policies struct {
 	ahead  readingAhead // within a file
 	nearby guessing     // the files beside one that the job waits for
 	fills  filling      // whole regions
+	sets   covering     // data sets
 	follow following    // a reading list, which the view leads or follows
 	trail  trail        // the names for that list
 	guide  guiding      // loaders
@@ -56,7 +57,7 @@ func (e *readEvent) opensFile() bool { return e.first && e.part.Start == 0 }
 func (p *policies) start(v *View) {
 	capacity := v.host.memory.Capacity()
 	p.loading.view, p.trail.view, p.orders.view = v, v, v
-	p.ahead = readingAhead{view: v, loading: &p.loading, readThrough: p.fills.offer, Files: prefetch.NewFiles(capacity)}
+	p.ahead = readingAhead{view: v, loading: &p.loading, readThrough: p.missedInRegion, Files: prefetch.NewFiles(capacity)}
 	p.ahead.fetch = p.ahead.fetchLocked
 	p.follow = following{view: v, trail: &p.trail, opened: p.opened, Follower: prefetch.NewFollower(list.TurnOf(v.id), capacity)}
 	p.nearby = guessing{view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, latest: make(chan missedFile, 1)}
@@ -64,10 +65,13 @@ func (p *policies) start(v *View) {
 		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide, crowd: p.follow.crowd,
 		Regions: prefetch.NewRegions(), misses: make(chan miss, maxQueuedMisses),
 	}
+	p.sets = covering{view: v, forecast: &p.forecast, filling: p.fills.underWay, events: make(chan setEvent, maxQueuedMisses)}
+	p.forecast.read = &v.stats.read
 	p.guide = guiding{view: v, follow: &p.follow, trail: &p.trail, fills: &p.fills, ahead: &p.ahead, read: p.read}
-	p.onRead = append(p.onRead, p.guide.hearing, p.guide.passing, p.follow.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
+	p.onRead = append(p.onRead, p.guide.hearing, p.guide.passing, p.follow.reading, p.sets.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
 
 	v.background.Go(p.fills.run)
+	v.background.Go(p.sets.run)
 	for range guessesOut {
 		v.background.Go(p.nearby.run)
 	}
@@ -141,7 +145,12 @@ func (p *policies) missed(file prefetch.File, id block.ID, m prefetch.Miss) {
 		p.loading.cold.renew(now)
 		whole.Loading = p.loading.lasts(now)
 	}
-	p.fills.missed(file.Stub, whole)
+	p.missedInRegion(file.Stub, whole)
+}
+
+func (p *policies) missedInRegion(file tree.Stub, m prefetch.Miss) {
+	p.fills.missed(file, m)
+	p.sets.missed(file, m)
 }
 
 // answering is the event of a read that has its bytes. It may wait a moment for the view's loader.

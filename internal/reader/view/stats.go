@@ -30,6 +30,8 @@ type Stats struct {
 	// LookAheadUnreadBytes the part in files that the job hasn't opened.
 	LookAheadBytes       int64 `json:"look_ahead_bytes"`
 	LookAheadUnreadBytes int64 `json:"look_ahead_unread_bytes"`
+	// DataSet, unless nil, is the latest that look-ahead would have fetched, if it were on or had room.
+	DataSet *DataSet `json:"data_set,omitempty"`
 	// SiteBytes came from stores and in feeds, as they travelled.
 	SiteBytes int64 `json:"site_bytes"`
 	// DiskBytes is the part of ReadBytes that came from this worker's own disks.
@@ -117,7 +119,7 @@ func (v *View) Stats() Stats {
 	return Stats{
 		ReadBytes: v.stats.read.Load(), ColdWaits: v.stats.coldWaits.Load(), ColdWait: time.Duration(v.stats.coldNanos.Load()),
 		StoreWaits: v.stats.storeWaits.Load(), GuessedWireBytes: v.stats.prefetchedWire.Load(),
-		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread,
+		LookAhead: v.looksAhead(), LookAheadBytes: asked, LookAheadUnreadBytes: unread, DataSet: v.policies.sets.unserved.Load(),
 		SiteBytes: v.stats.site.Load(), DiskBytes: v.stats.disk.Load(), PoolBytes: v.stats.pool.Load(),
 		Waited:   v.stats.clock.read(time.Duration(v.stats.coldNanos.Load())),
 		ListWait: time.Duration(v.stats.listNanos.Load()), listBytes: v.stats.listBytes.Load(),

@@ -11,6 +11,8 @@ const (
 	PlanBatchBytes = 32 << 20
 	// MaxPlanGrant is the most that one PlanRequest can buy.
 	MaxPlanGrant = 4 * PlanBatchBytes
+	// MaxCoverSample is the most files in a CoverWish.
+	MaxCoverSample = 1024
 )
 
 // SetOpened sorts the files, and puts them in the wish.

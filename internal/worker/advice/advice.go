@@ -40,6 +40,7 @@ type Watcher struct {
 
 	out     io.Writer
 	flag    string // that turns look-ahead on
+	pin     string // its name, if it has one
 	started time.Time
 	before  view.Stats // the view may be shared, and older than the job
 
@@ -51,16 +52,17 @@ type Watcher struct {
 	judgedSum   tally
 
 	hinted bool
-	told   map[string]time.Time // by cause
-	open   bool                 // the job has been told of a stall, and not of its end
+	named  map[view.DataSet]bool // by their paths, and whether they were partial
+	told   map[string]time.Time  // by cause
+	open   bool                  // the job has been told of a stall, and not of its end
 }
 
 // NewWatcher takes the view's report from the job's start.
 func NewWatcher(out io.Writer, lookAheadFlag string, first *pb.AgentView) *Watcher {
 	stats := statsOf(first)
 	return &Watcher{
-		out: out, flag: lookAheadFlag, started: time.Now(), before: stats, last: stats, gap: firstProgress,
-		told: map[string]time.Time{}, outages: map[string]time.Duration{},
+		out: out, flag: lookAheadFlag, pin: first.GetPin().GetName(), started: time.Now(), before: stats, last: stats, gap: firstProgress,
+		told: map[string]time.Time{}, outages: map[string]time.Duration{}, named: map[view.DataSet]bool{},
 	}
 }
 
@@ -97,6 +99,7 @@ func (w *Watcher) Run(ctx context.Context, inspect func(context.Context) (*pb.Ag
 			heard = now
 			w.count(statsOf(report))
 			w.noteStall(report.Stall, now)
+			w.noteDataSet(now.Sub(w.started))
 			w.noteCold(w.last, now.Sub(w.started))
 			w.noteProgress(now.Sub(w.started))
 		case now.Sub(heard) >= agentAway:

@@ -72,6 +72,21 @@ func TestALongWaitHasProgressAndAClosingLine(t *testing.T) {
 	assert.Contains(t, said, "this job waited for 4m30s of its 5m0s: 4m0s for files to cross the link, 30s for listings; --look-ahead")
 }
 
+func TestAJobHearsOnceWhatItsDataSetWouldCost(t *testing.T) {
+	for want, set := range map[string]view.DataSet{
+		"about 21m20s at this pace; `farsnap warm data/train` .* --look-ahead .* 15 GiB on the link and in the stores, about 13s at 10 Gbit/s": {
+			Path: "data/train", Files: 160_000, Bytes: 16e9, ColdBytes: 16e9, RoomBytes: 1e12,
+		},
+		`at least 9 files.*farsnap estimate \$'-a b\\x27\\n'`:           {Path: "-a b'\n", Files: 9, Partial: true},
+		"15 GiB that is cold doesn't fit in the 954 MiB.*farsnap order": {Files: 160_000, Bytes: 16e9, ColdBytes: 16e9, RoomBytes: 1e9},
+	} {
+		said := play(t, 4*time.Second, func(age time.Duration) (view.Stats, *pb.Problem) {
+			return view.Stats{ColdWaits: int64(125 * age.Seconds()), ColdWait: 8 * age, DataSet: &set}, nil
+		})
+		assert.Regexp(t, "^.*"+want+".*\n$", said)
+	}
+}
+
 func TestAJobThatWaitedLittleHearsNothing(t *testing.T) {
 	assert.Empty(t, play(t, time.Hour, func(age time.Duration) (view.Stats, *pb.Problem) {
 		return view.Stats{Waited: view.Waited{Source: time.Hour, Site: age / 20}}, nil // An earlier job waited for the source.

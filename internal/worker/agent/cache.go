@@ -19,7 +19,7 @@ import (
 
 var porter = helper.Define("farsnap-porter", func([]string) error { return disk.Porter() })
 
-// poolAfter is longer than a job takes to start, in a burst.
+// poolAfter is longer than a job takes to start, in a burst. One that reads much data begins sooner, unless the config names a time.
 const poolAfter = 30 * time.Second
 
 // openCache gives the views their cache on disk, if the config has one.
@@ -29,6 +29,7 @@ func (a *agent) openCache(cfg *config.Agent) {
 	a.cache = disk.Open(disk.Options{Dirs: cfg.Disk.Dirs, Capacity: int64(cfg.Disk.Capacity), Deployment: id.Deployment(), Mended: mended, Porter: porter.Command})
 	if a.cache != nil && cfg.PeerListen != "" {
 		a.pool = pool.New(a.cache, a.site.HomeLists(), id)
+		a.pool.Early = cfg.Disk.PoolAfter == 0
 	}
 	a.host.UseDisk(a.cache, a.pool, cmp.Or(time.Duration(cfg.Disk.PoolAfter), poolAfter))
 }

@@ -262,6 +262,9 @@ func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
 	if uid != 0 {
 		stats = view.Redact(stats)
 	}
+	if uid != 0 && uid != m.view.User() {
+		stats.DataSet = nil
+	}
 	report.Stats, _ = json.Marshal(stats)
 	for _, u := range m.Uses {
 		report.Uses = append(report.Uses, &pb.ViewUse{Owner: u.Owner, Path: u.Path, Pid: int32(u.Process.PID), SinceUnix: u.Since.Unix()})
